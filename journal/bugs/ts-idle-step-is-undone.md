@@ -22,4 +22,4 @@ counts as a change. `Ask::Undo` is no conflict, so the crank commits. (2) Those 
 
 **Test.** `nor_has_a_typescript_step_that_changes_nothing`.
 
-**Cost.** An `undoBy` may encode the fields twice more. [Some idle steps](ts-idle-step-still-undone.md) still keep their undos.
+**Cost.** An `undoBy` may copy the fields twice. [Some idle steps](ts-idle-step-still-undone.md) needed a second fix.

@@ -1,6 +1,6 @@
 # A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was
 
-**Fixed in part.** An independent check found it.
+**Fixed.** An independent check found it.
 
 A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was. There is no incident.
 
@@ -11,9 +11,6 @@ Cause: crates/typescript/sdk/undo.ts. `keepOnFailure` sets `hasChangedFields` fo
 by their bytes, which follow a record's order of insertion.
 Control: `noted` without its event.
 
-**Fix.** A `keepOnFailure` that changes no field no longer divides its step. Fields and rows are compared whatever the order of their members.
+**Fix.** [Each member is followed through the whole step](../idle-steps.md), whatever the size of the fields. A step that has only reordered a record moves no money, but [stalls its request](reordered-row-is-not-undone.md).
 
-**Test.** `nor_has_a_typescript_step_that_changes_nothing`.
-
-**What remains.** Beyond [32 KiB of fields in a crank's steps](ts-undo-steps-run-out-of-fuel.md), the order of a field's members counts too, and so does a member that is set to `undefined`.
-A `keepOnFailure` that changes a field still divides its step, so a debit before it that is taken back after it is refunded.
+**Tests.** `nor_has_a_typescript_step_that_changes_nothing`, and `a_typescript_step_is_judged_by_its_own_changes_and_a_doubt_is_left_to_the_operator`. The first fix held only up to 32 KiB of fields, and that test's larger actor gained 100.

@@ -199,7 +199,7 @@ export class Call<T> implements PromiseLike<T> {
   }
 }
 
-export function registerUndo(ask: Ask.Undo | Ask.UndoIfChanged | Ask.AttachUndo, undo: Call<unknown>): void {
+export function registerUndo(ask: Ask.Undo | Ask.UndoIfChanged | Ask.UndoInDoubt | Ask.AttachUndo, undo: Call<unknown>): void {
   const start = begin(ask);
   Call.writeEnvelope(undo);
   tell(start);

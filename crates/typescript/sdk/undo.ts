@@ -4,15 +4,15 @@
 // The fields are stored once, as the crank ends, so `runtime/state.ts` is told where each callback begins and ends.
 
 import { Call, registerUndo } from "./call.ts";
-import { changes, isAsIn, noteBare, noteCovered, type Snapshot, snapshot } from "./runtime/state.ts";
+import { type Change, Difference } from "./runtime/snapshots.ts";
+import { changes, difference, dropSnapshots, noteBare, noteCovered, type Snapshot, snapshot } from "./runtime/state.ts";
 import { Ask, begin, tell, waive } from "./runtime/wire.ts";
 
 interface Step {
-  /** The fields as it found them, or as a `keepOnFailure` that changed them left them. */
+  /** The fields as it found them, or as its last `keepOnFailure` left them. */
   fields: Snapshot | undefined;
-  /** Whether it had changed them before that, and whether it has since. */
-  hadChanged: boolean;
-  hasChanged: boolean;
+  /** Its own changes to them until then. */
+  stretches: Change[];
 }
 
 let step: Step | undefined;
@@ -23,21 +23,27 @@ export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
   if (isKeeping) noteCovered();
   else noteBare();
   tell(begin(Ask.Step));
-  const own = (step = { fields: snapshot(), hadChanged: false, hasChanged: false });
+  const own: Step = (step = { fields: snapshot(), stretches: [] }), wasKeeping = isKeeping;
+  isKeeping = false;
   try {
     const before = changes;
     const result = checkEnded(change());
     // Only now, so that a callback which throws half way, or changes nothing, leaves no undo.
     noteCovered(result, (isTouched) => {
-      if (own.hadChanged || (isTouched ? !isAsIn(own.fields) : own.hasChanged)) registerUndo(Ask.Undo, undo);
+      if (isTouched) endStretch(own);
+      const found = difference(own.stretches);
+      if (found === Difference.Certain) registerUndo(Ask.Undo, undo);
+      else if (found === Difference.Doubtful) registerUndo(Ask.UndoInDoubt, undo);
       else if (changes !== before) registerUndo(Ask.UndoIfChanged, undo);
     });
     return result;
   } catch (error) {
-    if (own.hadChanged || own.hasChanged) noteBare(true);
+    if (!wasKeeping && difference(own.stretches) !== Difference.None) noteBare(true);
     throw error;
   } finally {
     step = undefined;
+    isKeeping = wasKeeping;
+    dropSnapshots();
     tell(begin(Ask.Step));
   }
 }
@@ -46,7 +52,7 @@ export function keepOnFailure<R>(change: () => R): R {
   if (isKeeping) return checkEnded(waive(change));
   const around = step;
   if (around === undefined) noteBare();
-  else noteCovered(undefined, (isTouched) => isTouched && (around.hasChanged = !isAsIn(around.fields)));
+  else noteCovered(undefined, (isTouched) => isTouched && endStretch(around));
   isKeeping = true;
   let result: R | undefined;
   try {
@@ -54,10 +60,13 @@ export function keepOnFailure<R>(change: () => R): R {
   } finally {
     isKeeping = false;
     noteCovered(result, (isTouched) => {
-      if (around === undefined || !isTouched) return;
-      Object.assign(around, { fields: snapshot(), hadChanged: around.hadChanged || around.hasChanged, hasChanged: false });
+      if (around !== undefined && isTouched) around.fields = snapshot();
     });
   }
+}
+
+function endStretch(own: Step): void {
+  own.stretches.push([own.fields, (own.fields = snapshot())]);
 }
 
 function checkEnded<R>(result: R): R {

@@ -1,5 +1,5 @@
 ;; What joins QuickJS to the sandbox: the two entry points, an allocator, and the few functions that the
-;; SDK cannot write in JavaScript. `link.rs` makes one module of this, `plain.wat` and the engine.
+;; SDK cannot write in JavaScript. `link.rs` makes one module of this, `plain.wat`, `copies.wat` and the engine.
 ;;
 ;;   0          1 MiB            $RUNTIME $WIRE              $HEAP
 ;;   | stack <- | engine's data | ours   | entries and asks | JavaScript's heap -> |
@@ -29,6 +29,10 @@
 (import "engine" "JS_NewStringLen" (func $JS_NewStringLen (param i32 i32 i32) (result i64)))
 (import "engine" "JS_ToCStringLen2" (func $JS_ToCStringLen2 (param i32 i32 i64 i32) (result i32)))
 (import "engine" "JS_WriteObject" (func $JS_WriteObject (param i32 i32 i64 i32) (result i32)))
+(import "engine" "JS_ReadObject" (func $JS_ReadObject (param i32 i32 i32 i32) (result i64)))
+(import "engine" "JS_GetProperty" (func $JS_GetProperty (param i32 i64 i32) (result i64)))
+(import "engine" "JS_GetOwnPropertyNames" (func $JS_GetOwnPropertyNames (param i32 i32 i32 i64 i32) (result i32)))
+(import "engine" "JS_FreePropertyEnum" (func $JS_FreePropertyEnum (param i32 i32 i32)))
 (import "engine" "js_free" (func $js_free (param i32 i32)))
 (import "engine" "JS_FreeCString" (func $JS_FreeCString (param i32 i32)))
 (import "engine" "JS_NewArrayBufferCopy" (func $JS_NewArrayBufferCopy (param i32 i32 i32) (result i64)))
@@ -88,15 +92,15 @@
 (global $BIG_TAG i64 (i64.const 0xfffffff700000000)) ;; the lowest tag, that of a `bigint` on the heap
 
 ;; C's function pointers. They follow the engine's own.
-(table 1043 funcref)
+(table 1045 funcref)
 (elem (i32.const 1024) $calloc $malloc $free $realloc $usable_size)
 (elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_has_changed $js_layout $js_read_plain $js_write_plain
-  $js_copy_out $js_copy_in $js_find_long_integer $js_tell_copy)
-(elem (i32.const 1042) $on_rejection)
+  $js_copy_out $js_copy_in $js_find_long_integer $js_tell_copy $js_clone $js_differs)
+(elem (i32.const 1044) $on_rejection)
 (global $ALLOCATOR i32 (i32.const 1024))
 (global $NATIVES i32 (i32.const 1029))
-(global $NATIVES_COUNT i32 (i32.const 13))
-(global $TRACKER i32 (i32.const 1042))
+(global $NATIVES_COUNT i32 (i32.const 15))
+(global $TRACKER i32 (i32.const 1044))
 
 ;; ---- Entry points ----
 

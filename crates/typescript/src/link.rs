@@ -17,7 +17,13 @@ use wasmparser::Operator;
 use crate::outline::Outline;
 use crate::{Error, patches};
 
-const GLUE: &str = concat!("(module\n", include_str!("glue.wat"), include_str!("plain.wat"), ")");
+const GLUE: &str = concat!(
+    "(module\n",
+    include_str!("glue.wat"),
+    include_str!("plain.wat"),
+    include_str!("copies.wat"),
+    ")"
+);
 const EXPORT_BOOT: &str = "crank_boot";
 
 const PAGE_BYTES: usize = 64 << 10;

@@ -5,7 +5,7 @@ use crank_abi::{Caller, Envelope, home_id};
 use crate::Fault;
 use crate::actors::{Place, Written};
 use crate::api::rules::{COMPARED_BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
-use crate::apps::{Outline, is_reordered};
+use crate::apps::Difference;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::writer::{Writer, check_envelope};
@@ -20,44 +20,49 @@ impl Writer<'_, '_> {
     pub(super) fn undo_step(
         &mut self,
         envelope: Envelope<'_>,
-        has_changed: bool,
+        difference: Difference,
     ) -> Result<(), Halt> {
         self.check_undo(envelope)?;
-        if has_changed {
-            return self.register_undo(envelope, Status::Due);
+        match difference {
+            Difference::Certain => return self.register_undo(envelope, Status::Due),
+            Difference::Doubtful => {
+                self.register_undo(envelope, Status::InDoubt { is_received: false })?
+            }
+            Difference::None => {}
         }
         self.crank.work.effects.undos.excuse_step();
         Ok(())
     }
 
     /// Whether the step under way leaves any value other than it found it. To store one in a newer shape is no change.
-    pub(super) fn has_step_changed(
-        &self,
-        minds_order: bool,
-        converted: &mut u64,
-    ) -> Result<bool, Halt> {
+    pub(super) fn judge_step(&self, converted: &mut u64) -> Result<Difference, Halt> {
         let (lens, undos) = (self.lens(), &self.crank.work.effects.undos);
-        for Written { place, before, after, .. } in undos.step_changes(&self.crank.state.actors) {
-            let (Place::Row(row), Some(before), Some(after)) = (place, before, after) else {
-                return Ok(true);
-            };
-            let before = lens.show(Some(row.map()), before.read()?, converted)?;
-            let after = lens.show(Some(row.map()), after.read()?, converted)?;
-            *converted += COMPARED_BYTE_FUEL * after.len() as u64;
-            if *before == *after || !minds_order && is_reordered(&before, &after) {
-                continue;
+        let mut stretches = undos.step_changes(&lens.state.actors).peekable();
+        let (mut most, mut changes) = (Difference::None, Vec::new());
+        while most < Difference::Certain
+            && let Some(Written { place, before, after, .. }) = stretches.next()
+        {
+            let Place::Row(row) = &place else { return Ok(Difference::Certain) };
+            let is_last = stretches.peek().is_none_or(|next| next.place != place);
+            if is_last && changes.is_empty() && (before.is_none() || after.is_none()) {
+                return Ok(Difference::Certain);
             }
-            let (own, rules) = (
-                self.program.manifest.actor_type(self.actor.actor_type),
-                self.crank.state.head.rules()?,
-            );
-            let map = own.and_then(|it| it.maps.iter().find(|it| it.name == row.map()));
-            let schema = map.map_or("", |it| &it.value_schema);
-            if !Outline::adds_only_unset_fields(schema, [&before, &after], rules, converted) {
-                return Ok(true);
+            let [before, after] = [before, after].map(|value| {
+                value.map(|it| lens.show(Some(row.map()), it.read()?, converted)).transpose()
+            });
+            let (before, after) = (before?, after?);
+            *converted += COMPARED_BYTE_FUEL * after.as_ref().map_or(0, |it| it.len() as u64);
+            changes.push([before, after]);
+            if is_last {
+                let own = self.program.manifest.actor_type(self.actor.actor_type);
+                let map = own.and_then(|it| it.maps.iter().find(|it| it.name == row.map()));
+                let schema = map.map_or("", |it| &it.value_schema);
+                let shown = changes.iter().map(|it| it.each_ref().map(Option::as_deref)).collect();
+                most = most.max(Difference::of(schema, shown, lens.state.head.rules()?, converted));
+                changes.clear();
             }
         }
-        Ok(false)
+        Ok(most)
     }
 
     /// Precedes the end of a step, which needs no undo if it has only put rows back as they were.
@@ -68,10 +73,9 @@ impl Writer<'_, '_> {
             && undos.is_marked_only_by_rows(&state.actors)
             && state.head.rules()?.undoes_exactly
         {
-            // The order of members may mean something. To mind it here can only stall a request, and sends no undo.
-            match self.has_step_changed(true, converted) {
-                Ok(false) => self.crank.work.effects.undos.forget_step(),
-                Ok(true) => {}
+            match self.judge_step(converted) {
+                Ok(Difference::None) => self.crank.work.effects.undos.forget_step(),
+                Ok(_) => {}
                 // A row that cannot be converted counts as changed.
                 Err(halt) => _ = halt.into_failure()?,
             }

@@ -10,7 +10,7 @@ use crank_abi::{
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
-use crate::apps::Program;
+use crate::apps::{Difference, Program};
 use crate::collections::encoding::{append, encode};
 use crate::crank::emit::{check_app, emit, names_fuel, recipients};
 use crate::crank::lens::Lens;
@@ -131,9 +131,10 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
-            Ask::Undo(envelope) => self.undo_step(envelope, true)?,
-            Ask::UndoIfChanged(undo) => {
-                self.undo_step(undo, self.has_step_changed(false, converted)?)?
+            Ask::Undo(undo) => self.undo_step(undo, Difference::Certain)?,
+            Ask::UndoIfChanged(undo) => self.undo_step(undo, self.judge_step(converted)?)?,
+            Ask::UndoInDoubt(undo) => {
+                self.undo_step(undo, self.judge_step(converted)?.max(Difference::Doubtful))?
             }
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {

@@ -34,7 +34,7 @@ impl CrankUndos {
 
     pub fn register(&mut self, undo: Undo) {
         self.step_has_undo |= undo.status == Status::Due && self.waivers == 0;
-        self.has_effects |= undo.status == Status::Due;
+        self.has_effects |= undo.status == Status::Due || undo.is_in_doubt();
         self.list.push(undo);
     }
 

@@ -39,21 +39,24 @@ impl StepWrites {
     }
 
     /// One write for each of the app's values that they leave with other bytes. Those inside more waivers than these are kept
-    /// on failure, and do not count.
+    /// on failure, and do not count. If one comes between two others to the same row, that row is given for each side of it.
     pub fn net<'a>(
         &self,
         actors: &'a Actors,
         waivers: u32,
     ) -> impl Iterator<Item = Written<'a>> + use<'a> {
-        let mut net = BTreeMap::<Place, Written<'a>>::new();
+        let mut net = BTreeMap::<Place, SmallVec<[Written<'a>; 1]>>::new();
         for nth in self.0.iter().filter(|it| it.1 <= waivers).flat_map(|it| it.0.clone()) {
             let write = actors.nth_write(nth);
             if !matches!(&write.place, Place::Row(row) if is_escrows(row.map())) {
-                net.entry(write.place.clone())
-                    .and_modify(|it| it.after = write.after)
-                    .or_insert(write);
+                let is_row = matches!(write.place, Place::Row(_));
+                let stretches = net.entry(write.place.clone()).or_default();
+                match stretches.last_mut() {
+                    Some(last) if !is_row || last.after == write.before => last.after = write.after,
+                    _ => stretches.push(write),
+                }
             }
         }
-        net.into_values().filter(|it| it.before != it.after)
+        net.into_values().flatten().filter(|it| it.before != it.after)
     }
 }

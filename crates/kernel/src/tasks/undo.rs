@@ -56,6 +56,8 @@ pub(crate) enum Status {
     Received,
     /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
     Old(Option<CallId>),
+    /// Its step [may have changed nothing](crate::apps::Difference), so it is left to an operator.
+    InDoubt { is_received: bool },
 }
 
 impl Undo {
@@ -74,6 +76,10 @@ impl Undo {
 
     pub fn is_due(&self) -> bool {
         matches!(self.status, Status::Due | Status::Received)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.status, Status::InDoubt { .. })
     }
 
     fn trailer(&self) -> Result<Option<(Premise, DeliveryId)>, Fault> {
@@ -231,7 +237,9 @@ impl Undos {
         // The change of a split actor must not need room that it would not need if the actor were whole.
         let count_max = TASK_CALLS_MAX * if more.iter().all(Undo::is_unheard) { 2 } else { 1 };
         // A handler cannot see its callees' undos, so those must not make it fail for want of room for its own.
-        let is_received = |undo: &Undo| undo.status == Status::Received;
+        let is_received = |undo: &Undo| {
+            matches!(undo.status, Status::Received | Status::InDoubt { is_received: true })
+        };
         let counts_received = more.first().is_some_and(is_received);
         let kept = self.list.iter().filter(|undo| counts_received || !is_received(undo));
         let sizes = kept.chain(more).map(|undo| undo.message.len());
@@ -323,7 +331,10 @@ impl Undos {
         }
         let Some((mut undos, trailer)) = take::<Vec<Undo>>(undos) else { return self.mark() };
         self.add_mark(&Mark::from_trailer(trailer));
-        undos.iter_mut().for_each(|undo| undo.status = status);
+        for undo in &mut undos {
+            undo.status =
+                if undo.is_in_doubt() { Status::InDoubt { is_received: true } } else { status };
+        }
         if self.has_room_for(&undos) { self.list.append(&mut undos) } else { self.mark() }
     }
 
@@ -355,7 +366,8 @@ impl Undos {
         if self.list.is_empty() {
             return Handover { undos: buffer.map_or(&[], |it| mark.without_undos(it)), ..handover };
         }
-        let due = Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due()));
+        let due =
+            Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due() || undo.is_in_doubt()));
         handover.is_marked |= !self.list.is_empty();
         self.list.retain(Undo::is_for_unheard_hold);
         if let Some(buffer) = buffer {

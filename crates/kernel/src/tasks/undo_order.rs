@@ -8,7 +8,7 @@
 //!   has been made since. Each further pass follows a success, so there are no more passes than undos.
 //! - Those that are still refused are then tried [together](JointUndo).
 //!
-//! Those that are [withheld](crate::tasks::mark) get no turn, and are listed as if they had failed.
+//! Those that are [withheld](crate::tasks::mark) or in doubt get no turn, and are listed as if they had failed.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -29,6 +29,7 @@ const REASONS_MAX: usize = 32;
 
 const WITHHELD: &str =
     "; some undos are withheld, since a change that has no undo may have done their work already";
+const IN_DOUBT: &str = "; an undo is withheld, since its step may have changed nothing: it has only reordered a record, or changed a value both before and after a kept change to it";
 
 /// The undos that are still to be made, by whatever their owner knows them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -82,6 +83,10 @@ impl Unwinding {
         let (mut order, withheld) = (oldest_first(undos)?, undos.take_withheld()?);
         let mut failed = Vec::from_iter(order.extract_if(.., |it| withheld.contains(it)));
         failure.message.extend((!failed.is_empty()).then_some(WITHHELD));
+        let is_in_doubt = |it: &mut u32| undos.list()[*it as usize].is_in_doubt();
+        let in_doubt = Vec::from_iter(order.extract_if(.., is_in_doubt));
+        failure.message.extend((!in_doubt.is_empty()).then_some(IN_DOUBT));
+        failed.extend(in_doubt);
         failed.reverse();
         let (queue, reasons) = (UndoQueue::new(order), Vec::new());
         Ok(Self {

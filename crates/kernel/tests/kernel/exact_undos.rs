@@ -33,18 +33,7 @@ fn a_step_that_leaves_its_rows_as_they_were_or_only_keeps_some_has_no_undo() {
 fn nor_has_a_typescript_step_that_changes_nothing() {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&build_project("probe")).unwrap();
-    for how in [
-        "absent",
-        "same",
-        "unset",
-        "back",
-        "keptRow",
-        "keptField",
-        "reordered",
-        "reorderedRow",
-        "around",
-        "overtaken",
-    ] {
+    for how in ["absent", "same", "unset", "back", "keptRow", "keptField", "around", "overtaken"] {
         let pot = &format!("pot/{how}");
         cluster.call(pot, "fill", &()).bytes();
         let request = cluster.start(pot, "regret", &how);

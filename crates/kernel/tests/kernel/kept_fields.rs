@@ -2,6 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
+use crate::typescript::build_project;
 
 const REGRET: &str = "no, after all";
 
@@ -35,4 +36,51 @@ fn one_that_keeps_only_events_and_rows_is_undone_exactly() {
         assert_eq!(regrets(&mut cluster, "regret", Some(way)), [REGRET; 2], "{way}");
     }
     assert_eq!(regrets(&mut cluster, "regret_in_closures", None), [REGRET; 2]);
+}
+
+/// The changes of a step, of which those with a plus are kept. Then what the failed request gains, and whether it stalls.
+const STEPS: [(&str, f64, bool); 15] = [
+    ("debit +count back", 0.0, false),
+    ("half +count half +count back", 0.0, false),
+    ("half +count half", 0.0, false),
+    ("+count debit +count", 0.0, false),
+    ("debit +fee back", -1.0, false),
+    ("half +fee half", -1.0, false),
+    ("half +back half", 100.0, false),
+    ("debit +turn back", 0.0, false),
+    ("unset", 0.0, false),
+    ("stray", 0.0, false),
+    ("debit turn", 0.0, false),
+    ("mark", 100.0, false),
+    ("push +push push", 100.0, false),
+    ("turn", 0.0, true),
+    ("push +push shift", 0.0, true),
+];
+
+#[test]
+fn a_typescript_step_is_judged_by_its_own_changes_and_a_doubt_is_left_to_the_operator() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let mut wrong = Vec::new();
+    for (place, size) in [("field", 0), ("field", 1000), ("row", 0)] {
+        for (nth, (changes, gain, stalls)) in STEPS.into_iter().enumerate() {
+            let (tab, before) =
+                (&format!("tab/{place}{size}-{nth}"), cluster.all_incidents().len());
+            cluster.call(tab, "fill", &size).bytes();
+            cluster.call(tab, "regret", &(place, changes));
+            let seen =
+                (cluster.view::<f64>(tab, "cash", &()), cluster.all_incidents().len() > before);
+            wrong.extend((seen != (gain, stalls)).then(|| format!("{tab}, {changes}: {seen:?}")));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+    assert!(cluster.all_incidents().iter().all(|it| it.failed_undos.len() == 1));
+}
+
+#[test]
+fn a_crank_has_fuel_for_many_typescript_steps_in_a_large_record() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    cluster.call("tab/a", "fill", &1000).bytes();
+    cluster.call("tab/a", "takeSteps", &20).bytes();
 }

@@ -60,7 +60,7 @@ fn a_row_that_is_put_back_gets_nothing_refunded() {
 
 #[test]
 fn a_flattened_hash_map_that_is_written_back_gets_nothing_refunded() {
-    assert_eq!(pay_again("pay_tagged", "pay_tagged"), ("stalled", 0, 1));
+    assert_eq!(pay_again("pay_tagged", "pay_tagged"), CLEAN);
 }
 
 #[test]

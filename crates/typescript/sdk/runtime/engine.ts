@@ -15,6 +15,8 @@ declare const __engine: [
   copyIn: (start: number, copy: ArrayBuffer) => number,
   findLongInteger: (words: number) => number,
   tellCopy: (copy: ArrayBuffer) => void,
+  clone: (value: unknown) => unknown,
+  differs: (one: unknown, other: unknown, path: string[]) => boolean,
 ];
 
 /** For each line of the script, `column:place` for each part of it that is the app's own, with tabs between. */
@@ -51,5 +53,9 @@ export const copyIn = __engine[11];
 export const findLongInteger = __engine[12];
 /** Puts an ask that was copied out of the wire, and has no answer. */
 export const tellCopy = __engine[13];
+/** A copy in depth, or `undefined` for a value with a getter, a function or a cycle in it. */
+export const clone = __engine[14];
+/** Whether two such copies differ, if only in order. It puts the names that lead to the first difference into `path`. */
+export const differs = __engine[15];
 
 export const sourceLines = __sourceLines();

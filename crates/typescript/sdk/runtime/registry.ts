@@ -39,6 +39,7 @@ export interface ActorType {
   /** The same for whether a branch knows that its actor is gone. */
   hasHeardOfDestroy?: () => boolean;
   readonly state: Codec;
+  readonly stateSchema: Exclude<Schema, true>;
   readonly fields: string[];
   readonly tables: string[];
   /** True for each field, and false for each table. */
@@ -116,6 +117,7 @@ export function register(actorClass: Class, description: Description): void {
     isConstructed: description.methods.some((method) => method.use === "creates"),
     escrow: undefined,
     state: compile(state),
+    stateSchema: state,
     fields,
     tables: tables.map((it) => it.name),
     isField: Object.setPrototypeOf(Object.fromEntries([...fields.map((it) => [it, true]), ...tables.map((it) => [it.name, false])]), null),

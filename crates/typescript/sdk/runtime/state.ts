@@ -14,6 +14,7 @@ import { checkPlain, freeze } from "./freeze.ts";
 import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
+import { type Change, copied, Difference, differenceOf } from "./snapshots.ts";
 import { readStored, writeStored } from "./stored.ts";
 import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
 
@@ -164,43 +165,39 @@ function destroyBare(): void {
   destroy();
 }
 
-/** What the fields were at some moment of this crank. Their objects are encoded only if the handler gets one in hand. */
-export interface Snapshot {
-  values: any;
-  bytes?: ArrayBuffer;
-}
+/** What the fields were at some moment of this crank. Their objects are copied only once the handler gets one in hand. */
+export type Snapshot = Record<string, unknown>;
 
-/** Encoding is costly. Beyond so many bytes in a crank, objects are compared only by the engine, which may see a needless change. */
-const SNAPSHOT_BYTES_MAX = 32 << 10;
-let snapshotBytes = 0;
-let unencoded: Snapshot | undefined;
+/** The fields whose objects the handler has in hand, each with its latest copy. */
+let lent: Snapshot | undefined;
+/** Whether those may have changed since. */
+let areCopiesStale = true;
+/** The snapshots of the step under way. */
+let snapshots: Snapshot[] | undefined;
 
-/** Nothing if there are no fields. Only the latest snapshot can be compared. */
+/** Nothing if there are no fields. Whatever has changed in them must have been noted. */
 export function snapshot(): Snapshot | undefined {
   if (standing !== Standing.Live || isOvertaken) return undefined;
-  const taken = (unencoded = { values: Object.assign(Object.create(Object.getPrototypeOf(fields)), fields) });
-  if (isShared) encodeSnapshot();
+  if (areCopiesStale) for (const name in lent) lent[name] = copied(fields[name]);
+  areCopiesStale = false;
+  const taken = { __proto__: null, ...fields, ...lent };
+  (snapshots ??= []).push(taken);
   return taken;
 }
 
-function encodeSnapshot(): void {
-  if (unencoded !== undefined && (snapshotBytes += Math.max(beforeLength, 64)) <= SNAPSHOT_BYTES_MAX) {
-    const start = begin();
-    if (tryWrite(unencoded.values)) unencoded.bytes = cut(start);
-  }
-  unencoded = undefined;
+/** Ends a step. */
+export function dropSnapshots(): void {
+  snapshots = undefined;
 }
 
-/** Whether the fields are certain to have the same values as then. */
-export function isAsIn(before: Snapshot | undefined): boolean {
-  if (before === undefined || standing !== Standing.Live || (isAmbiguous && isAssigned)) return false;
-  if (!isShared) return scene.type.fields.every((name) => Object.is(fields[name], before.values[name]));
-  const start = begin();
-  if (before.bytes === undefined || !tryWrite(fields)) return false;
-  const end = at;
-  const isSame = end - start === before.bytes.byteLength && (paste(before.bytes), same(start, end, end - start) || isReordered(start, end));
-  seek(start);
-  return isSame;
+/** What the changes between these pairs of snapshots come to. */
+export function difference(stretches: Change[]): Difference {
+  if (stretches.length === 0) return Difference.None;
+  if ((isAmbiguous && isAssigned) || stretches.some((it) => it.includes(undefined))) return Difference.Certain;
+  // The usual step is judged at a glance.
+  const [before, after] = stretches[0];
+  const differs = (name: string) => typeof after[name] !== "object" && !Object.is(before[name], after[name]);
+  return stretches.length === 1 && scene.type.fields.some(differs) ? Difference.Certain : differenceOf(scene.type.stateSchema, stretches);
 }
 
 /** Gives a test of whether the fields are still as they are now. Nothing if the handler has not touched them in this crank. */
@@ -215,18 +212,6 @@ export function rememberTouched(): (() => boolean) | undefined {
     seek(start);
     return isSame;
   };
-}
-
-/** Whether the two values at these places in the wire differ only in the order of their members. */
-function isReordered(...starts: number[]): boolean {
-  const [one, other] = starts.map((start) => (seek(start), readStored(scene.type.state, "state", {})));
-  const isEqual = (a: any, b: any): boolean => {
-    if (typeof a !== "object" || typeof b !== "object" || a === null || b === null) return Object.is(a, b);
-    const names = Object.keys(a);
-    const isAlike = Array.isArray(a) === Array.isArray(b) && names.length === Object.keys(b).length;
-    return isAlike && names.every((name) => isEqual(a[name], b[name]));
-  };
-  return isEqual(one, other);
 }
 
 function tryWrite(values: object): boolean {
@@ -255,6 +240,8 @@ export function noteCovered(made?: unknown, register?: (isChanged: boolean) => v
     if (scene.type.tables.length > 0) waive(() => adopt(made));
     hasChanged((fields = made));
     isShared = true;
+    for (const name of scene.type.fields) share(name, made);
+    areCopiesStale = true;
   }
   const isChanged = isMade || (standing === Standing.Live && takeChange());
   try {
@@ -271,14 +258,14 @@ function takeChange(): boolean {
   // A handler that is overtaken has changed nothing, or it would have met a conflict.
   const isChanged = !isOvertaken && ((isShared && hasChanged(fields)) || isSet);
   isSet = false;
+  areCopiesStale ||= isChanged;
   return isChanged;
 }
 
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
   if (isShared) hasChanged(undefined);
-  unencoded = undefined;
-  snapshotBytes = 0;
+  lent = undefined;
   isSet = isAssigned = isShared = hasCoveredChange = hasBareChange = false;
   if (self !== undefined) scene.type.fields.forEach(letGo);
 }
@@ -312,7 +299,7 @@ const WATCH: ProxyHandler<any> = {
     if (!use(name)) return Reflect.set(target, name, value, receiver);
     checkAlive();
     arms?.write(name);
-    share(value);
+    share(name, value);
     isAssigned = true;
     if (isAmbiguous || (!isShared && !Object.is(target[name], value))) isSet = true;
     return Reflect.set(target, name, value);
@@ -323,14 +310,17 @@ const WATCH: ProxyHandler<any> = {
 
 function assumeWrite(): void {
   checkConflict();
-  share(fields);
+  for (const name of scene.type.fields) share(name, fields);
 }
 
-function share(value: unknown): void {
-  if (isShared || typeof value !== "object" || value === null) return;
+/** Precedes the handler's having this value of a field in hand. */
+function share(name: string, value: unknown): void {
+  if (typeof value !== "object" || value === null || name in (lent ??= { __proto__: null })) return;
+  const present = fields[name], copy = (lent[name] = snapshots && copied(present));
+  if (snapshots === undefined) areCopiesStale = true;
+  else for (const taken of snapshots) if (taken[name] === present) taken[name] = copy;
+  if (!isShared) hasChanged(fields);
   isShared = true;
-  encodeSnapshot();
-  hasChanged(fields);
 }
 
 /**
@@ -342,8 +332,8 @@ function use(name: string): boolean {
   if (isField === undefined) return false;
   noteRead();
   if (standing === Standing.Absent) beginIfAbsent();
-  const value = isField && !isShared && fields[name];
-  if (typeof value === "object") share(value);
+  const value = isField && fields[name];
+  if (typeof value === "object") share(name, value);
   return isField;
 }
 

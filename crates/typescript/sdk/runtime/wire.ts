@@ -44,6 +44,7 @@ export const enum Ask {
   EndCondition,
   UndoByHand,
   UndoIfChanged,
+  UndoInDoubt,
 }
 
 /** The glue sets this byte when the engine reads the time. */

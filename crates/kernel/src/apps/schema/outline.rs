@@ -1,6 +1,7 @@
 //! Which members of a stored value its reader would pass over.
 
 mod cbor;
+mod difference;
 mod edit;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,8 @@ use minicbor::data::Type;
 use serde_json::Value;
 
 use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
-pub(crate) use self::cbor::{fingerprints, is_reordered, members, sorted};
+pub(crate) use self::cbor::{fingerprints, members, sorted};
+pub(crate) use self::difference::Difference;
 use super::case::Case;
 use super::spread::spread;
 use super::{Demand, KEYS, STEPS_PER_BYTE, Search, list, notes};
@@ -81,22 +83,6 @@ impl Outline {
         }
         let grafts = rules.keeps_old_writes_exact;
         Self { parts, own_nulls: if grafts { own_nulls } else { BTreeSet::new() }, grafts }
-    }
-
-    /// Whether a value of this schema was only written anew, with the unset fields that an upgrade has added.
-    pub fn adds_only_unset_fields(
-        schema: &str,
-        [before, after]: [&[u8]; 2],
-        rules: &Rules,
-        fuel: &mut u64,
-    ) -> bool {
-        if !cbor::adds_only_nulls(before, after, &|_| true) {
-            return false;
-        }
-        *fuel += crate::api::rules::SCHEMA_BYTE_FUEL * schema.len() as u64;
-        let own_nulls = super::names_with_own_null(schema);
-        cbor::adds_only_nulls(before, after, &|name| !own_nulls.contains(name))
-            && Self::of(schema, 2 * schema.len(), own_nulls, rules).look_alike([before, after])
     }
 
     /// Whether another outline names all the members that this one does.
@@ -244,21 +230,4 @@ pub(super) fn only_container<'a>(cases: &[Case<'a>]) -> Option<Case<'a>> {
 pub(super) fn other_members(schema: &Value) -> impl Iterator<Item = &Value> {
     let patterned = schema["patternProperties"].as_object().into_iter().flat_map(|it| it.values());
     patterned.chain(schema.get("additionalProperties"))
-}
-
-#[test]
-fn a_field_that_is_added_unset_is_no_change_but_a_new_key_is() {
-    use serde_json::json;
-
-    let keys = json!({"type": "object", "additionalProperties": {"type": "null"}});
-    let fields = json!({"memo": {"type": ["string", "null"]}, "keys": keys});
-    let schema = json!({"type": "object", "properties": fields}).to_string();
-    let is_same = |after: Value| {
-        let [before, after] = [json!({"keys": {}}), after].map(|it| crate::parts::to_cbor(&it));
-        let rules = Rules::of(crate::RULES).unwrap();
-        Outline::adds_only_unset_fields(&schema, [&before, &after], rules, &mut 0)
-    };
-    assert!(is_same(json!({"memo": null, "keys": {}})));
-    assert!(!is_same(json!({"memo": "paid", "keys": {}})));
-    assert!(!is_same(json!({"memo": null, "keys": {"memo": null}})));
 }

@@ -78,10 +78,8 @@ export class Pot {
   label?: string;
   marks: Record<string, number> = { a: 0, b: 0 };
   rows = new Table<string, number>();
-  plans = new Table<string, Record<string, number>>();
 
   @method fill(): void {
-    this.plans.set("main", { day: 1, week: 2 });
     this.tries++;
     this.rows.set("row", 0);
   }
@@ -99,8 +97,6 @@ export class Pot {
       if (how === "same") this.rows.set("row", none);
       if (how === "unset") this.label = undefined;
       if (how === "back") this.rows.set("row", this.rows.take("row")!);
-      if (how === "reordered") this.marks = { b: 0, a: 0 };
-      if (how === "reorderedRow") this.plans.set("main", { week: 2, day: 1 });
       if (how === "around") {
         this.coins++;
         ctx.keepOnFailure(() => this.rows.set("note", none));

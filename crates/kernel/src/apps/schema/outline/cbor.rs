@@ -98,52 +98,13 @@ fn fingerprint(from: &mut Decoder<'_>, depth: usize, all: &mut Vec<Hash>) -> Opt
     Some(hash.0.to_vec())
 }
 
-/// Whether two values differ at most in the order of their maps' members, at any depth.
-pub(crate) fn is_reordered(one: &[u8], other: &[u8]) -> bool {
+/// Whether two values may differ only in the order of their maps' members, and in further members of the second that are null.
+pub(super) fn may_be_equal(one: &[u8], other: &[u8]) -> bool {
     let sum = |value: &[u8]| value.iter().map(|it| u64::from(*it).pow(2)).sum::<u64>();
-    let digest = |value| unordered(&mut Decoder::new(value), 0, &|_| false);
-    one == other
-        || one.len() == other.len()
-            && sum(one) == sum(other)
-            && digest(one).is_some_and(|it| Some(it) == digest(other))
-}
-
-/// The same, but for further members of the second that are null, under names for which that says nothing.
-pub(super) fn adds_only_nulls(one: &[u8], other: &[u8], is_mute: &dyn Fn(&str) -> bool) -> bool {
     let nulls = |value: &[u8]| value.iter().filter(|it| **it == NULL).count();
-    let digest = |value| unordered(&mut Decoder::new(value), 0, is_mute);
-    one.len() < other.len()
-        && nulls(one) < nulls(other)
-        && digest(one).is_some_and(|it| Some(it) == digest(other))
-}
-
-fn unordered(
-    from: &mut Decoder<'_>,
-    depth: usize,
-    is_mute: &dyn Fn(&str) -> bool,
-) -> Option<Vec<u8>> {
-    (depth < DEPTH_MAX).then_some(())?;
-    let (mut left, kind) = match from.datatype().ok()? {
-        Type::Map | Type::MapIndef => (from.map().ok()?, Type::Map),
-        Type::Array | Type::ArrayIndef => (from.array().ok()?, Type::Array),
-        _ => return take(from).map(Vec::from),
-    };
-    let mut parts = Vec::new();
-    while has_next(from, &mut left)? {
-        let mut part = unordered(from, depth + 1, is_mute)?;
-        if kind == Type::Map {
-            let value = unordered(from, depth + 1, is_mute)?;
-            if value == [NULL] && name_in(&part).is_some_and(is_mute) {
-                continue;
-            }
-            part.extend(value);
-        }
-        parts.push(part);
-    }
-    if kind == Type::Map {
-        parts.sort_unstable();
-    }
-    join(kind, &parts)
+    let looks_so = one.len() == other.len() && sum(one) == sum(other)
+        || one.len() < other.len() && nulls(one) < nulls(other);
+    looks_so && fingerprints(one).pop().is_some_and(|it| Some(it) == fingerprints(other).pop())
 }
 
 /// A value with the members of its maps sorted.
