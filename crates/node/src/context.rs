@@ -52,7 +52,7 @@ impl Context {
         Self {
             random: rand_core::SeedableRng::seed_from_u64(config.boot ^ config.shard.index as u64),
             routes: Routes::new(&config),
-            kernel_times: KernelTimes::default(),
+            kernel_times: KernelTimes::new(now),
             revocations: Revocations::default(),
             rules: ClusterRules::new(config.rules, now.steady),
             config,

@@ -38,7 +38,6 @@ pub struct Arrival {
 }
 
 /// The time that each kernel's leader last told a door, and when.
-#[derive(Default)]
 pub struct KernelTimes {
     told: FxHashMap<KernelId, (Time, Now)>,
     leaps: Leaps,
@@ -78,6 +77,10 @@ impl Arrival {
 }
 
 impl KernelTimes {
+    pub fn new(now: Now) -> Self {
+        Self { told: Default::default(), leaps: Leaps::new(now) }
+    }
+
     pub fn hear(&mut self, kernel: KernelId, time: Time, now: Now) {
         self.told.insert(kernel, (time, now));
         self.leaps.hear(kernel, time, now);

@@ -145,6 +145,12 @@ impl Moment {
         Self { steady: Instant::now(), wall: SystemTime::now() }
     }
 
+    /// Just before a suspension of this length, which has now ended.
+    #[cfg(test)]
+    pub fn before_suspension(length: Duration) -> Self {
+        Self { steady: Instant::now(), wall: SystemTime::now() - length }
+    }
+
     pub fn elapsed(self) -> Duration {
         Self::now().since(self)
     }

@@ -18,15 +18,27 @@ use tokio::time::Instant;
 use super::key::GivenKey;
 use super::lookup::{Untold, find};
 use super::{ApiState, Pass};
+use crate::absence::Moment;
 
 /// The bytes of the calls that wait for a search, which the node's door does not count yet. An allowance bounds its own.
 static ROOM: Semaphore = Semaphore::const_new(128 << 20);
 /// What such a call takes besides its argument.
 const SEARCH_BYTES: usize = 2 << 10;
 
-/// The kernels that have forgotten no key yet, each with a time until which that is sure to hold.
+/// The kernels that have forgotten no key yet, each with when it was asked and for how long its word is sure to hold.
 #[derive(Default)]
-pub struct YoungKernels(RwLock<BTreeMap<KernelId, Instant>>);
+pub struct YoungKernels(RwLock<BTreeMap<KernelId, (Moment, Duration)>>);
+
+impl YoungKernels {
+    fn insert(&self, kernel: KernelId, asked: Moment, key_window_ms: u64) {
+        let lasts = Duration::from_millis(key_window_ms / 4).min(crank_node::KEYS_WORD_LASTS);
+        self.0.write().insert(kernel, (asked, lasts));
+    }
+
+    fn contains(&self, kernel: KernelId) -> bool {
+        self.0.read().get(&kernel).is_some_and(|(asked, lasts)| asked.elapsed() < *lasts)
+    }
+}
 
 /// A search that must end before its call is passed on.
 pub struct EarlierUse {
@@ -40,8 +52,7 @@ impl EarlierUse {
     /// Gives nothing if the kernel knows all that there is to know of this key.
     pub fn of(api: &ApiState, kernel: KernelId, given: &GivenKey) -> Option<Self> {
         let is_dated = given.key.made_at().is_some();
-        let is_young =
-            || api.young_kernels.0.read().get(&kernel).is_some_and(|until| Instant::now() < *until);
+        let is_young = || api.young_kernels.contains(kernel);
         if given.quoted.is_empty() && (given.is_fresh || is_dated || is_young()) {
             return None;
         }
@@ -75,15 +86,13 @@ impl EarlierUse {
         call: &Request,
         deadline: Instant,
     ) -> Result<bool, Problem> {
-        let (kernel, key, asked) = (self.kernel, call.digest(), Instant::now());
+        let (kernel, key, asked) = (self.kernel, call.digest(), Moment::now());
         let any = RequestId { kernel, batch: BatchIndex(0), key };
         let read =
             Operation::Read(Query::Request(any, call.principal.clone()), Freshness::Linearizable);
-        let latest = match api.inbox.perform(kernel, read, deadline - asked).await {
+        let latest = match api.inbox.perform(kernel, read, deadline - Instant::now()).await {
             Reply::Read(Answer::Request(RequestState::Absent), _) => {
-                let lasts = Duration::from_millis(api.settings.kernel.key_window_ms / 4);
-                let until = asked + lasts.min(crank_node::KEYS_WORD_LASTS);
-                api.young_kernels.0.write().insert(kernel, until);
+                api.young_kernels.insert(kernel, asked, api.settings.kernel.key_window_ms);
                 return Ok(false);
             }
             Reply::Read(Answer::Request(_), _) => return Ok(true),
@@ -121,4 +130,13 @@ fn calls_that_wait_for_a_search_have_a_bound_in_bytes() {
     assert_eq!(take_room(1 << 20).unwrap_err().code, Code::Overloaded);
     drop(held);
     assert!(take_room(1 << 20).is_ok());
+}
+
+#[test]
+fn a_kernels_word_does_not_outlast_a_suspension() {
+    const DAY_MS: u64 = 86_400_000;
+    let young = YoungKernels::default();
+    young.insert(KernelId(0), Moment::now(), DAY_MS);
+    young.insert(KernelId(1), Moment::before_suspension(Duration::from_millis(DAY_MS)), DAY_MS);
+    assert_eq!([0, 1].map(|kernel| young.contains(KernelId(kernel))), [true, false]);
 }

@@ -110,18 +110,25 @@ fn a_repeat_that_waited_at_a_paused_node_has_no_second_effect() {
 #[test]
 fn a_repeat_that_waited_through_a_freeze_which_no_clock_shows_has_no_second_effect() {
     let app = tidewater();
-    let mut stage = Stage::with_a_door(&app, WINDOW_MS);
-    assert!(matches!(stage.ask(DOOR, KERNEL, open("firm/a")), Reply::Finished(_)));
-    stage.world.pause(DOOR.0, true);
-    stage.keep_busy(ms(2 * WINDOW_MS));
-    stage.world.set_clock(DOOR.0, -2 * WINDOW_MS as i64);
-    stage.world.resume(DOOR.0);
-    // The door hears the kernel's time before it comes to the repeat.
-    stage.ask(DOOR, KERNEL, open("firm/b"));
-    let late = stage.ask(DOOR, KERNEL, open("firm/a"));
-    assert!(matches!(late, Reply::Refused(_)), "{late:?}");
-    stage.keep_busy(ms(1_000));
-    stage.world.audit();
+    for waits_at_the_door in [true, false] {
+        let mut stage = Stage::with_a_door(&app, WINDOW_MS);
+        assert!(matches!(stage.ask(DOOR, KERNEL, open("firm/a")), Reply::Finished(_)));
+        stage.world.pause(DOOR.0, true);
+        if waits_at_the_door {
+            stage.world.ask(DOOR.0, KERNEL, open("firm/a"), PATIENCE);
+        }
+        stage.keep_busy(ms(2 * WINDOW_MS));
+        stage.world.set_clock(DOOR.0, -2 * WINDOW_MS as i64);
+        stage.world.resume(DOOR.0);
+        if !waits_at_the_door {
+            // The door hears the kernel's time before it comes to the repeat.
+            stage.ask(DOOR, KERNEL, open("firm/b"));
+            let late = stage.ask(DOOR, KERNEL, open("firm/a"));
+            assert!(matches!(late, Reply::Refused(_)), "{late:?}");
+        }
+        stage.keep_busy(ms(1_000));
+        stage.world.audit();
+    }
 }
 
 #[test]
