@@ -82,6 +82,8 @@ pub struct Events {
 
 #[derive(Debug)]
 struct Stream {
+    /// Where it was opened, and with which token.
+    opened: (Endpoint, Option<hyper::header::HeaderValue>),
     body: Incoming,
     unread: BytesMut,
     /// Whether the node has said that there is no more to come.
@@ -170,7 +172,12 @@ impl Events {
             let is_in_vain = !stream.has_served
                 && !problem.is_of_the_address()
                 && !problem.detail.starts_with(STOPPING);
+            let (node, token) = &stream.opened;
+            let has_new_token = problem.status == 401 && node.authorization() != *token;
             self.stream = None;
+            if has_new_token {
+                continue;
+            }
             if !problem.is_transient() || (is_in_vain && since.elapsed() >= self.client.timeout()) {
                 return Err(problem.into());
             }
@@ -212,6 +219,7 @@ impl Events {
 impl Stream {
     async fn open(node: Endpoint, path: &str, deadline: Instant) -> Result<Self, Problem> {
         let open = async {
+            let opened = (node.clone(), node.authorization());
             let request = node.head(Method::GET, path).body(Empty::<Bytes>::new());
             let request = request.map_err(|error| TransportError::Malformed(error.to_string()))?;
             let (mut sender, connection) = node.dial().await?;
@@ -224,6 +232,7 @@ impl Stream {
                 return Err(Problem::from_body(status, &body));
             }
             Ok(Self {
+                opened,
                 body,
                 unread: BytesMut::new(),
                 is_complete: false,

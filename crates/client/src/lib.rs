@@ -34,6 +34,7 @@ mod credentials;
 mod endpoint;
 mod error;
 mod events;
+mod finite;
 mod gateway;
 mod link;
 mod lists;

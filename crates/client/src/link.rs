@@ -88,6 +88,8 @@ struct Line {
     has_requests_out: AtomicBool,
     /// Why it is down, if the node refused the token or is of another cluster.
     shut_out: Mutex<Option<Problem>>,
+    /// The token that opened the last stream.
+    token: Mutex<Option<header::HeaderValue>>,
     /// Whether anything has arrived since the last tick.
     heard: AtomicBool,
     /// The attempts since anything has arrived.
@@ -119,13 +121,14 @@ impl Shared {
 impl Link {
     pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
         let (pipeline, reached, has_requests_out) = Default::default();
-        let (shut_out, heard, silent, suspect, stranded) = Default::default();
+        let (shut_out, token, heard, silent, suspect, stranded) = Default::default();
         let line = Line {
             endpoint,
             pipeline,
             reached,
             has_requests_out,
             shut_out,
+            token,
             heard,
             unheard_attempts: AtomicU64::new(0),
             silent,
@@ -194,11 +197,16 @@ impl Link {
             Some(pipeline) => pipeline.push(request, deadline),
             None => {
                 let silent = || Problem::unsent(format!("{} does not answer", self.endpoint()));
-                return Err(self.line.shut_out.lock().clone().unwrap_or_else(silent));
+                let refusal = self.line.shut_out.lock().clone();
+                return Err(refusal.filter(|_| !self.line.has_new_token()).unwrap_or_else(silent));
             }
         };
         self.task.get_or_init(|| tokio::spawn(self.line.clone().keep_open()));
-        told.await.unwrap_or_else(|_| Err(self.line.lost("the client gave it up")))
+        let told = told.await.unwrap_or_else(|_| Err(self.line.lost("the client gave it up")));
+        told.map_err(|problem| match problem.status == 401 && self.line.has_new_token() {
+            true => self.line.lost("the token was replaced"),
+            false => problem,
+        })
     }
 }
 
@@ -240,12 +248,17 @@ impl Line {
         self.reached.get().is_some_and(|probe| !probe.is_direct)
     }
 
+    fn has_new_token(&self) -> bool {
+        self.endpoint.authorization() != *self.token.lock()
+    }
+
     fn unsent_bytes_max(&self) -> usize {
         if self.is_proxied() { proxied::UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX }
     }
 
     async fn keep_open(self: Arc<Self>) {
         loop {
+            *self.token.lock() = self.endpoint.authorization();
             // The connection is dropped by the end of this statement, so no line leaves after it.
             let Err(problem) = tokio::select! {
                 biased;
@@ -323,7 +336,7 @@ impl Line {
 
     /// Expires attempts, and ends if the node has fallen silent.
     async fn watch(&self) -> Result<Infallible, Problem> {
-        let (mut alive_at, token) = (Instant::now(), self.endpoint.authorization());
+        let mut alive_at = Instant::now();
         // Counted in ticks, so that a pause of this process is not taken for the node's silence.
         let (mut silence, mut probe_at) = (Duration::ZERO, Instant::now());
         let mut probes = JoinSet::<bool>::new();
@@ -340,7 +353,7 @@ impl Line {
                 () = sleep(TICK) => {}
             }
             // A stream lasts only as long as the token that opened it.
-            if self.endpoint.authorization() != token {
+            if self.has_new_token() {
                 return Err(self.lost("the token was replaced"));
             }
             let now = Instant::now();

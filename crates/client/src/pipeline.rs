@@ -113,6 +113,20 @@ impl Pipeline {
         std::mem::replace(&mut self.unsent, room).into()
     }
 
+    /// Hands over the first lines with their attempts: as many as fit in so many bytes, or else one. None may have been sent.
+    pub fn take_front(&mut self, bytes_max: usize) -> Self {
+        let ends = memchr::memchr_iter(b'\n', &self.unsent).map(|end| end + 1).zip(1u64..);
+        let fitting = ends.take_while(|&(bytes, lines)| lines == 1 || bytes <= bytes_max);
+        let (bytes, lines) = fitting.last().unwrap_or_default();
+        let mut front = std::mem::take(self);
+        self.unsent = front.unsent.split_off(bytes);
+        self.waiting = front.waiting.split_off(lines.saturating_sub(front.first) as usize);
+        (self.first, self.first_deadline) =
+            (front.first.saturating_sub(lines), front.first_deadline);
+        self.trim();
+        front
+    }
+
     /// Passes on the answer to one line, unless its attempt has expired.
     pub fn answer(&mut self, index: u64, told: Told) {
         self.answered += 1;
@@ -232,4 +246,23 @@ fn an_attempt_is_taken_for_lost_if_its_answer_stops_halfway() {
     pipeline.set_in_mid_answer(true);
     pipeline.expire(Instant::now() + ATTEMPT_LIMIT);
     assert!(!pipeline.is_waiting());
+}
+
+#[test]
+fn a_large_line_takes_no_neighbour_beyond_the_size_of_a_body() {
+    let (mut pipeline, now) = (Pipeline::default(), Instant::now());
+    // The first and the third expire before they leave.
+    let told = [(5, 0), (400, 9), (5, 0), (2000, 9), (5, 9), (5, 9)].map(|(bytes, seconds)| {
+        let request = Request::view("t", "i", "v").args(&"x".repeat(bytes)).unwrap();
+        pipeline.push(&request, now + Duration::from_secs(seconds))
+    });
+    pipeline.expire(now);
+    for (body, lines) in [3, 1, 2].into_iter().enumerate() {
+        let mut front = pipeline.take_front(1000);
+        assert_eq!(memchr::memchr_iter(b'\n', &front.take_unsent()).count() as u64, lines);
+        (0..lines).for_each(|it| front.answer(it, Err(Problem::unsent(format!("{body}.{it}")))));
+    }
+    let [_, first, _, rest @ ..] = told.map(|mut it| it.try_recv().unwrap().unwrap_err().detail);
+    assert_eq!((&*first, rest.each_ref().map(|it| &**it)), ("0.1", ["1.0", "2.0", "2.1"]));
+    assert!(!pipeline.is_owed());
 }

@@ -127,9 +127,12 @@ impl Request {
         }
     }
 
-    /// Gives the argument.
+    /// Gives the argument. It fails for an infinity or NaN, which JSON cannot hold.
     pub fn args(mut self, args: &(impl Serialize + ?Sized)) -> serde_json::Result<Self> {
         let mut json = serde_json::to_string(args)?;
+        if json.contains("null") {
+            args.serialize(crate::finite::Finite)?;
+        }
         // Only raw JSON can hold a line break, and only between tokens. It would split our line.
         if json.contains('\n') {
             json = json.replace('\n', " ");
@@ -352,4 +355,18 @@ mod tests {
         let event: crate::Event = serde_json::from_str(event).unwrap();
         assert!(serde_json::to_string(&event).unwrap().contains("a1800a"));
     }
+}
+
+#[test]
+fn an_argument_with_a_float_that_json_cannot_hold_is_refused() {
+    #[derive(Serialize)]
+    enum Order {
+        Limit { price: Option<f64>, steps: Vec<(f32, Option<u128>)> },
+    }
+    let is_taken = |price, step| {
+        let order = Order::Limit { price, steps: vec![(step, None), (1.0, Some(1))] };
+        Request::call("card", "a", "set_limit").args(&order).is_ok()
+    };
+    assert!(is_taken(Some(2.5), 0.5) && is_taken(None, 0.5));
+    assert!(!is_taken(Some(f64::NAN), 0.5) && !is_taken(None, f32::NEG_INFINITY));
 }

@@ -19,7 +19,7 @@ use super::{Line, TICK};
 use crate::api::Problem;
 use crate::pipeline::{Pipeline, Told};
 
-/// Lines that may gather for one request. By default, nginx takes a body of 1 MiB.
+/// Lines that may gather for one request. Only a single line makes a larger one. By default, nginx takes a body of 1 MiB.
 pub const UNSENT_BYTES_MAX: usize = 512 << 10;
 /// Requests under way. Each holds 65 places of its principal's allowance, which has at least 4,096.
 const REQUESTS_MAX: usize = 32;
@@ -37,7 +37,8 @@ pub async fn send(line: &Arc<Line>) -> Result<Infallible, Problem> {
             Some(ended) = requests.join_next() => idle.extend(ended.ok().flatten()),
             () = gathered, if requests.len() < REQUESTS_MAX => {
                 let connection = connect(line, &mut idle).await?;
-                requests.spawn(post(line.clone(), connection, line.with_pipeline(std::mem::take)));
+                let lines = line.with_pipeline(|it| it.take_front(UNSENT_BYTES_MAX));
+                requests.spawn(post(line.clone(), connection, lines));
             }
         }
     }

@@ -10,6 +10,7 @@ use crank_harness::Cluster;
 use serde_json::json;
 
 use super::{Stream, Token, balance_of, open_market, refusal, start};
+use crate::events::{perform, puppets};
 use crate::stage::{Act, body, crank};
 
 const SETTLE: (Method, &str) = (Method::POST, "/v1/actors/contract/ab/settle");
@@ -234,4 +235,30 @@ fn a_node_that_is_alone_for_its_whole_lease_honours_no_token() {
     assert_eq!(answers(&mut cluster, "--map-lease"), 503);
     cluster.restart(&[2]).unwrap();
     assert_eq!(answers(&mut cluster, "principal"), 200);
+}
+
+#[test]
+fn a_client_with_a_new_token_hears_nothing_of_the_old_one() {
+    let mut cluster = puppets(1, 1).shape(1, 1, 1).flags(["--secure"]).start().unwrap();
+    let [old, new] = [(); 2].map(|()| Token::new(&cluster, "--principal ada --scope */*/*"));
+    let ca_cert = cluster.credentials().ca_cert.clone();
+    let credentials = Credentials::new(Some(&old.text), ca_cert.as_deref()).unwrap();
+    let config = Config::new(&cluster.urls()).unwrap().timeout(crank_harness::PATIENCE);
+    let connect = Client::connect(config.credentials(&credentials));
+    let client = cluster.with_client(async |_| connect.await).unwrap();
+    let emit = |cluster: &Cluster| {
+        let call = perform("p", json!([{"Emit": "news"}]));
+        cluster.with_client(async |_| client.send(&call).await).err().map(|it| it.problem.code)
+    };
+    let mut feed = client.feed("puppet", "p");
+    let mut hear = |cluster: &Cluster| {
+        cluster.with_client(async |_| feed.next().await).err().map(|it| it.problem.code)
+    };
+    assert_eq!([emit(&cluster), hear(&cluster)], [None, None]);
+    crank(&cluster, &["token", "revoke", &old.id]);
+    assert_eq!(cluster.wait_for("a refusal", emit).unwrap(), "token_revoked");
+    credentials.set_token(&new.text).unwrap();
+    let emitted = emit(&cluster);
+    cluster.send(&perform("p", json!([{"Emit": "news"}]))).unwrap();
+    assert_eq!([emitted, hear(&cluster)], [None, None]);
 }
