@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::answer::interpret;
 use super::consents::Consents;
 use super::error::ApiError;
+use super::guard::STREAM_PLACES;
 use super::{ApiState, Pass};
 
 const CBOR_NULL: &[u8] = &[0xf6];
@@ -23,7 +24,7 @@ const CBOR_NULL: &[u8] = &[0xf6];
 const CBOR_NOTHING: [&[u8]; 2] = [CBOR_NULL, &[0xf7]];
 const CBOR_TRUE: &[u8] = &[0xf5];
 /// A stream holds places for so many reads.
-const READS_AT_ONCE: usize = 64;
+const READS_AT_ONCE: usize = STREAM_PLACES as usize;
 
 /// What actors have said about the client of one stream. A verdict holds only for the events that were emitted before it was
 /// asked for. But an actor that has been destroyed cannot be asked again, so its last consent stands.

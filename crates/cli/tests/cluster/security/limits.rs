@@ -7,6 +7,8 @@ use crank_harness::Cluster;
 use serde_json::json;
 
 use super::{Stream, Token, balance_of, connect, dial, open_market, refusal, start};
+use crate::events::puppets;
+use crate::stage::CALM;
 
 #[test]
 fn a_principal_is_held_to_its_rate_whatever_tokens_it_uses_and_no_one_else_is() {
@@ -132,4 +134,22 @@ fn a_principal_can_add_only_so_much_to_the_history_with_large_calls() {
     assert_eq!(token.get(&cluster, 1, "/v1/actors/firm/a/balance").status, 200);
     let other = open(&Token::of_firm(&cluster, "b", ""), "b");
     assert!(!String::from_utf8_lossy(&other.body).contains("history"));
+}
+
+#[test]
+fn a_principal_can_follow_a_stream_on_nearly_each_of_its_connections_and_still_call() {
+    let cluster = puppets(1, 1).shape(1, 1, 1).flags(["--secure"]).flags(CALM).start().unwrap();
+    let token = Token::new(&cluster, "--principal broker --scope */*/* --rate 5000");
+    let open = |path| {
+        let (mut stream, mut status) = (connect(&cluster, 1), [0; 12]);
+        let head = format!("GET /v1/{path} HTTP/1.1\r\nhost: node");
+        write!(stream, "{head}\r\nauthorization: Bearer {}\r\n\r\n", token.text).unwrap();
+        stream.read_exact(&mut status).unwrap();
+        (&status == b"HTTP/1.1 200").then_some(stream)
+    };
+    let paths = ["events?kernel=0", "feeds/puppet/p"].into_iter().cycle().take(250);
+    let streams: Vec<_> = paths.map_while(open).collect();
+    assert_eq!(streams.len(), 250);
+    let call = (Method::POST, "/v1/actors/puppet/p/perform");
+    assert_eq!(token.send(&cluster, 1, call, "[]").status, 200);
 }

@@ -27,9 +27,8 @@ use self::frame::Frame;
 use self::stream::EVENT_STREAM;
 pub use self::tail::Tails;
 use self::tail::{Page, Tail};
-use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
-use super::guard::{Outbox, Places, weight};
+use super::guard::{Outbox, Places, STREAM_PLACES};
 use super::readership::Readership;
 use super::route::{Route, number, text};
 use super::{ApiState, Pass, Shared};
@@ -105,7 +104,7 @@ async fn open(
         })?),
     };
     let mut places = Places::default();
-    pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
+    pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
     let first = Page::read(&api, kernel, since, Freshness::Linearizable).await?;
 
     let told = match since {

@@ -26,11 +26,10 @@ pub use self::frontier::Frontier;
 pub use self::hub::Hub;
 use self::hub::Subscription;
 use self::reader::{Frame, Reader};
-use super::body::JSON_BYTES_MAX;
 use super::error::ApiError;
 use super::events::frame;
 use super::events::stream::{self, EVENT_STREAM};
-use super::guard::{Outbox, Places, weight};
+use super::guard::{Outbox, Places, STREAM_PLACES};
 use super::readership::Readership;
 use super::route::{Route, text};
 use super::{ApiState, Pass, Shared};
@@ -97,7 +96,7 @@ async fn open(
     let given = given.map_err(|error| Problem::new(Code::BadCursor, error.to_string()))?;
     api.kernel_of_named(&actor).await?;
     let mut places = Places::default();
-    pass.allowance().charge(0, weight(JSON_BYTES_MAX), &mut places)?;
+    pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
     Readership::require(&api, &pass, &actor).await?;
 
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;

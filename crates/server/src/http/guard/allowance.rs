@@ -32,6 +32,8 @@ const PLACES_MIN: u32 = 4096;
 /// node, and some have large answers.
 const SURVEYS_PER_SECOND: u32 = 100;
 const CONNECTIONS_MAX: u32 = 256;
+/// What an open stream of events holds. With one on each connection, there are still places for calls.
+pub const STREAM_PLACES: u32 = PLACES_MIN / CONNECTIONS_MAX - 2;
 /// Refusals and the like that may wait for a principal to read them: all that two connections can ask.
 const UNPAID_MAX: u32 = 8192;
 /// Answers that may wait for a principal to read them, or for one connection of someone who has no allowance.

@@ -27,7 +27,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use self::allowance::{Account, Allowance};
-pub use self::allowance::{Places, SMALL_ANSWER_BYTES, weight};
+pub use self::allowance::{Places, SMALL_ANSWER_BYTES, STREAM_PLACES, weight};
 pub use self::outbox::Outbox;
 pub use self::pass::Pass;
 pub use self::unread::UNREAD;

@@ -182,3 +182,27 @@ impl<State: Sync> FromRequestParts<State> for Pass {
         Ok(request.extensions.get::<Self>().expect("its route needs a token").clone())
     }
 }
+
+#[test]
+fn work_under_way_blames_a_token_only_if_that_has_ended() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("map-confirmed"), "0").unwrap();
+    let verdict = |expires_s, lease| {
+        let grant = serde_json::json!({
+            "jti": "0123456789abcdef", "sub": "ada", "role": "client", "scopes": [], "issued_ms": 0,
+            "exp": expires_s,
+        });
+        let (name, peer, url, zone, release) = Default::default();
+        let charter =
+            crank_control::Charter { name, id: 7, kernel: crank_kernel::Settings::new(1) };
+        let founder = crank_control::Profile { peer, url, zone, release, rules: 1 };
+        let maps = watch::channel(Arc::new(Map::found(charter, vec![founder], 1))).1;
+        let lease = Arc::new(Lease::load(folder.path(), lease));
+        let grant = serde_json::from_value(grant).unwrap();
+        Pass::new(grant, Allowance::new(None), (maps, lease)).recheck().map_err(|it| it.code)
+    };
+    let [minute, ages] = [60, u32::MAX.into()].map(Duration::from_secs);
+    assert_eq!(verdict(u32::MAX, ages), Ok(()));
+    assert_eq!(verdict(u32::MAX, minute), Err(Code::Unavailable));
+    assert_eq!(verdict(1, minute), Err(Code::Forbidden));
+}
