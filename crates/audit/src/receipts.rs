@@ -15,7 +15,7 @@ use serde_json::value::RawValue;
 use crate::cursor::Cursor;
 use crate::index::Text;
 use crate::sweep::{Leg, Stint};
-use crate::{Auditor, Export, Finding, Json};
+use crate::{Auditor, Export, Finding, History, Json};
 
 /// What an answer says of the history. So does each kernel's end in the report of an earlier export.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -103,6 +103,13 @@ impl<'a> Checklist<'a> {
         for (&(kernel, batch), places) in unchecked {
             let outline = outlines.entry(kernel).or_insert_with(|| auditor.history.outline(kernel));
             let outline = match outline {
+                Ok(outline) if (BatchIndex(1)..=outline.seam).contains(&batch) => {
+                    for &place in places {
+                        let checked = self.receipts[place].check_conversion(auditor, outline.seam);
+                        _ = self.results[place].set(checked);
+                    }
+                    continue;
+                }
                 Ok(outline) if outline.span(batch).is_some() => outline,
                 Ok(outline) => {
                     let words =
@@ -154,6 +161,29 @@ impl Receipt {
     /// Whether it is of a batch from before an upgrade, which only the earlier program can check.
     pub fn is_earlier(&self, export: &Export) -> bool {
         (BatchIndex(1)..=export.seam(self.kernel)).contains(&self.batch)
+            && !self.is_of_conversion(export)
+    }
+
+    /// The last batch before an upgrade has a second hash, from after the conversion. An export that ends there reports that.
+    fn is_of_conversion(&self, export: &Export) -> bool {
+        let recorded = || {
+            let span = export.outline(self.kernel).ok()?.span(self.batch)?;
+            export.segment(self.kernel, span).ok()?.hash(self.batch).ok()?
+        };
+        self.batch == export.seam(self.kernel)
+            && self.request.is_none()
+            && recorded() == Some(self.hash.0)
+    }
+
+    /// Checks one of a batch that is not after the seam, by converting again.
+    fn check_conversion(&self, auditor: &Auditor<'_>, seam: BatchIndex) -> Checked {
+        let finding = |words| Finding::in_index(self.kernel, self.batch, words);
+        if self.batch < seam {
+            let words = "a receipt from before the upgrade needs `crank history verify`";
+            return Err(finding(words.to_owned()));
+        }
+        let (converted, _) = auditor.history.first_state(self.kernel, auditor.sandbox)?;
+        self.check(converted.hash(), |_| None).map_err(finding)
     }
 
     /// `outcome_of` says whether the batch saved or ended a request, and how it ended if it did.

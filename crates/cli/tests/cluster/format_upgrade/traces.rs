@@ -4,7 +4,7 @@ use crank_client::api::Outcome;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use super::{new_setup, old_setup, passes, upgrade, with_old};
+use super::{fails, new_setup, old_setup, passes, upgrade, with_old};
 use crate::events::perform;
 use crate::stage::crank;
 
@@ -42,4 +42,28 @@ fn an_earlier_request_is_found_by_its_key_with_its_later_repair_or_cancel() {
     std::fs::write(&receipts, json!(cancelled.problem).to_string()).unwrap();
     let replay = passes(with_old(&new, &["replay"]).arg(&export).arg("--receipts").arg(receipts));
     assert_eq!(replay["receipts"], 1, "a client's failure is a receipt");
+}
+
+#[test]
+fn the_end_of_an_export_is_a_receipt_even_if_it_lies_at_the_upgrade() {
+    let old = old_setup("probe", 1, 1).start().unwrap();
+    let [export, converted, file] =
+        ["export", "converted", "receipts"].map(|name| old.folder().join(name));
+    crank(&old, &["history", "export", export.to_str().unwrap()]);
+    passes(&mut upgrade(&old, &export, &converted));
+    let [before, after] = [&export, &converted].map(|folder| {
+        let index = std::fs::read(folder.join("index.json")).unwrap();
+        let index: Value = crank_storage::envelope::unwrap_json(&index).unwrap();
+        let end = &index["kernels"][0];
+        json!({"kernel": 0, "batch": end["batch"], "hash": end["hash"]})
+    });
+    for words in [&["replay"][..], &["history", "verify"]] {
+        let mut check = with_old(&old, words);
+        check.arg(&converted).arg("--receipts").arg(&file);
+        std::fs::write(&file, format!("{before}\n{after}")).unwrap();
+        assert_eq!(passes(&mut check)["receipts"], 2);
+        let forged = json!({"kernel": 0, "batch": after["batch"], "hash": "0".repeat(64)});
+        std::fs::write(&file, forged.to_string()).unwrap();
+        fails(&mut check, "a receipt has hash");
+    }
 }
