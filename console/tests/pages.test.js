@@ -240,6 +240,36 @@ test("a dead letter is discarded, and a stalled task is mended and closed", asyn
   assert.deepEqual(accepted, ["retry"]);
 });
 
+test("a stalled task shows its open holds, and each remedy says what becomes of them", async () => {
+  await cluster.call("puppet/a", "perform", [{ Call: ["b", [{ Add: -5 }]] }, "Panic"], {
+    mayFail: true,
+  });
+  await visit(browser, `${cluster.url(1)}/#/incidents`, async (page) => {
+    // A puppet has no escrow, so its hold is made up.
+    await page.route("**/stalled*", async (route) => {
+      const text = await (await route.fetch()).text();
+      const body = text.replace('"holds":[]', '"holds":[{"cents":-70}]');
+      await route.fulfill({ contentType: "application/json", body });
+    });
+    await page.reload();
+    const [stalled, dialog] = [panel(page, "Stalled tasks"), page.getByRole("dialog")];
+    await shows(stalled, /Open holds.*cents.*-70/s);
+    for (const [name, words] of [
+      ["Succeed", "holds are committed"],
+      ["Fail", "holds are released"],
+      ["Discard", "holds are released"],
+    ]) {
+      await stalled.getByRole("button", { name }).click();
+      await shows(dialog, words);
+      if (name === "Discard") await dialog.getByRole("button", { name }).click();
+      else await page.keyboard.press("Escape");
+      await dialog.waitFor({ state: "detached" });
+    }
+    await shows(stalled, "No task has stalled");
+    await page.unrouteAll({ behavior: "wait" });
+  });
+});
+
 test("a paused vat is resumed, and an upgrade is rolled back", async () => {
   await cluster.crank(["vat", "pause", buyer, "--note", "default declared"]);
   await cluster.crank(["deploy", app("tidewater-next")]);

@@ -121,6 +121,7 @@ export interface Incident {
   request: string | null;
   failed_undos: Invocation[];
   unsent_undos: Invocation[];
+  holds: Json[];
   repairs: {
     principal: string;
     invocation: Invocation;

@@ -7,7 +7,7 @@ import { post } from "../api/client";
 import { INCIDENTS_MAX, useIncidents } from "../cluster/watch";
 import { Field, Note, Order } from "../parts/Order";
 import { Empty, Facts, Loaded, Needs, Panel } from "../parts/Panel";
-import { Actor, Invoked } from "../parts/Value";
+import { Actor, Invoked, Line } from "../parts/Value";
 import { splitActor, to } from "../places";
 import { count, moment, named, plain, sentence } from "../words";
 import { checked } from "./form";
@@ -83,6 +83,8 @@ function List(props: { incidents: Incident[]; isStalled?: boolean; empty: string
 function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
   const { again } = useIncidents();
   const { kernel, batch, position } = of.delivery;
+  const ofHolds = (fate: string) => (of.holds.length > 0 ? ` Its open holds are ${fate}.` : "");
+  const released = ofHolds("released, so their amounts can be spent again");
   const remedy = (
     verb: string,
     json: (fields: Record<string, string>) => string,
@@ -147,18 +149,24 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
               {remedy(
                 "Succeed",
                 ({ result }) => `{"succeed":${checked(result, "the result")}}`,
-                "It is closed, and its client is given this result. Balance the books first.",
+                "It is closed, and its client is given this result. Balance the books first." +
+                  ofHolds("committed"),
                 <Field name="result" label="Result" hint="JSON" required />,
               )}
               {remedy(
                 "Fail",
                 ({ reason }) => JSON.stringify({ fail: reason }),
-                "It is closed, and its client is told that it left no effect. Make that true first.",
+                "It is closed, and its client is told that it left no effect. Make that true first." +
+                  released,
                 <Field name="reason" label="Reason" required />,
               )}
             </>
           )}
-          {remedy("Discard", () => '"discard"', "It is closed for good, and nothing more is done.")}
+          {remedy(
+            "Discard",
+            () => '"discard"',
+            `It is closed for good.${released || " No other change is made."}`,
+          )}
         </div>
       </div>
       <Facts
@@ -168,6 +176,14 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
           From: of.sender && <Actor name={of.sender} />,
           "Failed undos": listCalls(of.failed_undos),
           "Unsent undos": listCalls(of.unsent_undos),
+          "Open holds":
+            of.holds.length === 0
+              ? undefined
+              : of.holds.map((changes) => (
+                  <div>
+                    <Line of={changes} />
+                  </div>
+                )),
           Repairs:
             of.repairs[0] &&
             of.repairs.map(({ invocation, principal, ended }) => (
