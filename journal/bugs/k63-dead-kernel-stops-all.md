@@ -1,27 +1,34 @@
-# One dead kernel stops all feeds, closes and deploys
+# While one kernel is dead, all feeds wait
 
-**Open.** An independent check of feeds and closes found it, and no fix has landed. [Its reproduction](../../checks/known-bugs/tests/feeds/k63-dead-kernel-stops-all.py) is expected to fail.
+**Fixed in part.** An independent check of feeds and closes found it (K63). What did not need the dead kernel now goes on. Feeds need it, as long as they keep their promises.
 
-K63. One kernel is down. Two firms on the other kernel go on trading, but hear nothing of it: a feed that is followed stays silent or
-ends with 503, and a new one gets 503. So do closes, deploys and a split firm's balance.
+## Refusals that outlived their kernel
 
-Promise: the brief asks only that messages *to* an unreachable kernel wait (B11). D137 for feeds.
-Takes: one kernel without a majority, on which none of the actors lives.
-Cause: crates/index/src/merge.rs, `advance`, gives out an event only when every kernel has passed its time.
-Control: the same steps with all kernels up.
+A kernel that has too many of one method's messages or dead letters has all kernels refuse that method. If it then died, that stood until it was back, even for calls that would never have reached it.
 
-## Why each needs the dead kernel
+Under rules 3, a kernel that refuses a call on a peer's word also pings that peer. If that goes unanswered for five seconds, the word lapses until the peer answers again. Calls that do need the dead kernel are still bounded by the queues in which their messages wait.
+The test is `a_kernel_has_calls_refused_elsewhere_only_while_it_answers`. Without the fix, its call was still refused a minute after the cut. It costs one frame for each round trip while calls are being refused.
 
-A feed now ends with 503 in this case, and a client's loop [fails after its timeout](event-loops-ignore-their-timeout.md). No answer is wrong.
+`dead_kernels.rs` shows on real nodes that calls, reads, look-ups, cancels, pauses and a kernel's own events go on, even at a node that has restarted since.
+
+## What needs the dead kernel
+
+Each of these gets 503, and no answer is wrong.
 
 | What stops | Why |
 |---|---|
-| Feeds | Any kernel may address an event to any feed. Take two runs that differ only in whether the dead kernel confirmed one more event, which a reader at a dead node got. The living nodes see the same in both. If they go on, then in one run two readers have different orders, or one has a gap, against D137 |
 | A close | It must show that kernel's accounts, and that no trade is open there |
 | A split firm's total | A part of it is in the branch there |
 | A split or a merge | It gives that branch its share, or takes it back |
 | A deploy | That kernel's state and tasks must be checked against the new code, or it could come back unable to run what the others send it |
-| Calls that it had asked to be refused | Their earlier messages fill its memory, and only it can say that they have gone |
+| A feed | Any kernel may address an event to any feed |
 
-Feeds could go on if each event were first sent to its recipient's kernel, and ordered by that log. That changes every cursor and the format, and costs each trade two more messages. It was not built.
-[A kernel's own events](../../docs/guide/feeds.md#a-kernels-events), calls, reads and look-ups need only their own kernels.
+## Why a feed cannot go on
+
+Take two runs that differ only in whether the dead kernel confirmed one more event for this feed, which a reader at one of its nodes got. The living nodes see the same in both.
+If they give out a later event, then in one run two readers have different orders, or one has a gap, against D137. If they end a `follow=false` with `: end`, then in one run it lacks a confirmed event, against N118.
+
+The only way out is that no event counts until its recipient's kernel has it. N118 would then hold back every call's answer for that hop, and a call would fail to end because a recipient's kernel is dead.
+It would also void every stored cursor, and send a third of all trades to the largest firm's home, [which splitting exists to prevent](../feeds-and-look-ups.md#where-the-outcomes-come-from). It was not built.
+
+`a_feed_goes_on_beside_a_dead_kernel` and [the reproduction](../../checks/known-bugs/tests/feeds/k63-dead-kernel-stops-all.py) are expected to fail.

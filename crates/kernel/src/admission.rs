@@ -9,3 +9,4 @@ pub mod keys;
 pub mod limits;
 pub mod silence;
 pub mod usage;
+pub mod waits;

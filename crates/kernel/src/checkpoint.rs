@@ -104,6 +104,7 @@ pub(crate) enum Section {
     AsideReasons = 141,
     RowsInHand = 142,
     RowsInHandWeights = 143,
+    Waits = 160,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

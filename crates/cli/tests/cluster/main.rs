@@ -21,6 +21,7 @@ mod code_cache;
 mod combined_reads;
 mod compile_bombs;
 mod crashes;
+mod dead_kernels;
 mod deploys;
 mod disaster;
 mod divergence;

@@ -141,11 +141,11 @@ impl Backpressure {
         (self.heard.len() > 0).then(|| Trail::of(kernel, request))
     }
 
-    /// Whether a request is like one that has fed a queue which is still full.
-    pub fn is_blamed(&self, Trail { principal, actor, argument, .. }: Trail) -> bool {
-        [principal, actor, argument].into_iter().map(Some).any(|likeness| {
-            let mut from = self.heard.range((likeness, KernelId(0), Queue::Vat(VatId(0)))..);
-            from.next().is_some_and(|((found, ..), ())| *found == likeness)
+    /// The kernels on which a request like this one has fed a queue that is still full.
+    pub fn blamers(&self, trail: Trail) -> impl Iterator<Item = KernelId> {
+        [trail.principal, trail.actor, trail.argument].into_iter().map(Some).flat_map(|likeness| {
+            let from = self.heard.range((likeness, KernelId(0), Queue::Vat(VatId(0)))..);
+            from.map_while(move |((found, teller, _), ())| (*found == likeness).then_some(*teller))
         })
     }
 }

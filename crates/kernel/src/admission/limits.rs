@@ -59,24 +59,39 @@ impl PeerLimits {
         set.fold(self.first_result_bytes.min(own), u64::min)
     }
 
-    /// Why some kernel, which may be this one, wants no more requests like this.
-    pub fn refusal(&self, own: KernelId, account: Account) -> Option<Problem> {
-        let all = || self.heard.range(..).chain([(&own, self.own())]);
-        if all().any(|(_, limits)| limits.backlogged[0].contains(account)) {
+    /// Which of the heeded kernels, this one among them, wants no more requests like this, and why.
+    pub fn refusal(
+        &self,
+        own: KernelId,
+        account: Account,
+        heeds: impl Fn(KernelId) -> bool,
+    ) -> Option<(KernelId, Problem)> {
+        let teller = |culprits| self.tellers(own, account, culprits).find(|&kernel| heeds(kernel));
+        if let Some(kernel) = teller(|limits| &limits.backlogged[0]) {
             let detail = "too many messages of requests like this one wait; try again shortly";
-            return Some(Problem::new(Code::Overloaded, detail));
+            return Some((kernel, Problem::new(Code::Overloaded, detail)));
         }
-        let (kernel, _) = all().find(|(_, limits)| limits.refused.contains(account))?;
+        let kernel = teller(|limits| &limits.refused)?;
         let detail = format!(
             "this principal's calls of this method have left too many dead letters on kernel {kernel}; \
              an operator must retry or discard some"
         );
-        Some(Problem::new(Code::Overloaded, detail))
+        Some((kernel, Problem::new(Code::Overloaded, detail)))
     }
 
-    pub fn stop_letters(&self, account: Account) -> bool {
-        let mut all = self.heard.range(..).map(|(_, limits)| limits).chain([self.own()]);
-        all.any(|limits| limits.stopped.contains(account))
+    /// The kernels on which such calls have left far too many dead letters.
+    pub fn stop_letters(&self, own: KernelId, account: Account) -> impl Iterator<Item = KernelId> {
+        self.tellers(own, account, |limits| &limits.stopped)
+    }
+
+    fn tellers(
+        &self,
+        own: KernelId,
+        account: Account,
+        culprits: fn(&Limits) -> &Culprits,
+    ) -> impl Iterator<Item = KernelId> {
+        let all = self.heard.range(..).map(|(peer, it)| (*peer, it)).chain([(own, self.own())]);
+        all.filter(move |(_, limits)| culprits(limits).contains(account)).map(|(kernel, _)| kernel)
     }
 
     /// False only if no account's messages are stopped, for any kernel.

@@ -71,6 +71,8 @@ pub(crate) struct Rules {
     pub shares_fetches: bool,
     /// A timer or a sleep that sends little does not wait for a flood that is being delivered.
     pub rings_beside_floods: bool,
+    /// Calls are not refused on the word of a peer that no longer answers.
+    pub lets_refusals_lapse: bool,
     /// Each feed's copy of an event is paid for in full, with its names.
     pub charges_whole_events: bool,
 
@@ -112,6 +114,7 @@ impl Rules {
             bounds_old_repeats: version >= 3,
             shares_fetches: version >= 3,
             rings_beside_floods: version >= 3,
+            lets_refusals_lapse: version >= 3,
             charges_whole_events: version >= 3,
 
             guards_feeds: version >= 3,
@@ -151,6 +154,8 @@ pub(crate) const SUSPECT_BATCHES: u64 = 256;
 pub const DRAIN_TIME_MS: u64 = 200;
 /// A peer that has acknowledged nothing for this long is [silent](crate::admission::silence). It is more than any round trip.
 pub(crate) const SILENCE_MS: u64 = 2 * DRAIN_TIME_MS;
+/// A peer or a vat that was [waited for](crate::admission::waits) so long counts as stopped. One that is only overloaded should be quicker.
+pub(crate) const LAPSE_MS: u64 = 5_000;
 /// All kernels together may then have one window waiting for it, but each at least so many messages.
 pub(crate) const SILENT_CREDITS_MIN: u64 = 64;
 /// However slow a queue is, so many may wait for their turn. A stall of its kernel must not shut out a trickle.

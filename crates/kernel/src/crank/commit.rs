@@ -24,7 +24,7 @@ use crate::messages::message::{Handle, Handover, Manner, Start, Verdict, Waiter}
 use crate::parts::rows::is_garbled_silently;
 use crate::tasks::effects::Effects;
 use crate::tasks::task::{Phase, Task, Wait, open_start};
-use crate::{ActorId, Alarm, Code, Fault, Problem, Write};
+use crate::{ActorId, Alarm, Fault, Problem, Write};
 
 /// A handler's run, whose effects are still provisional.
 pub(crate) struct Run<'a> {
@@ -111,21 +111,14 @@ impl Crank<'_> {
 
     /// Whether the run that has just ended would leave work behind for a principal that has too much of it, or of a
     /// kind that ends up in a full queue.
-    pub fn over_quota(&self, task: &Task, run: &Run<'_>) -> Option<Problem> {
+    pub fn over_quota(&mut self, task: &Task, run: &Run<'_>) -> Option<Problem> {
         let Effects { messages, alarms, forwarded_to, .. } = &self.work.effects;
         let leaves_work = !matches!(run.end, Ok(None))
             || !messages.is_empty()
             || forwarded_to.is_some()
             || alarms.iter().any(|(_, alarm)| alarm.is_some());
-        let account = task.origin.account;
-        let messages = || self.state.refusal_for_messages(account);
-        let is_blamed =
-            task.origin.trail.is_some_and(|it| self.state.mail.backpressure.is_blamed(it));
-        let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \
-                      try again shortly";
-        let blamed = || is_blamed.then(|| Problem::new(Code::Overloaded, detail));
-        leaves_work
-            .then(|| self.state.refusal_for_tasks(task.origin).or_else(messages).or_else(blamed))?
+        let origin = leaves_work.then_some(task.origin)?;
+        self.state.refusal_for_tasks(origin).or_else(|| self.state.refusal_for_messages(origin))
     }
 
     /// Whether the run that has just ended would feed something that is over its limit.

@@ -36,6 +36,7 @@ use crate::admission::backpressure::{self, Backpressure};
 use crate::admission::credits::Credits;
 use crate::admission::limits::Culprits;
 use crate::admission::silence::Silence;
+use crate::admission::waits::Waits;
 use crate::api::slots::Slots;
 use crate::checkpoint::Saved;
 use crate::collections::lookup::Lookup;
@@ -72,6 +73,7 @@ pub(crate) struct Mail {
     pub streams: Streams,
     credits: Credits,
     silence: Silence,
+    waits: Waits,
     pub backpressure: Backpressure,
     /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
     unsettled: Lookup<VatId, u64>,
@@ -122,6 +124,7 @@ impl Mail {
             streams: Streams::restore(id, slots, saved)?,
             credits: Credits::restore(saved)?,
             silence: Silence::restore(saved)?,
+            waits: Waits::restore(saved)?,
             backpressure: Backpressure::restore(saved)?,
             unsettled: unsettled.into_iter().collect(),
             backlog,

@@ -1,9 +1,9 @@
 //! When too many messages wait on a kernel, those who add to them are refused or put off. Only one that adds much, and cannot wait, fails.
 
-use crank_kernel::{Command, InFlight, InFlightKind, Request};
+use crank_kernel::{Command, InFlight, InFlightKind, Input, KernelId, Request, Vat};
 use probe_actors::Step::*;
 
-use crate::cluster::{Cluster, Ticket, encode};
+use crate::cluster::{Cluster, Ticket, actor, encode};
 use crate::network::Weather::Calm;
 
 const MB: usize = 1_000_000;
@@ -148,4 +148,62 @@ fn a_timer_ends_a_flood_that_goes_on_until_it_runs() {
         (0..3).for_each(|_| cluster.step());
     }
     assert_eq!(cluster.count("looper"), 1, "the timer still waits");
+}
+
+/// Lets so many seconds pass, with a few batches in each. Unlike `pass_time`, it does not wait until all is delivered.
+fn run_for(cluster: &mut Cluster, seconds: u64) {
+    for _ in 0..seconds {
+        cluster.time.0 += 1000;
+        (0..6).for_each(|_| cluster.step());
+    }
+}
+
+#[test]
+fn a_timer_waits_for_a_flood_between_kernels_only_while_that_stands_still() {
+    let mut cluster = cluster(2);
+    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "player"));
+    let counter = cluster.id_on(0, "puppet", "counter");
+    (0..600).for_each(|_| _ = cluster.begin(&near, &[Sleep(DAY_MS), Volley(far.clone(), MB)]));
+    let ring = |days: u64| After(days * DAY_MS, vec![Add(1), Send(far.clone(), vec![])]);
+    cluster.tell(&near, &[Send(counter.clone(), [2, 3, 4, 5, 6, 7].map(ring).into())]);
+    cluster.drain();
+    let receiver = format!("puppet/{far}");
+    cluster.pull(&receiver, Command::Pause);
+    // All wake in one batch, so the flood is well over its limit.
+    cluster.fuel = Some(u64::MAX / 2);
+    cluster.pass_time(DAY_MS);
+    cluster.fuel = None;
+    let vat = Vat::nameless(cluster.vat(&actor(&receiver)));
+    cluster.submit_to(1, Input::Command(Command::Resume(vat.clone())));
+    let rung_a_day_later = |cluster: &mut Cluster| {
+        cluster.time.0 += DAY_MS;
+        run_for(cluster, 15);
+        cluster.count(&counter)
+    };
+    assert_eq!(rung_a_day_later(&mut cluster), 1, "the timer still waits");
+    // The first timer that meets a standstill still runs, since the wait is timed from then.
+    cluster.network.cut_off = Some(KernelId(1));
+    let rung = rung_a_day_later(&mut cluster);
+    assert_eq!(rung_a_day_later(&mut cluster), rung, "timers add to what waits for a dead kernel");
+    cluster.submit_to(1, Input::Command(Command::Pause(vat)));
+    cluster.network.cut_off = None;
+    rung_a_day_later(&mut cluster);
+    let rung = rung_a_day_later(&mut cluster);
+    assert_eq!(rung_a_day_later(&mut cluster), rung, "timers add to what waits for a paused vat");
+}
+
+#[test]
+fn a_kernel_has_calls_refused_elsewhere_only_while_it_answers() {
+    let mut cluster = cluster(2);
+    let near = cluster.id_on(0, "puppet", "other");
+    Flood::begin(&mut cluster);
+    for cut_off in [None, Some(KernelId(1)), None] {
+        cluster.network.cut_off = cut_off;
+        let [_, is_refused] = [(); 2].map(|()| {
+            let ticket = cluster.begin(&near, &[Sleep(1)]);
+            run_for(&mut cluster, 60);
+            cluster.fate(ticket).is_overloaded()
+        });
+        assert_eq!(is_refused, cut_off.is_none(), "{cut_off:?}");
+    }
 }

@@ -3,10 +3,10 @@
 use crank_abi::VatId;
 
 use crate::admission::limits::Limits;
-use crate::api::origin::Account;
+use crate::api::origin::{Account, Origin};
 use crate::state::State;
 use crate::streams::parcel::Frame;
-use crate::{KernelId, Problem};
+use crate::{Code, KernelId, Problem};
 
 impl State {
     /// No kernel's quota is lower than this.
@@ -33,13 +33,35 @@ impl State {
     }
 
     /// Why a new request that would leave work behind must be refused, if calls like it have left too many messages.
-    pub fn refusal_for_messages(&self, account: Account) -> Option<Problem> {
-        self.limits.refusal(self.id, account)
+    pub fn refusal_for_messages(&mut self, origin: Origin) -> Option<Problem> {
+        let heeds = |kernel| self.heeds(kernel);
+        let blame = || {
+            let teller = self.mail.backpressure.blamers(origin.trail?).find(|&it| heeds(it))?;
+            let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \
+                          try again shortly";
+            Some((teller, Problem::new(Code::Overloaded, detail)))
+        };
+        let (teller, problem) =
+            self.limits.refusal(self.id, origin.account, heeds).or_else(blame)?;
+        if teller != self.id && self.lets_refusals_lapse() {
+            self.mail.ask_after(teller, self.head.time);
+        }
+        Some(problem)
+    }
+
+    /// A kernel that is down cannot take its word back, and that word also meets calls which would never reach it.
+    /// Those that would are held by the queues in which their messages wait for it.
+    fn heeds(&self, teller: KernelId) -> bool {
+        !(self.lets_refusals_lapse() && self.mail.is_gone(teller, self.head.time))
+    }
+
+    fn lets_refusals_lapse(&self) -> bool {
+        self.head.rules().is_ok_and(|rules| rules.lets_refusals_lapse)
     }
 
     /// Whether a request that was admitted must send nothing that could become a further dead letter.
     pub fn is_stopped_for_letters(&self, account: Account) -> bool {
-        self.limits.stop_letters(account)
+        self.limits.stop_letters(self.id, account).any(|kernel| self.heeds(kernel))
     }
 
     /// Whether it should wait before it sends to these vats. A peer's word holds only for that peer's vats, since it may have died.

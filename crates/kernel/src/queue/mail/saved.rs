@@ -17,6 +17,7 @@ impl Part for Mail {
         self.backpressure.checkpoint(delta);
         self.credits.checkpoint(delta);
         self.silence.checkpoint(delta);
+        self.waits.checkpoint(delta);
         self.levers.checkpoint(delta);
     }
 
@@ -34,6 +35,7 @@ impl Part for Mail {
             streams,
             credits,
             silence,
+            waits,
             backpressure,
             unsettled,
             backlog,
@@ -51,6 +53,7 @@ impl Part for Mail {
         streams.list(listing);
         credits.list(listing);
         silence.list(listing);
+        waits.list(listing);
         backpressure.list(listing);
         levers.list(listing);
         listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));

@@ -117,6 +117,8 @@ pub enum Step {
     LargeSend(String, usize),
     /// Send ourselves a message of about so many bytes that does the same, unless the count is above zero.
     Circle(usize),
+    /// The same, but to and fro between it and another puppet.
+    Volley(String, usize),
     /// Set a timer for a method that only gossips may call.
     Remind,
     /// In one step whose undo adds 100: write or remove these rows, and note the attempt in row 99 if so asked.
@@ -319,6 +321,13 @@ impl Puppet {
                 if ctx.read(|me| me.count)? <= 0 {
                     let load = Step::Put(0, "x".repeat(bytes));
                     ctx.me().perform(vec![Step::Circle(bytes), load, Step::Remove(0)]).send();
+                }
+            }
+            Step::Volley(id, bytes) => {
+                if ctx.read(|me| me.count)? <= 0 {
+                    let back = Step::Volley(ctx.id().to_string(), bytes);
+                    let load = Step::Put(0, "x".repeat(bytes));
+                    ctx.actor::<Puppet>(&id).perform(vec![back, load, Step::Remove(0)]).send();
                 }
             }
             Step::Remind => _ = ctx.after(Duration::from_millis(1), |me| me.lower()),
