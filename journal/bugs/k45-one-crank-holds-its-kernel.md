@@ -24,11 +24,15 @@ Under rules 3, a miss takes 250 units from an account of its own, so a crank may
 ## What is left
 
 A chase whose pointer passes through memory or a recursion is not seen, nor is one in a migration. The optimiser's cases of 2 to 4 s [remain](../the-optimiser.md).
-No count can be exact for every processor, and only an admin can deploy such code.
+Such a crank is bounded: each load in a large memory takes ten units, so it has at most 50 million. Only an admin can deploy such code.
+
+No rule can do much better. Replicas must agree, so the limit is a function of the code that ran, while its time depends on each processor's caches. A limit that holds for every processor must price each load as a miss.
+That allows two million loads, and refuses ordinary code that reads 16 MiB once.
 
 ## Test
 
 `sandbox/slow::a_chase_of_links_pays_for_its_misses_and_only_for_those`, which also runs the chase to its end under the earlier rules.
+`a_hidden_chase_is_bounded_by_the_price_of_its_loads` shows the bound, and `a_hidden_chase_pays_for_its_misses` is expected to fail.
 
 ## Cost
 

@@ -111,6 +111,31 @@ fn a_chase_of_links_pays_for_its_misses_and_only_for_those() {
     assert!(matches!(counted.end, End::Failed(it) if it.kind == FailureKind::OutOfFuel));
 }
 
+/// Takes 400,000 steps round 32 MiB, and keeps its place in memory.
+fn chase_through_memory() -> Run {
+    let items = r#"(memory (export "memory") 1024)
+        (func $chase (param $steps i32)
+          (loop
+            (i32.store (i32.const 64) (i32.and (i32.const 33554431)
+              (i32.add (i32.add (i32.load (i32.const 64)) (i32.const 4160))
+                (i32.load offset=16777216 (i32.load (i32.const 64))))))
+            (br_if 0 (local.tee $steps (i32.sub (local.get $steps) (i32.const 1))))))"#;
+    let guest = Guest::new(items, "(call $chase (i32.const 400000))");
+    guest.0[0].run(&[], None, FUEL, &mut CountingMisses).unwrap()
+}
+
+#[test]
+fn a_hidden_chase_is_bounded_by_the_price_of_its_loads() {
+    assert!(chase_through_memory().fuel_used >= 400_000 * 30);
+}
+
+/// This is what is left of the known issue K45, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "its misses were free")]
+fn a_hidden_chase_pays_for_its_misses() {
+    assert_ne!(chase_through_memory().end, End::Done, "its misses were free");
+}
+
 #[test]
 fn two_lists_that_are_read_side_by_side_miss_each_line_once() {
     let items = r#"(memory (export "memory") 1024)

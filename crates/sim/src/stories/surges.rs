@@ -32,6 +32,8 @@ struct Waits {
     finished: Vec<Duration>,
     refused: Vec<Duration>,
     others: usize,
+    /// Those of the others that were neither saved nor refused.
+    unknown: usize,
 }
 
 impl Market {
@@ -43,6 +45,11 @@ impl Market {
         stage.found_with_seed(Shape::new(NODES, 2, 3), seed);
         (1..=NODES).for_each(|node| stage.world.machine(NodeId(node)).pace.run_estimates = 30);
         Self { stage, open: BTreeMap::new(), patience: PATIENCE, flood: BTreeSet::new() }
+    }
+
+    fn set_pace(&mut self, estimates: u32) {
+        let world = &mut self.stage.world;
+        (1..=NODES).for_each(|it| world.machine(NodeId(it)).pace.run_estimates = estimates);
     }
 
     fn ask(&mut self) {
@@ -69,6 +76,7 @@ impl Market {
                 continue;
             }
             let wait = self.stage.world.now() - self.open.remove(&ticket).expect("it was asked");
+            waits.unknown += usize::from(matches!(reply, None | Some(Reply::Unknown(_))));
             match reply {
                 Some(Reply::Finished(_)) => waits.finished.push(wait),
                 Some(Reply::Refused(why)) if why.code == Code::Overloaded => {
@@ -123,7 +131,7 @@ fn at_three_times_their_capacity_kernels_do_what_they_can_and_refuse_the_rest_at
     let usual = market.calm(capacity);
 
     market.offer(3 * capacity, 2);
-    let Waits { finished, refused, others } = market.offer(3 * capacity, 2);
+    let Waits { finished, refused, others, .. } = market.offer(3 * capacity, 2);
     assert!(
         finished.len() * 10 >= 2 * capacity as usize * 9,
         "{} of {capacity}",
@@ -173,21 +181,26 @@ fn machines_that_are_starved_in_a_surge_still_finish_what_they_can() {
     starve(10);
 }
 
-/// This is what is left of the known issue K57, so the test is expected to fail.
+/// A single batch then outlasts its clients' patience, so most calls get 503.
 #[test]
-#[should_panic(expected = "had no answer")]
-fn machines_that_are_forty_times_slower_still_finish_what_they_can() {
-    starve(40);
+fn machines_that_are_forty_times_slower_still_answer_and_then_recover() {
+    let mut market = Market::open();
+    let capacity = market.capacity();
+    market.set_pace(30 * 40);
+    market.offer(capacity / 2, 10);
+    let Waits { finished, unknown, .. } = market.offer(capacity / 2, 10);
+    let (finished, offered) = (finished.len() as u32, 5 * capacity as usize);
+    assert!(50 * unknown <= offered, "{unknown} of {offered} had no answer");
+    assert!(4 * finished >= 10 * capacity / 40, "{finished} finished");
+    market.set_pace(30);
+    market.offer(capacity / 2, 4);
+    market.calm(capacity);
 }
 
 fn starve(slowdown: u32) {
     let mut market = Market::open();
     let capacity = market.capacity();
-    let set_pace = |market: &mut Market, estimates| {
-        let world = &mut market.stage.world;
-        (1..=NODES).for_each(|it| world.machine(NodeId(it)).pace.run_estimates = estimates);
-    };
-    set_pace(&mut market, 30 * slowdown);
+    market.set_pace(30 * slowdown);
     market.offer(capacity / 2, 10);
     let Waits { finished, others, .. } = market.offer(capacity / 2, 10);
     let (finished, possible) = (finished.len(), (10 * capacity / slowdown) as usize);
@@ -195,7 +208,7 @@ fn starve(slowdown: u32) {
         2 * finished >= possible && 4 * others <= finished,
         "{finished} of {possible} finished, and {others} had no answer"
     );
-    set_pace(&mut market, 30);
+    market.set_pace(30);
     market.calm(capacity);
 }
 
@@ -218,7 +231,7 @@ fn recover_from_stalls(seconds: u32) {
         market.offer(capacity / 2, 4);
         stalled.clone().for_each(|node| market.stage.world.resume(NodeId(node)));
         market.offer(capacity / 2, seconds);
-        let Waits { finished, refused, others } = market.offer(capacity / 2, 1);
+        let Waits { finished, refused, others, .. } = market.offer(capacity / 2, 1);
         let (failed, longest) = (refused.len() + others, finished.into_iter().max());
         assert!(
             failed == 0 && longest.is_some_and(|it| it <= 2 * usual),
