@@ -10,5 +10,5 @@ K22. Beyond 4,096 undos, or 1 MiB of them in one reply, undos were dropped. The 
 
 Such a request also [withholds its undos of amounts](k23-debit-refunded-credit-stays.md) unless they balance, since a dropped one may be their other half.
 
-**What remains.** The dropped undos themselves are not listed. A request may make any number of changes and an incident is one record of bounded size, so no incident can list them all.
-To fail the call whose undos do not fit would fail large requests that succeed today, against promise N218.
+**What remains, and why no fix is possible.** The dropped undos themselves are not listed. A request may make any number of changes and still succeed (N218), and until it ends nobody knows whether their undos are needed.
+To list them all, kernels would have to keep them all, but their memory is bounded (D88). So some must be dropped, and only the history has them. `an_incident_lists_even_those` is expected to fail.

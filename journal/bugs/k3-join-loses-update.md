@@ -16,10 +16,9 @@ A first fix took any write after a read and a wait for a lost update. An indepen
 
 **Cost.** Rust's `#[actor]` reads the closures of an isolated method to see which fields they assign to. One that it cannot see, or that uses the state as a whole, counts as overwriting every field.
 
-**What remains.**
+**What remains, and why no fix is possible.** The runtime sees reads and writes, but not which read a written value came from. A method's own writes must not conflict, so it has to accept every order of them that a sound method can make.
 
-- An arm that reads a place again after its wait, and then writes the older value all the same. It makes the same reads and writes as a sound arm, and the promise that a method's own writes are no conflict holds too.
-- Futures that run side by side in any other way, and in Rust a field that is overwritten through one of its own methods.
-- Reads and writes beyond the bounds in those two files.
+- An arm reads a place again after its wait, and then writes the older value plus 100. A sound arm that raises the cash to at least 100 makes the same reads and the same write.
+- Futures are run side by side by the app's own code. Nothing then says which of them reads or writes, and one sound future that sets a field twice looks the same.
 
-`an_arm_that_looks_again_and_writes_the_older_value_conflicts` shows the first, and is expected to fail.
+`an_arm_that_looks_again_and_writes_the_older_value_conflicts` is expected to fail. Reads and writes beyond the bounds in those two files are not watched either, since a handler's memory is bounded.

@@ -1,10 +1,10 @@
 //! A reply that a cancel keeps back stays ahead of its sender's later messages.
 
-use bank_actors::Op::*;
+use bank_actors::Op::{self, *};
 use bank_actors::Target;
-use crank_kernel::{Code, KernelId};
+use crank_kernel::{Code, Command, KernelId};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 
@@ -45,4 +45,96 @@ fn a_later_message_waits_for_the_cancel_and_is_then_delivered_once() {
         assert_eq!(books(&cluster, &receiver), [1, 100 * i64::from(is_too_late), 0]);
         cluster.assert_replays(7);
     }
+}
+
+/// Three ledgers, each on its own kernel.
+struct Scene {
+    cluster: Cluster,
+    ids: [String; 3],
+}
+
+impl Scene {
+    fn new() -> Self {
+        let cluster = Cluster::new(3, &["bank"], Calm, 0);
+        Self { ids: [0, 1, 2].map(|kernel| cluster.id_on(kernel, "ledger", "l")), cluster }
+    }
+
+    fn call(&self, nth: usize, ops: Vec<Op>) -> Op {
+        Call(Target { id: self.ids[nth].clone(), is_nearest: false }, 9 * LONG_MS, ops)
+    }
+
+    /// Has one ledger call another again and again.
+    fn poll(&self, by: usize, of: usize) -> Vec<Op> {
+        vec![self.call(by, vec![self.call(of, vec![]); 1000])]
+    }
+
+    fn start(&mut self, nth: usize, ops: &[Op]) -> Ticket {
+        self.cluster.start(&format!("ledger/{}", self.ids[nth]), "run", &ops)
+    }
+
+    fn run(&mut self, steps: u32) {
+        (0..steps).for_each(|_| self.cluster.step());
+    }
+
+    fn field(&self, nth: usize) -> i64 {
+        self.cluster.combined::<([i64; 3], u64)>(&format!("ledger/{}", self.ids[nth]), "books").0[0]
+    }
+
+    /// Has a cancel keep a reply from the first ledger to the second, while it waits for the third.
+    fn keep_a_reply(&mut self) -> Ticket {
+        let away = vec![self.call(2, vec![Sleep(LONG_MS)])];
+        let request = self.start(0, &[Join(vec![self.poll(1, 0), away])]);
+        self.run(30);
+        self.cluster.network.cut_off = Some(KernelId(2));
+        self.cluster.begin_cancel(request)
+    }
+}
+
+#[test]
+fn so_does_another_requests_undo() {
+    let mut scene = Scene::new();
+    let other = scene.start(0, &[scene.call(1, vec![Field(1, true)]), Sleep(400), Refuse]);
+    let cancel = scene.keep_a_reply();
+    scene.run(3000);
+    assert_eq!(scene.field(1), 1);
+    scene.cluster.network.cut_off = None;
+    assert_eq!(scene.cluster.wait(cancel), Fate::Done);
+    scene.cluster.wait(other).failure();
+    assert_eq!(scene.field(1), 0);
+}
+
+/// The second cancel waits for an undo that lies behind the first one's reply.
+fn cancel_twice() -> (Scene, [Ticket; 2]) {
+    let mut scene = Scene::new();
+    let id = scene.cluster.id_on(0, "ledger", "slow");
+    let slow = format!("ledger/{id}");
+    let delay = Call(Target { id, is_nearest: false }, LONG_MS, vec![Field(1, true)]);
+    let other = scene.start(0, &[scene.call(1, vec![Field(1, true)]), delay, Sleep(100), Refuse]);
+    scene.run(50);
+    scene.cluster.pull(&slow, Command::Pause);
+    scene.run(100);
+    let first = scene.keep_a_reply();
+    scene.run(500);
+    let second = scene.cluster.begin_cancel(other);
+    scene.run(100);
+    scene.cluster.pull(&slow, Command::Resume);
+    scene.run(3000);
+    (scene, [first, second])
+}
+
+#[test]
+fn one_cancel_does_not_wait_for_another() {
+    let (mut scene, [first, second]) = cancel_twice();
+    assert!(scene.cluster.fate(first).is_open());
+    assert_eq!(scene.cluster.fate(second).refusal().code, Code::AlreadyEnded);
+    scene.cluster.network.cut_off = None;
+    assert_eq!(scene.cluster.wait(first), Fate::Done);
+    scene.cluster.assert_replays(7);
+}
+
+/// The price of that.
+#[test]
+#[should_panic(expected = "it has overtaken the reply")]
+fn not_even_an_undo_that_a_cancel_waits_for_overtakes_a_reply() {
+    assert_eq!(cancel_twice().0.field(1), 1, "it has overtaken the reply");
 }

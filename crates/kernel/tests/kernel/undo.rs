@@ -260,6 +260,15 @@ fn undos_that_do_not_fit_a_reply_or_its_receiver_fail_no_request_but_make_a_fail
     }
 }
 
+/// What remains of K22.
+#[test]
+#[should_panic(expected = "an undo is missing")]
+fn an_incident_lists_even_those() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.perform(&a, &[LargeUndos(4096, 0), book(&b), Refuse]).stall();
+    assert_eq!(cluster.all_incidents()[0].undos.len(), 4097, "an undo is missing");
+}
+
 #[test]
 fn the_undos_of_callees_leave_room_for_a_handlers_own() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);

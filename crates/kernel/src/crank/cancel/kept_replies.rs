@@ -9,9 +9,11 @@ use crank_abi::Caller;
 
 use crate::Fault;
 use crate::api::id::InVat;
+use crate::api::origin::{Account, Origin};
 use crate::api::rules::{CANCEL_PATIENCE_CALLS, GLANCE_FUEL};
 use crate::crank::Crank;
 use crate::messages::message::{Body, CallName, Handle, Manner, Message, Sender, Start, Waiter};
+use crate::tasks::Tasks;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
 
 impl OpenCall {
@@ -55,14 +57,7 @@ impl Crank<'_> {
     #[cold]
     pub fn follows_kept_reply(&mut self, message: &Message) -> Result<bool, Fault> {
         let tasks = &self.state.tasks;
-        let origin = match message.open()?.body {
-            Body::Start(start) if !start.is_escrows() => Some(start.origin),
-            Body::Reply(Waiter::Task(id, call), _) => {
-                tasks.get(&InVat(id, self.vat)).filter(|it| awaits(it, call)).map(|it| it.origin)
-            }
-            _ => None,
-        };
-        let Some(origin) = origin.filter(|it| !it.is_undo) else { return Ok(false) };
+        let Some(origin) = origin_for_handler(tasks, message)?.filter(|_| !message.is_urgent) else { return Ok(false) };
         for asked in self.state.cancels.asked_tasks().filter_map(|it| tasks.get(&it)) {
             self.fuel += GLANCE_FUEL;
             if asked.origin.account == origin.account {
@@ -91,6 +86,17 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// The same for an undo of this request, or for a call or reply that is part of one.
+    pub(super) fn let_undo_through(&mut self, request: Account) -> Result<(), Fault> {
+        let (tasks, fuel) = (&self.state.tasks, &mut self.fuel);
+        let found = self.state.mail.find_aside(|message| {
+            *fuel += GLANCE_FUEL;
+            matches!(origin_for_handler(tasks, message), Ok(Some(it)) if it.is_undo && it.account == request)
+        });
+        self.work.returning.extend(found);
+        Ok(())
+    }
+
     /// Has a task's replies delivered, now that its cancel is decided or off.
     pub(super) fn give_replies_back(&mut self, task: &Task) {
         if task.calls.iter().any(OpenCall::is_kept_back) {
@@ -104,6 +110,17 @@ impl Crank<'_> {
         self.observe(|trace| trace.is_held_back = waits);
         waits
     }
+}
+
+/// The request of a message that would run a handler.
+fn origin_for_handler(tasks: &Tasks, message: &Message) -> Result<Option<Origin>, Fault> {
+    Ok(match message.open()?.body {
+        Body::Start(start) if !start.is_escrows() => Some(start.origin),
+        Body::Reply(Waiter::Task(id, call), _) => {
+            tasks.get(&InVat(id, message.lane.to)).filter(|it| awaits(it, call)).map(|it| it.origin)
+        }
+        _ => None,
+    })
 }
 
 /// Whether a handler has yet to hear of a call to another.

@@ -106,7 +106,8 @@ impl Mail {
         if let Some((message, _)) = self.aside.messages.remove(&(vat, number)) {
             let lane = message.lane;
             self.aside.summary.weight -= message.weight();
-            self.enqueue(self.id, message);
+            // Only an urgent one is not set aside again.
+            self.enqueue(self.id, Message { is_urgent: true, ..message });
             self.run_queue.move_to_front(lane, 1);
         }
     }
