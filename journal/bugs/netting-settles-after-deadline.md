@@ -18,3 +18,4 @@ deadline only after it has tried that entry.
 
 The reproduction's control, behind 499 entries that are short, then still took 38 s on a busy machine. A cycle left out one entry for each refusal, so it made 499 transfers in turn, of up to 1,000 legs each.
 That is still so. The test above has the same entries, and demands the same endings.
+To ask the firm for its balance, and leave out all that it cannot afford at once, was tried. That cannot work, since only a client may read an escrow's total.

@@ -31,7 +31,7 @@ pub(crate) use self::branch::{AskHome, Branch};
 pub(crate) use self::ending::{destroyed, is_predecessors, note_undo, objection_to_destroy};
 pub(crate) use self::home::{Decision, Home, Request};
 pub(crate) use self::lifecycle::extra_changes;
-pub(crate) use self::line::{Birth, Turn};
+pub(crate) use self::line::{Birth, Subtotal, Turn};
 pub(crate) use self::message::{Action, Change, Message, Refusal, Ruling, borrow_all, own_all};
 pub(crate) use self::recovery::in_range;
 pub(crate) use self::shares::{Share, Shares};

@@ -10,6 +10,8 @@ use super::store::Store;
 
 /// One step wakes at most so many. Each of them wakes more, so no deposit pays for a long line.
 const WAKES_MAX: usize = 64;
+/// A step that has had to read so many pairs of places leaves a new [`Subtotal`].
+const LONG_SEARCH: usize = 32;
 
 /// When a change was asked for. No two have the same, so all lines agree on which of them goes first.
 #[derive(
@@ -32,6 +34,10 @@ pub(crate) enum Turn {
     Held,
 }
 
+/// What the places that are due need, of those before a birth. It is kept where the funds run out, if a change with no deadline has
+/// taken some that were due. Each try would otherwise read much of the line.
+pub(crate) type Subtotal = (Birth, u128);
+
 /// One asset's line, for the length of one step.
 pub(super) struct Line<'a, S> {
     store: &'a mut S,
@@ -52,7 +58,7 @@ impl<'a, S: Store> Line<'a, S> {
     }
 
     /// Whether a change may take so much, out of what is free.
-    pub fn allows(&self, birth: Birth, need: u64, free: i64) -> bool {
+    pub fn allows(&mut self, birth: Birth, need: u64, free: i64) -> bool {
         self.first(Turn::Asleep).is_none_or(|(first, _)| first >= birth)
             && self.leaves_enough(birth, need, free)
     }
@@ -64,8 +70,16 @@ impl<'a, S: Store> Line<'a, S> {
         turn.inspect(|&turn| self.store.set_place(self.asset, turn, birth, Some(need)));
         let due = |turn| if turn == Some(Turn::Due) { u128::from(need) } else { 0 };
         if due(before) != due(turn) {
-            let total = (self.store.total_due(self.asset) + due(turn)).saturating_sub(due(before));
+            let changed = |sum: u128| (sum + due(turn)).saturating_sub(due(before));
+            let total = changed(self.store.total_due(self.asset));
             self.store.set_total_due(self.asset, total);
+            match self.store.subtotal(self.asset) {
+                Some(_) if total == 0 => self.store.set_subtotal(self.asset, None),
+                Some((end, sum)) if birth < end => {
+                    self.store.set_subtotal(self.asset, Some((end, changed(sum))))
+                }
+                _ => {}
+            }
         }
     }
 
@@ -83,15 +97,36 @@ impl<'a, S: Store> Line<'a, S> {
     }
 
     /// Whether the older changes that are due would still get theirs.
-    fn leaves_enough(&self, birth: Birth, need: u64, free: i64) -> bool {
+    fn leaves_enough(&mut self, birth: Birth, need: u64, free: i64) -> bool {
         let Some(left) = free.max(0).cast_unsigned().checked_sub(need).map(u128::from) else {
             return false;
         };
+        let subtotal = self.store.subtotal(self.asset);
+        let (is_enough, pairs) = self.older_ones_fit(birth, left, subtotal);
+        if pairs >= LONG_SEARCH && self.store.keeps_subtotals() {
+            self.find_end_of_funds(left + u128::from(need), subtotal);
+        }
+        is_enough
+    }
+
+    /// Whether they need no more than is left, and how many pairs of places were read to learn that.
+    fn older_ones_fit(
+        &self,
+        birth: Birth,
+        left: u128,
+        subtotal: Option<Subtotal>,
+    ) -> (bool, usize) {
+        let total = self.store.total_due(self.asset);
+        let ((start, mut least), (end, mut most)) = match subtotal {
+            Some((end, sum)) if birth < end => (Subtotal::default(), (Some(end), sum)),
+            subtotal => (subtotal.unwrap_or_default(), (None, total)),
+        };
         // Their sum is closed in on from both ends, so neither the first of a long line nor the last reads all of it.
-        let (mut least, mut most) = (0, self.store.total_due(self.asset));
-        let mut older = self.store.places(self.asset, Turn::Due, Birth::default());
-        let mut others = self.store.places(self.asset, Turn::Due, birth);
+        let mut older = self.store.places(self.asset, Turn::Due, start);
+        let others = self.store.places(self.asset, Turn::Due, birth);
+        let (mut others, mut pairs) = (others.take_while(|it| end.is_none_or(|end| it.0 < end)), 0);
         while least <= left && left < most {
+            pairs += 1;
             match (older.next().filter(|it| it.0 < birth), others.next()) {
                 (None, _) => most = least,
                 (_, None) => least = most,
@@ -100,7 +135,17 @@ impl<'a, S: Store> Line<'a, S> {
                 }
             }
         }
-        most <= left
+        (most <= left, pairs)
+    }
+
+    fn find_end_of_funds(&mut self, free: u128, known: Option<Subtotal>) {
+        let (start, mut sum) = known.filter(|it| it.1 <= free).unwrap_or_default();
+        let subtotal = self.store.places(self.asset, Turn::Due, start).find_map(|(birth, need)| {
+            let before = sum;
+            sum += u128::from(need);
+            (sum > free).then_some((birth, before))
+        });
+        self.store.set_subtotal(self.asset, subtotal);
     }
 
     fn first(&self, turn: Turn) -> Option<(Birth, u64)> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::account::Account;
-use super::line::{Birth, Turn};
+use super::line::{Birth, Subtotal, Turn};
 use super::message::{Changes, Message};
 use super::shares::{Share, Shares};
 use super::status::Status;
@@ -97,6 +97,12 @@ pub(crate) trait Store {
     fn total_due(&self, asset: &str) -> u128;
     /// Writes that.
     fn set_total_due(&mut self, asset: &str, total: u128);
+    /// Whether the rules let a line have a subtotal.
+    fn keeps_subtotals(&self) -> bool;
+    /// The subtotal of an asset's line, if it has one.
+    fn subtotal(&self, asset: &str) -> Option<Subtotal>;
+    /// Writes or removes that.
+    fn set_subtotal(&mut self, asset: &str, subtotal: Option<Subtotal>);
 
     /// Sends a one-way message to the home.
     fn send_home(&mut self, message: &Message);

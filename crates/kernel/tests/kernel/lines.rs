@@ -1,7 +1,7 @@
 //! Changes that wait for funds get them oldest first.
 
 use bank_actors::Op;
-use crank_kernel::{Command, KernelId};
+use crank_kernel::{Command, KernelId, RULES, Settings};
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -85,4 +85,35 @@ fn a_transfer_is_not_made_after_its_deadline_while_a_party_is_away() {
     cluster.network.cut_off = None;
     cluster.wait(request);
     assert_eq!(cluster.combined::<([i64; 3], u64)>(name, "books").0[2], 100, "it was made late");
+}
+
+/// How many batches a line of 2,000 takes to drain, once all are due and another change has taken half of their funds.
+fn batches_to_drain(rules: u8) -> u64 {
+    let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &["bank"], Calm, 0);
+    let deals = Vec::from_iter((0..8).map(|nth| format!("ledger/deal{nth}")));
+    for (nth, deal) in deals.iter().enumerate() {
+        let pay =
+            |it: u64| vec![Op::Transfer("a".into(), format!("b{nth}"), 1 + it % 2 * 2, Some(9_000_000))];
+        cluster.start(deal, "run", &[Op::Join((0..250).map(pay).collect())]);
+        cluster.drain();
+        cluster.pull(deal, Command::Pause);
+    }
+    (0..40).for_each(|_| _ = cluster.call("ledger/a", "fund", &100).bytes());
+    cluster.call("ledger/a", "run", &[Op::Apply(-2000, false)]).bytes();
+    let batch = |it: &Cluster| it.members[0].kernel.mark().batch.0;
+    let first = batch(&cluster);
+    // Only the older half may be paid, in whichever order they come.
+    for nth in [4, 3, 5, 1, 7, 2, 0, 6] {
+        cluster.pull(&deals[nth], Command::Resume);
+    }
+    cluster.drain();
+    let cash = |nth| cluster.combined::<([i64; 3], u64)>(&format!("ledger/b{nth}"), "books").0[2];
+    assert_eq!(std::array::from_fn(cash), [500, 500, 500, 500, 0, 0, 0, 0]);
+    batch(&cluster) - first
+}
+
+#[test]
+fn a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken() {
+    let (now, before) = (batches_to_drain(RULES), batches_to_drain(2));
+    assert!(2 * now < before, "it takes {now} batches, and took {before}");
 }

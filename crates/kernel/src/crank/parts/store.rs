@@ -11,7 +11,8 @@ use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Account, Birth, Change, Heard, Held, Message, Page, Share, Shares, Status, Store, Ticket, Turn,
+    Account, Birth, Change, Heard, Held, Message, Page, Share, Shares, Status, Store, Subtotal,
+    Ticket, Turn,
 };
 use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::parts::rows::{
@@ -21,6 +22,9 @@ use crate::parts::rows::{
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
 use crate::{DeliveryId, Fault, KernelId, Source, Time};
+
+/// The first byte of a subtotal's key. No asset's name has it.
+const SUBTOTAL: u8 = 0xff;
 
 /// How the keys of the waits for the end of a merge or a recovery begin. No asset's name begins so.
 const FOR_WHOLE: u8 = 0xff;
@@ -318,6 +322,22 @@ impl Store for PartStore<'_, '_, '_> {
     fn set_total_due(&mut self, asset: &str, total: u128) {
         let halves = [(total >> 64) as u64, total as u64];
         self.put_value(DUE, &key_of(&[], asset), Some(&halves).filter(|_| total > 0));
+    }
+
+    fn keeps_subtotals(&self) -> bool {
+        self.writer.crank.state.head.rules().is_ok_and(|it| it.keeps_lines_strictly)
+    }
+
+    fn subtotal(&self, asset: &str) -> Option<Subtotal> {
+        let row = self.checked(self.rows().value::<[u64; 5]>(DUE, &key_of(&[SUBTOTAL], asset)));
+        let [at_ms, task, vat, high, low] = row.flatten()?;
+        Some((Birth { at_ms, task, vat }, u128::from(high) << 64 | u128::from(low)))
+    }
+
+    fn set_subtotal(&mut self, asset: &str, subtotal: Option<Subtotal>) {
+        let row =
+            subtotal.map(|(it, sum)| [it.at_ms, it.task, it.vat, (sum >> 64) as u64, sum as u64]);
+        self.put_value(DUE, &key_of(&[SUBTOTAL], asset), row.as_ref());
     }
 
     fn send_home(&mut self, message: &Message) {

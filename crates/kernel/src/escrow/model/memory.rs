@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::escrow::account::Account;
-use crate::escrow::line::{Birth, Turn};
+use crate::escrow::line::{Birth, Subtotal, Turn};
 use crate::escrow::message::Message;
 use crate::escrow::shares::{Share, Shares};
 use crate::escrow::status::Status;
@@ -186,6 +186,17 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     fn set_total_due(&mut self, asset: &str, total: u128) {
         self.lines.due[place_of(asset)] = total.try_into().unwrap();
     }
+
+    /// Its lines are too short for one.
+    fn keeps_subtotals(&self) -> bool {
+        false
+    }
+
+    fn subtotal(&self, _: &str) -> Option<Subtotal> {
+        None
+    }
+
+    fn set_subtotal(&mut self, _: &str, _: Option<Subtotal>) {}
 
     fn send_home(&mut self, message: &Message) {
         self.send_branches(HOME as u32..HOME as u32 + 1, message);
