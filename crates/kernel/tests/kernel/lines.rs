@@ -92,8 +92,9 @@ fn batches_to_drain(rules: u8) -> u64 {
     let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &["bank"], Calm, 0);
     let deals = Vec::from_iter((0..8).map(|nth| format!("ledger/deal{nth}")));
     for (nth, deal) in deals.iter().enumerate() {
-        let pay =
-            |it: u64| vec![Op::Transfer("a".into(), format!("b{nth}"), 1 + it % 2 * 2, Some(9_000_000))];
+        let pay = |it: u64| {
+            vec![Op::Transfer("a".into(), format!("b{nth}"), 1 + it % 2 * 2, Some(9_000_000))]
+        };
         cluster.start(deal, "run", &[Op::Join((0..250).map(pay).collect())]);
         cluster.drain();
         cluster.pull(deal, Command::Pause);

@@ -57,7 +57,10 @@ impl Crank<'_> {
     #[cold]
     pub fn follows_kept_reply(&mut self, message: &Message) -> Result<bool, Fault> {
         let tasks = &self.state.tasks;
-        let Some(origin) = origin_for_handler(tasks, message)?.filter(|_| !message.is_urgent) else { return Ok(false) };
+        let Some(origin) = origin_for_handler(tasks, message)?.filter(|_| !message.is_urgent)
+        else {
+            return Ok(false);
+        };
         for asked in self.state.cancels.asked_tasks().filter_map(|it| tasks.get(&it)) {
             self.fuel += GLANCE_FUEL;
             if asked.origin.account == origin.account {
