@@ -188,6 +188,10 @@ impl Door {
         }
     }
 
+    pub fn read_steps(&self) -> usize {
+        self.combined.steps()
+    }
+
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Option<Instant> {
         self.combined.deadline()

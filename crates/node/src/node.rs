@@ -214,6 +214,11 @@ impl Node {
         &self.cx.tally
     }
 
+    /// How many places at its door the steps of combined reads have.
+    pub fn read_steps(&self) -> usize {
+        self.door.read_steps()
+    }
+
     /// The leader of a kernel, as last heard.
     pub fn leader(&self, kernel: KernelId) -> Option<NodeId> {
         match self.replicas.get(kernel).filter(|it| !it.is_retired()) {

@@ -67,7 +67,8 @@ fn assert_pass_and_reach(simulator: &Simulator, seeds: std::ops::Range<u64>, pro
 
 #[test]
 fn the_manual_s_repair_makes_no_effect_twice_and_leaves_the_books_exact() {
-    let probes = ["lost_call_repeated", "finished_by_hand", "request_cancelled"];
+    let probes =
+        ["lost_call_repeated", "finished_by_hand", "refused_without_consent", "request_cancelled"];
     assert_pass_and_reach(&sagas::repairs(Optimize::None), 0..60, &probes);
 }
 

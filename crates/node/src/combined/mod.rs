@@ -122,6 +122,10 @@ impl CombinedReads {
         self.readers
     }
 
+    pub fn steps(&self) -> usize {
+        self.steps
+    }
+
     /// Whether the same read has lately needed branches, so that a new one may as well go straight into a pass.
     ///
     /// It says no while the actor's passes are stuck, since the plain view may have an answer.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::{BatchIndex, Code, KernelId};
-use crank_node::{Freshness, Instant, Limits, NodeId, Operation, Reply, Ticket, Until};
+use crank_node::{Freshness, Instant, NodeId, Operation, Reply, Ticket, Until};
 
 use super::replay::{Admission, Replay};
 use crate::Probes;
@@ -19,6 +19,8 @@ const OVERTIME_MAX: Duration = Duration::from_millis(500);
 pub(crate) struct Attempts {
     attempts: Vec<Attempt>,
     open: BTreeMap<NodeId, BTreeSet<Ticket>>,
+    /// When newcomers last found a node full, and for how many of them no call has made room.
+    crowded: BTreeMap<NodeId, (Instant, usize)>,
     /// Each batch that was the latest of its kernel that any client had been shown, and since when.
     shown: BTreeMap<KernelId, BTreeMap<BatchIndex, Duration>>,
     /// The same for the answers to calls alone.
@@ -126,28 +128,32 @@ impl Attempts {
         self.open.insert(node, open).unwrap_or_default()
     }
 
-    /// Checks that a call which wants its result is told less only when its node's clock says that its time is up, or just as a newcomer may need its place.
-    pub fn check_wait(
-        &self,
-        time: Instant,
+    /// An operation is about to reach the door of some of a node's kernels, where combined reads leave so many places to clients.
+    pub fn arriving(
+        &mut self,
         node: NodeId,
-        ticket: Ticket,
-        reply: &Reply,
-        limits: &Limits,
+        time: Instant,
+        places: usize,
+        shares_door: impl Fn(KernelId) -> bool,
     ) {
+        let Some(open) = self.open.get(&node).filter(|open| open.len() >= places) else { return };
+        let attempts = open.iter().map(|ticket| &self.attempts[ticket.0 as usize]);
+        if attempts.filter(|it| it.due.is_some() && shares_door(it.kernel)).count() >= places {
+            let (when, count) = self.crowded.entry(node).or_default();
+            (*when, *count) = (time, if *when == time { *count + 1 } else { 1 });
+        }
+    }
+
+    /// Checks that a call which wants its result is told less only when its node's clock says that its time is up, or to give
+    /// its place to a newcomer that has just found them all taken.
+    pub fn check_wait(&mut self, time: Instant, node: NodeId, ticket: Ticket, reply: &Reply) {
         let Attempt { operation, due, .. } = &self.attempts[ticket.0 as usize];
-        if let (Operation::Call(_, Until::Finished), Reply::Saved(..)) = (operation, reply) {
-            let is_newcomer = |other: &Ticket| {
-                let other = &self.attempts[other.0 as usize];
-                other.due.is_some() && other.taken_at == time
-            };
-            // The steps of combined reads have places too.
-            let may_make_room = self.open.get(&node).is_some_and(|open| {
-                open.len() >= limits.operations / 4
-                    && open.iter().filter(|it| **it != ticket).any(is_newcomer)
-            });
-            let is_due = due.is_some_and(|due| time + OVERTIME_MAX >= due);
-            assert!(is_due || may_make_room, "#{} is not finished", ticket.0);
+        if let (Operation::Call(_, Until::Finished), Reply::Saved(..)) = (operation, reply)
+            && due.is_none_or(|due| time + OVERTIME_MAX < due)
+        {
+            let (when, count) = self.crowded.entry(node).or_default();
+            assert!(*when == time && *count > 0, "#{} is not finished", ticket.0);
+            *count -= 1;
         }
     }
 

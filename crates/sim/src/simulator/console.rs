@@ -1,6 +1,6 @@
 //! What an operator can do by hand, once a cluster has been reopened.
 
-use crank_kernel::{Answer, Command, Incident, Invocation, KernelId, Query, Remedy};
+use crank_kernel::{Answer, Code, Command, Incident, Invocation, KernelId, Query, Remedy};
 use crank_node::{Freshness, Operation, Reply};
 use serde_json::Value;
 
@@ -41,14 +41,22 @@ impl Console<'_> {
         all
     }
 
-    /// Gives a remedy with consent, and waits for its work. Says whether it was taken.
+    /// Gives a remedy with consent, and waits for its work. Says whether it was taken. A call must first be refused without.
     pub fn resolve(&mut self, kernel: KernelId, incident: &Incident, remedy: Remedy) -> bool {
         let (key, is_call) =
             (self.0.chance.between(1..=u64::MAX), matches!(remedy, Remedy::Call(_)));
-        let command =
-            Command::Resolve { incident: incident.number, key, remedy, accept_repeat: true };
-        let operation = directive(&mut self.0.chance, command);
-        let is_taken = matches!(self.perform(kernel, operation), Reply::Done(_));
+        let mut give = |accept_repeat| {
+            let (incident, remedy) = (incident.number, remedy.clone());
+            let command = Command::Resolve { incident, key, remedy, accept_repeat };
+            let operation = directive(&mut self.0.chance, command);
+            let reply = self.perform(kernel, operation);
+            if matches!(&reply, Reply::Refused(problem) if problem.code == Code::MayRepeat) {
+                self.reach(Probe::RefusedWithoutConsent);
+            }
+            matches!(reply, Reply::Done(_))
+        };
+        assert!(!(is_call && give(false)), "a repair needs no consent after a loss: {incident:?}");
+        let is_taken = give(true);
         if is_call {
             self.rest();
         }

@@ -286,8 +286,12 @@ impl World {
         let events = if self.chance.one_in(4) { self.chance.scale(1..=64) } else { u64::MAX };
         for mut event in (0..events).map_while(|_| process.inbox.pop_front()) {
             // A server knows for how long it was away.
-            if let Event::Client { ticket, age, .. } = &mut event {
+            if let Event::Client { ticket, kernel, age, .. } = &mut event {
                 *age = self.now - self.judge.clients.sent_at(*ticket);
+                let door = process.node.of(*kernel);
+                let places = self.shape.limits.operations.saturating_sub(door.read_steps());
+                let shares_door = |other| std::ptr::eq(process.node.of(other), door);
+                self.judge.clients.arriving(node, clocks.steady, places, shares_door);
             }
             match &event {
                 Event::Message(from, message) => {
@@ -333,7 +337,7 @@ impl World {
             Effect::Reply(ticket, reply) => {
                 self.tell(format_args!("n{node} answers #{} {reply:?}", ticket.0));
                 let time = self.machines[&node].clocks.read(self.now).steady;
-                self.judge.clients.check_wait(time, node, ticket, &reply, &self.shape.limits);
+                self.judge.clients.check_wait(time, node, ticket, &reply);
                 self.judge.answered(self.now, node, ticket, &reply, &mut self.probes);
                 self.replies.push_back((ticket, Some(reply)));
             }
