@@ -44,7 +44,7 @@ class Client:
             except (BrokenPipeError, ConnectionResetError):
                 pass  # A node may answer, and hang up, before it has read a body that is too large.
             response = connection.getresponse()
-            text = response.read().decode()
+            text = _read_lines(response, seen) if path == "/v1/batch" and response.status == 200 else response.read().decode()
             seen |= {"status": response.status, "broken": None}
             seen |= {"content_type": response.getheader("Content-Type"), "retry_after": response.getheader("Retry-After")}
             try:
@@ -78,12 +78,12 @@ class Client:
     def send_together(self, node, operations):
         """The same for several calls and reads, through `/v1/batch`."""
         seen = self.exchange(node, "POST", "/v1/batch", "".join(json.dumps(_line(each)) + "\n" for each in operations))
-        answers = {line.pop("index"): line for line in lines_of(seen)}
+        answers = {line.pop("index"): (line, end) for line, end in zip(lines_of(seen), seen.get("line_ends", []))}
         attempts = []
         for index, operation in enumerate(operations):
-            body = answers.get(index, {})
+            body, end = answers.get(index, ({}, seen["end"]))
             broken = None if body else seen["broken"] or "lost"
-            own = {"node": node, "start": seen["start"], "end": seen["end"], "status": body.get("status"), "body": body}
+            own = {"node": node, "start": seen["start"], "end": end, "status": body.get("status"), "body": body}
             attempts.append(self._note(**operation, **own, broken=broken, batched=True, wants_result=not operation.get("async")))
         return attempts
 
@@ -134,6 +134,15 @@ def read(actor):
 def poll(saved):
     """Asks after the request that an attempt was told is saved."""
     return {"op": "poll", "actor": saved["actor"], "key": saved["key"], "request": saved["body"]["request"]}
+
+
+def _read_lines(response, seen):
+    """Notes when each came, so that a slow line does not cover up another's early answer."""
+    text, seen["line_ends"] = b"", []
+    while more := response.read1():
+        text += more
+        seen["line_ends"] += [time.monotonic()] * more.count(b"\n")
+    return text.decode()
 
 
 def lines_of(seen):

@@ -46,11 +46,13 @@ class Cluster:
         self.tls, self.headers, self.credentials = None, {}, {}
         self.witness, self.store = open_witness(record), folder / "store"
 
-    def found(self, story, network=Network):
-        flags = dict(nodes=story.nodes, replicas=story.replicas, kernels=story.kernels, port=0, dir=self.folder / "dev", app=self.programs.app)
+    def found(self, story, network=Network, restore=None):
+        self.story = story
+        flags = dict(nodes=story.nodes, replicas=story.replicas, kernels=story.kernels, port=0, dir=self.folder / "dev")
+        flags |= {"restore": restore} if restore else {"app": self.programs.app}
         flags |= {"checkpoint-bytes": 30_000, "key-window-ms": story.key_window_ms, "run-threads": 2, "io-threads": 1, "archive-threads": 2}
         flags |= {"allow-outbound": self.witness} | ({"archive": self.store, "local-batches": 20} if story.archived else {})
-        command = [self.programs.crank, "dev", "--allow-faults", *["--secure"] * story.secure, *(f"--{name}={value}" for name, value in flags.items())]
+        command = [self.programs.earlier if story.is_old else self.programs.crank, "dev", "--allow-faults", *["--secure"] * story.secure, *(f"--{name}={value}" for name, value in flags.items())]
         with open(self.folder / "dev.log", "w") as log:
             self.dev = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
         described = self.folder / "dev" / "cluster.json"
@@ -62,8 +64,9 @@ class Cluster:
             self.credentials = {"CRANK_TOKEN": description["token"], "CRANK_CA_CERT": description["ca_cert"]}
         self.nodes = {node["id"]: node for node in description["nodes"]}
         self.ids, self.kernels = sorted(self.nodes), range(story.kernels)
-        self.network = network({id: node["peer"] for id, node in self.nodes.items()})
-        self.record.wait("commands", "a second app is deployed", lambda: self.crank("deploy", self.programs.crier)["exit"] == 0)
+        self.network = network({id: node["peer"] for id, node in self.nodes.items()}, self.record)
+        if not restore:
+            self.record.wait("commands", "a second app is deployed", lambda: self.crank("deploy", self.programs.crier)["exit"] == 0)
 
     def add_node(self, disk=None):
         """Starts a newcomer with the last founder's command. It has no clients of its own, and no proxies."""
@@ -136,10 +139,10 @@ class Cluster:
     def urls(self):
         return ",".join(self.nodes[id]["url"] for id in self.ids)
 
-    def crank(self, *arguments):
+    def crank(self, *arguments, program=None):
         """Runs a command, and gives its exit status with what it reported."""
         done = subprocess.run(
-            [self.programs.crank, "--json", *map(str, arguments)],
+            [program or self.programs.crank, "--json", *map(str, arguments)],
             env=self.environment | self.credentials | {"CRANK_URL": self.urls(), "CRANK_TIMEOUT_MS": str(PATIENCE_S * 1000)},
             capture_output=True, text=True, timeout=5 * PATIENCE_S,
         )

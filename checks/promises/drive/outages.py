@@ -173,6 +173,16 @@ def jump_a_clock(stage):
         stage.record.observe("clocks", "a nap of hours still runs", {"status": 202}, stage.client.finish(poll(nap)))
 
 
+def restart_behind_slow_dials(stage):
+    """The nodes must meet while that lasts, so their redials must not keep the line too long for a handshake."""
+    stage.cluster.kill(*stage.nodes)
+    stage.record.add("fault", what="slow dials")
+    stage.network.slow_dials(0.3)
+    stage.cluster.start(*stage.nodes)
+    stage.recovered()
+    stage.network.slow_dials(0)
+
+
 def storm(stage):
     """Kills, pauses and cuts of any nodes and links, with no time to recover between them."""
     cluster, chance = stage.cluster, stage.chance

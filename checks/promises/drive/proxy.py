@@ -8,11 +8,14 @@ import asyncio
 import contextlib
 import functools
 import json
+import os
 import sys
 import time
 
 Link = tuple[int, int]
 CHUNK_BYTES = 1 << 16
+#: No node has this number. Its links have no faults, and show whether the proxy itself keeps up.
+PROBE = 0
 
 
 class Reader(asyncio.StreamReader):
@@ -38,6 +41,8 @@ class Proxy:
         self._open = {(a, b): asyncio.Event() for a in peers for b in peers if a != b}
         self._broken: set[Link] = set()
         self._delays_s: dict[Link, float] = {}
+        self.dial_s = 0.0
+        self._turnstile = asyncio.Lock()
         self._connections: dict[asyncio.Event, Link] = {}
 
     async def listen(self) -> list[tuple[int, int, int]]:
@@ -69,6 +74,9 @@ class Proxy:
     ) -> None:
         host, port = self._peers[link[1]].rsplit(":", 1)
         with contextlib.closing(to_near), contextlib.suppress(OSError):
+            if self.dial_s and PROBE not in link:
+                async with self._turnstile:
+                    await asyncio.sleep(self.dial_s)
             from_far, to_far = await connect(host, int(port))
             with contextlib.closing(to_far):
                 if link in self._broken:
@@ -125,7 +133,9 @@ async def main() -> None:
         faults = json.loads(line)
         held, broken = ({(a, b) for a, b in faults[name]} for name in ("held", "broken"))
         proxy.set_faults(held, broken, {(a, b): delay_s for (a, b), delay_s in faults["delays_s"]})
+        proxy.dial_s = faults["dial_s"]
         print(flush=True)
+    os._exit(0)  # Otherwise each open connection would report that it was cancelled.
 
 
 if __name__ == "__main__":

@@ -27,6 +27,7 @@ class Story:
     archived: bool = False
     key_window_ms: int = KEY_WINDOW_MS
     beforehand: tuple = ()
+    is_old: bool = False
 
 
 FAILURES = (
@@ -55,6 +56,9 @@ SPREAD = Story("spread", 5, 3, 5, FAILURES, (contract.everything,))
 SECURE = Story("secure", 5, 3, 5, (*CHANGES, *BETWEEN, changes.orders_outlast_a_crash), (audit.audit_the_store, audit.try_forgeries), secure=True, archived=True)
 # Groups of five, which can be healed while other members restart.
 ROOMY = Story("roomy", 6, 5, 3, (*CHANGES, *BETWEEN))
+
+# These show open bugs, so they run only when `--fault` names them.
+EXPECTED_TO_FAIL = (outages.restart_behind_slow_dials,)
 
 FULL = (THREE, FIVE, SPREAD, SECURE, ROOMY)
 QUICK = (

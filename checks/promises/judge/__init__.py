@@ -4,7 +4,9 @@ A rule is a function of one cluster's `History`. It yields once for each piece o
 where the promise held, and a description where it did not.
 """
 
-from . import answers, availability, clearing, hard, messages, order, outside, purses, reads, requests
+from functools import partial
+
+from . import answers, availability, clearing, hard, lockers, messages, order, outside, purses, reads, requests, scopes
 from .history import History
 from .observed import observed, together
 
@@ -88,16 +90,34 @@ HARD_RULES = {
     "feeds": ("a firm's feed has each settlement once, from any node", together(clearing.feeds, observed("feeds"))),
     "closes": ("at a close every asset adds up", together(clearing.closes, observed("closes"))),
 }
+# These judge the lockers' clusters, where nobody trades.
+LOCKER_RULES = {
+    "destroys": ("nothing that a destroyed actor leaves reaches its successor", together(lockers.destroys, observed("destroys"))),
+    "remedies": ("each remedy for an incident does what it says, once", together(lockers.remedies, observed("remedies"))),
+    "versions": ("the right version runs, and old code loses nothing of the new", together(lockers.versions, observed("versions"))),
+    "restores": ("a restore has all from before its export, and runs the rest once", together(partial(lockers.errands, promise="restores"), partial(lockers.payments, promise="restores"), observed("restores"))),
+    "builds": ("a change of build and rules loses, repeats and alters nothing", together(partial(lockers.errands, promise="builds"), observed("builds"))),
+    "repairs": ("the repair of lost batches needs consent, and repeats nothing", together(partial(lockers.payments, promise="repairs"), observed("repairs"))),
+    "scopes": ("a client reaches just what its scopes name, and only its own requests", together(scopes.scopes, observed("scopes"))),
+    "roles": ("every route refuses the roles that may not use it", scopes.roles),
+}
+FOR_EVERY_CLUSTER = {"recovers", "stays-up", "commands"}
 # These take it that no key expires and no firm splits. Every other rule judges the hard cases too.
 ORDINARY_ONLY = {"saved", "all-or-nothing", "one-answer", "right-answer", "named-batch", "notices", "delayed", "shape", "events", "numbers", "calls-out"}
-ALL_RULES = RULES | HARD_RULES
+ALL_RULES = RULES | HARD_RULES | LOCKER_RULES
+
+
+def _judges(name, history):
+    if history.has_lockers:
+        return name in LOCKER_RULES or name in FOR_EVERY_CLUSTER
+    return name not in (ORDINARY_ONLY if history.is_hard else HARD_RULES)
 
 
 def weigh(name, histories):
     """A rule's count of evidence, and its complaints. To have had no evidence is a complaint."""
     evidence, complaints = 0, []
     for history in histories:
-        if name in (ORDINARY_ONLY if history.is_hard else HARD_RULES):
+        if not _judges(name, history):
             continue
         try:
             for complaint in ALL_RULES[name][1](history):
@@ -109,4 +129,4 @@ def weigh(name, histories):
     return evidence, complaints if evidence or complaints else ["never exercised"]
 
 
-__all__ = ["ALL_RULES", "HARD_RULES", "RULES", "History", "weigh"]
+__all__ = ["ALL_RULES", "HARD_RULES", "LOCKER_RULES", "RULES", "History", "weigh"]

@@ -36,7 +36,13 @@ def only_diverged(history):
                     yield None if excused else f"[{history.scene(status['at'])}] kernel {kernel['id']}: {replica}"
 
 
+def _probes_before(history, time):
+    """Tells a stuck cluster from a starved proxy. It excuses nothing."""
+    took = [each["at"] - each["start"] for each in history.of["probe"] if time - 120 < each["at"] < time]
+    return f"in the last two minutes {len(took)} probes passed the proxy, the slowest in {max(took, default=0):.2f} s"
+
+
 def story_ends(history):
     for trouble in history.of["trouble"]:
-        yield f"[{history.scene(trouble['at'])}] {trouble['what'].strip().splitlines()[-1]}"
+        yield f"[{history.scene(trouble['at'])}] {trouble['what'].strip().splitlines()[-1]} ({_probes_before(history, trouble['at'])})"
     yield None if history.of["end"] else "the run did not reach its end"

@@ -6,8 +6,9 @@ A forgery returns the event that it objects to (or `None`, to add one) and what 
 import copy
 
 from . import ALL_RULES, HARD_RULES, History, hard, purses, weigh
+from .locker_lies import LIES
 
-FORGERIES = []
+FORGERIES = [(rule, lie.__name__.replace("_", " "), lie) for rule, lies in LIES.items() for lie in lies]
 
 
 def forges(*rules):
@@ -454,7 +455,7 @@ def examine(histories, rules):
     """Like a rule: yields `None` for each lie that was caught."""
     for rule, name, forgery in FORGERIES:
         if rule in rules:
-            suited = [history for history in histories if history.is_hard == (rule in HARD_RULES)]
+            suited = [history for history in histories if (history.is_hard, history.has_lockers) == (rule in HARD_RULES, rule in LIES)]
             yield None if any(_is_caught(rule, forgery, history) for history in suited) else f"`{rule}` does not notice that {name}"
     for rule in rules:
         yield None if weigh(rule, [History("empty", [])])[1] else f"`{rule}` passes with no evidence"

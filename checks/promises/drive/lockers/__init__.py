@@ -1,0 +1,1 @@
+"""Clusters whose actors are destroyed, mended, upgraded, guarded and restored."""
