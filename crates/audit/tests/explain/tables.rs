@@ -1,9 +1,16 @@
 //! The Parquet tables say what clients were told.
 
 use std::fs::{self, File};
+use std::path::Path;
 
-use parquet::file::reader::SerializedFileReader;
-use probe_actors::Step::{Count, Forward, Panic};
+use crank_audit::SnapshotCut;
+use crank_kernel::Settings;
+use parquet::data_type::{ByteArrayType, Int64Type};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::record::Field;
+use probe_actors::Step::{Count, Float, Forward, Panic, Sleep};
+use serde_json::json;
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -27,4 +34,58 @@ fn the_row_that_answered_a_forwarded_request_has_its_status() {
     }
     statuses.sort();
     assert_eq!(statuses, [r#""failed""#, r#""returned""#]);
+}
+
+/// Writes a table of work in flight whose one row is like that of `file`, but for its argument.
+fn respell(file: &Path, argument: &str) {
+    let reader = SerializedFileReader::new(File::open(file).unwrap()).unwrap();
+    let schema = reader.metadata().file_metadata().schema_descr().root_schema_ptr();
+    let [row] = Vec::from_iter(reader.into_iter().flatten()).try_into().unwrap();
+    let file = File::create(file).unwrap();
+    let mut writer = SerializedFileWriter::new(file, schema, Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for (name, cell) in row.get_column_iter() {
+        let mut column = group.next_column().unwrap().unwrap();
+        let text = |text: &str| [if name == "argument" { argument } else { text }.into()];
+        let written = match cell {
+            Field::Long(it) | Field::TimestampMillis(it) => {
+                column.typed::<Int64Type>().write_batch(&[*it], Some(&[1]), None)
+            }
+            Field::Str(it) => {
+                column.typed::<ByteArrayType>().write_batch(&text(it), Some(&[1]), None)
+            }
+            _ => column.typed::<ByteArrayType>().write_batch(&[], Some(&[0]), None),
+        };
+        written.and_then(|_| column.close()).unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+}
+
+#[test]
+fn null_passes_for_an_infinity_only_in_a_snapshot_that_an_earlier_build_could_write() {
+    for rules in [2, 3] {
+        let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &["probe"], Calm, 0);
+        cluster.begin("a", &[Float(f64::INFINITY), Sleep(1000)]);
+        cluster.drain();
+        let kernel = &cluster.members[0].kernel;
+        let end = json!({"batch": kernel.batch(), "hash_start": kernel.hash().to_string()[..16]});
+        let cut =
+            json!({"id": "", "time_ms": kernel.pressure().time, "close": false, "kernels": [end]});
+        let mut cut: SnapshotCut = serde_json::from_value(cut).unwrap();
+        cut.id = cut.id_start();
+
+        let record = Record::of(&cluster);
+        let [folder, scratch] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (folder, auditor) = (folder.path(), record.auditor(1));
+        auditor.tabulate_snapshot(&cut, folder).unwrap();
+        let passes =
+            || auditor.check_snapshot(&cut, &[], folder, scratch.path()).unwrap().is_empty();
+        assert!(passes());
+        for (float, is_true) in [("null", rules == 2), ("1.0", false)] {
+            let argument = format!(r#"[{{"Float":{float}}},{{"Sleep":1000}}]"#);
+            respell(&folder.join("in_flight/0000.parquet"), &argument);
+            assert_eq!(passes(), is_true, "{float} under rules {rules}");
+        }
+    }
 }

@@ -61,14 +61,8 @@ fn comparison(WhatIf { same, different, skipped, differences }: &WhatIf) -> Stri
     let mut text = String::new();
     for Difference { delivery, recorded, candidate } in differences {
         text += &format!("● {}\n", words::headline(delivery, &words::time(delivery.time_ms)));
-        let (recorded, candidate) = (conduct(recorded), conduct(candidate));
-        for (who, own, other) in
-            [("recorded ", &recorded, &candidate), ("candidate", &candidate, &recorded)]
-        {
-            let mut lines: Vec<_> = own.iter().filter(|line| !other.contains(line)).collect();
-            if lines.is_empty() {
-                lines.extend(own);
-            }
+        let sides = contrast([conduct(recorded), conduct(candidate)]);
+        for (who, lines) in ["recorded ", "candidate"].into_iter().zip(sides) {
             text.extend(lines.into_iter().map(|line| format!("    {who}  {line}\n")));
         }
         text += "\n";
@@ -80,6 +74,16 @@ fn comparison(WhatIf { same, different, skipped, differences }: &WhatIf) -> Stri
             &format!(" It skipped {skipped}, of tasks that it had not begun or had differed in.");
     }
     text
+}
+
+/// What each side does and the other does not. If they differ in no line, as in their order, it is all that they do.
+fn contrast(sides: [Vec<String>; 2]) -> [Vec<String>; 2] {
+    let [mut one, mut other] = sides.clone();
+    one.retain(|line| other.iter().position(|it| it == line).map(|at| other.remove(at)).is_none());
+    if one.is_empty() && other.is_empty() {
+        return sides;
+    }
+    [one, other].map(|it| if it.is_empty() { vec!["does only what both do".into()] } else { it })
 }
 
 fn conduct(conduct: &ConductView) -> Vec<String> {
@@ -100,4 +104,18 @@ fn conduct(conduct: &ConductView) -> Vec<String> {
     lines.extend(conduct.forward.iter().map(|call| format!("forwards to {}", words::call(call))));
     lines.extend(conduct.waits.then(|| "waits".into()));
     lines
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn what_both_sides_do_is_shown_for_both_or_for_neither() {
+        let shown = |sides: [&str; 2]| {
+            let sides = sides.map(|it| it.split(' ').map(String::from).collect());
+            super::contrast(sides).map(|lines| lines.join(" "))
+        };
+        assert_eq!(shown(["pays", "pays emits"]), ["does only what both do", "emits"]);
+        assert_eq!(shown(["pays writes", "pays pays emits"]), ["writes", "pays emits"]);
+        assert_eq!(shown(["pays emits", "emits pays"]), ["pays emits", "emits pays"]);
+    }
 }

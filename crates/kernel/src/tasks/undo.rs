@@ -198,6 +198,11 @@ impl Undos {
         self.mark.take_repeats((0..).zip(&self.list).filter(|it| is_marked && !it.1.is_unheard()))
     }
 
+    /// A timer's handler is no part of the trade that set it. If it has the other half, the imbalance shows that.
+    pub fn leave_trade(&mut self) {
+        self.has_changed_escrow = false;
+    }
+
     pub fn is_undone_by_hand(&self) -> bool {
         self.is_undone_by_hand && !self.is_final
     }

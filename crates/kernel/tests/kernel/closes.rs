@@ -161,6 +161,17 @@ fn a_reminder_after_a_whole_trade_lets_the_day_close() {
 }
 
 #[test]
+fn a_timer_whose_handler_waits_keeps_the_day_open_only_if_its_trade_is_half_made() {
+    for (paid, timers) in [(10, 1), (10, 2), (7, 1), (7, 2)] {
+        let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+        let waits = (0..timers).fold(Op::Until(1, MONTH_MS), |op, _| Op::Later(100, vec![op]));
+        cluster.run_ops(&a, &[Op::Apply(-10, false), leg(1, &b, paid), waits]);
+        (0..3).for_each(|_| cluster.pass_time(200));
+        assert_eq!(cluster.can_close(), paid == 10, "{paid} paid, {timers} timers");
+    }
+}
+
+#[test]
 fn a_payment_of_several_steps_matters_only_beside_unfinished_work_and_until_the_next_close() {
     let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
     cluster.run_ops(&a, &[leg(1, &b, -10)]);

@@ -44,6 +44,8 @@ pub enum Step {
     ScanBack(u64, u64),
     /// Remove the actor.
     Destroy,
+    /// Do nothing with a float.
+    Float(f64),
 
     /// Have a puppet follow a script, one way.
     Send(String, Script),
@@ -285,6 +287,7 @@ impl Puppet {
             Step::Kept(script) => _ = ctx.keep_on_failure(|| Self::peek(ctx, script))?,
             Step::Send(id, script) => ctx.actor::<Puppet>(&id).perform(script).send(),
             Step::ReplaceRows => ctx.with(|me| me.rows = Map::new())?,
+            Step::Float(_) => {}
             Step::Put(key, value) => ctx.with(|me| me.rows.insert(&key, &value))?,
             Step::Fill(from, until, bytes) => {
                 let value = "x".repeat(bytes);
