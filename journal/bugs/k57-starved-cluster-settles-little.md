@@ -1,6 +1,6 @@
 # A starved cluster settled almost nothing in a surge (K57)
 
-**Fixed.** It was [seen once](../rig.md) on a very busy machine, and the simulator now shows it.
+**Fixed in part.** It was [seen once](../rig.md) on a very busy machine, and the simulator now shows it.
 
 ## Cause
 
@@ -24,6 +24,7 @@ So answers do not stop, and the trouble ends with its cause. That such a machine
 ## Test
 
 `machines_that_are_starved_in_a_surge_still_finish_what_they_can`, and `machines_that_are_forty_times_slower_still_answer_and_then_recover`.
+`machines_that_are_forty_times_slower_still_finish_what_they_can` is expected to fail.
 
 ## Cost
 

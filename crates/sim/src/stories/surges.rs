@@ -181,6 +181,13 @@ fn machines_that_are_starved_in_a_surge_still_finish_what_they_can() {
     starve(10);
 }
 
+/// This is what is left of the known issue K57, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "had no answer")]
+fn machines_that_are_forty_times_slower_still_finish_what_they_can() {
+    starve(40);
+}
+
 /// A single batch then outlasts its clients' patience, so most calls get 503.
 #[test]
 fn machines_that_are_forty_times_slower_still_answer_and_then_recover() {
