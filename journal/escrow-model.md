@@ -43,6 +43,9 @@ Each allows up to three splits and merges by hand, unless it says otherwise. The
 
 The suite's part, which includes the last row, takes about 15 s on two cores. The larger run took 27 minutes of CPU time. No rule was broken at any size.
 
+In the kernel, on `612b4e77`, the first five rows have 1,335,972, 454,688, 9,179,472, 1,161,712 and 2,522,202 states with two changes, and the last has 2,597,000. No rule is broken.
+`larger` [has not been finished](bugs/k110-wide-model-checks-not-run.md) since the move.
+
 ## Knowing that it can fail
 
 The suite plants ten mistakes in the rows and messages, and requires the expected rule to break for each. Among them are a branch

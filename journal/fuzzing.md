@@ -51,3 +51,23 @@ the changes above. None found anything.
 | `module-bytes` | 300 | 11,916 |
 
 The machine was very busy, so most targets tried far fewer inputs than in the first runs. `batches` sends no directives and no answers to outbound calls.
+
+## With transfers and the third rules
+
+`transfers` bends nothing but amounts, so it can check the books. Its first failure was its own mistake: it took a request for saved in the batch that brought it, and a batch with little fuel admits it later.
+It passes over the books of an input in which a request stalls.
+
+On b45ee988, each target ran from an empty corpus, on a very busy machine. None found anything. `batches` and `modules` tried too few inputs for that to mean much.
+
+| Target | Seconds | Inputs |
+|---|---|---|
+| `frames` | 300 | 788,402 |
+| `peers` | 300 | 2,061 |
+| `log` | 300 | 2,668 |
+| `archive` | 300 | 23,975 |
+| `export` | 300 | 9,033 |
+| `batches` | 300 | 984 |
+| `transfers` | 1,200 | 23,918 |
+| `records` | 300 | 157,338 |
+| `modules` | 300 | 1,006 |
+| `module-bytes` | 300 | 9,810 |

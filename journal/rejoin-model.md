@@ -84,4 +84,4 @@ opening. They are the first found, not always the shortest.
 elections; beyond that there are random walks, which are too weak to find two of the five-member counterexamples
 above. Only a few messages a run are delayed. Unsynced writes, checkpoints, pre-votes, raft-rs itself and
 the losses that vouching accepts are for the simulator and the tests with real processes. So are dismissal, and
-changes that are given up. The wide figures date from before members could change.
+changes that are given up. The wide figures date from before members could change, and [some were checked again](bugs/k110-wide-model-checks-not-run.md).

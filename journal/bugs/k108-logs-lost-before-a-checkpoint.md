@@ -16,7 +16,7 @@ It has two. The product needed no change.
 
 ## Test
 
-In `cli/tests/cluster/lost_early.rs`, two or all three logs are deleted while no replica has a checkpoint. Every replica must say that it is shut. After the vouch, a confirmed command has survived exactly if one log has, and the history passes an audit.
+In `cli/tests/cluster/lost_early.rs`, two or all three logs are deleted while no replica has a checkpoint. Every replica must say that it is shut. After the vouch, a confirmed command has survived exactly if one log has, and the history passes an audit. The second test fails with a planted fault that takes a group without entries for a new one.
 
 ## Cost
 
