@@ -1,35 +1,61 @@
-//! The actors whose last word to the client of a stream was yes.
+//! The stored actors whose last word to the client of a stream was yes.
+//!
+//! One that is destroyed cannot be asked again, so its consent covers what it has emitted until then, and nothing later.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 
-use crank_kernel::ActorId;
+use crank_kernel::{ActorId, BatchIndex};
 
 /// At least so many of the latest are remembered. That takes up to 300 KB.
-const REMEMBERED: usize = 14_000;
+const REMEMBERED: usize = 7_000;
+/// The end of a consent whose actor is not known to be gone.
+const NO_END: BatchIndex = BatchIndex(u64::MAX);
 
 /// Each actor is kept as a digest of its name. The key is secret, so nobody can choose a name that passes for another.
 #[derive(Default)]
 pub struct Consents {
     key: RandomState,
-    newer: HashSet<u64>,
-    older: HashSet<u64>,
+    newer: HashMap<u64, BatchIndex>,
+    older: HashMap<u64, BatchIndex>,
+}
+
+/// Whether an actor has anything stored.
+#[derive(Clone, Copy)]
+pub enum Presence {
+    Stored,
+    AbsentAt(BatchIndex),
 }
 
 impl Consents {
-    pub fn contains(&self, actor: &ActorId) -> bool {
-        let digest = self.key.hash_one(actor);
-        self.newer.contains(&digest) || self.older.contains(&digest)
+    /// Whether it has said yes, and is not known to be gone. Only an answer that differs needs to be [noted](Self::note).
+    pub fn stands(&self, actor: &ActorId) -> bool {
+        self.end(actor) == Some(NO_END)
     }
 
-    pub fn set(&mut self, actor: &ActorId, consents: bool) {
+    /// Whether an event of this batch is from an actor that had said yes, and has been destroyed since.
+    pub fn covers(&self, actor: &ActorId, batch: BatchIndex) -> bool {
+        self.end(actor).is_some_and(|end| end != NO_END && batch <= end)
+    }
+
+    pub fn note(&mut self, actor: &ActorId, says_yes: bool, presence: Presence) {
+        let end = match (says_yes, presence) {
+            (true, Presence::Stored) => Some(NO_END),
+            (false, Presence::AbsentAt(batch)) if self.stands(actor) => Some(batch),
+            _ => None,
+        };
         let digest = self.key.hash_one(actor);
-        if !consents {
-            self.newer.remove(&digest);
-            self.older.remove(&digest);
-        } else if self.newer.insert(digest) && self.newer.len() == REMEMBERED {
+        self.older.remove(&digest);
+        self.newer.remove(&digest);
+        self.newer.extend(end.map(|end| (digest, end)));
+        if self.newer.len() == REMEMBERED {
             self.older = std::mem::take(&mut self.newer);
         }
+    }
+
+    fn end(&self, actor: &ActorId) -> Option<BatchIndex> {
+        let digest = self.key.hash_one(actor);
+        self.newer.get(&digest).or(self.older.get(&digest)).copied()
     }
 }
 
@@ -37,8 +63,20 @@ impl Consents {
 fn the_latest_consents_are_kept_until_they_are_withdrawn() {
     let actor = |id: usize| ActorId::new("deal", id.to_string().as_str());
     let mut consents = Consents::default();
-    (0..=2 * REMEMBERED).for_each(|id| consents.set(&actor(id), true));
-    consents.set(&actor(REMEMBERED + 1), false);
+    (0..=2 * REMEMBERED).for_each(|id| consents.note(&actor(id), true, Presence::Stored));
+    consents.note(&actor(REMEMBERED + 1), false, Presence::Stored);
     let ids = [REMEMBERED - 1, REMEMBERED, REMEMBERED + 1, 2 * REMEMBERED];
-    assert_eq!(ids.map(|id| consents.contains(&actor(id))), [false, true, false, true]);
+    assert_eq!(ids.map(|id| consents.stands(&actor(id))), [false, true, false, true]);
+}
+
+#[test]
+fn only_an_actor_that_was_stored_leaves_a_consent_and_only_for_its_own_time() {
+    let (actor, gone) = (ActorId::new("deal", "d"), Presence::AbsentAt(BatchIndex(5)));
+    let covered = |at_first| {
+        let mut consents = Consents::default();
+        consents.note(&actor, true, at_first);
+        consents.note(&actor, false, gone);
+        [5, 6].map(|batch| consents.covers(&actor, BatchIndex(batch)))
+    };
+    assert_eq!([Presence::Stored, gone].map(covered), [[true, false], [false, false]]);
 }

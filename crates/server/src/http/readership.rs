@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use crank_kernel::{
-    ActorFilter, ActorId, Answer, App, Code, FEED_GUARD, IdPattern, Problem, Query,
+    ActorFilter, ActorId, Answer, App, BatchIndex, Code, FEED_GUARD, IdPattern, Problem, Query,
 };
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
@@ -14,7 +14,7 @@ use serde_json::Value;
 use tokio::time::Instant;
 
 use super::answer::interpret;
-use super::consents::Consents;
+use super::consents::{Consents, Presence};
 use super::error::ApiError;
 use super::guard::STREAM_PLACES;
 use super::{ApiState, Pass};
@@ -69,31 +69,38 @@ impl Readership {
                 actors.iter().take(READS_AT_ONCE).map(|it| self.ask_again(api, pass, it)),
             );
             let answers = join_all(asks).await;
-            for (&actor, leave) in actors.iter().zip(answers) {
+            for (&actor, answer) in actors.iter().zip(answers) {
+                let (leave, presence) = answer?;
                 if matches!(leave, Ok(Leave::NotNeeded)) {
                     self.unguarded_types.insert(actor.actor_type.clone());
                 }
-                self.consents.set(actor, matches!(leave, Ok(Leave::Given)));
+                if let Some(presence) = presence {
+                    self.consents.note(actor, matches!(leave, Ok(Leave::Given)), presence);
+                }
                 self.verdicts.insert(actor.clone(), verdict_of(actor, leave)?);
             }
         }
     }
 
+    /// If the answer begins or ends a consent, it also finds out whether the actor is there.
     async fn ask_again(
         &self,
         api: &ApiState,
         pass: &Pass,
         actor: &ActorId,
-    ) -> Result<Leave, ApiError> {
+    ) -> Result<(Result<Leave, ApiError>, Option<Presence>), ApiError> {
         let leave = Self::ask(api, pass, actor).await;
-        if leave.is_err() && self.consents.contains(actor) && !exists(api, pass, actor).await? {
-            return Ok(Leave::Given);
+        if matches!(leave, Ok(Leave::Given)) == self.consents.stands(actor) {
+            return Ok((leave, None));
         }
-        leave
+        Ok((leave, Some(presence(api, pass, actor).await?)))
     }
 
-    /// Whether an actor is known to let the client read its events. Fails if its guard has said neither yes nor no.
-    pub fn admits(&self, actor: &ActorId) -> Result<bool, ApiError> {
+    /// Whether an actor is known to let the client read its event of a batch. Fails if its guard has said neither yes nor no.
+    pub fn admits(&self, actor: &ActorId, batch: BatchIndex) -> Result<bool, ApiError> {
+        if self.consents.covers(actor, batch) {
+            return Ok(true);
+        }
         let is_unguarded = self.unguarded_types.contains(&actor.actor_type);
         self.verdicts.get(actor).cloned().unwrap_or(Ok(is_unguarded))
     }
@@ -150,7 +157,7 @@ impl Readership {
     }
 }
 
-async fn exists(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<bool, ApiError> {
+async fn presence(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<Presence, ApiError> {
     let filter = ActorFilter {
         principal: pass.principal().to_owned(),
         actor_type: actor.actor_type.clone(),
@@ -160,8 +167,12 @@ async fn exists(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<bool, Ap
         most: 1,
     };
     let kernel = api.kernel_of_named(actor).await?;
-    let (answer, _) = api.ask(kernel, Query::Actors(Box::new(filter))).await?;
-    Ok(answer != Answer::Actors(Vec::new()))
+    let (answer, batch) = api.ask(kernel, Query::Actors(Box::new(filter))).await?;
+    Ok(if answer == Answer::Actors(Vec::new()) {
+        Presence::AbsentAt(batch)
+    } else {
+        Presence::Stored
+    })
 }
 
 /// What an actor's events get. It fails only for a trouble that would meet the other actors too.

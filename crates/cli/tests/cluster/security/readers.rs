@@ -104,9 +104,13 @@ fn a_destroyed_actors_last_verdict_stands() {
         cluster.send(&Request::call("diary", "eve", "write")).unwrap();
         topics.by_ref().take_while(|topic| topic != "written").count()
     };
-    for (actor_type, id, verdicts) in
-        [("room", "a", &[true][..]), ("deal", "a", &[true]), ("room", "b", &[true, false])]
-    {
+    // The last is a successor of the first, and has never let the stream in.
+    for (actor_type, id, verdicts) in [
+        ("room", "a", &[true][..]),
+        ("deal", "a", &[true]),
+        ("room", "b", &[true, false]),
+        ("room", "a", &[]),
+    ] {
         let mut heard = 0;
         for is_open in verdicts {
             heard = heard_after(Request::call(actor_type, id, "announce").args(is_open).unwrap());
@@ -114,6 +118,18 @@ fn a_destroyed_actors_last_verdict_stands() {
         }
         assert_eq!(heard_after(Request::call(actor_type, id, "close")), heard, "{actor_type}/{id}");
     }
+}
+
+/// This is the known issue `reconnect-loses-last-event`, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "nobody is left to let the client in")]
+fn a_new_stream_hears_a_destroyed_actor_that_would_have_let_it_in() {
+    let cluster = start_diaries(1);
+    cluster.send(&Request::call("room", "r", "announce").args(&true).unwrap()).unwrap();
+    cluster.send(&Request::call("room", "r", "close")).unwrap();
+    cluster.send(&Request::call("diary", "eve", "write")).unwrap();
+    let heard = follow_topics(&cluster).take_while(|topic| topic != "written").count();
+    assert_eq!(heard, 2, "nobody is left to let the client in");
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub const END: Bytes = Bytes::from_static(b": end\n\n");
 /// One event, written once for all who listen.
 pub struct Frame {
     pub cursor: Cursor,
+    pub batch: BatchIndex,
     pub actor: ActorId,
     pub topic: String,
     pub text: Vec<u8>,
@@ -28,7 +29,7 @@ impl Frame {
     pub fn new(kernel: KernelId, Published { cursor, batch, time, event }: Published) -> Self {
         let mut text = begin(cursor, (kernel, batch, time));
         finish(&mut text, &event);
-        Self { cursor, actor: event.actor, topic: event.topic, text }
+        Self { cursor, batch, actor: event.actor, topic: event.topic, text }
     }
 }
 

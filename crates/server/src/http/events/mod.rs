@@ -172,7 +172,7 @@ impl Listener {
         let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");
-            match self.wants(&frame).then(|| self.readership.admits(&frame.actor)) {
+            match self.wants(&frame).then(|| self.readership.admits(&frame.actor, frame.batch)) {
                 Some(Ok(true)) => {
                     chunk.extend_from_slice(&frame.text);
                     self.told = Some(frame.cursor);
