@@ -281,6 +281,8 @@ pub mod http_connections {
 
     /// A connection that has shown nothing for this long is closed, so that it cannot hold a place.
     pub const STRANGER_LIMIT: Duration = Duration::from_secs(10);
+    /// A node that cannot judge tokens yet leaves a new connection unread for this long.
+    pub const UNJUDGED_LIMIT: Duration = Duration::from_millis(500);
     /// For the head of a connection's next request over HTTP/1.1.
     pub const IDLE_LIMIT: Duration = Duration::from_secs(300);
     /// A client that takes no byte of what waits for it, for this long, is cut off.

@@ -32,7 +32,7 @@ use super::{ApiState, body};
 use crate::absence::Mark;
 use crate::listen::{Backlog, open_files_max};
 use crate::porch::{Porch, Seat};
-use crate::timeouts::http_connections::{DEAF_LIMIT, IDLE_LIMIT, STRANGER_LIMIT};
+use crate::timeouts::http_connections::{DEAF_LIMIT, IDLE_LIMIT, STRANGER_LIMIT, UNJUDGED_LIMIT};
 
 /// Requests in progress on one HTTP/2 connection.
 const STREAMS_MAX: u32 = 4096;
@@ -90,8 +90,8 @@ impl Host {
         let (visit, bill) = (Arc::new(Visit::new(opened)), seat.bill());
         let talk = async {
             tune(&socket)?;
-            // Or clients would be charged as strangers for all that they send meanwhile.
-            self.api.guard.ready().await;
+            // Or clients would be charged as strangers for all that they send meanwhile. But their time limits are not known yet.
+            let _ = tokio::time::timeout(UNJUDGED_LIMIT, self.api.guard.ready()).await;
             let socket = Metered::new(socket, bill.clone());
             match &self.tls {
                 Some(tls) => self.talk(Metered::new(tls.accept(socket).await?, bill), &visit).await,

@@ -14,12 +14,15 @@ use axum::http::{HeaderValue, Method, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
 use crank_trust::Need;
+use futures_util::FutureExt;
 use serde_json::{Value, json};
+use tokio::time::{Instant, timeout_at};
 
 use super::error::ApiError;
 use super::guard::{Outbox, Visit};
 use super::identity::ClusterId;
 use super::parameters::KnownParameters;
+use super::preferences::Preferences;
 use super::trace_context::Span;
 use super::{ApiState, body, relay};
 
@@ -209,6 +212,20 @@ impl Route {
     }
 }
 
+/// Waits until the guard can judge, at the cost of the request's own time.
+async fn await_guard(api: &ApiState, request: &mut Request) -> Result<(), ApiError> {
+    let deadline =
+        Instant::now() + Preferences::of(request.headers(), api.settings.request_timeout).wait;
+    let detail = "this node has been away, and is asking what was revoked; retry, or use another";
+    timeout_at(deadline, api.guard.ready()).await.map_err(|_| ApiError::unavailable(detail))?;
+    // The later lines of a batch have not waited.
+    if request.uri().path() != "/v1/batch" {
+        let rest = format!("wait={}", (deadline - Instant::now()).as_secs_f64().max(0.001));
+        request.headers_mut().append("prefer", rest.parse().expect("a number is plain text"));
+    }
+    Ok(())
+}
+
 /// Runs a handler, if the guard admits its request.
 async fn guard<T: 'static>(
     api: Arc<ApiState>,
@@ -220,8 +237,11 @@ async fn guard<T: 'static>(
     if let Err(refusal) = checks.cluster.check(request.headers()) {
         return refusal.into_response();
     }
-    if need != Need::Nothing {
-        api.guard.ready().await;
+    if need != Need::Nothing
+        && api.guard.ready().now_or_never().is_none()
+        && let Err(refusal) = Box::pin(await_guard(&api, &mut request)).await
+    {
+        return refusal.into_response();
     }
     let span = Span::begin(&request);
     let is_multiplexed = request.version() >= Version::HTTP_2;

@@ -262,3 +262,17 @@ fn a_client_with_a_new_token_hears_nothing_of_the_old_one() {
     cluster.send(&perform("p", json!([{"Emit": "news"}]))).unwrap();
     assert_eq!([emitted, hear(&cluster)], [None, None]);
 }
+
+#[test]
+fn a_node_that_waits_for_news_of_revocations_keeps_to_a_requests_time_limit() {
+    let mut cluster = start(3, &[]);
+    cluster.kill(&[2, 3]).unwrap();
+    // On a busy machine the node may be done with waiting before it is asked.
+    let has_refused = (0..10).any(|_| {
+        cluster.kill(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
+        let hurry = [("prefer", "wait=0.01")];
+        let ask = |it: &Cluster| it.http(1, (Method::GET, "/v1/token"), &hurry, "").ok();
+        cluster.wait_for("its first answer", ask).unwrap().status == 503
+    });
+    assert!(has_refused);
+}
