@@ -24,6 +24,8 @@ use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, T
 pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 /// How long to keep trying one request, by default.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// A longer timeout is cut to this, since it could not be added to the time.
+const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 86_400);
 /// A node that says sooner than this that a call still runs is taken to be full.
 const FULL_WAIT: Duration = Duration::from_secs(2);
 /// Pauses shrink to this as a request's time runs out.
@@ -109,7 +111,8 @@ impl Config {
 impl Client {
     /// Learns the cluster's id and routes. Fails if no address answers, or if they are of different clusters.
     pub async fn connect(config: Config) -> Result<Self, Error> {
-        let limit = config.connect_timeout.unwrap_or(config.timeout.max(CONNECT_LIMIT));
+        let limit =
+            config.connect_timeout.unwrap_or(config.timeout.max(CONNECT_LIMIT)).min(TIMEOUT_MAX);
         let (deadline, given) = (Instant::now() + limit, Endpoint::of_one_cluster(&config.nodes));
         let (answering, stragglers) = Probe::all(&given, limit).await?;
         let routes = Arc::new(Routes::new(&answering, &given, config.packets_per_s));
@@ -126,7 +129,7 @@ impl Client {
             routes,
             throttles,
             rations,
-            timeout: config.timeout,
+            timeout: config.timeout.min(TIMEOUT_MAX),
             is_patient: !config.is_timeout_set && config.timeout == TIMEOUT,
             shortens_waits: config.shortens_waits,
             _tasks: Arc::new(tasks),
@@ -135,7 +138,7 @@ impl Client {
 
     /// The same client and connections, with another limit on how long it keeps trying.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, is_patient: false, ..self.clone() }
+        Self { timeout: timeout.min(TIMEOUT_MAX), is_patient: false, ..self.clone() }
     }
 
     /// Calls or reads an actor. Send many at once: they share a stream to each node.

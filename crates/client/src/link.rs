@@ -86,7 +86,7 @@ struct Line {
     reached: OnceLock<Probe>,
     /// Whether [`proxied`] requests are unanswered.
     has_requests_out: AtomicBool,
-    /// Why it is down, if the node refused the token or is of another cluster.
+    /// Why it is down, if the node refused the token or the stream, or is of another cluster.
     shut_out: Mutex<Option<Problem>>,
     /// The token that opened the last stream.
     token: Mutex<Option<header::HeaderValue>>,
@@ -265,7 +265,7 @@ impl Line {
                 ended = self.stream() => ended,
                 silent = self.watch() => silent,
             };
-            let shut_out = matches!(problem.status, 401 | 403 | 409);
+            let shut_out = matches!(problem.status, 401 | 403 | 409 | 429);
             *self.shut_out.lock() = shut_out.then(|| problem.clone());
             let pipeline = self.pipeline.lock().take();
             pipeline.expect("only this task takes the link down").abandon(&problem);

@@ -73,3 +73,28 @@ async fn a_stream_that_is_dead_is_replaced_though_its_node_is_well() {
     };
     timeout(10 * DEAD_AFTER, answered).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_node_that_has_no_room_for_a_stream_is_not_called_silent() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    let refuse = |socket: TcpStream| {
+        let mut lines = BufReader::new(&socket).lines().map_while(Result::ok);
+        let status = if lines.next().is_some_and(|it| it.starts_with("GET")) { 200 } else { 429 };
+        let body = r#"{"status":429,"code":"rate_limited","outcome":"refused","detail":""}"#;
+        let head = format!("HTTP/1.1 {status} X\r\nconnection: crank-direct");
+        let _ = write!(&socket, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        lines.for_each(drop);
+    };
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || refuse(it))));
+    });
+    let link = Link::new(endpoint, Arc::new(Shared::new(Metronome::new(crate::PACKETS_PER_S))));
+    let mut probe = Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap();
+    probe.latency = TRIAL_PAUSE_MAX;
+    link.accept(probe);
+    for _ in 0..2 {
+        let told = link.attempt(&Request::view("t", "i", "v"), Instant::now() + DEAD_AFTER).await;
+        assert_eq!(told.unwrap_err().code, "rate_limited");
+    }
+}

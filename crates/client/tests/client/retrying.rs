@@ -108,3 +108,11 @@ async fn a_call_is_sent_without_its_wait_to_a_node_that_knows_none() {
     let call = Request::call("firm", "f1", "split").answered_within(Duration::from_secs(4));
     assert_eq!(client.send(&call).await.unwrap().decode::<&str>().unwrap(), "a");
 }
+
+#[tokio::test]
+async fn a_timeout_may_be_endless() {
+    let config = Config::new(&serve("a", |_| None)).unwrap().timeout(Duration::MAX);
+    let client = Client::connect(config).await.unwrap();
+    client.send(&read()).await.unwrap();
+    client.with_timeout(Duration::MAX).send(&read()).await.unwrap();
+}
