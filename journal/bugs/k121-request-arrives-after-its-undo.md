@@ -21,3 +21,4 @@ A request that has left can wait in a proxy or in the server's own queue for any
 | Send no undo after a timeout, and stall | An operator knows no more than the node does, and the guide promises the undo |
 
 Only the server can order the two. [The guide](../../docs/guide/outside.md#undoing-a-call) shows how: it rejects a `PUT` for an id that was deleted.
+`an_undo_does_not_overtake_a_request_however_long_that_is_held_up` is expected to fail.

@@ -5,5 +5,5 @@
 - **The cause.** The index begins at the upgrade.
 - **The fix.** If no index can tell, the kernel is asked. So a call that has ended is found for as long as a repeat would get its answer. The same holds for lost batches.
 - **What is left.** Format 5 stored no answers beyond the key window. They come only from a replay under its rules, which this program does not have. [`crank trace --key`](earlier-key-cannot-be-traced.md) runs the old program for that, and reads all of a kernel's earlier segments, which no node could do for each unknown key.
-- **The test.** `feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused`.
+- **The test.** `feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused`. `a_key_that_was_forgotten_before_the_upgrade_is_found` is expected to fail.
 - **The cost.** One more read for such a look-up.

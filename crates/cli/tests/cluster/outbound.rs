@@ -199,6 +199,25 @@ fn an_undo_does_not_overtake_a_request_on_which_its_server_is_still_working() {
     during(&mut cluster, script, never_answer).unwrap_err();
 }
 
+/// This is what is left of the known issue K121, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the undo has overtaken its request")]
+fn an_undo_does_not_overtake_a_request_however_long_that_is_held_up() {
+    let server = Server::start();
+    let flags = ["--allow-outbound", &server.url];
+    let mut cluster = puppets(1, 1).shape(1, 1, 1).flags(CALM).flags(flags).start().unwrap();
+    let undo = json!({"Undoable": [0, [server.fetch("DELETE", "/")]]});
+    let script = json!([undo, {"Fetch": ["POST", server.url, 4000]}, "Refuse"]);
+    let mut handled = Vec::new();
+    let hold_up = |_: &mut Cluster| {
+        let (charge, refund) = (server.next(), server.next());
+        handled = vec![refund.line.clone(), charge.line.clone()];
+        refund.answer("200 OK", "");
+    };
+    during(&mut cluster, script, hold_up).unwrap_err();
+    assert_eq!(handled, ["POST /", "DELETE /"], "the undo has overtaken its request");
+}
+
 #[test]
 fn a_status_counts_even_if_its_response_cannot_be_read() {
     let server = Server::start();
