@@ -91,6 +91,9 @@ pub struct Incident {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestTag(Account);
 
+/// How the incident of a lost call begins, if its receiver has forgotten it.
+pub(crate) const MAY_STAND: &str = "this may stand";
+
 impl Incident {
     /// Names the request that has led to it.
     pub fn request_tag(&self) -> RequestTag {
@@ -291,9 +294,10 @@ impl Incidents {
         keys.filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
     }
 
-    /// The first page of them.
+    /// The first page of them, and of those that only the sender's kernel lists.
     pub fn lost_messages(&self, RequestTag(account): RequestTag) -> Vec<Incident> {
-        page(self.first_runs_of_request(account))
+        let is_forgotten = |it: &&Incident| it.origin.account == account && it.is_notice(MAY_STAND);
+        page(self.first_runs_of_request(account).chain(self.all_stalled().filter(is_forgotten)))
     }
 
     /// The repairs that wait for their outcome, each with the vat that is to hear of it.

@@ -85,6 +85,11 @@ impl State {
             true => incident.is_notice(GOES_ON),
             false => incident.failure.message.starts_with(GOES_ON),
         };
+        // Such an incident stands apart from its request, so no peer would know the repeat.
+        let is_again =
+            matches!(remedy, Remedy::Call(it) if Some(it) == incident.invocation.as_ref());
+        let advice = "that call was not given up here; if its effects are gone, another incident of its request says so";
+        require(!(goes_on && is_again && self.repeats_need_consent()), Code::Conflict, advice)?;
         let (sender, mut calls) = match remedy {
             Remedy::Call(call) if call.method == ESCROW => {
                 let is_cut_short = self.repeats_need_consent()

@@ -9,7 +9,7 @@ use crate::messages::message::{
     Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Verdict, Waiter,
 };
 use crate::parts::ESCROW;
-use crate::recovery::lost_work::NEVER_LEFT;
+use crate::recovery::lost_work::{NEVER_LEFT, NOT_DELIVERED};
 use crate::state::State;
 use crate::streams::era::Mark;
 use crate::streams::evidence::Sign;
@@ -61,7 +61,10 @@ impl State {
             origin.mark = !self.eras.mark;
         }
         if is_cautious && may_repeat {
-            let is_retraced = incident.lost_run == Some(lineage);
+            // The first exact repair never overrides what a peer lists, unless that very listing kept its message back.
+            let is_retraced = incident.lost_run == Some(lineage)
+                || ((kind, name, nth) == (Kind::Stalled, 0, 1)
+                    && !incident.is_notice(NOT_DELIVERED));
             origin.mark =
                 self.eras.mark_for(if is_retraced { Mark::Retraced } else { Mark::Accepted });
         }

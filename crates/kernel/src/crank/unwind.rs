@@ -247,8 +247,9 @@ impl Crank<'_> {
             }
             _ => None,
         };
-        let unrun =
-            task.filter(|task| matches!(task.phase, Phase::New) && failure == written_off());
+        let is_lost = failure == written_off()
+            || (self.state.repeats_need_consent() && failure == orphaned());
+        let unrun = task.filter(|task| matches!(task.phase, Phase::New) && is_lost);
         let number = self.state.head.next_number();
         self.observe(|trace| trace.incidents.push(number));
         let at = Attempt { batch: self.id.batch, position: u32::MAX };
@@ -311,5 +312,11 @@ fn premises_of_failed_undos(
 
 pub(crate) fn written_off() -> Failure {
     let words = "given up, since batches that are lost may have carried it out already";
+    Failure::new(FailureKind::Stalled, words)
+}
+
+/// The failure of a message that is given up as it comes to be delivered.
+pub(crate) fn orphaned() -> Failure {
+    let words = "batches that are lost may have sent it or taken it in, and what they did is gone";
     Failure::new(FailureKind::Stalled, words)
 }

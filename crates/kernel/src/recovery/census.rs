@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::admin::incident::MAY_STAND;
 use crate::crank::work::Work;
 use crate::messages::message::Body;
 use crate::state::State;
@@ -19,9 +20,6 @@ const PAGE_FRAMES: u64 = 2 * ENTRIES_MAX as u64;
 
 /// A census ends once the kernel has so many traces, which take about 100 MB.
 const TRACES_MAX: usize = 1 << 21;
-
-/// How the incident of a forgotten call begins.
-const MAY_STAND: &str = "this may stand";
 
 /// No more calls are asked for once their open incidents take so much. That is about 30,000 small ones.
 const LISTED_BYTES_MAX: usize = 16 << 20;

@@ -31,6 +31,8 @@ use crate::{Content, Fault, Incident, KernelId, Repeated, Source, escrow};
 
 /// How the incident of an unconfirmed message begins.
 pub(crate) const NEVER_LEFT: &str = "this may never have left";
+/// And that of one which may repeat a message that stands.
+pub(crate) const NOT_DELIVERED: &str = "not delivered";
 
 /// Replies, by who waited for them.
 type Replies<'a> = BTreeMap<(VatId, Waiter), (Source, Verdict<'a>)>;
@@ -174,7 +176,8 @@ impl State {
             match calls.get(&waiter) {
                 Some((message, start, source)) => {
                     let incident = self.incident_of(message, start, *source, words, work)?;
-                    self.incidents.add_stalled(incident);
+                    let lost_run = self.repeats_need_consent().then_some(start.lineage);
+                    self.incidents.add_stalled(Incident { lost_run, ..incident });
                 }
                 None => {
                     let why = Failure::new(FailureKind::Stalled, words);
@@ -351,7 +354,7 @@ impl Crank<'_> {
             }
             _ => {
                 let words = format!(
-                    "not delivered, since lost batches had sent it before: see incident {number}"
+                    "{NOT_DELIVERED}, since lost batches had sent it before: see incident {number}"
                 );
                 self.write_off(message, Failure::new(FailureKind::Stalled, words))?;
                 if is_cautious && start.is_escrows() {

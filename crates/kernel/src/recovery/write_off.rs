@@ -10,13 +10,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crank_abi::{Failure, FailureKind, VatId};
+use crank_abi::{Failure, VatId};
 
 use crate::api::id::InVat;
 use crate::api::origin::Account;
 use crate::crank::Crank;
 use crate::crank::parts::holds::abandoned_task;
-use crate::crank::unwind::written_off;
+use crate::crank::unwind::{orphaned, written_off};
 use crate::crank::work::Work;
 use crate::messages::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::parts::claims::Claims;
@@ -226,9 +226,7 @@ impl Crank<'_> {
         let checksum = message.letter.checksum();
         let Some(count) = self.state.eras.orphans.remove(&checksum) else { return Ok(false) };
         let Letter { source, body } = message.open()?;
-        let words =
-            "batches that are lost may have sent it or taken it in, and what they did is gone";
-        let failure = Failure::new(FailureKind::Stalled, words);
+        let failure = orphaned();
         if let Body::Reply(waiter, _) = body {
             if let Waiter::Client(key) = waiter {
                 self.list_as_stalled(Some(key), failure.clone())?;

@@ -1,6 +1,6 @@
 //! Calls that a loss has cut in two, and that the peer no longer keeps.
 
-use crank_kernel::{Command, Era, Input, Remedy};
+use crank_kernel::{Answer, Command, Era, Input, Query, Remedy};
 use probe_actors::Step::{self, Add, Call, Put, Send};
 
 use crate::cluster::{Cluster, encode};
@@ -37,6 +37,8 @@ fn a_call_that_is_too_old_to_be_kept_is_listed_by_itself() {
         cluster.drain();
         assert_eq!(listed(&mut cluster), [1; 3]);
         for incident in cluster.incidents(1) {
+            let shown = cluster.query(1, &Query::LostMessages(incident.request_tag()));
+            assert!(matches!(shown, Answer::Stalled(all) if all.contains(&incident)));
             cluster.resolve(&incident, Remedy::Discard);
         }
         cluster.drain();

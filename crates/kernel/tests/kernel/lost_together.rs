@@ -208,3 +208,51 @@ fn a_request_that_was_given_up_goes_on_across_kernels_once_an_operator_consents(
     scene.cluster.drain();
     assert_eq!(scene.count(2), 11);
 }
+
+/// Whichever incident shows a call that leads to the payment, and whether or not its caller's kernel has lost batches too.
+#[test]
+fn a_first_exact_repair_runs_nothing_again_that_is_listed_as_standing() {
+    let mut repaired = std::collections::BTreeSet::new();
+    for (losers, place) in [0..2, 1..2].iter().flat_map(|it| (0..4).map(|at| (it.clone(), at))) {
+        let mut scene = Scene::new(Calm, 0);
+        let [_, b, c] = scene.ids.clone();
+        scene.begin(0, 1);
+        scene.cluster.drain();
+        let survives = [0, 1].map(|kernel| scene.cluster.batch(kernel));
+        scene.cluster.tell(&b, &flood(&c));
+        scene.cluster.drain();
+        scene.open(0);
+        losers.for_each(|kernel| scene.cluster.lose(kernel, survives[kernel]));
+        scene.cluster.drain();
+        scene.open(0);
+        let mut incidents = [0, 1].map(|kernel| scene.cluster.incidents(kernel)).concat();
+        incidents.retain(|it| it.invocation.as_ref().is_some_and(|call| call.actor.id != c));
+        let Some(incident) = incidents.get(place) else { continue };
+        let again = Remedy::Call(incident.invocation.clone().unwrap());
+        scene.cluster.resolve_accepting_repeat(incident, again);
+        scene.cluster.drain();
+        assert_eq!(scene.count(2), 1, "{}", incident.failure.message);
+        repaired.insert(incident.failure.message.clone());
+    }
+    assert!(
+        repaired.iter().any(|it| it.contains("may have sent it or taken it in")),
+        "{repaired:?}"
+    );
+}
+
+#[test]
+fn nor_does_that_of_a_call_whose_answer_may_be_untrue() {
+    let (mut cluster, [a, b, c]) = stage(Calm, 0);
+    cluster.begin(&a, &[Call(b, vec![Step::Sleep(1_000), Call(c.clone(), vec![Add(1)])])]);
+    cluster.drain();
+    let survives = cluster.batch(1);
+    cluster.pass_time(2_000);
+    cluster.lose(1, survives);
+    cluster.drain();
+    let mut incidents = cluster.incidents(0).into_iter();
+    let incident = incidents.find(|it| it.failure.message.contains("may be untrue")).unwrap();
+    cluster.resolve_accepting_repeat(&incident, Remedy::Call(incident.invocation.clone().unwrap()));
+    cluster.drain();
+    cluster.pass_time(2_000);
+    assert_eq!(cluster.count(&c), 1);
+}
