@@ -21,7 +21,7 @@ A leader and its follower can show that, since each echoes the last reading of t
 ## What no fix can reach
 
 A process that is rolled back together with its disk has the very state of one that was paused. If the snapshot is under two seconds old, or the hypervisor moves the steady clock on, it also hears the same, and a paused one must then go on.
-So does a leader whose only living follower was cut off from it ever since the snapshot.
+So does a follower whose wall clock is put right before it hears the other follower, and a leader whose only living follower was cut off from it ever since the snapshot.
 Only a hypervisor could tell it. Likewise, a device that is rolled back under a mounted file system is hidden by the system's cache.
 
 ## Test

@@ -34,6 +34,11 @@ impl Inquiry {
         matches!(self, Self::Wanted | Self::Open)
     }
 
+    /// Whether it shows that the kernel was reopened after this term. Witnesses that have joined in that term were replaced.
+    pub fn outdates(self, term: u64) -> bool {
+        matches!(self, Self::Answered(era, _) if era > era_of(term))
+    }
+
     /// A position that was committed and that lies beyond this log, if the answer shows one.
     ///
     /// Whoever committed that batch led no earlier than in the log's last term, or the log would have it.

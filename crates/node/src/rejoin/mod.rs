@@ -400,6 +400,7 @@ impl Rejoin {
             }
             Verdict::Shut(loss) => self.loss = Some(loss),
             Verdict::Join { .. } if is_first && self.inquiry.demand() => {}
+            Verdict::Join { term, .. } if self.inquiry.outdates(term) => {}
             Verdict::Join { term, floor } => self.join(term, floor),
             Verdict::Resume { term, start } => {
                 self.join(term, start.clone());

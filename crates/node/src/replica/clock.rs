@@ -69,6 +69,11 @@ impl Reading {
         time.zip(other.kept).map_or(0, |(time, kept)| time.0.saturating_sub(kept.0))
     }
 
+    /// Whether both of its clocks show a wall clock to be late.
+    pub(super) fn is_ahead_of(self, wall: Time) -> bool {
+        self.proven().is_some_and(|time| time.0.saturating_sub(wall.0) > LATE_MS_MAX)
+    }
+
     fn accuses(self, other: Self) -> bool {
         self.lead_ms(other) > LATE_MS_MAX
     }

@@ -42,11 +42,12 @@ impl Replica {
     /// Whether a replica that a peer has just shown to be late may have resumed from a snapshot, and forgotten later promises.
     ///
     /// A leader and its follower speak at every heartbeat, so each would have heard the other's clock run on after the snapshot.
-    /// Two followers have no such record of each other.
+    /// Two followers have no such record of each other. A step of their wall clocks makes one look late too, but leaves its wall clock right.
     pub(super) fn may_be_rolled_back(&self, cx: &Context, peer: NodeId, theirs: Reading) -> bool {
         let has_record =
             self.timer.last_leader().is_some_and(|it| it == peer || it == cx.config.me);
-        !has_record || theirs.echo_ms > Some(cx.now.steady.ms())
+        (!has_record && theirs.is_ahead_of(cx.now.wall))
+            || theirs.echo_ms > Some(cx.now.steady.ms())
     }
 
     /// Abstains, and has its peers forget what it has promised, as after a restart.

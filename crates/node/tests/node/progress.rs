@@ -146,3 +146,24 @@ fn a_follower_that_stays_one_batch_behind_answers_but_is_not_level() {
     group.slow = None;
     group.wait_until("it is level", |group| group.is_level(node));
 }
+
+#[test]
+fn replicas_that_hear_in_turn_of_a_reopening_elsewhere_do_not_admit_each_other_again() {
+    let ms = std::time::Duration::from_millis;
+    let mut group = Group::start();
+    let reached = (crank_kernel::Era(1_800_003_600), crank_kernel::BatchIndex(2));
+    group.kill(NODES[2]);
+    group.wait_until("it is demoted", |group| group.status(NODES[1]).members.demoted.is_some());
+    group.pass(ms(1_000));
+    for node in [NODES[0], NODES[1]] {
+        group.post(node, crank_node::Event::Reopened(crate::group::KERNEL, reached));
+        group.pass(ms(500));
+        assert_ne!(group.status(node).state, ReplicaState::Serving);
+    }
+    group.boot(NODES[2]);
+    group.pass(ms(10_000));
+    assert!(NODES.iter().all(|&node| group.status(node).shut), "{:#?}", group.status(NODES[0]));
+    assert!(matches!(group.perform(NODES[2], command()), Reply::Refused(_)));
+    NODES.into_iter().for_each(|node| group.intervene(node, crank_node::Intervention::Vouch));
+    group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
+}

@@ -71,3 +71,16 @@ fn a_sleeper_whose_clocks_both_stood_still_does_not_set_the_time_of_one_that_has
     stage.open_with(SLEEPER, 0);
     assert_no_batch_was_late(&stage);
 }
+
+#[test]
+fn a_step_of_both_wall_clocks_during_a_failover_is_taken_for_no_snapshot() {
+    for pause_ms in [0, 20, 200] {
+        let mut stage = Stage::of_three(&tidewater());
+        stage.assert_takes_calls();
+        stage.world.stop(NodeId(1), Death::PowerLoss);
+        stage.wait(ms(pause_ms));
+        [2, 3].into_iter().for_each(|node| stage.world.set_clock(NodeId(node), 4_000));
+        stage.wait(ms(15_000));
+        assert_eq!(stage.status().matches("Serving").count(), 2, "{}", stage.status());
+    }
+}
