@@ -74,14 +74,7 @@ impl Custody {
         let signer = Signer::from_file(node, &key).map_err(|error| {
             StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
         })?;
-        let (shared, mut former) = (shared_store(settings, map)?, Vec::new());
-        if let (Some(shared), Some(place)) = (&shared, &settings.archiving.store) {
-            let warn =
-                |error: &_| tracing::warn!("cannot tell where the shared store was: {error}");
-            let places = former_places(&settings.data_dir, place).inspect_err(warn);
-            let stores = places.into_iter().flatten().flat_map(ObjectStore::on_demand);
-            former.extend(stores.map(|store| shared.at(store)));
-        }
+        let (shared, former) = stores(settings, map)?;
         Ok(Self { node, signer, shared, former })
     }
 
@@ -122,7 +115,22 @@ impl Custody {
     }
 }
 
-pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
+/// The shared store, and the same at each place where it lay before.
+pub fn stores(
+    settings: &Settings,
+    map: &Map,
+) -> Result<(Option<SharedStore>, Vec<SharedStore>), StartError> {
+    let (shared, mut former) = (shared_store(settings, map)?, Vec::new());
+    if let (Some(shared), Some(place)) = (&shared, &settings.archiving.store) {
+        let warn = |error: &_| tracing::warn!("cannot tell where the shared store was: {error}");
+        let places = former_places(&settings.data_dir, place).inspect_err(warn);
+        let stores = places.into_iter().flatten().flat_map(ObjectStore::on_demand);
+        former.extend(stores.map(|store| shared.at(store)));
+    }
+    Ok((shared, former))
+}
+
+fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());

@@ -213,7 +213,7 @@ fn start(
             tracing::warn!("kernel {kernel}: results that build {build} has released may change");
         }
     }
-    let Membership { me, profile, map, own, latest, memo, .. } = membership;
+    let Membership { me, profile, map, own, previous, latest, memo, .. } = membership;
     let boot = own.boot;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
     abort_on_panic();
@@ -234,7 +234,8 @@ fn start(
         tokio::spawn(crate::fence::keep_looking(Some(former.clone())));
     }
     tokio::spawn(crate::fence::keep_raising(predecessor(&settings, &map, me)));
-    let store_watch = custody.store().map(|store| StoreWatch::new(store.clone(), me, &own));
+    let stores = (custody.store().cloned(), custody.former_stores().to_vec());
+    let store_watch = StoreWatch::new(stores, me, (&own, &previous));
     store_watch.iter().for_each(|it| drop(tokio::spawn(it.clone().keep_looking(inbox.clone()))));
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;

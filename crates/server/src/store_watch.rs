@@ -4,9 +4,13 @@
 //! whether it has [moved](Residence), and whether an operator has reopened one of its kernels without it.
 //! A store that is away holds up nothing for long, since a healthy cluster must do without it.
 
+use std::sync::mpsc;
+use std::time::Instant;
+
 use crank_kernel::KernelId;
 use crank_node::{Event, NodeId};
-use crank_storage::{Moment, Residence, SharedStore, StoreError, Tenure};
+use crank_storage::{Moment, Residence, Resident, SharedStore, StoreError, Tenure};
+use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -23,13 +27,29 @@ const UNANSWERED_ROUNDS: u32 = 5;
 #[derive(Clone)]
 pub struct StoreWatch {
     store: SharedStore,
-    residence: Residence,
+    /// Where it lay before it was moved. An export names the place that it had then, so a fence may be raised there.
+    former: Vec<SharedStore>,
+    me: NodeId,
+    own: Resident,
 }
 
+type Look = fn(&Residence) -> Result<Tenure, StoreError>;
+
 impl StoreWatch {
-    pub fn new(store: SharedStore, me: NodeId, own: &Incarnation) -> Self {
-        let residence = Residence::new(store.clone(), me, own.disk, own.address.clone(), own.boot);
-        Self { store, residence }
+    /// Nothing if there is no store. `previous` is the last start of this node's folder.
+    pub fn new(
+        (store, former): (Option<SharedStore>, Vec<SharedStore>),
+        me: NodeId,
+        (own, previous): (&Incarnation, &Incarnation),
+    ) -> Option<Self> {
+        let Incarnation { disk, start, boot, address, .. } = own.clone();
+        let moves_from = (previous.address != address).then_some(previous.start);
+        Some(Self {
+            store: store?,
+            former,
+            me,
+            own: Resident { disk, start, boot, address, moves_from },
+        })
     }
 
     /// For a process that is starting. Says whether the node has run elsewhere, and has had its time to answer.
@@ -48,33 +68,84 @@ impl StoreWatch {
         self.is_unanswered(Residence::take).await.map(drop)
     }
 
-    async fn is_unanswered(
-        &self,
-        look: fn(&Residence) -> Result<Tenure, StoreError>,
-    ) -> Result<bool, StartError> {
-        let residence = self.residence.clone();
-        match timeout(LOOK_PATIENCE, spawn_blocking(move || look(&residence))).await {
-            Ok(Ok(Ok(Tenure::Lost(why)))) => Err(StartError::Dismissed(why)),
-            looked => Ok(matches!(looked, Ok(Ok(Ok(Tenure::Unanswered))))),
+    /// A store that moves with its nodes leaves a place behind too, and that is where the old folders look.
+    async fn is_unanswered(&self, look: Look) -> Result<bool, StartError> {
+        let former = self.former.iter().filter(|_| self.own.moves_from.is_some());
+        let looks = Vec::from_iter(former.chain([&self.store]).map(|store| {
+            let residence = self.residence_at(store);
+            timeout(LOOK_PATIENCE, spawn_blocking(move || look(&residence)))
+        }));
+        let mut is_unanswered = false;
+        for tenure in join_all(looks).await.into_iter().flatten().flatten().flatten() {
+            match tenure {
+                Tenure::Undisputed => {}
+                Tenure::Unanswered => is_unanswered = true,
+                Tenure::LeftFor(address) => {
+                    return Err(StartError::Dismissed(self.why_left(&address)));
+                }
+                Tenure::RunsAt(address) => {
+                    return Err(StartError::Dismissed(format!(
+                        "node {} still runs at {address}, and has answered through the shared store; to \
+                         move the node, stop it there first, and then copy its folder",
+                        self.me
+                    )));
+                }
+            }
         }
+        Ok(is_unanswered)
     }
 
     /// For a process that runs. One that has moved while the store was away asks now.
+    ///
+    /// If it is answered then, both sides have served, and nothing shows which is the copy. So neither stops the other.
     pub async fn keep_looking(self, inbox: Inbox) {
-        let mut unanswered = 0;
+        let mut unanswered = self.own.moves_from.map(|_| 0);
         loop {
             let (this, reaches, inbox) = (self.clone(), inbox.reaches().await, inbox.clone());
-            let look =
-                if unanswered < UNANSWERED_ROUNDS { Residence::hold } else { Residence::take };
+            let look: Look = match unanswered {
+                Some(UNANSWERED_ROUNDS..) => Residence::take,
+                Some(_) => Residence::ask,
+                None => Residence::hold,
+            };
             let round = spawn_blocking(move || {
-                let tenure = look(&this.residence).inspect(exit_if_lost);
+                let tenure = this.exit_if_left(look);
                 let _ = this.compare_eras(&reaches, &inbox);
                 tenure
             });
-            let is_unanswered = matches!(round.await, Ok(Ok(Tenure::Unanswered)));
-            unanswered = if is_unanswered { unanswered + 1 } else { 0 };
+            unanswered = match round.await.ok().flatten() {
+                Some(Tenure::Unanswered) => unanswered.map(|rounds| rounds + 1),
+                Some(Tenure::RunsAt(address)) => {
+                    tracing::error!(
+                        "node {} also runs at {address}; stop whichever is the copy",
+                        self.me
+                    );
+                    None
+                }
+                Some(_) => None,
+                None => unanswered.map(|_| 0),
+            };
             sleep(ROUND).await;
         }
+    }
+
+    fn exit_if_left(&self, look: Look) -> Option<Tenure> {
+        match look(&self.residence_at(&self.store)).ok()? {
+            Tenure::LeftFor(address) => exit(&self.why_left(&address)),
+            tenure => Some(tenure),
+        }
+    }
+
+    fn why_left(&self, address: &str) -> String {
+        let node = self.me;
+        format!(
+            "node {node} has moved to {address}, as the shared store shows, since this folder was copied \
+             or left behind; to move it, copy the folder that it has there; if that is lost or will never \
+             run again, delete the file `nodes/{node}` in the store"
+        )
+    }
+
+    fn residence_at(&self, store: &SharedStore) -> Residence {
+        Residence::new(store.clone(), self.me, self.own.clone())
     }
 
     fn compare_eras(
@@ -97,19 +168,42 @@ impl StoreWatch {
     /// Looks once, also for [a fence](crate::fence), for a node that has been frozen and has yet to answer anybody.
     /// Returns what that must hear first.
     pub fn look_on_waking(self) -> impl Iterator<Item = Event> {
-        let (done, looked) = std::sync::mpsc::channel();
-        let _ = std::thread::Builder::new().name("fence".to_owned()).spawn(move || {
-            exit_if_raised(&self.store);
-            let _ = self.residence.ask().inspect(exit_if_lost);
+        let ((done, looked), deadline) = (mpsc::channel(), Instant::now() + LOOK_PATIENCE);
+        let thread = || std::thread::Builder::new().name("fence".to_owned());
+        for store in [self.former.clone(), vec![self.store.clone()]].concat() {
+            let done = done.clone();
+            let _ = thread().spawn(move || {
+                exit_if_raised(&store);
+                drop(done);
+            });
+        }
+        let _ = thread().spawn(move || {
+            self.exit_if_left(Residence::ask);
             done.send(self.store.reopenings().unwrap_or_default())
         });
-        let reopenings = looked.recv_timeout(LOOK_PATIENCE).unwrap_or_default();
+        // This ends once every thread has.
+        let next = || looked.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
+        let reopenings = std::iter::from_fn(next).last().unwrap_or_default();
         reopenings.into_iter().map(|(kernel, reached)| Event::Reopened(kernel, reached))
     }
 }
 
-fn exit_if_lost(tenure: &Tenure) {
-    if let Tenure::Lost(why) = tenure {
-        exit(why);
-    }
+#[test]
+fn a_node_that_wakes_looks_for_a_fence_at_the_stores_former_places_too() {
+    use crank_storage::{MemoryStore, ObjectStore};
+    use std::sync::Arc;
+
+    // The fence is a pipe, which can be opened for writing only once somebody reads it.
+    let folder = tempfile::tempdir().unwrap();
+    let fence = folder.path().join("superseded");
+    assert!(std::process::Command::new("mkfifo").arg(&fence).status().unwrap().success());
+    let settings = crank_kernel::Settings::new(1);
+    let store = SharedStore::new(Arc::new(MemoryStore::default()), "test".into(), settings);
+    let former = store.at(Arc::new(ObjectStore::open(folder.path().to_str().unwrap()).unwrap()));
+    let own = Incarnation::default();
+    let watch = StoreWatch::new((Some(store), vec![former]), NodeId(1), (&own, &own)).unwrap();
+    let (opened, is_read) = mpsc::channel();
+    std::thread::spawn(move || opened.send(std::fs::File::create(fence).is_ok()));
+    assert_eq!(watch.look_on_waking().count(), 0);
+    assert_eq!(is_read.recv_timeout(60 * LOOK_PATIENCE), Ok(true));
 }

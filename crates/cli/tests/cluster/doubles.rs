@@ -45,6 +45,18 @@ fn folders_that_a_whole_cluster_has_left_behind_do_not_start_until_they_are_copi
 }
 
 #[test]
+fn nor_do_they_start_if_the_store_has_moved_with_the_cluster() {
+    let (mut cluster, store) = with_store(1);
+    cluster.terminate(&[1]).unwrap();
+    let mut line = cluster.node(1).command.clone();
+    line.splice(..0, ["timeout".to_owned(), PATIENCE.as_secs().to_string()]);
+    let moved = copy_of(&cluster, store.path(), "moved");
+    cluster.set_flag(1, "--archive", &moved).unwrap();
+    try_a_move(&mut cluster, 1);
+    is_refused(&cluster, &line, "has moved to");
+}
+
+#[test]
 fn a_copy_that_reaches_only_the_store_is_refused_while_its_node_runs() {
     let (mut cluster, _store) = with_store(1);
     let firm = open_firm_on(&cluster, 0);

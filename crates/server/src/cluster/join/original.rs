@@ -25,7 +25,7 @@ use super::roll_call::{Attendance, Movers, View};
 use super::{CALLS_MAX, Membership};
 use crate::cluster::control::Incarnation;
 use crate::cluster::trust::Trust;
-use crate::custody::shared_store;
+use crate::custody::stores;
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, within};
@@ -56,7 +56,7 @@ impl Membership {
         let (trust, is_reached) = (trust.map(Arc::as_ref), AtomicBool::new(false));
         let (dialler, movers) = (Dialler { settings, trust }, Movers::default());
         let watch =
-            shared_store(settings, &self.map)?.map(|it| StoreWatch::new(it, self.me, &self.own));
+            StoreWatch::new(stores(settings, &self.map)?, self.me, (&self.own, &self.previous));
         let check = async {
             let mover = match &watch {
                 Some(watch) => watch.ask_for_original().await?.then_some(watch),
