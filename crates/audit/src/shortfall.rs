@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use crank_kernel::{Batch, BatchIndex, KernelId, Time};
-use crank_storage::{MARK_LAG_MAX_MS, Summary};
+use crank_storage::{MARK_LAG_MAX_MS, StoreError, Summary};
 
 use crate::source::Source;
 use crate::{ExportError, Origin};
@@ -15,7 +15,7 @@ use crate::{ExportError, Origin};
 pub(crate) fn shortfalls(
     sources: &[Source<'_>],
     cut: &[Summary],
-    lag_max_ms: Option<u64>,
+    origin: &dyn Origin,
 ) -> Result<Vec<String>, ExportError> {
     let damaged = sources.iter().filter(|source| source.has_lost_tail).map(|source| {
         let (kernel, end) = (source.kernel, source.end());
@@ -32,10 +32,12 @@ pub(crate) fn shortfalls(
         ))
     });
     let mut shortfalls: Vec<_> = gaps.chain(damaged).chain(leaderless).collect();
-    let Some(lag_max_ms) = lag_max_ms else { return Ok(shortfalls) };
+    let Some(lag_max_ms) = origin.lag_max_ms() else { return Ok(shortfalls) };
     let ends = sources.iter().map(Source::latest).collect::<Result<Vec<_>, _>>()?;
     for (kernel, end) in sources.iter().map(|it| it.kernel).zip(&ends) {
-        if ends.iter().filter_map(|it| it.heard.get(&kernel)).any(|heard| heard.0 > end.era) {
+        let noted = origin.reopened_in(kernel).map_err(|it| StoreError::Failed(it.to_string()))?;
+        let heard = ends.iter().filter_map(|it| Some(it.heard.get(&kernel)?.0));
+        if heard.chain(noted).any(|era| era > end.era) {
             shortfalls.push(format!(
                 "the history of kernel {kernel} ends before its forced recovery, so its last batches may have been given up"
             ));

@@ -10,7 +10,8 @@
 //! 1. A slot is replaced only by a part that ends later, or that ends there too and begins earlier.
 //! 2. A part is written only once the segments and the slots below it reach its first batch.
 //!
-//! A slot is made blank before it is needed and is never deleted, so one that is missing has been lost.
+//! A slot is made blank before it is needed and is never deleted, so one that is missing has been lost. Above the first slot,
+//! the highest part has a blank slot over it. The file `has-tails` shows that there are such slots, should their whole folder be lost.
 
 use bytes::Bytes;
 use crank_kernel::{Hash, KernelId};
@@ -22,6 +23,7 @@ use crate::{Damage, Store, StoreError, Summary};
 
 const FIRST: &str = "tail";
 const FOLDER: &str = "tails";
+const SIGN: &str = "has-tails";
 const BLANK: Kind = *b"CWBT";
 
 /// What a slot holds.
@@ -87,9 +89,30 @@ impl Tail {
 /// Every slot, lowest first.
 pub(crate) fn read_slots(store: &dyn Store, kernel: KernelId) -> Result<Vec<Slot>, StoreError> {
     let number = |name: &String| name.strip_prefix(FOLDER)?.strip_prefix('/')?.parse::<u8>().ok();
-    let highest = store.list(FOLDER)?.iter().filter_map(number).max().unwrap_or(0);
+    let least = if store.get(SIGN)?.is_some() { 2 } else { 0 };
+    let mut highest =
+        usize::from(store.list(FOLDER)?.iter().filter_map(number).fold(least, u8::max));
+    loop {
+        let slots = read_up_to(store, kernel, highest)?;
+        if highest == 0 || !matches!(slots[highest], Slot::Part(_)) {
+            return Ok(slots);
+        }
+        highest += 1;
+    }
+}
+
+/// Leaves the sign that there are slots above the first. Two of them must exist.
+pub(crate) fn note_growth(store: &dyn Store) -> Result<(), StoreError> {
+    store.put_new(SIGN, blank()).map(drop)
+}
+
+fn read_up_to(
+    store: &dyn Store,
+    kernel: KernelId,
+    highest: usize,
+) -> Result<Vec<Slot>, StoreError> {
     // The highest is read first, since those below it only ever reach further.
-    let names: Vec<_> = (0..=highest.into()).rev().map(name).collect();
+    let names: Vec<_> = (0..=highest).rev().map(name).collect();
     let decode = |file: Option<Bytes>| match file.unwrap_or_default() {
         file if file == blank() => Slot::Blank,
         file => Segment::decode(kernel, &file).map_or(Slot::Lost, |it| Slot::Part(Box::new(it))),

@@ -127,7 +127,7 @@ pub fn export_until(
         Some(_) => Vec::new(),
         None => {
             let stale = stale_kernels(origin, &sources, began, &marks)?;
-            [shortfalls(&sources, &cut, origin.lag_max_ms())?, stale].concat()
+            [shortfalls(&sources, &cut, origin)?, stale].concat()
         }
     };
     // Nothing is written until every kernel is known to continue what is there.
@@ -157,6 +157,11 @@ pub fn export_until(
             .write(listing, progress)
     });
     let incomplete_checkpoints = incomplete.collect::<Result<Vec<_>>>()?.concat();
+    // One false answer must not cost an earlier export all that only it has.
+    if earlier.is_empty() && store.get(INDEX)?.is_some() {
+        let words = "it has an export that it did not show at first; run the command again";
+        return Err(crank_storage::StoreError::Failed(words.into()).into());
+    }
     store.put(INDEX, envelope::wrap_json(&index))?;
     index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing))?;
 

@@ -2,8 +2,11 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use crank_harness::Cluster;
+use crank_kernel::{BatchIndex, Era, KernelId};
+use crank_storage::{ObjectStore, SharedStore};
 
 use crate::stage::{post, setup};
 
@@ -90,6 +93,19 @@ fn a_cluster_whose_store_has_moved_since_the_export_stops_too() {
     old.expect_to_end(&[1]);
     let _new = restore(1, &export, &[1]);
     old.wait_until_ended(1).unwrap();
+}
+
+#[test]
+fn an_export_from_a_store_that_has_only_heard_of_a_forced_recovery_is_short() {
+    let parent = folder();
+    let (mut old, store, export) = exported(&parent);
+    old.kill(&[1]).unwrap();
+    let place = store.to_str().unwrap();
+    let store = SharedStore::open(Arc::new(ObjectStore::open(place).unwrap())).unwrap();
+    store.note_reopening(KernelId(0), (Era(1), BatchIndex(2))).unwrap();
+    let (status, report) =
+        crate::archive::offline(&old, &["history", "export", &export, "--from", place]);
+    assert!(status == 1 && report.to_string().contains("before its forced recovery"), "{report}");
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub(super) struct TailWriter {
     turns: u64,
     /// Whether it has written a part since that was last asked.
     has_sent: bool,
+    /// Whether it has left the sign that there are several slots.
+    has_noted_growth: bool,
     layout: Option<Layout>,
     /// For each slot, the last part of our own history that was seen there: its digest, and its last chain hash.
     seen: BTreeMap<usize, (Hash, Hash)>,
@@ -50,7 +52,15 @@ struct Layout {
 
 impl TailWriter {
     pub fn new(kernel: KernelId, store: Arc<dyn Store>) -> Self {
-        Self { kernel, store, turns: 0, has_sent: false, layout: None, seen: BTreeMap::new() }
+        Self {
+            kernel,
+            store,
+            turns: 0,
+            has_sent: false,
+            has_noted_growth: false,
+            layout: None,
+            seen: BTreeMap::new(),
+        }
     }
 
     /// Sends what the store lacks of the batches after `kept`, up to which it has the segments. Says whether
@@ -147,6 +157,10 @@ impl TailWriter {
         while slot > 0 && layout.slots <= slot + 1 {
             tail::create(&*self.store, layout.slots)?;
             layout.slots += 1;
+        }
+        if slot > 0 && !self.has_noted_growth {
+            tail::note_growth(&*self.store)?;
+            self.has_noted_growth = true;
         }
         let earlier = self.seen.get(&slot).map(|&(digest, _)| digest);
         tail::advance(&*self.store, (self.kernel, slot), &part, earlier)?;

@@ -71,7 +71,7 @@ fn a_growing_tail_is_written_only_a_few_times_into_a_few_files() {
     let once = Segment::new(KERNEL, &mut Summary::default(), &history).unwrap().encode().len();
     let written = tails.disk.faults.lock().unwrap().bytes_put;
     assert!(written < 6 * once, "{written} bytes for a tail of {once}");
-    assert!(tails.disk.memory.files().len() < 20);
+    assert!(tails.disk.memory.files().keys().filter(|it| !it.ends_with("has-tails")).count() < 20);
 }
 
 #[test]
@@ -120,6 +120,21 @@ fn any_part_that_is_damaged_or_missing_is_noticed_and_sent_again() {
             (0..3).for_each(|_| tails.turn(0, true, &history));
             assert_eq!(stored(&tails.shared), history, "{name}");
         }
+    }
+}
+
+#[test]
+fn so_is_the_loss_of_all_slots_above_any_one() {
+    for lowest in 1..4 {
+        let (mut tails, mut history) = (Tails::new(), Vec::new());
+        for _ in 0..4 {
+            grow(&mut history, Era(0), 2);
+            tails.turn(0, true, &history);
+        }
+        (lowest..9).for_each(|slot| tails.disk.delete(&format!("kernels/0/tails/{slot}")).unwrap());
+        assert!(tails.shared.inventory(KERNEL).unwrap().has_lost_tail, "from {lowest} up");
+        (0..3).for_each(|_| tails.turn(0, true, &history));
+        assert_eq!(stored(&tails.shared), history);
     }
 }
 

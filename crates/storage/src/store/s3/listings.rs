@@ -1,4 +1,5 @@
-//! Refuses an answer to a listing that is none. The S3 client would take any other XML, such as a proxy's page, for an empty folder.
+//! Refuses answers that only seem to show that files are absent. The S3 client would take a proxy's page for an empty folder,
+//! its 404 for a missing file, and a listing that is cut short for the whole.
 
 use futures::future::BoxFuture;
 use object_store::ClientOptions;
@@ -27,17 +28,41 @@ impl HttpService for Checking {
     ) -> BoxFuture<'call, Result<HttpResponse, HttpError>> {
         Box::pin(async move {
             let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+            let is_read = request.method() == "GET";
             let response = self.0.execute(request).await?;
-            if !is_listing || !response.status().is_success() {
-                return Ok(response);
-            }
+            let check = match response.status() {
+                status if is_listing && status.is_success() => check_listing,
+                status if is_read && status == 404 => check_absence,
+                _ => return Ok(response),
+            };
             let (head, body) = response.into_parts();
             let body = body.bytes().await?;
-            if memchr::memmem::find(&body, b"ListBucketResult").is_none() {
-                let error = std::io::Error::other("the answer to a listing is no ListBucketResult");
-                return Err(HttpError::new(HttpErrorKind::Decode, error));
-            }
+            check(&body)
+                .map_err(|why| HttpError::new(HttpErrorKind::Decode, std::io::Error::other(why)))?;
             Ok(HttpResponse::from_parts(head, body.into()))
         })
     }
+}
+
+fn check_listing(body: &[u8]) -> Result<(), &'static str> {
+    if !has(body, "ListBucketResult") {
+        return Err("the answer to a listing is no ListBucketResult");
+    }
+    let goes_on = has(body, "<NextContinuationToken>") && !has(body, "<NextContinuationToken><");
+    match has(body, "<IsTruncated>true") && !goes_on {
+        true => Err("a listing is cut short, and does not say where it goes on"),
+        false => Ok(()),
+    }
+}
+
+/// The simplest stores send no body.
+fn check_absence(body: &[u8]) -> Result<(), &'static str> {
+    match body.is_empty() || has(body, "NoSuchKey") || has(body, "NoSuchBucket") {
+        true => Ok(()),
+        false => Err("a 404 does not say NoSuchKey, so it may be a proxy's"),
+    }
+}
+
+fn has(body: &[u8], words: &str) -> bool {
+    memchr::memmem::find(body, words.as_bytes()).is_some()
 }

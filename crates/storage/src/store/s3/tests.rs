@@ -97,6 +97,7 @@ fn a_missing_bucket_is_not_taken_for_a_missing_file() {
     let get = |code| store(serve(move |it| it.fail(404, code)), Retries::Few, "30s").get("a");
     assert_eq!(get("NoSuchKey"), Ok(None));
     assert!(get("NoSuchBucket").unwrap_err().to_string().contains("NoSuchBucket"));
+    assert!(get("a proxy has no route").is_err());
 }
 
 #[test]
@@ -164,4 +165,5 @@ fn a_page_that_is_no_listing_is_not_taken_for_an_empty_folder() {
     };
     assert_eq!(list("<ListBucketResult></ListBucketResult>"), Ok(Vec::new()));
     assert!(list("<html><body>Back soon</body></html>").is_err());
+    assert!(list("<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>").is_err());
 }
