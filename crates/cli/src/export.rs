@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use crank_audit::{Endorsement, Export, IndexError, ObjectStore, Origin, SharedStore};
+use crank_client::Endpoint;
 use crank_client::api::{Cluster, Problem};
-use crank_client::{Endpoint, Method};
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::NodeId;
 use tokio::runtime::{Handle, Runtime};
@@ -148,7 +148,7 @@ impl Nodes {
 
     /// Some kernels may have no replica to ask.
     pub fn reachable(remote: &Remote, runtime: &Runtime) -> Result<Self> {
-        let cluster: Cluster = runtime.block_on(remote.ask(Method::GET, "/v1/cluster"))?;
+        let cluster: Cluster = runtime.block_on(remote.survey("/v1/cluster"))?;
         let endpoints = runtime.block_on(remote.nodes(&cluster))?;
         let endpoints = endpoints.into_iter().map(|(id, it)| (NodeId(id), it)).collect();
         Ok(Self::at(cluster, endpoints, runtime))

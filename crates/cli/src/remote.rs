@@ -57,6 +57,11 @@ impl Remote {
         Ok(self.gateway()?.ask(Method::POST, path, &serde_json::to_string(body)?).await?)
     }
 
+    /// Reads `/v1/cluster` or `/v1/nodes` at an address that is not cut off from most nodes, if there is one.
+    pub async fn survey<T: DeserializeOwned>(&self, path: &'static str) -> Result<T> {
+        Ok(serde_json::from_value(self.gateway()?.survey(path).await?)?)
+    }
+
     /// For a request that may be repeated: sends it until it has a final answer, or time runs out.
     pub async fn insist<T: DeserializeOwned>(
         &self,

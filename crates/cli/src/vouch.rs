@@ -89,7 +89,7 @@ impl Options {
         let obstacles: String = reopened.iter().map(what_it_waits_for).collect();
         ensure!(obstacles.is_empty(), "{obstacles}");
         let (mut found, mut words) = (Vec::new(), format!("{risk}\n"));
-        let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
+        let cluster: Cluster = self.remote.survey("/v1/cluster").await?;
         for &Kernel { id, leader, .. } in &reopened {
             ensure!(leader.is_some(), "kernel {id} has not reopened yet. {NO_MAJORITY}");
             if cluster.control.as_ref().is_some_and(|control| control.id == id) {
@@ -125,7 +125,7 @@ impl Options {
     }
 
     async fn describe(&self) -> Result<Vec<Kernel>> {
-        let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
+        let cluster: Cluster = self.remote.survey("/v1/cluster").await?;
         let find = |&id: &u32| {
             let kernel = cluster.all_kernels().find(|kernel| kernel.id == id);
             kernel.cloned().with_context(|| format!("there is no kernel {id}"))
@@ -139,7 +139,7 @@ impl Options {
         let (mut quiet_since, mut note_at) =
             (Instant::now(), Instant::now() + self.remote.timeout());
         while quiet_since.elapsed() < self.remote.timeout() {
-            let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
+            let cluster: Cluster = self.remote.survey("/v1/cluster").await?;
             let (ours, others): (Vec<_>, Vec<_>) =
                 cluster.all_kernels().partition(|kernel| self.kernel.contains(&kernel.id));
             let is_blocked =

@@ -6,6 +6,7 @@ use std::time::Duration;
 use hyper::Method;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -16,6 +17,8 @@ use crate::{Config, Endpoint, Error, fresh_key};
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// An advertised address that takes longer to answer is not used. That costs only a hop.
 const ADVERTISED_LIMIT: Duration = Duration::from_secs(1);
+/// How long the other addresses have to say what they see. A node waits a second or two for peers that are silent.
+const SURVEY_LIMIT: Duration = Duration::from_secs(5);
 
 /// For operators' requests. Unlike a [`Client`](crate::Client), it learns no routes and keeps no connection.
 #[derive(Debug)]
@@ -42,6 +45,31 @@ impl Gateway {
         body: &str,
     ) -> Result<T, Error> {
         Ok(self.exchange(&method, path, (&fresh_key(), body)).await?)
+    }
+
+    /// Reads a route that lists the `nodes`, and whether each is `up`. A node that is cut off calls all others down. So unless
+    /// most are up, every address is asked, and the one that sees the most is used from then on.
+    pub async fn survey(&self, path: &'static str) -> Result<Value, Error> {
+        let nodes = |view: &Value| view["nodes"].as_array().cloned().unwrap_or_default();
+        let up = |view: &Value| nodes(view).iter().filter(|node| node["up"] == true).count();
+        let mut best: Value = self.ask(Method::GET, path, "").await?;
+        let (first, addresses) = (self.current.lock().clone(), self.addresses.lock().clone());
+        let ask = |node: Endpoint| async move {
+            let answer = watched(&node, Instant::now() + SURVEY_LIMIT, node.get(path)).await;
+            Some((answer.ok()?.json::<Value>().ok()?, node))
+        };
+        let is_partial = |view: &Value| 2 * up(view) <= nodes(view).len();
+        let others =
+            addresses.into_iter().filter(|it| is_partial(&best) && Some(it) != first.as_ref());
+        let mut others = JoinSet::from_iter(others.map(ask));
+        while is_partial(&best)
+            && let Some(Ok(answer)) = others.join_next().await
+        {
+            if let Some((view, node)) = answer.filter(|(view, _)| up(view) > up(&best)) {
+                (best, *self.current.lock()) = (view, Some(node));
+            }
+        }
+        Ok(best)
     }
 
     /// For a request that may be repeated: sends it until it has a final answer, or time runs out.

@@ -7,7 +7,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use crank_audit::{Checked, Export, Finding, Holders, Keyring, NodeKey, Signed};
-use crank_client::Method;
 use crank_client::api::{Cluster, Kernel};
 use crank_kernel::{KernelId, NodeId, Time};
 use serde::Serialize;
@@ -67,7 +66,7 @@ pub struct Proof {
 
 impl Keys {
     pub async fn run(self, report: Report) -> Result<()> {
-        let cluster: Cluster = self.remote.ask(Method::GET, "/v1/cluster").await?;
+        let cluster: Cluster = self.remote.survey("/v1/cluster").await?;
         let replicas =
             cluster.kernels.iter().map(|kernel| kernel.replicas.len()).min().unwrap_or(1);
         let mut keyring = match self.file.exists() {

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use crank_client::Method;
 use crank_client::api::{Cluster, Kernel};
 use serde_json::{Value, json};
 
@@ -145,7 +144,7 @@ impl Handover {
 }
 
 async fn list(remote: &Remote, report: Report) -> Result<()> {
-    let listed: Value = remote.ask(Method::GET, "/v1/nodes").await?;
+    let listed: Value = remote.survey("/v1/nodes").await?;
     let row = |node: &Value| {
         let mut row = node.clone();
         row["replicas"] = items(&node["kernels"]).count().into();

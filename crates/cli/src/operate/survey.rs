@@ -40,7 +40,7 @@ impl Kernels {
         let kernels = match self.kernel {
             Some(kernel) => kernel..=kernel,
             None => {
-                let cluster: Value = self.remote.ask(Method::GET, "/v1/cluster").await?;
+                let cluster: Value = self.remote.survey("/v1/cluster").await?;
                 0..=items(&cluster["kernels"]).count().saturating_sub(1) as u32
             }
         };

@@ -155,4 +155,11 @@ fn commands_pass_over_a_node_that_is_cut_off_from_its_peers() {
     for words in [&["vat", "pause", "firm/a"][..], &["apps"], &["quotas"], &["logbook"]] {
         crank(&cluster, words);
     }
+    let is_alone = |it: &Cluster| {
+        let seen: crank_client::api::Cluster = it.get(1, "/v1/cluster").ok()?.json().ok()?;
+        seen.nodes.iter().all(|node| node.up == (node.id == 1)).then_some(())
+    };
+    cluster.wait_for("node 1 to call the others down", is_alone).unwrap();
+    assert_eq!(crank(&cluster, &["nodes", "list"])["nodes"][1]["up"], true);
+    crank(&cluster, &["history", "export", cluster.folder().join("export").to_str().unwrap()]);
 }
