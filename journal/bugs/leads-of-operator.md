@@ -17,3 +17,7 @@
 | `crank upgrade --archive` is ignored if the cluster never had a store | There is no store to carry over. Nodes that are started on that place claim it and send all their history, as any cluster does that is given its first |
 | A rehearsal and the real upgrade share an exchange | Each attempt has its own id and registrations, a rehearsal has no result, and no folder is written unless its fingerprint took part |
 | Adding to an export during a restore stops founders that start late | It must, since they would begin from another cut. They say so, and the restore is begun again |
+| In a rolling upgrade, an export from the store calls an idle kernel stale if all its nodes are of the earlier build | That build leaves no mark, so nothing tells its idle kernel from one that cannot upload. The export is written all the same, and the warning ends with the upgrade |
+| `crank vouch` offers to recover a healthy kernel through a node that is cut off | [Fixed](export-stays-at-cut-off-node.md), if it is given another address. Its replicas would not have obeyed |
+| A node whose disk was replaced forgets the store's former places, and a fence there | It is then [a node that cannot reach that store](k6-old-cluster-runs-on.md). The manual asks for a new export after a move |
+| A store's former place is polled for ever | It must be, since an export that names it may be restored at any time. It costs one request a second |
