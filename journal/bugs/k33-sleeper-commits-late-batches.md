@@ -18,6 +18,7 @@ It no longer cuts that batch. When the wall clock leaps ahead of the steady one,
 
 If neither of its clocks shows the sleep, the leader cannot tell the moment after it from the moment before. After the restart nobody can tell that batch from one that was confirmed before the sleep, with a follower whose disk is now an old copy.
 Only a round trip before every batch would prevent it, and that would double the latency of every hop.
+A follower that has not restarted does know that it never had the batch. To use that, the shorter log would have to win the election, which was not tried.
 
 ## Test
 

@@ -23,3 +23,5 @@ and a link that swallows a call would have healed up to 12 s later. So it was ta
 The calls on seeds were left alone. They are what keeps [wiped seeds from founding a second cluster](wiped-seeds-found-anew.md), and those listen for only three seconds. To pace them needs a longer wait at every founding.
 
 An earlier cause is fixed: [rounds of questions](k66-slow-links-make-no-token.md) ended after 1.2 s however slow the answers were.
+
+The fault `restart_behind_slow_dials` of the promises' check is expected to fail.

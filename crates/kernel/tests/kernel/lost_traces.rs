@@ -182,7 +182,10 @@ fn a_message_is_listed_if_a_peer_has_forgotten_what_it_had_under_its_number() {
     cluster.network.cut_off = None;
     cluster.drain();
     assert_eq!((cluster.count(&a), cluster.count(&b)), (-100, 1));
-    let [incident] = cluster.incidents(0).try_into().expect("the payment is gone unlisted");
+    let mut incidents = cluster.incidents(0);
+    let of_flood = incidents.extract_if(.., |it| it.failure.message.starts_with("this may stand"));
+    assert_eq!(of_flood.count(), 2);
+    let [incident] = incidents.try_into().expect("the payment is gone unlisted");
     assert_eq!(incident.invocation.unwrap().actor.id, b);
     cluster.assert_replays(1);
 }
