@@ -1,6 +1,6 @@
 # Old code returned a row to another actor, and the copy lacked its new fields
 
-**Fixed in part.** Found by an independent check of the fix for K2. [The copy can still be made later](returned-row-is-still-copied.md).
+**Fixed.** Found by an independent check of the fix for K2.
 
 ## How it showed
 
@@ -12,12 +12,15 @@ Copies were looked for in arguments, and not in results.
 
 ## Fix
 
-A result for an actor counts like an argument. One for a client does not, since nothing stores it.
+The handler that awaits the row is under the rule for copies, as if it had read the row itself (`crank/old_writes/replies.rs`). The kernel tells it which parts of the result are such rows, in notes that no guest sees. They go on through any handler that returns the row in turn.
+
+A first fix refused the return itself. That paused an actor which had only been asked, even if its caller only looked, and [missed new code's replies](returned-row-is-still-copied.md).
+To put the new fields back into the result would have needed no notes, but a migrated row has no place for them.
 
 ## Test
 
-`old_code_may_return_such_a_row_to_a_client_but_not_to_an_actor`.
+`after_a_rollback_only_the_actor_that_copies_a_returned_row_is_stopped`, which found the asked actor paused under the first fix, and `old_code_may_return_such_a_row_but_its_caller_may_not_store_it`.
 
 ## Cost
 
-Such a delivery is held back even if its caller only reads the row. `ALLOW_REMOVAL` frees it.
+The task that copies stays old code, so rolling forward does not free it. `ALLOW_REMOVAL` does. A result that has no room for 32 bytes more for each such row is held back.

@@ -1,12 +1,23 @@
-# After a rollback, old code's copy of a frozen card is held back
+# An old task copied a row that new code had returned, and the copy lacked its new fields
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/apps/returned-row-is-still-copied.py) is expected to fail.
+**Fixed.** An independent check of [the fix for old code's replies](returned-row-is-copied-unseen.md) found it.
 
-After a rollback, old code's copy of a frozen card is held back. Once the new version is active again, the call ends with 200, and the copy is thawed.
+## How it showed
 
-Takes: an optional field in a row, a rollback, and the return to the new version. A plain upgrade does it too, with no incident,
-if an old task waits through it and then asks for the row.
-Promise: N87. This is what the fix for returned-row-is-copied-unseen leaves.
-Cause: `sent_to_actors` in crates/kernel/src/crank/old_writes/asks.rs looks only at what old code returns. Here new code returns
-the whole row, and the old task that awaits it drops the field and stores the rest.
-Control: the same copy on the new version.
+A task waited through an upgrade, asked another deck for a frozen card, and stored it thawed, behind a 200.
+
+## Cause
+
+Only what old code returned was looked at. Here new code returned the whole row, and the old task passed over the field.
+
+## Fix
+
+A reply to old code is searched for values that look like newer rows of its maps, and that it could not remove. Those are under [the rule for copies](k2-copy-drops-new-field.md), with its limits.
+
+## Test
+
+`an_old_task_does_not_copy_a_row_that_new_code_has_returned`, for an optional field and a migration, across a wait and through a relay. Without the fix nothing was held back.
+
+## Cost
+
+It needs rules 3. For each map that a newer version has changed, old code pays 128 fuel for each byte of each object and list in a reply.

@@ -23,6 +23,7 @@ interface Card { cents: number; FIELD }
 }
 """
 WHOLE = {"cents": 100, "frozen": True}
+KEY = {"Idempotency-Key": "copy", "Prefer": "wait=5"}
 old, new = (
     built("cards", SOURCE.replace("FIELD", field), "typescript")
     for field in ("", "frozen?: boolean")
@@ -33,7 +34,8 @@ c.must("deck/source/put", WHOLE)
 c.must("deck/control/copyFrom", "source")
 assert c.read("deck/control/all") == [WHOLE], "the control failed"
 assert c.crank("rollback", "cards")[0] == 0
-status = c.call("deck/copy/copyFrom", "source")[0]
+status = c.call("deck/copy/copyFrom", "source", headers=KEY)[0]
 assert c.crank("rollback", "cards")[0] == 0
+c.call("deck/copy/copyFrom", "source", headers=KEY)
 copy = c.read("deck/copy/all")
-end(int(status == 200 and copy != [WHOLE]), f"the copy of {WHOLE} got {status} and is {copy}")
+end(int(copy not in ([], [WHOLE])), f"the copy of {WHOLE} got {status} and is {copy}")

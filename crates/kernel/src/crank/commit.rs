@@ -14,6 +14,7 @@ use crate::apps::Program;
 use crate::checkpoint::chain::Link;
 use crate::crank::admit::room::Prospect;
 use crate::crank::lens::Lens;
+use crate::crank::old_writes::without_notes;
 use crate::crank::rehearsal::Rehearsal;
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
@@ -442,7 +443,7 @@ impl Writer<'_, '_> {
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(
             &mut self.crank.work.entry,
-            cause,
+            without_notes(cause).as_ref().unwrap_or(cause),
             (self.task.isolation, true),
             &mut self.crank.fuel,
         )?;
@@ -461,7 +462,7 @@ impl Writer<'_, '_> {
         self.count_escrow_fuel(fuel)?;
         if end.is_ok()
             && self.crank.state.apps.has_old_writes()
-            && let Err(halt) = self.check_old_writes()
+            && let Err(halt) = self.check_old_writes(cause)
         {
             return halt.into_failure().map(Err);
         }

@@ -16,6 +16,7 @@
 mod ambiguous;
 mod asks;
 mod copies;
+mod replies;
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,7 @@ use crank_abi::{Address, Direction, Failure, FailureKind};
 use minicbor::Decoder;
 
 use self::copies::Read;
+pub(crate) use self::replies::{split_notes, without_notes};
 use crate::actors::Place;
 use crate::actors::shape::{Shape, mark, unmark};
 use crate::api::rules::BYTE_FUEL;

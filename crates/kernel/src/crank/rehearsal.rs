@@ -17,6 +17,7 @@ use crate::apps::Program;
 use crate::collections::encoding::decode;
 use crate::crank::Crank;
 use crate::crank::lens::Lens;
+use crate::crank::old_writes::split_notes;
 use crate::crank::writer::Writer;
 use crate::messages::message::{Start, Waiter};
 use crate::tasks::isolation::Isolation;
@@ -201,7 +202,9 @@ impl Crank<'_> {
             conduct.undos.push(undo.envelope()?.into());
         }
         conduct.ending = match decode(&effects.answer) {
-            Some(Ask::Return(result)) => Some(Ending::Returned(Bytes::copy_from_slice(result))),
+            Some(Ask::Return(result)) => {
+                Some(Ending::Returned(Bytes::copy_from_slice(split_notes(result).0)))
+            }
             Some(Ask::Undone(why)) => Some(Ending::Failed(Failure::new(FailureKind::Error, why))),
             Some(Ask::Forward(envelope)) => Some(Ending::Forwarded(envelope.into())),
             _ => None,

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{Place, Value, Written};
 use crate::api::id::Due;
 use crate::api::slots::Slots;
+use crate::crank::old_writes::split_notes;
 use crate::messages::message::{Body, Message, Verdict};
 use crate::parts::rows::{shown_name, shown_value};
 use crate::{
@@ -265,7 +266,9 @@ impl Content {
 impl From<Verdict<'_>> for Outcome {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
-            Verdict::Returned { result, .. } => Self::Returned(Bytes::copy_from_slice(result)),
+            Verdict::Returned { result, .. } => {
+                Self::Returned(Bytes::copy_from_slice(split_notes(result).0))
+            }
             Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) => Self::Failed(failure),
             Verdict::Stalled(failure) | Verdict::StalledWith(failure, _) => Self::Stalled(failure),
         }

@@ -154,7 +154,7 @@ fn old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use() {
 }
 
 #[test]
-fn old_code_may_return_such_a_row_to_a_client_but_not_to_an_actor() {
+fn old_code_may_return_such_a_row_but_its_caller_may_not_store_it() {
     for (actor, way, is_copy) in [(PURSE, "show", false), ("purse/other", "ask to see", true)] {
         let mut cluster = after(RULES, b"C");
         cluster.call(PURSE, "issue", &2).bytes();

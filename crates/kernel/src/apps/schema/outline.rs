@@ -11,7 +11,7 @@ use minicbor::data::Type;
 use serde_json::Value;
 
 use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
-pub(crate) use self::cbor::{fingerprints, members, sorted};
+pub(crate) use self::cbor::{containers, fingerprints, members, sorted};
 pub(crate) use self::difference::Difference;
 use super::case::Case;
 use super::spread::spread;

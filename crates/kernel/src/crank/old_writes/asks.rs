@@ -1,12 +1,15 @@
 //! Where a run meets the rule for old writes.
 
-use crank_abi::{Ask, Rows};
+use std::collections::BTreeMap;
+
+use crank_abi::{Ask, Cause, Rows};
 
 use super::copies::{Read, note_row};
-use super::{check_old_writes, has_newer_root, outline_of};
+use super::replies::rows_in;
+use super::{Check, check_old_writes, has_newer_root, outline_of};
 use crate::actors::{Place, RowName};
 use crate::api::fault::decode_own;
-use crate::collections::encoding::decode;
+use crate::collections::encoding::{decode, encode};
 use crate::crank::lens::Lens;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
@@ -56,7 +59,7 @@ impl Writer<'_, '_> {
         rows.into_iter().map(|(key, shown)| note_row(read, lens, (map, key), shown)).sum()
     }
 
-    /// The run's arguments, and its result unless that is for a client.
+    /// The arguments of the run's messages.
     fn sent_to_actors(&self) -> Result<Vec<&[u8]>, Halt> {
         let (effects, mut sent) = (&self.crank.work.effects, Vec::new());
         for message in &effects.messages {
@@ -64,26 +67,38 @@ impl Writer<'_, '_> {
                 sent.push(start.envelope.argument);
             }
         }
-        if let Some(Handle { waiter: Waiter::Task(..), .. }) = self.task.handle
-            && let Some(Ask::Return(result)) = decode(&effects.answer)
-        {
-            sent.push(result);
-        }
         Ok(sent)
     }
 
     /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
     #[cold]
-    pub fn check_old_writes(&mut self) -> Result<(), Halt> {
+    pub fn check_old_writes(&mut self, cause: &Cause<'_>) -> Result<(), Halt> {
         let Self { program, actor, name, .. } = *self;
         let (lens, mut fuel) = (Lens { state: self.crank.state, program, actor, name }, 0);
+        for (fingerprint, places) in rows_in(lens, cause, &mut fuel)? {
+            let shown = self.crank.work.effects.shown.get_or_insert_default();
+            shown.rows.entry(fingerprint).or_default().extend(places);
+        }
+        self.crank.fuel += std::mem::take(&mut fuel);
         let effects = &self.crank.work.effects;
         let nothing = Shown::default();
         let in_crank = effects.shown.as_deref().unwrap_or(&nothing);
         let read =
             Read { in_crank, earlier: &lens.state.tasks.rows_in_hand, task: self.task.name() };
         let merged = check_old_writes(lens, read, &self.sent_to_actors()?, &mut fuel);
+        let reply = match (self.task.handle, decode(&effects.answer)) {
+            (Some(Handle { waiter: Waiter::Task(..), .. }), Some(Ask::Return(result)))
+                if merged.is_ok() =>
+            {
+                Check { lens, fuel: &mut fuel, allows_removal: BTreeMap::new() }
+                    .annotate(read, result)
+            }
+            _ => Ok(None),
+        };
         self.crank.fuel += fuel;
+        if let Some(reply) = reply? {
+            encode(&mut self.crank.work.effects.answer, &Ask::Return(&reply));
+        }
         // A merge only completes a write of the handler's, so it is no effect of its own.
         for (place, value) in merged? {
             self.crank.state.actors.write(name, place, Some(&value));

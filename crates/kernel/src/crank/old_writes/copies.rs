@@ -2,15 +2,16 @@
 //!
 //! A copy lacks what its writer could not see, and a `merge` at its new key would give it another row's. So old code may copy a
 //! row only if it might also remove it. The kernel cannot follow a value through a guest, and knows a copy by its looks: an object
-//! or array that equals a row which this handler has read, in a message or a reply to an actor, or in a place that had fewer such before.
+//! or array that equals a row which this handler has read or [heard of](super::replies), in a message, or in a place that had fewer such before.
 //! A row that was read and overwritten has merely been updated, unless such rows have exchanged their values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::replies::heard_from;
 use super::{Check, OUTLINE_BYTE_FUEL, map_of, outline_of};
 use crate::Hash;
 use crate::actors::shape::unmark;
-use crate::actors::{Place, RowName};
+use crate::actors::{Place, RowName, Value};
 use crate::api::id::{InVat, TaskId};
 use crate::api::rules::ASK_FUEL;
 use crate::apps::fingerprints;
@@ -18,6 +19,9 @@ use crate::crank::lens::Lens;
 use crate::guest::Halt;
 use crate::tasks::rows_in_hand::RowsInHand;
 use crate::tasks::shown::{ReadRows, Shown};
+
+/// What each place held before the crank wrote to it.
+type Before<'a> = BTreeMap<Place, Option<Value<'a>>>;
 
 /// Notes a row that the code has just been shown, and returns the fuel for that.
 pub(super) fn note_row(
@@ -49,12 +53,16 @@ pub(super) struct Read<'a> {
 }
 
 impl<'a> Read<'a> {
+    pub fn is_empty(self) -> bool {
+        self.in_crank.rows.is_empty() && self.earlier.weight(self.task) == 0
+    }
+
     fn has(self, place: &Place) -> bool {
         self.in_crank.places.contains(place) || self.earlier.has_read(self.task, place)
     }
 
     /// Those of which it may have seen only a part, if that part had this fingerprint.
-    fn sources(self, fingerprint: Hash) -> impl Iterator<Item = &'a Place> {
+    pub fn sources(self, fingerprint: Hash) -> impl Iterator<Item = &'a Place> {
         let in_crank = self.in_crank.rows.get(&fingerprint).into_iter().flatten();
         in_crank.chain(self.earlier.sources(self.task, fingerprint))
     }
@@ -63,25 +71,40 @@ impl<'a> Read<'a> {
 impl<'a> Check<'a, '_> {
     /// Fails if the crank has copied a row, and would so leave behind what a newer version has stored in it.
     pub(super) fn copies(&mut self, read: Read<'a>, sent: &[&[u8]]) -> Result<(), Halt> {
-        if read.in_crank.rows.is_empty() && read.earlier.weight(read.task) == 0 {
+        if read.is_empty() {
             return Ok(());
         }
-        let (actors, mut before) = (&self.lens.state.actors, BTreeMap::new());
-        actors.written().for_each(|it| _ = before.entry(it.place).or_insert(it.before));
+        let (before, mut copied) = (self.before_writes(), BTreeSet::new());
         for (fingerprint, targets) in self.targets(read, sent)? {
             let sources = read.sources(fingerprint);
-            for place in sources.filter(|it| targets.iter().any(|to| to.as_ref() != Some(it))) {
-                let Place::Row(row) = place else { continue };
-                *self.fuel += ASK_FUEL;
-                let stored = match before.get(place) {
-                    Some(before) => before.map(|it| it.read()).transpose()?,
-                    None => actors.row(self.lens.name, row.map(), row.map_and_key().1)?,
-                };
-                let (Some(stored), map) = (stored, Some(row.map())) else { continue };
-                self.remove(map, outline_of(self.lens, map), unmark(stored), "copies or moves")?;
-            }
+            copied.extend(sources.filter(|it| targets.iter().any(|to| to.as_ref() != Some(it))));
         }
-        Ok(())
+        copied.into_iter().try_for_each(|place| self.copy(place, &before))
+    }
+
+    pub(super) fn before_writes(&self) -> Before<'a> {
+        let mut before = Before::new();
+        self.lens
+            .state
+            .actors
+            .written()
+            .for_each(|it| _ = before.entry(it.place).or_insert(it.before));
+        before
+    }
+
+    /// Fails unless the code may copy this row.
+    pub(super) fn copy(&mut self, place: &'a Place, before: &Before<'_>) -> Result<(), Halt> {
+        let Place::Row(row) = place else { return Ok(()) };
+        *self.fuel += ASK_FUEL;
+        if let Some(map) = heard_from(row) {
+            return self.copy_heard(map);
+        }
+        let stored = match before.get(place) {
+            Some(before) => before.map(|it| it.read()).transpose()?,
+            None => self.lens.state.actors.row(self.lens.name, row.map(), row.map_and_key().1)?,
+        };
+        let (Some(stored), map) = (stored, Some(row.map())) else { return Ok(()) };
+        self.remove(map, outline_of(self.lens, map), unmark(stored), "copies or moves")
     }
 
     /// For each row's fingerprint, the places that have gained it. A message is no place.

@@ -1,0 +1,42 @@
+// Rows that travel in replies. The new version adds an optional field to a card, and migrates a token.
+
+import { actor, ctx, internal, method, overlapping, Table, view } from "crankworks";
+
+interface Card {
+  cents: number;
+}
+
+interface Token {
+  coins: number;
+}
+
+@actor
+export class Pack {
+  cards = new Table<string, Card>();
+  tokens = new Table<string, Token>();
+
+  @method fill(_frozen: boolean): void {
+    this.cards.set("a", { cents: 100 });
+    this.tokens.set("a", { coins: 100 });
+  }
+
+  /** Asks so many further handlers for them. */
+  @internal @overlapping async give(relays: number): Promise<{ card: Card; tokens: Token[] }> {
+    if (relays > 0) return await ctx.me(Pack).give(relays - 1);
+    return { card: this.cards.get("a")!, tokens: [this.tokens.get("a")!] };
+  }
+
+  @method @overlapping async ask([pack, way]: [string, string]): Promise<number> {
+    await ctx.sleep(1000);
+    const source = ctx.actor(Pack, pack), relays = Number(way === "relayed");
+    const [{ card, tokens }] = await Promise.all([source.give(relays), source.count()]);
+    if (way === "late") await ctx.sleep(0);
+    if (way === "token") this.tokens.set("a", tokens[0]);
+    else if (way !== "look") this.cards.set("a", card);
+    return card.cents;
+  }
+
+  @view count(): number {
+    return [...this.cards.keys(), ...this.tokens.keys()].length;
+  }
+}
