@@ -16,7 +16,8 @@ That holds wherever the closure is written, so no helper escapes it. A step fail
 | Let the step succeed, and stall if its request fails | The mistake would show only at a rare failure, and a refund that is owed would wait for an operator |
 
 **What it costs.** Some correct steps fail until their closure is wrapped in `AssertUnwindSafe`: one that sets a local variable, holds a `dyn`, or writes rows outside the actor's block.
-So does one that calls `&mut self` methods there so often that over 256 KiB of fields have been compared.
+So does one that calls `&mut self` methods there so often that over 1 MiB of fields have been compared before it names its undo.
+In an actor that has undos, a closure that returns what such a method has borrowed [does not build](bugs/kept-borrow-no-longer-builds.md).
 
 An atomic or a lock changes behind any reference. In an actor that stores one, every closure that borrows anything is in doubt. The macros know those types by their names,
 so one behind an alias or an encoder of the app's own is not seen, and its change counts as the step's, as the comment of `keep_on_failure` has always said of fields.

@@ -77,6 +77,7 @@ fn listed<T: Parse>(option: &ParseNestedMeta<'_>) -> Result<Punctuated<T, Token!
 pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
     let mut methods = Vec::new();
     let mut errors = TokenStream::new();
+    let has_undos = quote!(#block).to_string().contains("undo_by");
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         let markers = method::take_markers(function);
@@ -88,7 +89,7 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
                 Err(error) => checked = Err(error),
             }
         }
-        kept_closures::clear(function);
+        kept_closures::clear(function, has_undos);
         errors.extend(checked.err().map(Error::into_compile_error));
     }
     let generated = generate(options, &block, &methods).unwrap_or_else(Error::into_compile_error);

@@ -8,18 +8,20 @@ use proc_macro2::{Delimiter, Group, Ident, Span, TokenStream, TokenTree};
 use quote::{ToTokens, format_ident, quote, quote_spanned};
 use syn::{ExprClosure, Field, ImplItemFn, Pat, ReceiverKind, parse_quote};
 
-pub fn clear(function: &mut ImplItemFn) {
+/// A comparison borrows the state once more, which a closure's result may forbid. So there is none unless the actor `has_undos`.
+pub fn clear(function: &mut ImplItemFn, has_undos: bool) {
     let state = function.sig.receiver().and_then(|receiver| match receiver.kind {
         ReceiverKind::Reference(_, _, is_mutable) => Some(State {
             name: Ident::new("self", receiver.self_token.span),
             is_mutable: is_mutable.is_some(),
+            is_comparable: has_undos,
             context: None,
         }),
         _ => None,
     });
     let block = function.block.to_token_stream();
     if block.to_string().contains("keep_on_failure")
-        && let Ok(cleared) = syn::parse2(rewrite(block, state.as_ref()))
+        && let Ok(cleared) = syn::parse2(rewrite(block, state.as_ref(), has_undos))
     {
         function.block = cleared;
     }
@@ -48,55 +50,94 @@ pub fn note_shared<'a>(fields: impl IntoIterator<Item = &'a mut Field>) {
 }
 
 /// A name that stands for a reference to a value of the actor's type.
+#[derive(Clone)]
 struct State {
     name: Ident,
     is_mutable: bool,
+    /// It is not once the name may have been bound anew.
+    is_comparable: bool,
     /// Whose `with` has lent it. That is a context only if it is also what `keep_on_failure` is called on.
     context: Option<Ident>,
 }
 
-fn rewrite(stream: TokenStream, state: Option<&State>) -> TokenStream {
-    let mut tokens = Vec::from_iter(stream);
-    for place in 0..tokens.len() {
-        let TokenTree::Group(group) = &tokens[place] else { continue };
-        let inside = match &tokens[..place] {
-            [.., TokenTree::Ident(context), dot, TokenTree::Ident(method)] if is(dot, '.') => {
-                if method == "with" {
-                    State::lent(context, group).map(|it| rewrite(group.stream(), Some(&it)))
-                } else {
-                    let state = state.filter(|it| it.context.iter().all(|it| it == context));
-                    state.filter(|_| method == "keep_on_failure").and_then(|it| it.clear(group))
+fn rewrite(stream: TokenStream, state: Option<&State>, has_undos: bool) -> TokenStream {
+    let (written, mut state) = (Vec::from_iter(stream), state.cloned());
+    let mut tokens = written.clone();
+    for (place, token) in written.iter().enumerate() {
+        if let TokenTree::Group(group) = token {
+            let descend = |state: Option<&State>| rewrite(group.stream(), state, has_undos);
+            let inside = match &written[..place] {
+                [.., TokenTree::Ident(context), dot, TokenTree::Ident(method)] if is(dot, '.') => {
+                    if method == "with" {
+                        State::lent(context, group, has_undos).map(|it| descend(Some(&it)))
+                    } else {
+                        let own =
+                            state.as_ref().filter(|it| it.context.iter().all(|it| it == context));
+                        own.filter(|_| method == "keep_on_failure").and_then(|it| it.clear(group))
+                    }
                 }
-            }
-            _ => None,
-        };
-        tokens[place] = refilled(group, inside.unwrap_or_else(|| rewrite(group.stream(), state)));
+                _ => None,
+            };
+            tokens[place] = refilled(group, inside.unwrap_or_else(|| descend(state.as_ref())));
+        }
+        if let Some(state) = &mut state {
+            state.is_comparable &= !state.may_be_bound_at(&written, place);
+        }
     }
     tokens.into_iter().collect()
 }
 
 impl State {
-    /// The parameter of a closure, unless its body may bind that name anew.
-    fn lent(context: &Ident, argument: &Group) -> Option<Self> {
+    /// The parameter of a closure.
+    fn lent(context: &Ident, argument: &Group, is_comparable: bool) -> Option<Self> {
         let closure = closure_in(argument)?;
-        let Pat::Ident(pattern) = closure.inputs.first()? else { return None };
+        let input = closure.inputs.first()?;
+        let input = if let Pat::Type(typed) = input { &typed.pat } else { input };
+        let Pat::Ident(pattern) = input else { return None };
         let (name, context) = (pattern.ident.clone(), Some(context.clone()));
-        let state = Self { name, is_mutable: true, context };
-        let uses = state.uses(closure.body.to_token_stream());
-        uses.iter().all(|it| it.first().is_some_and(|it| is(it, '.'))).then_some(state)
+        Some(Self { name, is_mutable: true, is_comparable, context })
+    }
+
+    /// Whether this token may bind the name for those that follow. A function's arguments cannot.
+    fn may_be_bound_at(&self, tokens: &[TokenTree], place: usize) -> bool {
+        let is_function = |name: String| {
+            name.starts_with(char::is_lowercase) && !["let", "for", "mut"].contains(&&*name)
+        };
+        match &tokens[..=place] {
+            _ if self.name == "self" => false,
+            [.., TokenTree::Ident(name), TokenTree::Group(_)] if is_function(name.to_string()) => {
+                false
+            }
+            [.., TokenTree::Group(group)] => {
+                let inside = Vec::from_iter(group.stream());
+                (0..inside.len()).any(|place| self.may_be_bound_at(&inside, place))
+            }
+            _ => self.is_at(tokens, place) && !tokens.get(place + 1).is_some_and(|it| is(it, '.')),
+        }
     }
 
     fn clear(&self, argument: &Group) -> Option<TokenStream> {
-        let mut closure = closure_in(argument).filter(|it| it.capture.is_none())?;
+        let mut closure = closure_in(argument)?;
         let (name, uses) = (&self.name, self.uses(closure.body.to_token_stream()));
-        if uses.iter().any(|it| field(it).is_none()) {
-            return Some(quote_spanned! {Span::mixed_site()=>
-                ::crankworks::__private::watched(|| {
-                    let watch = ::crankworks::__private::Watch::begin(&*#name);
-                    let (result, watch) = watch.run(#closure);
-                    watch.end(&*#name);
-                    result
-                })
+        let moves_state = closure.capture.is_some() && !uses.is_empty();
+        if moves_state || uses.iter().any(|it| field(it).is_none()) {
+            let mut closure = closure.into_token_stream();
+            if moves_state {
+                // It moves a second reference, so that the first is left to compare.
+                let has_members = uses.iter().all(|it| it.first().is_some_and(|it| is(it, '.')));
+                let renamed = (self.is_mutable && has_members).then(|| self.rename(closure))?;
+                let lent = lent_name(name);
+                closure = quote!({ let #lent = &mut *#name; #renamed });
+            }
+            return self.is_comparable.then(|| {
+                quote_spanned! {Span::mixed_site()=>
+                    ::crankworks::__private::watched(|| {
+                        let watch = ::crankworks::__private::Watch::begin(&*#name);
+                        let (result, watch) = watch.run(#closure);
+                        watch.end(&*#name);
+                        result
+                    })
+                }
             });
         }
         let written = uses.iter().filter(|it| self.is_mutable && is_written(it));
@@ -133,6 +174,16 @@ impl State {
     fn is_at(&self, tokens: &[TokenTree], place: usize) -> bool {
         matches!(&tokens[place], TokenTree::Ident(it) if *it == self.name)
             && !matches!(&tokens[..place], [.., owner, dot] if is(dot, '.') && !is(owner, '.'))
+    }
+
+    fn rename(&self, stream: TokenStream) -> TokenStream {
+        let tokens = Vec::from_iter(stream);
+        let renamed = tokens.iter().enumerate().map(|(place, token)| match token {
+            TokenTree::Group(group) => refilled(group, self.rename(group.stream())),
+            _ if self.is_at(&tokens, place) => lent_name(&self.name).into(),
+            _ => token.clone(),
+        });
+        renamed.collect()
     }
 
     fn replace(&self, stream: TokenStream, fields: &BTreeSet<&Ident>) -> TokenStream {

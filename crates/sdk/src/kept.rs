@@ -17,8 +17,8 @@ use serde::{Serialize, Serializer};
 use crate::encoding::Encoded;
 use crate::{Actor, Map, root, undo};
 
-/// A step makes no further comparison once it has compared so much, lest it run out of fuel.
-const WATCHED_BYTES_MAX: usize = 256 << 10;
+/// A step that has named no undo makes no further comparison once it has compared so much, lest it run out of fuel.
+const WATCHED_BYTES_MAX: usize = 1 << 20;
 
 /// What the kept closures of a step may have changed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
@@ -139,7 +139,7 @@ impl<A: Actor, F> Watch<A, F> {
         let compares = Reach::of::<F>() == Reach::Anything
             && root::is_lent()
             && std::ptr::from_ref(state).addr() == STATE_ADDRESS.get()
-            && WATCHED_BYTES.get() < WATCHED_BYTES_MAX;
+            && (WATCHED_BYTES.get() < WATCHED_BYTES_MAX || undo::is_named());
         Self { before: compares.then(|| root::encode(state)), closure: PhantomData }
     }
 

@@ -32,7 +32,7 @@ fn a_rust_step_with_an_undo_is_refused_if_it_may_have_kept_a_field() {
 #[test]
 fn one_that_keeps_only_events_and_rows_is_undone_exactly() {
     let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
-    for way in ["event", "row", "nested_rows", "row_by_method", "vouched"] {
+    for way in ["event", "row", "nested_rows", "row_by_method", "moved", "vouched"] {
         assert_eq!(regrets(&mut cluster, "regret", Some(way)), [REGRET; 2], "{way}");
     }
     assert_eq!(regrets(&mut cluster, "regret_in_closures", None), [REGRET; 2]);

@@ -11,6 +11,7 @@ mod wallet;
 use gate::Gate;
 use jug::Jug;
 pub use ledger::{End, Ledger, Op, Target};
+pub use purse::Label;
 use purse::Purse;
 use shop::Shop;
 use vault::Vault;

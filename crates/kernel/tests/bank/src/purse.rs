@@ -27,6 +27,26 @@ pub struct Meter {
     count: AtomicU32,
 }
 
+/// It has no undo, so a kept closure may return what it has borrowed.
+#[crankworks::state]
+#[derive(Default)]
+pub struct Label {
+    text: String,
+}
+
+#[crankworks::actor]
+impl Label {
+    #[public]
+    fn relabel(&mut self, ctx: Context<Self>) -> String {
+        ctx.keep_on_failure(|| self.extend()).to_owned()
+    }
+
+    fn extend(&mut self) -> &str {
+        self.text.push('x');
+        &self.text
+    }
+}
+
 fn count_elsewhere(purse: &mut Purse, ctx: Context<Purse>) {
     ctx.keep_on_failure(|| purse.tries.push(1));
 }
@@ -49,8 +69,9 @@ impl Purse {
     #[isolated]
     async fn regret_in_closures(ctx: Context<Self>) -> Result<()> {
         ctx.keep_on_failure(|| ctx.with(|me| me.tries.push(1)))?;
-        ctx.with(|me| {
+        ctx.with(|me: &mut Self| {
             ctx.undo_by(ctx.me().deposit(PRICE));
+            assert!(Self::cash(me) > 0 && me.tries.iter().all(|me| *me > 0));
             ctx.keep_on_failure(|| me.note(ctx));
             for it in &mut me.tries {
                 ctx.keep_on_failure(|| me.notes.insert(it, &me.cash));
@@ -71,6 +92,11 @@ impl Purse {
                 ctx.keep_on_failure(|| self.notes.remove(&1));
             }),
             "row_by_method" => (0..3).for_each(|_| ctx.keep_on_failure(|| self.note(ctx))),
+            "moved" => {
+                self.debit();
+                ctx.undo_by(ctx.me().deposit(PRICE));
+                return ctx.keep_on_failure(move || ctx.emit("tried", &self.cash));
+            }
             "vouched" => ctx.keep_on_failure(AssertUnwindSafe(|| self.debit())),
             "push" => ctx.keep_on_failure(|| self.tries.push(1)),
             "insert" => ctx.keep_on_failure(|| self.tries.insert(0, 1)),
