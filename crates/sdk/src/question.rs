@@ -34,6 +34,7 @@ pub enum Tag {
     Put = 2,
     Send = 5,
     Call = 6,
+    Undo = 8,
     NoReturn = 9,
     Random = 12,
     Return = 15,
@@ -62,6 +63,14 @@ impl Question {
         bytes.clear();
         bytes.push(tag as u8);
         Self(ManuallyDrop::into_inner(bytes))
+    }
+
+    /// Whether the host knows [the later asks](crank_abi::FIRST_LATER_ASK). That can change between two cranks.
+    pub fn may_be_later() -> bool {
+        let mut question = Self::new(Tag::Step);
+        question.0.clear();
+        question.0.extend(crank_abi::PROBE);
+        question.ask(|answer| !answer.0.is_empty())
     }
 
     /// Makes it another ask that begins with the same fields.
@@ -259,6 +268,7 @@ mod tests {
                 (written(Tag::Send, envelope), Ask::Send(message)),
                 (written(Tag::Call, call), Ask::Call { message, timeout_ms }),
                 (written(Tag::Call, plain_call), Ask::Call { message, timeout_ms: None }),
+                (written(Tag::Undo, envelope), Ask::Undo(message)),
                 (written(Tag::UndoIfChanged, envelope), Ask::UndoIfChanged(message)),
                 (Question::new(Tag::NoReturn), Ask::NoReturn),
                 (Question::new(Tag::Step), Ask::Step),

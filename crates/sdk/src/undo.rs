@@ -54,6 +54,9 @@ pub fn end_step() {
 #[inline(never)]
 fn tell_if_used(named: Vec<Message>) {
     if IS_STEP_USED.get() {
+        if !Question::may_be_later() {
+            return named.into_iter().for_each(|undo| undo.tell(Tag::Undo));
+        }
         named.into_iter().for_each(|undo| undo.tell(Tag::UndoIfChanged));
     }
 }

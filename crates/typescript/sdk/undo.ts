@@ -6,7 +6,7 @@
 import { Call, registerUndo } from "./call.ts";
 import { type Change, Difference } from "./runtime/snapshots.ts";
 import { changes, difference, dropSnapshots, noteBare, noteCovered, type Snapshot, snapshot } from "./runtime/state.ts";
-import { Ask, begin, tell, waive } from "./runtime/wire.ts";
+import { Ask, begin, knowsLaterAsks, tell, waive } from "./runtime/wire.ts";
 
 interface Step {
   /** The fields as it found them, or as its last `keepOnFailure` left them. */
@@ -32,9 +32,11 @@ export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
     noteCovered(result, (isTouched) => {
       if (isTouched) endStretch(own);
       const found = difference(own.stretches);
+      if (found === Difference.None && changes === before) return;
+      if (!knowsLaterAsks()) return registerUndo(Ask.Undo, undo);
       if (found === Difference.Certain) registerUndo(Ask.Undo, undo);
       else if (found === Difference.Doubtful) registerUndo(Ask.UndoInDoubt, undo);
-      else if (changes !== before) registerUndo(Ask.UndoIfChanged, undo);
+      else registerUndo(Ask.UndoIfChanged, undo);
     });
     return result;
   } catch (error) {

@@ -4,14 +4,15 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, TimerId,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK, Location,
+    PROBE, TimerId,
 };
 
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::apps::{Difference, Program};
-use crate::collections::encoding::{append, encode};
+use crate::collections::encoding::{append, encode, take};
 use crate::crank::emit::{check_app, emit, names_fuel, recipients};
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::check_new_map;
@@ -207,6 +208,12 @@ impl<'a> Writer<'a, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
+        // An earlier build has run modules that were built for this one, and its histories must replay.
+        if self.crank.state.head.rules()?.undoes_exactly {
+            answer.extend((question == PROBE).then_some(1));
+        } else if take::<u32>(question).is_some_and(|(number, _)| number >= FIRST_LATER_ASK) {
+            return Err(malformed_question());
+        }
         self.answer(read_ask(question).ok_or_else(malformed_question)?, question, answer, converted)
     }
 

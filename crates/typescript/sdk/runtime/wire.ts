@@ -240,6 +240,14 @@ export function tell(start: number): void {
   at = start;
 }
 
+/** Whether the host knows `UndoIfChanged` and the asks after it. This is the ABI's `PROBE`, which an answer overwrites. */
+export function knowsLaterAsks(): boolean {
+  const start = begin(Ask.Bookkeeping | 0x80);
+  bytes[at++] = bytes[at++] = 0;
+  tell(start);
+  return bytes[start] === 1;
+}
+
 /** Says whether what follows is only bookkeeping, which a handler that fails need not undo. */
 export function setBookkeeping(isOn: boolean): void {
   tellFlag(Ask.Bookkeeping, isOn);
