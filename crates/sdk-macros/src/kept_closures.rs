@@ -65,11 +65,11 @@ fn rewrite(stream: TokenStream, state: Option<&State>, has_undos: bool) -> Token
     let mut tokens = written.clone();
     for (place, token) in written.iter().enumerate() {
         if let TokenTree::Group(group) = token {
-            let descend = |state: Option<&State>| rewrite(group.stream(), state, has_undos);
+            let descend = || rewrite(group.stream(), state.as_ref(), has_undos);
             let inside = match &written[..place] {
                 [.., TokenTree::Ident(context), dot, TokenTree::Ident(method)] if is(dot, '.') => {
                     if method == "with" {
-                        State::lent(context, group, has_undos).map(|it| descend(Some(&it)))
+                        State::lent(context, group, has_undos).map(|it| it.rewrite_body(group))
                     } else {
                         let own =
                             state.as_ref().filter(|it| it.context.iter().all(|it| it == context));
@@ -78,7 +78,7 @@ fn rewrite(stream: TokenStream, state: Option<&State>, has_undos: bool) -> Token
                 }
                 _ => None,
             };
-            tokens[place] = refilled(group, inside.unwrap_or_else(|| descend(state.as_ref())));
+            tokens[place] = refilled(group, inside.unwrap_or_else(descend));
         }
         if let Some(state) = &mut state {
             state.is_comparable &= !state.may_be_bound_at(&written, place);
@@ -96,6 +96,15 @@ impl State {
         let Pat::Ident(pattern) = input else { return None };
         let (name, context) = (pattern.ident.clone(), Some(context.clone()));
         Some(Self { name, is_mutable: true, is_comparable, context })
+    }
+
+    /// Rewrites that closure, after its parameter.
+    fn rewrite_body(&self, closure: &Group) -> TokenStream {
+        let tokens = Vec::from_iter(closure.stream());
+        let end = (0..tokens.len()).filter(|place| is(&tokens[*place], '|')).nth(1).unwrap_or(0);
+        let (head, body) = tokens.split_at(end);
+        let body = rewrite(quote!(#(#body)*), Some(self), self.is_comparable);
+        quote!(#(#head)* #body)
     }
 
     /// Whether this token may bind the name for those that follow. A function's arguments cannot.
