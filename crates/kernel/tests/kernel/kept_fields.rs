@@ -39,7 +39,7 @@ fn one_that_keeps_only_events_and_rows_is_undone_exactly() {
 }
 
 /// The changes of a step, of which those with a plus are kept. Then what the failed request gains, and whether it stalls.
-const STEPS: [(&str, f64, bool); 15] = [
+const STEPS: [(&str, f64, bool); 18] = [
     ("debit +count back", 0.0, false),
     ("half +count half +count back", 0.0, false),
     ("half +count half", 0.0, false),
@@ -53,6 +53,9 @@ const STEPS: [(&str, f64, bool); 15] = [
     ("debit turn", 0.0, false),
     ("mark", 100.0, false),
     ("push +push push", 100.0, false),
+    ("draw +buy draw", 100.0, false),
+    ("draw +buy repay", 0.0, true),
+    ("draw +sort repay", 0.0, true),
     ("turn", 0.0, true),
     ("push +push shift", 0.0, true),
 ];

@@ -18,6 +18,8 @@ type Root = Exclude<Schema, true>;
 
 /** Nothing that is nested deeper can be stored. */
 const DEPTH_MAX = 64;
+/** Each item that is followed is compared with every other. */
+const FOLLOWED_ITEMS_MAX = 16;
 
 const { keys, hasOwn } = Object, { isArray } = Array;
 
@@ -59,6 +61,12 @@ function inFull(root: Root, all: Change[]): Difference {
     const [types, stretches] = left.pop()!, changes = joined(stretches);
     if (changes.length === 0) continue;
     const values = changes.flat(), isObjects = values.every(isObject);
+    const moved = changes.length > 1 ? followItems(changes) : undefined;
+    if (moved !== undefined && (moved.left.length === 0 ? moved.hasMoved : moved.left.length === 1)) {
+      if (moved.left.length === 0) most = Difference.Doubtful;
+      else left.push([typesOfMember(root, types, moved.left[0].index, false), [moved.left[0].change]]);
+      continue;
+    }
     if (!isObjects && !values.every((it) => isArray(it) && it.length === values[0].length)) {
       most = Math.max(most, ofWholes(changes, values));
       continue;
@@ -72,6 +80,23 @@ function inFull(root: Root, all: Change[]): Difference {
     if (isObjects && types.some(isRecord) && changes.some(isTurned)) most = Difference.Doubtful;
   }
   return most;
+}
+
+/** A kept change may move a list's items, so this knows them by their values. Nothing if the step has itself changed a length. */
+function followItems(changes: Change[]): { left: { index: string; change: Change }[]; hasMoved: boolean } | undefined {
+  if (!changes.every(([before, after]) => isArray(before) && isArray(after) && before.length === after.length)) return undefined;
+  let left: { index: string; change: Change }[] = [], hasMoved = false;
+  for (const [before, after] of changes) {
+    const own = [...changedNames([[before, after]])].map((index) => {
+      const place = left.findIndex((it) => !differs(it.change[1], before[index], []));
+      const earlier = place < 0 ? undefined : left.splice(place, 1)[0];
+      hasMoved ||= earlier !== undefined && earlier.index !== index;
+      return { index, change: [earlier ? earlier.change[0] : before[index], after[index]] as Change };
+    });
+    left = left.concat(own.filter((it) => differs(it.change[0], it.change[1], [])));
+    if (left.length > FOLLOWED_ITEMS_MAX) return undefined;
+  }
+  return { left, hasMoved };
 }
 
 /** The same for values that are not taken apart. */

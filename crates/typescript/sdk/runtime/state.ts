@@ -196,7 +196,7 @@ export function difference(stretches: Change[]): Difference {
   if ((isAmbiguous && isAssigned) || stretches.some((it) => it.includes(undefined))) return Difference.Certain;
   // The usual step is judged at a glance.
   const [before, after] = stretches[0];
-  const differs = (name: string) => typeof after[name] !== "object" && !Object.is(before[name], after[name]);
+  const differs = (name: string) => typeof after[name] !== "object" && before[name] !== after[name] && !Object.is(before[name], after[name]);
   return stretches.length === 1 && scene.type.fields.some(differs) ? Difference.Certain : differenceOf(scene.type.stateSchema, stretches);
 }
 

@@ -6,11 +6,12 @@ interface Books {
   cash: number;
   tries: number;
   queue: string[];
+  lots: { id: string; cash: number }[];
   marks: Record<string, number>;
   memo?: string;
 }
 
-const opening = (): Books => ({ cash: 0, tries: 0, queue: [], marks: { a: 0, b: 0 } });
+const opening = (): Books => ({ cash: 0, tries: 0, queue: [], lots: ["a", "b"].map((id) => ({ id, cash: 0 })), marks: { a: 0, b: 0 } });
 
 const CHANGES: Record<string, (books: Books) => unknown> = {
   debit: (it) => (it.cash -= 100),
@@ -20,6 +21,10 @@ const CHANGES: Record<string, (books: Books) => unknown> = {
   count: (it) => it.tries++,
   push: (it) => it.queue.push(`${it.queue.length}`),
   shift: (it) => it.queue.shift(),
+  draw: (it) => it.lots.find((lot) => lot.id === "a")!.cash--,
+  repay: (it) => it.lots.find((lot) => lot.id === "a")!.cash++,
+  sort: (it) => it.lots.reverse(),
+  buy: (it) => it.lots.push({ id: "c", cash: 0 }),
   unset: (it) => (it.memo = undefined),
   stray: (it) => Object.assign(it, { stray: 1 }),
   mark: (it) => (it.marks.c = 0),

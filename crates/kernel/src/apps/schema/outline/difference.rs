@@ -11,6 +11,8 @@ use crate::api::rules::{CONVERSION_FUEL, Rules, SCHEMA_BYTE_FUEL};
 /// For each value that is looked at, and for each of its bytes.
 const VALUE_FUEL: u64 = 500;
 const VALUE_BYTE_FUEL: u64 = 16;
+/// Each item that is followed is compared with every other.
+const FOLLOWED_ITEMS_MAX: usize = 16;
 
 /// A part of a value before and after one stretch of a step. Whatever happened between two stretches is kept.
 type Change<'v> = [Option<&'v [u8]>; 2];
@@ -104,6 +106,13 @@ impl Outline {
             return if is_turned { most.max(Difference::Doubtful) } else { most };
         }
         let lists = read_all(&changes, items).unwrap_or_default();
+        if let Some((left, has_moved)) = follow_items(&lists) {
+            match left[..] {
+                [] if has_moved => return Difference::Doubtful,
+                [(_, change)] => return inner(None, vec![change.map(Some)]),
+                _ => {}
+            }
+        }
         match lists.first().map(|it| it[0].len()) {
             Some(length) if lists.iter().flatten().all(|it| it.len() == length) => {
                 greatest((0..length).map(|nth| {
@@ -120,6 +129,28 @@ impl Outline {
             _ => Difference::of_wholes(&changes),
         }
     }
+}
+
+/// An item's place in its list, and its value before and after.
+type ItemChange<'v> = (usize, [&'v [u8]; 2]);
+
+/// A kept change may move a list's items, so this knows them by their values. It gives those that stay changed, and says whether
+/// any has moved. Nothing if the step has itself changed a length.
+fn follow_items<'v>(lists: &[[Vec<&'v [u8]>; 2]]) -> Option<(Vec<ItemChange<'v>>, bool)> {
+    let (mut left, mut has_moved) = (Vec::<ItemChange<'v>>::new(), false);
+    for [before, after] in lists {
+        let mut own = Vec::new();
+        for (nth, (&was, &is)) in before.iter().zip(after).enumerate().filter(|it| it.1.0 != it.1.1)
+        {
+            let earlier = left.iter().position(|it| it.1[1] == was).map(|it| left.remove(it));
+            has_moved |= earlier.is_some_and(|it| it.0 != nth);
+            let first = earlier.map_or(was, |it| it.1[0]);
+            own.extend((first != is).then_some((nth, [first, is])));
+        }
+        left.extend(own);
+        (before.len() == after.len() && left.len() <= FOLLOWED_ITEMS_MAX).then_some(())?;
+    }
+    (lists.len() > 1).then_some((left, has_moved))
 }
 
 /// Makes one of two changes that nothing came between, and leaves out those that change nothing.
