@@ -135,6 +135,8 @@ impl Crank<'_> {
         let envelope = undo.envelope()?;
         let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
+        let record = undo.step_record()?.map(|it| [Mark::NOTHING, it].concat());
+        start.handover.undos = record.as_deref().unwrap_or_default();
         let (written_for, lineage) = (undo.written_for, undo.lineage);
         let origin = task.origin.undoing();
         let premise = undo.premise(self.state.head.rules()?)?;

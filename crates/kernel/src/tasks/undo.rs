@@ -12,101 +12,22 @@
 //! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
 //! the actor were whole.
 
+mod call;
+
 use std::collections::BTreeSet;
 
-use crank_abi::{CallId, Envelope};
+use crank_abi::Envelope;
 use serde::{Deserialize, Serialize};
 
-use crate::api::fault::decode_own;
-use crate::api::id::ModuleTag;
-use crate::api::rules::{Rules, TASK_CALLS_MAX, UNDO_BYTES_MAX};
-use crate::checkpoint::stored::Stored;
+pub(crate) use self::call::{Status, Undo};
+use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::collections::encoding::{append, encode, take};
 use crate::collections::prefetch::prefetch;
-use crate::messages::lineage::Lineage;
-use crate::messages::message::{Handover, Premise, Verdict};
-use crate::parts::{ESCROW, wire};
+use crate::messages::message::{Handover, Verdict};
 use crate::tasks::crank_undos::CrankUndos;
 use crate::tasks::mark::Mark;
 use crate::tasks::task::{OpenCall, Purpose};
-use crate::{DeliveryId, Fault, VALUE_BYTES_MAX, escrow};
-
-/// A call that an actor has written to itself, to take one of its changes back.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Undo {
-    /// The encoded [`Envelope`], and after that its [`Premise`] and the crank that registered it, if it has those.
-    pub message: Stored,
-    pub written_for: ModuleTag,
-    /// It is fixed when the undo is registered, since the order of replies may differ after a restore.
-    pub lineage: Lineage,
-    pub status: Status,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Status {
-    /// Its change is committed.
-    Due,
-    /// It is not sent unless this request to the outside turns out to have had an effect.
-    AwaitsFetch(CallId),
-    /// The home has made a change for this call, and no crank that heard of that has been committed.
-    UnheardChange(CallId),
-    /// The same for a hold. Nobody could end that, so this is sent even if the handler succeeds.
-    UnheardHold(CallId),
-    /// Another task has committed its change, and has handed it over.
-    Received,
-    /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
-    Old(Option<CallId>),
-    /// Its step [may have changed nothing](crate::apps::Difference), so it is left to an operator.
-    InDoubt { is_received: bool },
-}
-
-impl Undo {
-    pub fn envelope(&self) -> Result<Envelope<'_>, Fault> {
-        Ok(self.open()?.0)
-    }
-
-    pub fn premise(&self, rules: &Rules) -> Result<Option<Premise>, Fault> {
-        let needs_one = rules.tells_successors_apart && self.envelope()?.method != ESCROW;
-        Ok(self.trailer()?.map(|it| it.0).or(needs_one.then_some(Premise::IsFromBefore)))
-    }
-
-    pub fn registered_in(&self) -> Result<Option<DeliveryId>, Fault> {
-        Ok(self.trailer()?.map(|it| it.1))
-    }
-
-    pub fn is_due(&self) -> bool {
-        matches!(self.status, Status::Due | Status::Received)
-    }
-
-    pub fn is_in_doubt(&self) -> bool {
-        matches!(self.status, Status::InDoubt { .. })
-    }
-
-    fn trailer(&self) -> Result<Option<(Premise, DeliveryId)>, Fault> {
-        Some(self.open()?.1).filter(|rest| !rest.is_empty()).map(decode_own).transpose()
-    }
-
-    fn open(&self) -> Result<(Envelope<'_>, &[u8]), Fault> {
-        take(self.message.read()?).ok_or_else(|| Fault::Damaged("an undo has no envelope".into()))
-    }
-
-    pub fn is_transfer(&self) -> Result<bool, Fault> {
-        Ok(matches!(self.for_escrow()?, Some(escrow::Message::Transfer(_))))
-    }
-
-    pub fn for_escrow(&self) -> Result<Option<escrow::Message>, Fault> {
-        let Envelope { method, argument, .. } = self.envelope()?;
-        Ok(Some(argument).filter(|_| method == ESCROW).and_then(wire::read))
-    }
-
-    fn is_unheard(&self) -> bool {
-        matches!(self.status, Status::UnheardChange(_) | Status::UnheardHold(_))
-    }
-
-    fn is_for_unheard_hold(&self) -> bool {
-        matches!(self.status, Status::UnheardHold(_))
-    }
-}
+use crate::{Fault, VALUE_BYTES_MAX, escrow};
 
 /// The undos and the mark of a task: those of its committed cranks, and those that were handed to it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -371,12 +292,16 @@ impl Undos {
         if self.list.is_empty() {
             return Handover { undos: buffer.map_or(&[], |it| mark.without_undos(it)), ..handover };
         }
-        let due =
+        let mut due =
             Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due() || undo.is_in_doubt()));
         handover.is_marked |= !self.list.is_empty();
         self.list.retain(Undo::is_for_unheard_hold);
         if let Some(buffer) = buffer {
             append(buffer, &due);
+            if buffer.len() > VALUE_BYTES_MAX {
+                due.iter_mut().for_each(Undo::drop_step_record);
+                encode(buffer, &due);
+            }
             if buffer.len() <= VALUE_BYTES_MAX {
                 mark.append_to(buffer);
                 return Handover { undos: buffer, ..handover };
@@ -430,6 +355,9 @@ impl Undos {
 
 #[test]
 fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() {
+    use crate::api::id::ModuleTag;
+    use crate::checkpoint::stored::Stored;
+    use crate::messages::lineage::Lineage;
     use crate::messages::message::CallName;
     use crate::tasks::task::Wait;
 

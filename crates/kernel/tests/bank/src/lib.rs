@@ -1,5 +1,6 @@
 //! Actors that move money and then fail, for the kernel's tests of undo.
 
+mod card;
 mod gate;
 mod jug;
 mod ledger;
@@ -8,6 +9,7 @@ mod shop;
 mod vault;
 mod wallet;
 
+use card::Card;
 use gate::Gate;
 use jug::Jug;
 pub use ledger::{End, Ledger, Op, Target};
@@ -17,4 +19,4 @@ use shop::Shop;
 use vault::Vault;
 use wallet::Wallet;
 
-crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug, Purse);
+crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug, Card, Purse);

@@ -1,0 +1,107 @@
+//! One undo, as a task keeps it.
+
+use crank_abi::{CallId, Envelope};
+use serde::{Deserialize, Serialize};
+
+use crate::api::id::ModuleTag;
+use crate::api::rules::Rules;
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::take;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::Premise;
+use crate::parts::{ESCROW, wire};
+use crate::{DeliveryId, Fault, escrow};
+
+type Trailer<'a> = (Premise, DeliveryId, &'a [u8]);
+
+/// A call that an actor has written to itself, to take one of its changes back.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Undo {
+    /// The encoded [`Envelope`], and after that its [`Premise`], the crank that registered it and its step's record, if it has those.
+    pub message: Stored,
+    pub written_for: ModuleTag,
+    /// It is fixed when the undo is registered, since the order of replies may differ after a restore.
+    pub lineage: Lineage,
+    pub status: Status,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Status {
+    /// Its change is committed.
+    Due,
+    /// It is not sent unless this request to the outside turns out to have had an effect.
+    AwaitsFetch(CallId),
+    /// The home has made a change for this call, and no crank that heard of that has been committed.
+    UnheardChange(CallId),
+    /// The same for a hold. Nobody could end that, so this is sent even if the handler succeeds.
+    UnheardHold(CallId),
+    /// Another task has committed its change, and has handed it over.
+    Received,
+    /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
+    Old(Option<CallId>),
+    /// Its step [may have changed nothing](crate::apps::Difference), so it is left to an operator.
+    InDoubt { is_received: bool },
+}
+
+impl Undo {
+    pub fn envelope(&self) -> Result<Envelope<'_>, Fault> {
+        Ok(self.open()?.0)
+    }
+
+    pub fn premise(&self, rules: &Rules) -> Result<Option<Premise>, Fault> {
+        let needs_one = rules.tells_successors_apart && self.envelope()?.method != ESCROW;
+        Ok(self.trailer()?.map(|it| it.0).or(needs_one.then_some(Premise::IsFromBefore)))
+    }
+
+    pub fn registered_in(&self) -> Result<Option<DeliveryId>, Fault> {
+        Ok(self.trailer()?.map(|it| it.1))
+    }
+
+    pub fn is_due(&self) -> bool {
+        matches!(self.status, Status::Due | Status::Received)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.status, Status::InDoubt { .. })
+    }
+
+    /// The encoded [record](crate::tasks::step_record) of its step.
+    pub fn step_record(&self) -> Result<Option<&[u8]>, Fault> {
+        Ok(self.trailer()?.map(|it| it.2).filter(|it| !it.is_empty()))
+    }
+
+    /// Makes it smaller. It is then sent unchecked.
+    pub(super) fn drop_step_record(&mut self) {
+        if let (Ok(Some(record)), Ok(bytes)) = (self.step_record(), self.message.read()) {
+            self.message = Stored::new(&bytes[..bytes.len() - record.len()]);
+        }
+    }
+
+    fn trailer(&self) -> Result<Option<Trailer<'_>>, Fault> {
+        let rest = Some(self.open()?.1).filter(|rest| !rest.is_empty());
+        let damaged = || Fault::Damaged("an undo has no premise".into());
+        let read = rest.map(|it| take(it).ok_or_else(damaged)).transpose()?;
+        Ok(read.map(|((premise, crank), record)| (premise, crank, record)))
+    }
+
+    fn open(&self) -> Result<(Envelope<'_>, &[u8]), Fault> {
+        take(self.message.read()?).ok_or_else(|| Fault::Damaged("an undo has no envelope".into()))
+    }
+
+    pub fn is_transfer(&self) -> Result<bool, Fault> {
+        Ok(matches!(self.for_escrow()?, Some(escrow::Message::Transfer(_))))
+    }
+
+    pub fn for_escrow(&self) -> Result<Option<escrow::Message>, Fault> {
+        let Envelope { method, argument, .. } = self.envelope()?;
+        Ok(Some(argument).filter(|_| method == ESCROW).and_then(wire::read))
+    }
+
+    pub(super) fn is_unheard(&self) -> bool {
+        matches!(self.status, Status::UnheardChange(_) | Status::UnheardHold(_))
+    }
+
+    pub(super) fn is_for_unheard_hold(&self) -> bool {
+        matches!(self.status, Status::UnheardHold(_))
+    }
+}
