@@ -16,7 +16,7 @@ So a request's mark notes those two things, and travels with every reply, forwar
 
 Only the fourth and the chosen one were built.
 
-**Cost.** A call that is made while the request holds an undo has two more bytes. Its reply has about ten more for each call that had no undo. A task notes at most 4,096 such calls, as it keeps at most 4,096 undos.
+**Cost.** A call that is made while the request holds an undo has two more bytes. Its reply has about ten more for each call or change that had no undo. A task notes at most 4,096 such calls, as it keeps at most 4,096 undos.
 A refund waits for an operator even if the credit beside it had nothing to do with it.
 
 A withheld undo keeps no request waiting: the request ends as `stalled` at once. One that waits for a refund after a restore waits for [a withheld call to another server](../docs/operations/incidents.md#withheld-calls), which is another rule.

@@ -315,12 +315,18 @@ impl Crank<'_> {
 
     /// Adds this crank's calls and undos to its task.
     fn account(&mut self, task: &mut Task) {
+        let (notes_amounts, noted) =
+            (self.withholds_undos(), task.undos.left_behind().count_calls());
         let effects = &mut self.work.effects;
         task.claims.commit(&mut effects.claims);
-        task.undos.commit(&mut effects.undos);
+        task.undos.commit(&mut effects.undos, notes_amounts);
         task.offspring.add(effects.offspring);
         task.next_call += effects.calls.len() as u32;
         effects.calls.iter().for_each(|call| task.calls.push(*call));
+        if task.undos.left_behind().count_calls() > noted {
+            let has_open = task.calls.iter().any(|it| it.wait.is_for_call());
+            task.undos.place_calls(noted, has_open, has_open);
+        }
     }
 
     fn commit_writes(&mut self) -> Result<(), Fault> {
@@ -424,8 +430,8 @@ impl Crank<'_> {
         let handle = task.handle.take();
         // A one-way message that fails becomes a dead letter, whose retry would not repeat what its forwarder did.
         let has_heir = handle.is_some_and(|it| is_forward || matches!(it.waiter, Waiter::Task(..)));
-        if has_heir && (is_forward || task.undos.is_marked()) {
-            self.note_own_call(task)?;
+        if has_heir {
+            self.note_own_call(task, is_forward)?;
         }
         let tells_of_dropped = self.state.head.rules()?.tells_of_dropped_undos;
         let handover = task.undos.hand_over(has_heir.then_some(buffer), tells_of_dropped);

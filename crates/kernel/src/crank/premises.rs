@@ -172,12 +172,16 @@ impl Writer<'_, '_> {
     /// itself its first state stays the same actor.
     #[inline(never)]
     pub fn note_if_new(&mut self) -> Result<(), Fault> {
-        if matches!(self.task.phase, Phase::New)
-            && !self.task.origin.is_undo
-            && !self.crank.work.effects.undos.is_bookkeeping()
-            && self.crank.state.actors.root(self.name)?.is_none()
-            && open_start(&self.task.start)?.caller != Caller::Actor(self.actor)
+        if !matches!(self.task.phase, Phase::New)
+            || self.crank.state.actors.root(self.name)?.is_some()
         {
+            return Ok(());
+        }
+        let (start, undos) = (open_start(&self.task.start)?, &self.crank.work.effects.undos);
+        let is_anothers = !self.task.origin.is_undo && start.caller != Caller::Actor(self.actor);
+        if matches!(start.premise, Some(Premise::Revives(..))) {
+            self.crank.work.effects.life.make(Making::Somehow);
+        } else if is_anothers && (!undos.is_bookkeeping() || undos.has_effects()) {
             let making = match self.program.splitting(self.actor.actor_type) {
                 Some(it) if it.has_constructor => Making::ByConstructor,
                 _ => Making::Somehow,

@@ -13,6 +13,7 @@ use crate::escrow::Change;
 use crate::guest::Halt;
 use crate::messages::message::Waiter;
 use crate::parts::ESCROW;
+use crate::tasks::mark::Kind;
 use crate::tasks::task::Purpose;
 use crate::tasks::undo::{Status, Undo};
 
@@ -90,23 +91,29 @@ impl Writer<'_, '_> {
     #[inline]
     pub fn note_amounts(&mut self, changes: &[Change<'_>]) {
         if self.crank.withholds_undos() {
-            self.crank.work.effects.undos.note_amounts(changes);
+            let actor = self.minds_calls().then_some(self.actor);
+            self.crank.work.effects.undos.note_amounts(changes, actor);
         }
     }
 
     /// Whether a message that is sent now could do the work of one of the request's undos.
     #[inline]
     pub(super) fn minds_calls(&self) -> bool {
-        (self.task.undos.minds_calls() || !self.crank.work.effects.undos.list().is_empty())
+        let effects = &self.crank.work.effects;
+        let mut calls = self.task.calls.iter().chain(&effects.calls);
+        (self.task.undos.minds_calls()
+            || !effects.undos.list().is_empty()
+            || calls.any(|it| it.wait.is_for_call()))
             && self.crank.withholds_undos()
     }
 
     /// Notes a one-way message or a timer. It has no undo, and no reply will tell of it.
     #[inline]
-    pub(super) fn note_message(&mut self, message: Envelope<'_>) {
+    pub(super) fn note_message(&mut self, message: Envelope<'_>, kind: Kind) {
         self.crank.work.effects.undos.note_effect();
-        if self.minds_calls() {
-            self.crank.work.effects.undos.note_message(message);
+        // A step may register its undo only as it ends.
+        if self.minds_calls() || message.to == self.actor && self.crank.withholds_undos() {
+            self.crank.work.effects.undos.note_message(message, kind);
         }
     }
 

@@ -13,6 +13,7 @@ use crank_abi::{CallId, Caller, Failure, FailureKind};
 use crate::admin::incident::Kind;
 use crate::api::rules::{EFFECT_FUEL, Rules};
 use crate::checkpoint::chain::Link;
+use crate::collections::encoding::take;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
@@ -149,11 +150,32 @@ impl Crank<'_> {
     #[inline(always)]
     pub fn take_undos(&self, task: &mut Task, call: OpenCall, verdict: &Verdict<'_>) {
         let before = task.undos.list().len();
+        let noted = task.undos.left_behind().count_calls();
         task.undos.end_call(call, verdict);
+        if task.undos.is_final() && call.purpose == Purpose::Plain {
+            self.note_undos_past_return(task, verdict);
+        }
+        if task.undos.left_behind().count_calls() > 0 {
+            let oldest = task.calls.iter().filter(|it| it.wait.is_for_call()).map(|it| it.id).min();
+            task.undos.place_calls(noted, oldest.is_some_and(|it| it < call.id), oldest.is_some());
+        }
         if let Verdict::Returned { handover, .. } = verdict
             && call.purpose != Purpose::HeldBack
         {
             self.note_dropped_undos(task, *handover, before);
+        }
+    }
+
+    /// A task past its point of no return drops a reply's undos, so their changes stay.
+    #[cold]
+    fn note_undos_past_return(&self, task: &mut Task, verdict: &Verdict<'_>) {
+        if let Verdict::Returned { handover, .. } = verdict
+            && let Some((undos, trailer)) = take::<Vec<Undo>>(handover.undos)
+            && !undos.is_empty()
+            && self.withholds_undos()
+        {
+            task.undos.add_mark(&Mark::from_trailer(trailer).after_stall());
+            task.undos.add_mark(&Mark::of_dropped(undos.iter()));
         }
     }
 
@@ -173,9 +195,10 @@ impl Crank<'_> {
 
     /// Precedes the answer of a task whose call may have effects that no undo takes back.
     #[inline]
-    pub fn note_own_call(&self, task: &mut Task) -> Result<(), Fault> {
+    pub fn note_own_call(&self, task: &mut Task, is_forward: bool) -> Result<(), Fault> {
         if task.undos.minds_calls() && self.withholds_undos() {
-            task.undos.note_own_call(open_start(&task.start)?.envelope);
+            let Start { envelope, handover, .. } = open_start(&task.start)?;
+            task.undos.note_own_call(envelope, handover.undos, is_forward);
         }
         Ok(())
     }
@@ -210,7 +233,7 @@ impl Crank<'_> {
             let premises = premises_of_failed_undos(task, &incident, self.state.head.rules()?)?;
             self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
             self.state.incidents.add_stalled(incident);
-            self.note_own_call(task)?;
+            self.note_own_call(task, false)?;
             let (mark, waiter) = (task.undos.left_behind(), task.handle.map(|it| it.waiter));
             let verdict = match mark.has_details() && matches!(waiter, Some(Waiter::Task(..))) {
                 true => Verdict::StalledWith(failure, mark.after_stall().into()),

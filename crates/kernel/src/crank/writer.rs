@@ -25,7 +25,7 @@ use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Wai
 use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
-use crate::tasks::mark::Mark;
+use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::{Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -157,8 +157,9 @@ impl Answers for Writer<'_, '_> {
             Ask::SetTimer { at_ms, method, argument } => {
                 let envelope = Envelope { to: self.actor, method, argument };
                 check_envelope(envelope)?;
-                self.note_message(envelope);
-                append(answer, &self.set_timer(Time(at_ms), envelope)?);
+                let timer = self.set_timer(Time(at_ms), envelope)?;
+                self.note_message(envelope, Kind::Timer(Kind::timer_key(self.actor, timer)));
+                append(answer, &timer);
             }
             Ask::CancelTimer(timer) => {
                 self.crank.check_cancel(self.actor, timer)?;
@@ -249,7 +250,7 @@ impl<'a> Writer<'a, '_> {
 
     fn send_one_way(&mut self, message: &Envelope<'_>) -> Result<u64, Halt> {
         check_envelope(*message)?;
-        self.note_message(*message);
+        self.note_message(*message, Kind::Made);
         self.crank.work.effects.has_fallible_send = true;
         self.send(*message, Manner::OneWay);
         Ok(EFFECT_FUEL)
@@ -371,9 +372,14 @@ impl<'a> Writer<'a, '_> {
         timeout_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
         let stamp = Stamp::of_call(self.crank.work.seed, self.has_changed_escrow());
+        let undos =
+            if envelope.method != ESCROW && self.minds_calls() { Mark::FOR_CALLEES } else { &[] };
         let call = self.open_call((Wait::Reply, purpose), stamp, timeout_ms)?;
         let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
-        self.send(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
+        let mut start = self.start(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
+        start.handover.undos = undos;
+        let message = self.crank.address(start);
+        self.crank.work.effects.messages.push(message);
         let Effects { calls, messages, .. } = &mut self.crank.work.effects;
         calls.last_mut().expect("just opened").callee = messages.last().map(|it| it.lane.to);
         Ok(call)
@@ -392,9 +398,6 @@ impl<'a> Writer<'a, '_> {
         let mut start = Start::new(Caller::Actor(self.actor), envelope, manner);
         // Its receiver may be the one to complete the trade, after this task has ended.
         start.handover.has_changed_escrow = self.has_changed_escrow();
-        if self.minds_calls() && matches!(manner, Manner::Call(_)) && !start.is_escrows() {
-            start.handover.undos = Mark::FOR_CALLEES;
-        }
         Start { lineage, written_for, origin: self.task.origin, ..start }
     }
 
@@ -469,7 +472,8 @@ impl<'a> Writer<'a, '_> {
             return Ok(false);
         };
         self.crank.work.effects.alarms.push((decode_own(due.read()?)?, None));
-        self.crank.work.effects.undos.note_effect();
+        let nothing = Envelope { to: self.actor, method: "", argument: &[] };
+        self.note_message(nothing, Kind::Cancel(Kind::timer_key(self.actor, timer)));
         Ok(true)
     }
 

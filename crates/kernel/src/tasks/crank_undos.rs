@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use crank_abi::{CallId, Envelope, Failure};
+use crank_abi::{Address, CallId, Envelope, Failure};
 
 use crate::actors::{Actors, Written};
 use crate::escrow::Change;
-use crate::tasks::mark::Mark;
+use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::step::StepWrites;
 use crate::tasks::undo::{Status, Undo};
 
@@ -105,16 +105,20 @@ impl CrankUndos {
     }
 
     /// Notes in which directions such a change goes.
-    pub fn note_amounts(&mut self, changes: &[Change<'_>]) {
+    /// With its actor, it is also noted exactly.
+    pub fn note_amounts(&mut self, changes: &[Change<'_>], actor: Option<Address<'_>>) {
         if self.waivers == 0 && !self.is_bookkeeping {
+            if let Some(actor) = actor {
+                changes.iter().for_each(|it| self.mark.add_change(actor, *it));
+            }
             self.mark.add(&Mark::of_amounts(changes.iter().map(|it| it.1.into())), || 0);
         }
     }
 
     /// Notes a one-way message or a timer, unless it is meant to stay beside the undos.
-    pub fn note_message(&mut self, message: Envelope<'_>) {
-        if self.waivers == 0 && !self.is_bookkeeping {
-            self.mark.add_call(message, self.list.len());
+    pub fn note_message(&mut self, message: Envelope<'_>, kind: Kind) {
+        if self.waivers == 0 && !self.is_bookkeeping || matches!(kind, Kind::Cancel(_)) {
+            self.mark.add_call(message, 0, kind);
         }
     }
 

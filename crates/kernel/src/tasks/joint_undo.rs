@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::Envelope;
+use crank_abi::{Address, Envelope};
 
 use crate::escrow::{Aim, Message, Party, Transfer};
 use crate::parts::{ESCROW, wire};
@@ -46,6 +46,13 @@ impl JointUndo {
     /// The same for one that an incident lists.
     pub fn add_listed(&mut self, undo: &Invocation) -> bool {
         self.add(Envelope { argument: &undo.sent_argument(), ..undo.envelope() })
+    }
+
+    /// Each actor's change to each asset.
+    pub fn changes(&self) -> impl Iterator<Item = (Address<'_>, &str, i128)> {
+        self.0.iter().flat_map(|((actor_type, id), share)| {
+            share.sums.iter().map(|(asset, sum)| (Address { actor_type, id }, &**asset, *sum))
+        })
     }
 
     /// By how much it changes each asset's total.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitOrAssign;
 
-use crank_abi::{Envelope, home_id};
+use crank_abi::{Address, Envelope, TimerId, home_id};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -54,6 +54,29 @@ struct MadeCall {
     digest: [u8; 8],
     /// So many of the task's undos are older. Only one of those can it have stood in for.
     older_undos: usize,
+    kind: Kind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    /// A call or a message, or one change to an escrow.
+    Made,
+    /// A call that has not been answered yet, and may still get an undo.
+    Open,
+    /// A timer, by a hash of its actor and its id.
+    Timer(u64),
+    /// The cancel of that timer.
+    Cancel(u64),
+}
+
+impl Kind {
+    pub fn timer_key(actor: Address<'_>, timer: TimerId) -> u64 {
+        u64::from_le_bytes(digest(Envelope {
+            to: actor,
+            method: "",
+            argument: &timer.0.to_le_bytes(),
+        }))
+    }
 }
 
 impl Mark {
@@ -87,14 +110,51 @@ impl Mark {
 
     /// What its calls weigh.
     pub fn bytes(&self) -> u64 {
-        16 * self.calls.len() as u64
+        32 * self.calls.len() as u64
     }
 
     /// Notes a call that has no undo.
-    pub fn add_call(&mut self, call: Envelope<'_>, older_undos: usize) {
+    pub fn add_call(&mut self, call: Envelope<'_>, older_undos: usize, kind: Kind) {
         if self.calls.len() < TASK_CALLS_MAX {
-            self.calls.push(MadeCall { digest: digest(call), older_undos });
+            self.calls.push(MadeCall { digest: digest(call), older_undos, kind });
         }
+    }
+
+    /// Notes a change to an escrow as if it were one.
+    pub fn add_change(&mut self, to: Address<'_>, (asset, amount): (&str, i64)) {
+        let argument = &i128::from(amount).to_le_bytes();
+        self.add_call(Envelope { to, method: asset, argument }, usize::MAX, Kind::Made);
+    }
+
+    /// What the changes of these undos leave, if the undos are dropped.
+    pub fn of_dropped<'u>(undos: impl Iterator<Item = &'u Undo>) -> Self {
+        let mut sum = JointUndo::default();
+        undos.filter(|it| it.is_due()).flat_map(Undo::envelope).for_each(|it| _ = sum.add(it));
+        Self::of_amounts(sum.totals().map(|it| -it))
+    }
+
+    /// Ends the open calls, as a task that holds so many undos answers. One that has brought any can be undone.
+    pub fn answer_calls(&mut self, undos: usize) {
+        let is_set = self.is_set();
+        self.calls.retain(|it| it.kind != Kind::Open || is_set && it.older_undos >= undos);
+        self.calls
+            .iter_mut()
+            .filter(|it| it.kind == Kind::Open)
+            .for_each(|it| it.kind = Kind::Made);
+    }
+
+    pub fn count_calls(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// Lets the calls from this one on stand in for undos that are still on their way.
+    pub fn await_undos(&mut self, first: usize) {
+        self.calls.iter_mut().skip(first).for_each(|it| it.older_undos = usize::MAX);
+    }
+
+    /// Ends that, now that so many have come.
+    pub fn stop_awaiting(&mut self, undos: usize) {
+        self.calls.iter_mut().for_each(|it| it.older_undos = it.older_undos.min(undos));
     }
 
     /// Adds a mark whose undos come after so many.
@@ -151,11 +211,15 @@ impl Mark {
         let mut by_digest = BTreeMap::<_, Vec<_>>::new();
         for (nth, (place, undo)) in undos.enumerate().filter(|it| it.1.1.is_due()) {
             match undo.envelope()? {
-                call if sum.add(call) => amounts.push(place),
+                call if sum.add(call) => amounts.push((place, call)),
                 _ if self.calls.is_empty() => {}
                 call => by_digest.entry(digest(call)).or_default().push((nth, place)),
             }
         }
+        let kinds = BTreeSet::from_iter(self.calls.iter().map(|it| it.kind));
+        self.calls.retain(
+            |it| !matches!(it.kind, Kind::Timer(key) if kinds.contains(&Kind::Cancel(key))),
+        );
         let mut repeats = BTreeSet::new();
         self.calls.retain(|call| {
             let Some(alike) = by_digest.get_mut(&call.digest) else { return true };
@@ -164,9 +228,30 @@ impl Mark {
             newest.is_none()
         });
         if self.bits & Self::of_amounts(sum.totals()).bits & (CREDIT | DEBIT) != 0 {
-            repeats.extend(amounts);
+            repeats.extend(amounts.iter().map(|it| it.0));
+        } else if !self.calls.is_empty() {
+            repeats.extend(self.paid_back(&amounts));
         }
         Ok(repeats)
+    }
+
+    /// Those undos of amounts whose very changes have been made, if they are whole payments together.
+    fn paid_back(&self, undos: &[(u32, Envelope<'_>)]) -> Vec<u32> {
+        let (mut made, mut sum, mut places) = (BTreeMap::new(), JointUndo::default(), Vec::new());
+        self.calls.iter().for_each(|it| *made.entry(it.digest).or_insert(0) += 1);
+        for &(place, undo) in undos.iter().rev() {
+            let mut own = JointUndo::default();
+            own.add(undo);
+            let changes = Vec::from_iter(own.changes().map(|(to, method, amount)| {
+                digest(Envelope { to, method, argument: &amount.to_le_bytes() })
+            }));
+            if changes.iter().all(|it| made.get(it) > Some(&0)) {
+                changes.into_iter().for_each(|it| *made.entry(it).or_default() -= 1);
+                sum.add(undo);
+                places.push(place);
+            }
+        }
+        if sum.totals().all(|it| it == 0) { places } else { Vec::new() }
     }
 }
 

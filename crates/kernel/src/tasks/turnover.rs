@@ -71,7 +71,7 @@ impl Turnover {
         self.0.insert(key, entry);
     }
 
-    /// Notes an actor that no undo has made.
+    /// Notes an actor that no old undo has made.
     pub fn note_new(&mut self, actor: &ActorName) {
         let [name, _] = hashes_of(actor);
         if self.0.get(&name).map_or(self.0.len() < NEW_ACTORS_MAX, |it| *it == Entry::Vacated) {

@@ -25,7 +25,7 @@ use crate::collections::encoding::{append, encode, take};
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handover, Verdict};
 use crate::tasks::crank_undos::CrankUndos;
-use crate::tasks::mark::Mark;
+use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::task::{OpenCall, Purpose};
 use crate::{Fault, VALUE_BYTES_MAX, escrow};
 
@@ -106,10 +106,22 @@ impl Undos {
         !self.list.is_empty() || self.mark.follows_undos()
     }
 
-    /// Notes the call that the task has run, unless it has registered an undo for that.
-    pub fn note_own_call(&mut self, call: Envelope<'_>) {
-        if !self.list.iter().any(|it| it.status == Status::Due) {
-            self.mark.add_call(call, self.list.len());
+    /// Notes the call that the task has run, which came with these undos. It ends here unless it is forwarded.
+    pub fn note_own_call(&mut self, call: Envelope<'_>, forwarded_undos: &[u8], goes_on: bool) {
+        let before = take::<usize>(forwarded_undos).map_or(0, |it| it.0);
+        self.mark.add_call(call, before, Kind::Open);
+        if !goes_on {
+            self.mark.answer_calls(self.list.iter().filter(|it| !it.is_unheard()).count());
+        }
+    }
+
+    /// Follows a crank or a reply, before which the mark had so many calls. Older calls may be open, and bring undos later.
+    #[cold]
+    pub fn place_calls(&mut self, before: usize, has_older: bool, has_any: bool) {
+        if has_older {
+            self.mark.await_undos(before);
+        } else if !has_any {
+            self.mark.stop_awaiting(self.list.len());
         }
     }
 
@@ -173,7 +185,7 @@ impl Undos {
     }
 
     /// Takes over from a crank that is being committed.
-    pub fn commit(&mut self, crank: &mut CrankUndos) {
+    pub fn commit(&mut self, crank: &mut CrankUndos, notes_amounts: bool) {
         if !crank.heard.is_empty() {
             std::hint::cold_path();
             crank.heard.sort_unstable();
@@ -184,9 +196,12 @@ impl Undos {
                 _ => true,
             });
         }
-        self.add_mark(&crank.mark);
         if !crank.list.is_empty() {
             self.list.append(&mut crank.list);
+        }
+        self.add_mark(&crank.mark);
+        if (self.is_final || crank.is_final) && notes_amounts {
+            self.add_mark(&Mark::of_dropped(self.list.iter()));
         }
         self.has_effects |= crank.has_effects;
         self.has_changed_escrow |= crank.has_changed_escrow;
@@ -367,7 +382,7 @@ fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() 
         lineage: Lineage::default(),
         status,
     };
-    let name = CallName { id: CallId(0), stamp: Default::default() };
+    let name = CallName { id: crank_abi::CallId(0), stamp: Default::default() };
     let own = Status::Old(Some(name.id));
     let mut caller = Undos::of_old_task(vec![undo(own)], (false, false), false);
     caller.list_only();

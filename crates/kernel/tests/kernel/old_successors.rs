@@ -60,13 +60,18 @@ fn an_old_destroy_is_undone_once_its_successor_has_been() {
 
 #[test]
 fn an_old_undo_does_not_reach_an_actor_that_was_made_after_the_switch() {
-    let (fate, count) = fail_around([&[&[Book(1)]], &[]], |cluster| {
-        cluster.tell("b", &[Destroy]);
-        switch(cluster);
-        cluster.tell("b", &[Add(500)]);
-    });
-    assert_eq!(count, 500);
-    fate.stall();
+    for (opening, is_revived) in
+        [(Add(500), false), (Add(500), true), (Put(1, "new".into()), false)]
+    {
+        let (fate, count) = fail_around([&[&[Book(1)]], &[]], |cluster| {
+            cluster.tell("b", &[Destroy]);
+            switch(cluster);
+            cluster.tell("b", std::slice::from_ref(&opening));
+            is_revived.then(|| cluster.perform("b", &[Retire, Sleep(1), Refuse]));
+        });
+        assert_eq!(count, if let Add(count) = opening { count } else { 0 });
+        fate.stall();
+    }
 }
 
 #[test]
@@ -111,15 +116,13 @@ fn but_not_for_a_second() {
 #[test]
 fn the_retry_of_an_old_incidents_undo_does_not_reach_a_successor() {
     let mut cluster = old_cluster("bank");
-    cluster.call("vault/v", "open", &()).bytes();
-    cluster.call("vault/v", "borrow_in_vain", &()).stall();
+    cluster.call("debtor/d", "borrow_in_vain", &()).stall();
     switch(&mut cluster);
-    for method in ["close", "open"] {
-        cluster.call("vault/v", method, &()).bytes();
+    for method in ["close", "fund"] {
+        cluster.call("debtor/d", method, &()).bytes();
     }
-    cluster.call("vault/v", "receive", &"deposit").bytes();
     retry(&mut cluster);
-    assert_eq!(cluster.combined::<u64>("vault/v", "cash"), 100);
+    assert_eq!(cluster.combined::<u64>("debtor/d", "cash"), 100);
 }
 
 #[test]

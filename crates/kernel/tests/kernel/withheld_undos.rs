@@ -39,6 +39,8 @@ fn half_of_a_payment_is_not_undone_if_the_other_half_has_no_undo() {
         [debit.clone(), at("b", &[Apply(100, false)])],
         [at("c", &[Field(1, true), at("b", &[Apply(100, false)])]), debit.clone()],
         [debit.clone(), at("b", &[Apply(100, false), Sleep(1), Panic])],
+        [debit.clone(), at("b", &[Apply(100, true), NoReturn])],
+        [debit.clone(), at("c", &[NoReturn, credit.clone()])],
         [debit, Forward(b(), 1, b(), vec![Apply(100, false)])],
         [at("a", &[Hold(-100, vec![], End::Commit)]), credit],
     ] {
@@ -96,6 +98,31 @@ fn an_undo_that_its_request_has_made_by_hand_is_not_made_again() {
         let case = format!("refund_by_{way}");
         assert_eq!(after_case(2, &case), (1100, 0), "{case}");
         assert_eq!(after_case(RULES, &case), (1000, 1), "{case}");
+    }
+}
+
+#[test]
+fn nor_is_one_that_arrives_after_that_call() {
+    for case in ["deposit_after_timeout", "deposit_in_join", "expired"] {
+        assert_eq!(after_case(RULES, case), (1000, 1), "{case}");
+    }
+}
+
+#[test]
+fn a_call_that_is_cancelled_or_undone_withholds_nothing() {
+    assert_eq!(["confirmed", "taken_back"].map(|it| after_case(RULES, it)), [(1000, 0); 2]);
+}
+
+#[test]
+fn a_payment_that_was_paid_back_by_hand_is_not_reversed_again() {
+    let back = [at("b", &[Apply(-50, false)]), at("a", &[Apply(50, false)])];
+    let legs = vec![at("a", &[Apply(-50, true)]), at("b", &[Apply(50, true)])];
+    let transfer = |amount| Transfer("a".into(), "b".into(), amount, None);
+    for payments in [legs, vec![transfer(50), transfer(1)], vec![transfer(50), transfer(50)]] {
+        let ops = [&payments[..], &back].concat();
+        for is_split in [false, true] {
+            assert_eq!(cash(&stall(&crank_forge::app("bank"), RULES, is_split, &ops)), [100, 100]);
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Actors that move money and then fail, for the kernel's tests of undo.
 
 mod card;
+mod debtor;
 mod gate;
 mod jug;
 mod ledger;
@@ -10,6 +11,7 @@ mod vault;
 mod wallet;
 
 use card::Card;
+use debtor::Debtor;
 use gate::Gate;
 use jug::Jug;
 pub use ledger::{End, Ledger, Op, Target};
@@ -19,4 +21,4 @@ use shop::Shop;
 use vault::Vault;
 use wallet::Wallet;
 
-crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug, Card, Purse);
+crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug, Card, Debtor, Purse);

@@ -1,5 +1,7 @@
 //! Handlers that fail after steps which a kernel could mistake for each other.
 
+use std::time::Duration;
+
 use crankworks::{Answer, Context, Result, bail, join};
 
 use crate::Wallet;
@@ -110,6 +112,17 @@ impl Shop {
                 })??;
                 ctx.yield_now().await;
             }
+            "expired" => _ = wallet.reserve(0).await?,
+            "confirmed" => wallet.confirm(wallet.reserve(60_000).await?).await?,
+            "taken_back" => {
+                wallet.lend().await?;
+                wallet.take_back().await?;
+            }
+            "deposit_after_timeout" => {
+                _ = wallet.withdraw_slowly().timeout(Duration::from_millis(100)).await;
+                wallet.deposit(100).await?;
+            }
+            "deposit_in_join" => _ = join(wallet.withdraw(100), wallet.deposit(100)).await,
             "deposit_first" => {
                 wallet.withdraw(1).await?;
                 wallet.deposit(100).await?;

@@ -2,43 +2,22 @@
 
 use std::time::Duration;
 
-use crankworks::{Context, Result, bail};
+use crankworks::{Context, Result};
 
-/// Its amounts are in its escrow.
+/// It has nothing but its escrow.
 #[crankworks::state]
-pub struct Vault {
-    loans: u32,
-}
+pub struct Vault {}
 
 #[crankworks::actor(split)]
 impl Vault {
     #[public]
     fn open() -> Self {
-        Self { loans: 0 }
+        Self {}
     }
 
     #[public]
     fn close(&self, ctx: Context<Self>) {
         ctx.destroy();
-    }
-
-    /// Fails after a step whose undo needs 100.
-    #[public]
-    #[overlapping]
-    async fn borrow_in_vain(ctx: Context<Self>) -> Result<()> {
-        ctx.with(|vault| {
-            vault.loans += 1;
-            ctx.undo_by(ctx.me().repay());
-        })?;
-        ctx.yield_now().await;
-        bail!("no loan was granted")
-    }
-
-    #[internal]
-    #[overlapping]
-    async fn repay(ctx: Context<Self>) -> Result<()> {
-        ctx.escrow().apply([("cash", -100)]).await?;
-        ctx.with(|vault| vault.loans = 0)
     }
 
     /// Takes 100 in one of several ways, none of which looks at the state.

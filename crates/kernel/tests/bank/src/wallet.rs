@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use crankworks::{Context, Map, Result, ensure};
+use crankworks::{Answer, Context, Map, Result, Timer, ensure};
 
 use crate::Shop;
 
@@ -39,6 +39,39 @@ impl Wallet {
     fn withdraw(&mut self, ctx: Context<Self>, amount: i64) {
         self.cash -= amount;
         ctx.undo_by(ctx.me().deposit(amount));
+    }
+
+    /// Withdraws 100, and pays that back after so long.
+    #[internal(Shop)]
+    fn reserve(&mut self, ctx: Context<Self>, duration_ms: u64) -> Timer {
+        self.withdraw(ctx, 100);
+        ctx.after(Duration::from_millis(duration_ms), |me| me.deposit(100))
+    }
+
+    #[internal(Shop)]
+    fn confirm(&self, ctx: Context<Self>, expiry: Timer) {
+        ctx.cancel(expiry);
+    }
+
+    #[internal(Shop)]
+    #[overlapping]
+    async fn withdraw_slowly(ctx: Context<Self>) -> Result<()> {
+        ctx.with(|wallet| wallet.withdraw(ctx, 100))?;
+        ctx.sleep(Duration::from_millis(500)).await;
+        Ok(())
+    }
+
+    #[internal(Shop)]
+    fn lend(&mut self, ctx: Context<Self>) {
+        self.cash -= 100;
+        ctx.undo_by(ctx.me().take_back());
+    }
+
+    /// It leaves its change to a method that has an undo.
+    #[internal]
+    fn take_back(ctx: Context<Self>) -> Answer<()> {
+        ctx.emit("returned", &());
+        ctx.me().withdraw(-100).forward()
     }
 
     #[public]
