@@ -796,3 +796,33 @@ An independent check read these changes in abe07411..99a16f99, and ran none of t
 - All other tests in that range are new, or only gain cases.
 - Later, cli `limits::a_principal_has_only_so_many_bytes_of_answers_unread` (a24a0681): the same assertions, but **weaker** on the size of the bound. It had to act within 1,200 unread answers. Now 300 more are asked for every 10 s, for up to 180 s, so a bound about five times as high would pass. Asking again only for the reads that were refused would be as strict.
 - Later, cli `client_cases`: stricter. It gains a node that restarts under a feed.
+
+## A starved cluster, unread answers, and the lockers
+
+This covers 612b4e77..77c5c66f, and the older changes that are named. An independent check read these changes, and ran none of the tests. Model-labelled.
+
+- sim `surges::machines_that_are_forty_times_slower_...` (ab3c59a8): **weaker**, against step 5. It was expected to fail, and passes because its limits moved: a quarter of what is possible must finish, not half (a third was measured), 503s and 202s no longer count against it, and recovery has 6 s, not 2. A 503 is indeed an answer, but that explains neither the share nor the time. Keep the old test beside it, expected to fail, and K57 as fixed in part.
+- cli `limits::a_principal_has_only_so_many_bytes_of_answers_unread`, against 96095e44: as strict on the bound. It must again act within 1,200 reads, and each round must now show a 429 in the streams, which was only allowed before. It is **looser** on the single read, which must be withheld in one of 20 rounds. That is fair, since sockets can make room, and a node that never withholds one still fails.
+- kernel `exact_undos::nor_has_a_typescript_step_that_changes_nothing` (9c53244c): rightly changed. `reordered` and `reorderedRow` demanded `failed` while the new order stayed, which was a bug. `turn` in `kept_fields` demands, of a field and of a row, no gain and an incident that lists the undo.
+- kernel `undo_cases::a_flattened_hash_map_...`: a24a0681 made it **weaker**, since it demanded K78's needless stall again, though still no gain. 9c53244c demands `failed` and no incident once more, so it is now as strict as before.
+- kernel `withheld_undos::an_undo_that_its_request_has_made_by_hand_...`: stricter. The amounts are the same, with four more ways and an exact count of withheld undos.
+- kernel `withheld_undos::a_debit_is_not_refunded_beside_a_credit_to_a_field`: as strict, and still expected to fail. The credit goes to a second actor and the sum must be 0. It no longer shows the case within one actor, which is still open.
+- kernel `a_call_that_is_too_old_to_be_kept_is_listed_by_itself`, now in `lost_in_bulk`: stricter. It must pass, with each of three calls listed exactly once, in storms too, though on either kernel. A new test of the opposite loss is expected to fail.
+- kernel `lost_nothing::outlive_a_loss`: rightly changed. Two forgotten messages are now listed, which K30 lacked. Their number and arguments are checked before they are discarded, and the earlier demands stay.
+- kernel `lost_searches::suspects_that_are_too_many_...`: rightly changed. The census now carries calls, so it takes exactly four questions, not three, and the sum is the same. `a_peer_that_loses_the_forgotten_frames_...` gains an assertion, and is stricter.
+- The bank's `Vault` gains a field: as strict in what its tests demand, but slightly **narrower**. `an_actor_whose_constructor_has_not_run_takes_no_amounts` no longer tries an actor whose state is empty.
+- sim `delays::a_repeat_that_waited_through_a_freeze_...` (251e162e): stricter. It tries both orders, each with the audit, as the last check asked.
+- The simulator's `check_wait` (52796f88): stricter. A newcomer at a full door excuses one early 202, where one at a door a quarter full excused any number.
+- The simulator's `Console::resolve`: stricter. A repair by a call must first fail without consent. Its probe is excused from the list of unreached ones, but `seeds.rs` requires it.
+- node `Group::roll_back`: as strict. It now takes the clocks back too, as a snapshot would, and its one earlier test is unchanged and still expected to fail.
+- cli `a_secure_folder_with_a_gap_...`: stricter. With one copy left the upgrade must pass, and with none it is refused as before. `readers::an_open_stream_goes_by_...` only shares its set-up, and is as strict.
+- The log's engine (8f62ef27): stricter. Its debug assertions are on again in tests, and just one is passed over, by its exact text.
+- `checks/promises`, the rules: stricter. Each line of a batch is timed by itself, and every earlier cluster keeps its rules and faults. The three new clusters are judged only by their own eight rules, `recovers`, `stays-up` and `commands`. The proxy's probe excuses nothing.
+- `checks/promises`, `restart_behind_slow_dials`: new, so nothing is weaker. But `EXPECTED_TO_FAIL` only leaves it out unless it is named, so nothing runs it or demands that it fails. K54's entry still says that no test can show it.
+- Older, `drive/proxy.py` (f6dc2b7c): stricter. A failed write no longer drops what a dead node had sent, so more late bytes arrive. The link still ends once those are given, or when it is broken.
+- Older, `nemesis/{mod,reopening}.rs` (acab4525): rightly changed, as the test was wrong. The operator now also vouches for a kernel whose wiped learners became voters, but only if its possible members lack an unwiped majority and a wiped node says that it is shut. It must still reopen.
+- Older, the same files (61372727): as strict. Code is moved, the earlier faults draw the same numbers in the same order, and `OldMajority` is added.
+- Older, `combined/pass.rs` (0a256747): right.
+  - It cannot hang. Every pass sends one check, with its readers' deadline, and any reply either counts as the check or ends the pass. Fences are lifted, and the round goes on, without it. The cost is that a slow or refused check delays or refuses an answer that was proven.
+  - It names no wrong batches. They are still the fenced ones and the home's settled one, and a late check's batch is never named. If the check finds the actor whole, its plain answer is given. Only a read that overlaps a merge can name kernels that it no longer needed.
+- No planted bug or reproduction was changed. All other tests in that range are new, or only gain cases.

@@ -89,7 +89,7 @@ impl Keys {
                 None => silent.push(node.id),
             }
         }
-        fs::write(&self.file, serde_json::to_string_pretty(&keyring)? + "\n")
+        rewrite(&self.file, &(serde_json::to_string_pretty(&keyring)? + "\n"))
             .with_context(|| format!("cannot write {}", self.file.display()))?;
         let (keys, new) = (keyring.keys.len(), keyring.keys.len() - before);
         let mut words =
@@ -100,6 +100,16 @@ impl Keys {
         report.result(&json!({"ok": true, "keys": keys, "new": new, "silent": silent}), words);
         Ok(())
     }
+}
+
+/// If this fails, a file that was there is as it was.
+fn rewrite(path: &Path, text: &str) -> std::io::Result<()> {
+    let Ok(path) = path.canonicalize() else { return fs::write(path, text) };
+    let draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    fs::write(&draft, text)?;
+    draft.as_file().set_permissions(path.metadata()?.permissions())?;
+    draft.as_file().sync_all()?;
+    Ok(draft.into_temp_path().persist(path)?)
 }
 
 impl Verify {

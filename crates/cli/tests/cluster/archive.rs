@@ -273,3 +273,22 @@ fn a_node_archives_though_it_has_never_reached_the_control_plane_with_its_store(
     };
     cluster.wait_for("the store to have the node's batches", has_batches).unwrap();
 }
+
+#[test]
+fn kept_keys_outlast_a_write_that_fails() {
+    let cluster = setup(1, 1).without_app().start().unwrap();
+    let keys = path(&cluster, "keys.json");
+    crank(&cluster, &["history", "keys", &keys]);
+    let mut cramped = std::process::Command::new("sh");
+    cramped.args([
+        "-c",
+        r#"trap "" XFSZ; ulimit -f 0; exec "$0" "$@""#,
+        env!("CARGO_BIN_EXE_crank"),
+    ]);
+    let failed = cramped
+        .args(["history", "keys", &keys, "--timeout-ms", "90000", "--url", &cluster.urls()])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&failed.stderr).contains("cannot write"), "{failed:?}");
+    assert_eq!(crank(&cluster, &["history", "keys", &keys])["new"], 0);
+}
