@@ -6,16 +6,16 @@ A cancel kept a reply from its handler in an alarm, and the rest of that lane we
 
 **Fix.** The reply is set aside, and the later messages of its lane wait behind it. All go back to the front of the lane when the cancel is decided or off (`crank/cancel/kept_replies.rs`).
 
-At first every undo was let past, since two cancels could otherwise wait for each other. Now a cancel that meets a task which is undoing tells every kernel so, once a second, and only that request's undos go on.
+Every undo is let past, since two cancels could otherwise wait for each other. A second fix let past only those for which a cancel said that it waited. It [had cancels deadlock](cancels-deadlock-behind-kept-replies.md), and was undone.
 
-**Tests.** `a_later_message_waits_for_the_cancel_and_is_then_delivered_once`, `so_does_another_requests_undo`, whose undo overtook without the second fix, and `one_cancel_does_not_wait_for_another`.
+**Tests.** `a_later_message_waits_for_the_cancel_and_is_then_delivered_once` and `one_cancel_does_not_wait_for_another`.
 The last showed that a message which was let through was at once set aside again, so that its cancel stayed undecided.
 
 **Cost.** While such a cancel waits for a kernel that is down, so do that one sender's messages to that vat.
 
-**What remains.** A message still overtakes the reply in two cases.
+**What remains.** A message still overtakes the reply in three cases.
 
+- It is an undo. `so_does_another_requests_undo` is expected to fail.
 - It belongs to a request that is itself being cancelled. The task that has agreed must not hear its reply, or it could pass its point of no return (D125). The cancel is not decided until the message behind that reply has run,
   and it must be decided in a healthy cluster (N58). With this protocol one of those gives way to B7, or B7 to them. To withdraw the agreement and ask again keeps the order, but two busy callees can then undo each other's agreement for ever, which is [K64](k64-cancel-of-two-callees.md) again.
-  `not_even_an_undo_that_a_cancel_waits_for_overtakes_a_reply` is expected to fail.
 - The kernel has already set aside as many messages as a vat's backlog may have. A kernel may be down for any time, and memory is bounded (D34).

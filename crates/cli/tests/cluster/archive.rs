@@ -276,7 +276,7 @@ fn a_node_archives_though_it_has_never_reached_the_control_plane_with_its_store(
 
 #[test]
 fn kept_keys_outlast_a_write_that_fails() {
-    let cluster = setup(1, 1).without_app().start().unwrap();
+    let cluster = setup(3, 1).without_app().start().unwrap();
     let keys = path(&cluster, "keys.json");
     crank(&cluster, &["history", "keys", &keys]);
     let mut cramped = std::process::Command::new("sh");

@@ -6,7 +6,6 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::keys::{Claim, Owner};
-use crate::api::origin::Account;
 use crate::messages::message::Handle;
 use crate::{Attempt, RequestId};
 
@@ -53,8 +52,6 @@ pub(crate) enum Step {
     Release,
     /// From the caller's alarm: nobody had the handle, which may have been on its way.
     AskAgain,
-    /// To every kernel: the cancel waits for this request's undos, so no other cancel may keep them back.
-    AwaitsUndos(Account),
 }
 
 /// How an ask finds whoever has the handle.
@@ -108,7 +105,6 @@ impl fmt::Display for Cancel<'_> {
             }
             Step::Release => "it is called off",
             Step::AskAgain => "look for the call again",
-            Step::AwaitsUndos(_) => "it waits for undos",
         })
     }
 }

@@ -9,7 +9,7 @@ use crank_abi::Caller;
 
 use crate::Fault;
 use crate::api::id::InVat;
-use crate::api::origin::{Account, Origin};
+use crate::api::origin::Origin;
 use crate::api::rules::{CANCEL_PATIENCE_CALLS, GLANCE_FUEL};
 use crate::crank::Crank;
 use crate::messages::message::{Body, CallName, Handle, Manner, Message, Sender, Start, Waiter};
@@ -57,7 +57,8 @@ impl Crank<'_> {
     #[cold]
     pub fn follows_kept_reply(&mut self, message: &Message) -> Result<bool, Fault> {
         let tasks = &self.state.tasks;
-        let Some(origin) = origin_for_handler(tasks, message)?.filter(|_| !message.is_urgent)
+        let Some(origin) =
+            origin_for_handler(tasks, message)?.filter(|it| !it.is_undo && !message.is_urgent)
         else {
             return Ok(false);
         };
@@ -85,17 +86,6 @@ impl Crank<'_> {
             }
         };
         let found = self.state.mail.find_aside(is_sought);
-        self.work.returning.extend(found);
-        Ok(())
-    }
-
-    /// The same for an undo of this request, or for a call or reply that is part of one.
-    pub(super) fn let_undo_through(&mut self, request: Account) -> Result<(), Fault> {
-        let (tasks, fuel) = (&self.state.tasks, &mut self.fuel);
-        let found = self.state.mail.find_aside(|message| {
-            *fuel += GLANCE_FUEL;
-            matches!(origin_for_handler(tasks, message), Ok(Some(it)) if it.is_undo && it.account == request)
-        });
         self.work.returning.extend(found);
         Ok(())
     }

@@ -138,11 +138,6 @@ impl Crank<'_> {
                 // It may have forwarded.
                 return self.go_on(task, cancel, Some(Vote::NotHere));
             }
-            if task.phase.is_undoing() && self.state.head.rules()?.halts_long_tasks {
-                // It can only be waited for. Its caller now asks again and again, so this is repeated for each undo.
-                self.send_everywhere(cancel.ballot, Step::AwaitsUndos(task.origin.account))?;
-                return self.go_on(task, cancel, Some(Vote::NotHere));
-            }
             if takes_part(task)? {
                 match self.objection(task)? {
                     Some(why) => return self.go_on(task, cancel, Some(Vote::Objects(why))),
