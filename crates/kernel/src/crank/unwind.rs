@@ -13,7 +13,7 @@ use crank_abi::{CallId, Caller, Failure, FailureKind};
 use crate::admin::incident::Kind;
 use crate::api::rules::{EFFECT_FUEL, Rules};
 use crate::checkpoint::chain::Link;
-use crate::collections::encoding::take;
+use crate::collections::encoding::{encode, take};
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
@@ -236,7 +236,10 @@ impl Crank<'_> {
             self.note_own_call(task, false)?;
             let (mark, waiter) = (task.undos.left_behind(), task.handle.map(|it| it.waiter));
             let verdict = match mark.has_details() && matches!(waiter, Some(Waiter::Task(..))) {
-                true => Verdict::StalledWith(failure, mark.after_stall().into()),
+                true => Verdict::StalledWith(
+                    failure,
+                    encode(&mut Vec::new(), &mark.after_stall()).into(),
+                ),
                 false => Verdict::Stalled(failure),
             };
             return self.reply(task.handle, verdict);

@@ -14,7 +14,6 @@ use crate::checkpoint::stored::Stored;
 use crate::messages::cancel::Cancel;
 use crate::messages::lineage::Lineage;
 use crate::parts::{ESCROW, wire};
-use crate::tasks::mark::Mark;
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
 
 /// Names the FIFO from one sender to one vat.
@@ -234,7 +233,7 @@ pub(crate) struct Handover<'a> {
     pub is_marked: bool,
     /// Whether an escrow may have changed. A close [waits](crate::inspect::in_flight) for such a request.
     pub has_changed_escrow: bool,
-    /// The encoded undos and perhaps [a mark](Mark::append_to), or no bytes.
+    /// The encoded undos and perhaps [a mark](crate::tasks::mark::Mark::append_to), or no bytes.
     #[serde(with = "serde_bytes")]
     pub undos: &'a [u8],
 }
@@ -260,8 +259,8 @@ pub(crate) enum Verdict<'a> {
     Stalled(Failure),
     /// A repair has failed before it sent anything, so its lineage can be used again.
     FailedAtOnce(Failure, Lineage),
-    /// A stall, with what it leaves behind. The caller takes that, and then hears of a plain one.
-    StalledWith(Failure, Box<Mark>),
+    /// A stall, with the encoded mark that it leaves behind. The caller takes that, and then hears of a plain one.
+    StalledWith(Failure, Vec<u8>),
 }
 
 impl Verdict<'_> {
