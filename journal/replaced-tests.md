@@ -826,3 +826,26 @@ This covers 612b4e77..77c5c66f, and the older changes that are named. An indepen
   - It cannot hang. Every pass sends one check, with its readers' deadline, and any reply either counts as the check or ends the pass. Fences are lifted, and the round goes on, without it. The cost is that a slow or refused check delays or refuses an answer that was proven.
   - It names no wrong batches. They are still the fenced ones and the home's settled one, and a late check's batch is never named. If the check finds the actor whole, its plain answer is given. Only a read that overlaps a merge can name kernels that it no longer needed.
 - No planted bug or reproduction was changed. All other tests in that range are new, or only gain cases.
+
+## An undone fix for cancels, returned rows, and the record check
+
+This covers 77c5c66f..9eb24ee8, and a port of the record check. An independent check read these changes, and ran none of the tests. Model-labelled.
+
+- kernel `kept_replies::so_does_another_requests_undo` (27401754): **weaker**, as it went with the fix that was undone, which step 3 allows. Its demand is the same, but it is now expected to fail, and the README lists the bug. Its last three assertions, that the cancel ends, the request fails and the undo is made once, no longer run.
+- kernel `kept_replies::not_even_an_undo_that_a_cancel_waits_for_...` (27401754): removed, and slightly **weaker**. It was expected to fail, and its case is still open, but now has no test of its own. The test above shows the same symptom, and would pass after a fix that left this case.
+- The reproduction `returned-row-is-copied-unseen` (a7255c84): mostly stricter. It repeats the call once the new version is back, and a thawed copy counts whatever the status. It is **weaker** in one case: a 200 with no copy at all showed the bug, and now passes. An empty deck should pass only if neither call got 200.
+- kernel `old_successors::the_retry_of_an_old_incidents_undo_...` (63566021): as strict in its demand, that the successor keeps exactly 100, but **narrower**. It moves to `Debtor`, so it no longer tries a successor that a constructor has made.
+- The bank's `Vault` loses its field: stricter. Its tests again try an actor whose state is empty, which the last check found missing.
+- storage `residence::only_a_process_that_has_asked_...`, now `only_a_copy_of_the_latest_start_...` (e75c43d4): rightly changed, since a stale copy could bar the live folder, and each refusal must now have its exact kind and address. It is slightly **narrower**: it no longer demands that an older disk at the recorded address is undisputed.
+- kernel `lost_traces::a_message_is_listed_if_a_peer_has_forgotten_...`: rightly changed. Two forgotten calls are now listed, which K30 lacked. There must be exactly two, and the payment must still be the only other incident.
+- storage `tails::a_growing_tail_...` (8c15e45a): as strict. The count leaves out only the one new marker, `has-tails`, and the bounds on the other files and on bytes stay.
+- sim `surges::machines_that_are_forty_times_slower_still_finish_...` (d2de70ca): stricter. It is back with its old limits, expected to fail, as the last check asked.
+- `checks/promises`, the rule `errands` (b883f12d): as strict for a story that ends before its reads, which `recovers` still fails. It is slightly **looser** than that needs, since it also judges nothing if the reads were made and all came back empty. It should ask whether they were made.
+- The planted bug `forgotten-undo-called-failed`: as strict. It changes the same line in the same way, and only its context moved.
+- kernel `old_writes::old_code_may_return_such_a_row_...` is only renamed, and the unit tests in `consents.rs` and `tasks/undo.rs` only follow new names: as strict.
+- The bank's `Purse::regret_in_closures`: as strict. Its closure's parameter now has a type, is passed to a function and is shadowed in an inner closure, and the outcome must be the same.
+- The record check, on ending the withholding: rightly changed. A restore now withholds outside calls until an operator acts, and the script gives the order that `docs/operations/incidents.md` describes. It gives it at once, without looking for repeats, but the judge is unchanged and still fails a call that has another key after the restore. The load, faults, limits and seeds stay. It does not check that a call was withheld.
+- The record check, on resuming vats: right in purpose, since a backup may hold one of the run's own pauses, but slightly **weaker** than it need be. It resumes every vat that it knows, so a restore that paused one wrongly, or lost a resume, would now pass. Resuming only those whose pause may have been in force during the last export would be as strict.
+- All other tests and planted bugs in that range are new, or only gain cases or assertions.
+
+The rule `errands` now asks whether the reads were made.

@@ -92,7 +92,7 @@ def versions(history: Any) -> Verdicts:
 def errands(history: Any, promise: str) -> Verdicts:
     sent = by_word(history)
     kept, repeated = counts_at(history, "kept"), counts_at(history, "repeated")
-    if not kept or not repeated:
+    if {"kept", "repeated"} - {each["moment"] for each in history.of["contents"]}:
         return  # The story has ended before its reads, which `recovers` reports.
     for closed in (each for each in history.of["errands"] if each["promise"] == promise):
         for word in closed["words"]:

@@ -147,7 +147,7 @@ impl State {
             {
                 None
             }
-            Body::Start(start) if !is_old && self.may_repeat_anything(start.origin.mark) => None,
+            Body::Start(start) if !is_old && self.has_consent(start.origin.mark) => None,
             Body::Start(start) => Some(start.origin.account),
             Body::Reply(Waiter::Task(task, call), _) => {
                 let task = self

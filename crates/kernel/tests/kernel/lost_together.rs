@@ -256,3 +256,29 @@ fn nor_does_that_of_a_call_whose_answer_may_be_untrue() {
     cluster.pass_time(2_000);
     assert_eq!(cluster.count(&c), 1);
 }
+
+#[test]
+fn nor_does_one_exact_repair_of_each_call_that_is_gone() {
+    let mut scene = Scene::new(Calm, 0);
+    let [_, b, c] = scene.ids.clone();
+    scene.begin(0, 1);
+    scene.cluster.drain();
+    let survives = [0, 1].map(|kernel| scene.cluster.batch(kernel));
+    scene.cluster.tell(&b, &flood(&c));
+    scene.cluster.drain();
+    scene.open(0);
+    (0..2).for_each(|kernel| scene.cluster.lose(kernel, survives[kernel]));
+    scene.cluster.drain();
+    scene.open(0);
+    for kernel in 0..2 {
+        let mut gone = scene.cluster.incidents(kernel);
+        gone.retain(|it| it.invocation.is_some() && it.failure.message.contains("did is gone"));
+        assert!(!gone.is_empty());
+        for incident in gone {
+            let again = Remedy::Call(incident.invocation.clone().unwrap());
+            scene.cluster.resolve_accepting_repeat(&incident, again);
+            scene.cluster.drain();
+        }
+    }
+    assert_eq!(scene.count(2), 1);
+}
