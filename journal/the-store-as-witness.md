@@ -15,6 +15,7 @@ These two cover every way in which replaced disks can be a majority. Disks that 
 
 A process at a new address writes a question into `nodes/N`, and waits five seconds. The node at the old address looks each second, and answers. The move is recorded only after the members have allowed it too,
 so a copy whose fellows were refused records nothing. A move that could not reach the store asks when it can. If it is answered then, [neither side stops](bugs/left-behind-folders-stop-moved-cluster.md).
+A start that turns out shut before it has served [takes its record back](bugs/hot-copies-bar-live-folders.md).
 
 The first test of the eras passed without them. Its old disks had started while the store was away, and [the inquiry](asking-the-cluster.md) keeps asking a store that has never answered. The gap was a group that had had its answer.
 

@@ -236,7 +236,9 @@ fn start(
     tokio::spawn(crate::fence::keep_raising(predecessor(&settings, &map, me)));
     let stores = (custody.store().cloned(), custody.former_stores().to_vec());
     let store_watch = StoreWatch::new(stores, me, (&own, &previous));
-    store_watch.iter().for_each(|it| drop(tokio::spawn(it.clone().keep_looking(inbox.clone()))));
+    if let Some(watch) = store_watch.clone() {
+        tokio::spawn(watch.keep_looking(inbox.clone(), map.control()));
+    }
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let runs = Runs::start(settings.threads.runs, map.control(), &inbox)?;

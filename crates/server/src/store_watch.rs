@@ -98,13 +98,24 @@ impl StoreWatch {
     /// For a process that runs. One that has moved while the store was away asks now.
     ///
     /// If it is answered then, both sides have served, and nothing shows which is the copy. So neither stops the other.
-    pub async fn keep_looking(self, inbox: Inbox) {
+    pub async fn keep_looking(self, inbox: Inbox, control: KernelId) {
         let mut unanswered = self.own.moves_from.map(|_| 0);
+        let (mut has_served, mut withdraws) = (false, false);
         loop {
+            if !has_served {
+                let replicas = inbox.status().await;
+                has_served = replicas.iter().any(|it| it.kernel != control && it.leader.is_some());
+                if has_served && withdraws {
+                    // It has asked already, and its move counts after all.
+                    unanswered = unanswered.or(self.own.moves_from.map(|_| UNANSWERED_ROUNDS));
+                }
+                withdraws = !has_served && (withdraws || replicas.iter().any(|it| it.shut));
+            }
             let (this, reaches, inbox) = (self.clone(), inbox.reaches().await, inbox.clone());
             let look: Look = match unanswered {
                 Some(UNANSWERED_ROUNDS..) => Residence::take,
                 Some(_) => Residence::ask,
+                None if withdraws => Residence::withdraw,
                 None => Residence::hold,
             };
             let round = spawn_blocking(move || {

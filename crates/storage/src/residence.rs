@@ -3,6 +3,7 @@
 //! Two processes of one node may reach no common peer: the folders that a whole cluster has left behind, or copies that are tried
 //! on another network. They still meet at the store. A process at a new address asks there whether the node still runs, and gives
 //! way if it is answered. Otherwise it records the move, and the folder that it has left behind gives way from then on.
+//! A start that turns out shut before it has served does not count, and puts back the record that it replaced.
 
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ struct Record {
     has_moved: bool,
     /// The boot of a process that waits for an answer.
     asker: Option<u64>,
+    /// The record before this one.
+    replaced: Option<Box<Record>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,24 +96,45 @@ impl Residence {
             return Ok(tenure);
         }
         let record = self.store.read_note::<Record>(&self.name())?;
-        if record.map(|it| it.start) <= self.own.moves_from {
-            self.record(true)?;
+        if record.as_ref().map(|it| it.start) <= self.own.moves_from {
+            self.record(true, record)?;
         }
         Ok(Tenure::Undisputed)
     }
 
     /// For a process that runs, and has no question open. It answers whoever asks, and records its start.
     pub fn hold(&self) -> Result<Tenure, StoreError> {
+        self.answer_or(|record| match record {
+            Some(it) if it.start >= self.own.start => Ok(()),
+            Some(it) => self.record(it.has_moved && it.address == self.own.address, Some(it)),
+            None => self.record(false, None),
+        })
+    }
+
+    /// For one that is shut and has never served. It answers too, but takes its start out of the record.
+    pub fn withdraw(&self) -> Result<Tenure, StoreError> {
+        let is_own = |it: &Record| it.start == self.own.start && it.address == self.own.address;
+        self.answer_or(|record| match record.filter(is_own) {
+            Some(Record { replaced: Some(replaced), .. }) => self.write(&self.name(), &replaced),
+            Some(_) => self.store.root().delete(&self.name()),
+            None => Ok(()),
+        })
+    }
+
+    fn answer_or(
+        &self,
+        update: impl FnOnce(Option<Record>) -> Result<(), StoreError>,
+    ) -> Result<Tenure, StoreError> {
         match self.store.read_note::<Record>(&self.name())? {
             Some(record) if self.is_barred_by(&record) => {
                 return Ok(Tenure::LeftFor(record.address));
             }
-            Some(Record { asker: Some(asker), .. }) if self.answered()? != Some(asker) => {
+            Some(Record { asker: Some(asker), .. })
+                if asker != self.own.boot && self.answered()? != Some(asker) =>
+            {
                 self.write(&self.answer_name(), &Answer { asker })?;
             }
-            Some(record) if record.start >= self.own.start => {}
-            Some(record) => self.record(record.has_moved && record.address == self.own.address)?,
-            None => self.record(false)?,
+            record => update(record)?,
         }
         Ok(Tenure::Undisputed)
     }
@@ -119,9 +143,10 @@ impl Residence {
         record.has_moved && record.address != self.own.address && record.disk >= self.own.disk
     }
 
-    fn record(&self, has_moved: bool) -> Result<(), StoreError> {
+    fn record(&self, has_moved: bool, replaced: Option<Record>) -> Result<(), StoreError> {
+        let replaced = replaced.map(|it| Box::new(Record { asker: None, replaced: None, ..it }));
         let Resident { disk, start, address, .. } = self.own.clone();
-        self.write(&self.name(), &Record { disk, start, address, has_moved, asker: None })
+        self.write(&self.name(), &Record { disk, start, address, has_moved, asker: None, replaced })
     }
 
     fn answered(&self) -> Result<Option<u64>, StoreError> {
@@ -141,15 +166,43 @@ impl Residence {
     }
 }
 
-#[test]
-fn only_a_copy_of_the_latest_start_that_has_asked_in_vain_bars_another() {
+#[cfg(test)]
+fn starts_at_one_store() -> impl Fn(&str, u64, u64, Option<u64>) -> Residence {
     let memory = std::sync::Arc::new(crate::MemoryStore::default());
     let store = SharedStore::new(memory, "test".into(), crank_kernel::Settings::new(1));
     store.claim().unwrap();
-    let at = |address: &str, disk, start, moves_from| {
+    move |address: &str, disk, start, moves_from| {
         let own = Resident { disk, start, boot: start, address: address.into(), moves_from };
         Residence::new(store.clone(), NodeId(1), own)
-    };
+    }
+}
+
+#[test]
+fn a_move_is_recorded_after_an_attempt_that_stayed_shut() {
+    let at = starts_at_one_store();
+    at("here", 1, 2, None).hold().unwrap();
+    for stale in [at("there", 2, 3, Some(1)), at("there", 2, 4, None)] {
+        stale.take().and(stale.hold()).and(stale.withdraw()).unwrap();
+    }
+    at("there", 2, 5, Some(2)).take().unwrap();
+    assert_eq!(at("here", 1, 6, None).ask(), Ok(Tenure::LeftFor("there".into())));
+}
+
+#[test]
+fn a_start_that_stays_shut_takes_back_its_own_move_and_no_other() {
+    let at = starts_at_one_store();
+    at("first", 1, 1, None).hold().and(at("here", 2, 2, Some(1)).take()).unwrap();
+    let (snapshot, live) = (at("there", 3, 3, Some(2)), at("here", 2, 4, None));
+    snapshot.take().and(snapshot.withdraw()).and(snapshot.withdraw()).unwrap();
+    assert_eq!(live.ask(), Ok(Tenure::Undisputed));
+
+    live.hold().and(live.withdraw()).unwrap();
+    assert_eq!(at("first", 1, 5, None).ask(), Ok(Tenure::LeftFor("here".into())));
+}
+
+#[test]
+fn only_a_copy_of_the_latest_start_that_has_asked_in_vain_bars_another() {
+    let at = starts_at_one_store();
     let (original, undisputed) = (at("here", 1, 2, None), Ok(Tenure::Undisputed));
     assert_eq!(at("drill", 2, 1, Some(0)).hold(), undisputed);
     assert_eq!(original.hold(), undisputed);
