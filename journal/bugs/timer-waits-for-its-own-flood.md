@@ -1,6 +1,6 @@
 # A timer that would end a flood waits for that flood
 
-Reproduction: `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs`. [K62](k62-timer-waits-for-its-own-flood.md) has the later fix.
+Reproduction: `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs`. [K62](k62-timer-waits-for-its-own-flood.md) has the later fix, which covers only a flood within one kernel, and what is still open.
 
 Found by an independent check of [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md).
 
@@ -13,7 +13,7 @@ principal and method would set a flag. That timer also sent one small message. N
 
 That fix puts off a timer or a sleep that sends, for as long as half a GiB of its own kind waits. It relies on those messages being delivered in the end. These are, but each delivery sends another, and nothing stops a crank that a message began.
 
-## Still open
+## What was tried at first
 
 One fix was built, and not kept. The oldest crank that was put off ran anyway after ten minutes, one at a time on each kernel. The test passed with it. But the bound was gone: of 63 sleeps that each had a megabyte
 for a paused actor, all had sent it after eleven hours, and a timer that repeats would go on for ever. A long pause or outage is far likelier than this flood. A slower pace only moves the harm, since the timer that matters waits behind all older ones.

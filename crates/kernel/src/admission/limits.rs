@@ -102,8 +102,11 @@ impl PeerLimits {
     }
 
     pub fn stop_messages(&self, account: Account, to: KernelId) -> bool {
-        let stops = |limits: &Limits| limits.backlogged[1].contains(account);
-        stops(self.own()) || self.heard.get(&to).is_some_and(stops)
+        self.own().backlogged[1].contains(account) || self.has_heard_stop(account, to)
+    }
+
+    pub fn has_heard_stop(&self, account: Account, peer: KernelId) -> bool {
+        self.heard.get(&peer).is_some_and(|limits| limits.backlogged[1].contains(account))
     }
 
     pub fn hear(&mut self, peer: KernelId, limits: Limits) {

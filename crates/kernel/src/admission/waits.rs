@@ -1,9 +1,7 @@
-//! Since when this kernel has waited for a sign of life, from a peer or from a full vat of one.
+//! Since when this kernel has waited for a sign of life from a peer.
 //!
-//! A kernel that is down looks like one that has nothing to say, and a paused vat looks like a busy one. Only time tells them apart.
+//! A kernel that is down looks like one that has nothing to say. Only time tells them apart.
 //! A wait begins when a decision first depends on the difference, so a kernel that has no such decision to make keeps and sends nothing.
-
-use crank_abi::VatId;
 
 use super::backpressure::Queue;
 use crate::api::rules::LAPSE_MS;
@@ -12,7 +10,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::{Fault, StreamPosition, Time};
 
 pub(crate) struct Waits {
-    /// When each began and, for a peer, the frame that it is to acknowledge.
+    /// When each began, and the frame that the peer is to acknowledge.
     begun: Table<Queue, (Time, u64)>,
 }
 
@@ -29,32 +27,13 @@ impl Waits {
     }
 
     pub fn is_ack_overdue(&self, stream: &StreamPosition, now: Time) -> bool {
-        self.for_ack(stream).is_some_and(|since| is_long(since, now))
+        self.for_ack(stream).is_some_and(|since| now.0.saturating_sub(since.0) >= LAPSE_MS)
     }
 
     fn for_ack(&self, stream: &StreamPosition) -> Option<Time> {
         let &(since, frame) = self.begun.get(&Queue::Kernel(stream.peer))?;
         (stream.acked < frame && frame <= stream.sent).then_some(since)
     }
-
-    /// Waits for a vat to take messages again, and says whether that is overdue.
-    pub fn await_room(&mut self, vat: VatId, now: Time) -> bool {
-        let since = self.begun.get(&Queue::Vat(vat)).map(|(since, _)| *since);
-        if since.is_none() {
-            self.begun.insert(Queue::Vat(vat), (now, 0));
-        }
-        since.is_some_and(|since| is_long(since, now))
-    }
-
-    pub fn found_room(&mut self, vat: VatId) {
-        if self.begun.contains(&Queue::Vat(vat)) {
-            self.begun.remove(&Queue::Vat(vat));
-        }
-    }
-}
-
-fn is_long(since: Time, now: Time) -> bool {
-    now.0.saturating_sub(since.0) >= LAPSE_MS
 }
 
 impl Part for Waits {

@@ -154,7 +154,7 @@ pub(crate) const SUSPECT_BATCHES: u64 = 256;
 pub const DRAIN_TIME_MS: u64 = 200;
 /// A peer that has acknowledged nothing for this long is [silent](crate::admission::silence). It is more than any round trip.
 pub(crate) const SILENCE_MS: u64 = 2 * DRAIN_TIME_MS;
-/// A peer or a vat that was [waited for](crate::admission::waits) so long counts as stopped. One that is only overloaded should be quicker.
+/// A peer that was [waited for](crate::admission::waits) so long counts as stopped. One that is only overloaded should be quicker.
 pub(crate) const LAPSE_MS: u64 = 5_000;
 /// All kernels together may then have one window waiting for it, but each at least so many messages.
 pub(crate) const SILENT_CREDITS_MIN: u64 = 64;

@@ -72,4 +72,13 @@ impl State {
     ) -> bool {
         receivers.any(|vat| self.limits.stop_messages(account, self.mail.slots.owner(vat)))
     }
+
+    /// The same, by the word of their kernels alone.
+    pub fn is_stopped_by_peer(
+        &self,
+        account: Account,
+        mut receivers: impl Iterator<Item = VatId>,
+    ) -> bool {
+        receivers.any(|vat| self.limits.has_heard_stop(account, self.mail.slots.owner(vat)))
+    }
 }

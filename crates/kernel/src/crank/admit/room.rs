@@ -112,10 +112,12 @@ impl Crank<'_> {
     }
 
     /// Messages that are being delivered may go round until this very crank ends that, so it does not wait if it sends little.
-    fn may_pass_flood(&mut self, task: &Task) -> bool {
+    /// A peer's word is never passed, since this kernel cannot see whether the messages there are being delivered.
+    fn may_pass_flood(&self, task: &Task) -> bool {
         self.state.head.rules().is_ok_and(|rules| rules.rings_beside_floods)
             && self.added_message_bytes(task) <= SMALL_STEP_BYTES
-            && self.state.mail.is_flowing(self.state.head.time)
+            && !self.state.is_stopped_by_peer(task.origin.account, self.receivers(task))
+            && self.state.mail.is_flowing_to(self.receivers(task))
     }
 
     /// A crank that adds much to such messages is not kept even if it cannot wait.

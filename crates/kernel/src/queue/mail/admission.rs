@@ -75,18 +75,18 @@ impl Mail {
         queues.into_iter().any(|queue| self.backpressure.has_heard(self.slots.owner(by), queue))
     }
 
-    /// Whether nothing waits for a vat that is paused or parked, or has long waited in vain to leave this kernel.
-    pub fn is_flowing(&mut self, now: Time) -> bool {
-        let mut is_stuck = self.run_queue.suspended().any(|vat| self.run_queue.backlog(vat) > 0);
-        for (&peer, outbox) in self.outboxes.iter().filter(|(_, it)| it.spread_backlog() > 0) {
-            let stream = self.streams.position_with(peer);
-            self.waits.await_ack(&stream, now);
-            is_stuck |= self.waits.is_ack_overdue(&stream, now);
-            for vat in outbox.suspended() {
-                is_stuck |= self.waits.await_room(vat, now);
-            }
-        }
-        !is_stuck
+    /// Whether nothing waits for a vat that is paused or parked, little waits to leave this kernel, and none of that is for these.
+    pub fn is_flowing_to(&self, mut receivers: impl Iterator<Item = VatId>) -> bool {
+        let waits_for =
+            |vat| self.outboxes.get(&self.slots.owner(vat)).is_some_and(|it| it.backlog(vat) > 0);
+        let is_stuck = |peer| {
+            self.outboxes.get(&peer).is_some_and(|it| {
+                it.suspended().next().is_some() || it.spread_backlog() >= self.silent_credits()
+            })
+        };
+        self.run_queue.suspended().all(|vat| self.run_queue.backlog(vat) == 0)
+            && !(0..self.slots.kernels).map(KernelId).any(is_stuck)
+            && !receivers.any(waits_for)
     }
 
     /// Finds out whether a peer still answers.
@@ -189,10 +189,7 @@ impl Mail {
         self.backpressure.hear(teller, queue, report);
         match (queue, report) {
             (Queue::Share(vat, _), Report::Full) => self.queue(teller).suspend(vat),
-            (Queue::Share(vat, _), Report::Drained) => {
-                self.waits.found_room(vat);
-                self.queue(teller).resume(vat);
-            }
+            (Queue::Share(vat, _), Report::Drained) => self.queue(teller).resume(vat),
             _ => {}
         }
     }
