@@ -194,6 +194,9 @@ impl Link {
                     "the node takes requests more slowly than they come",
                 ));
             }
+            Some(_) if self.task.get().is_some() && self.line.has_new_token() => {
+                return Err(Problem::unsent("the stream for the new token is not open yet"));
+            }
             Some(pipeline) => pipeline.push(request, deadline),
             None => {
                 let silent = || Problem::unsent(format!("{} does not answer", self.endpoint()));
@@ -201,7 +204,11 @@ impl Link {
                 return Err(refusal.filter(|_| !self.line.has_new_token()).unwrap_or_else(silent));
             }
         };
-        self.task.get_or_init(|| tokio::spawn(self.line.clone().keep_open()));
+        self.task.get_or_init(|| {
+            // The next attempt may come before the task has run.
+            self.line.adopt_token();
+            tokio::spawn(self.line.clone().keep_open())
+        });
         let told = told.await.unwrap_or_else(|_| Err(self.line.lost("the client gave it up")));
         told.map_err(|problem| match problem.status == 401 && self.line.has_new_token() {
             true => self.line.lost("the token was replaced"),
@@ -248,6 +255,10 @@ impl Line {
         self.reached.get().is_some_and(|probe| !probe.is_direct)
     }
 
+    fn adopt_token(&self) {
+        *self.token.lock() = self.endpoint.authorization();
+    }
+
     fn has_new_token(&self) -> bool {
         self.endpoint.authorization() != *self.token.lock()
     }
@@ -258,7 +269,7 @@ impl Line {
 
     async fn keep_open(self: Arc<Self>) {
         loop {
-            *self.token.lock() = self.endpoint.authorization();
+            self.adopt_token();
             // The connection is dropped by the end of this statement, so no line leaves after it.
             let Err(problem) = tokio::select! {
                 biased;

@@ -98,3 +98,32 @@ async fn a_node_that_has_no_room_for_a_stream_is_not_called_silent() {
         assert_eq!(told.unwrap_err().code, "rate_limited");
     }
 }
+
+#[tokio::test]
+async fn nothing_is_sent_on_the_stream_of_a_token_that_has_been_replaced() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint: Endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            thread::spawn(move || serve(&socket, &AtomicBool::new(false)));
+        }
+    });
+    let credentials = crate::Credentials::new(Some("old"), None).unwrap();
+    let shared = Arc::new(Shared::new(Metronome::new(crate::PACKETS_PER_S)));
+    let link = Link::new(endpoint.with_credentials(&credentials), shared);
+    let mut probe = Probe::of(link.endpoint(), 10 * DEAD_AFTER).await.unwrap();
+    (probe.latency, probe.is_direct) = (TRIAL_PAUSE_MAX, true);
+    link.accept(probe);
+    let request = Request::view("firm", "f1", "cash");
+    let attempt = || link.attempt(&request, Instant::now() + DEAD_AFTER);
+    assert!(matches!(tokio::join!(attempt(), attempt()), (Ok(_), Ok(_))));
+
+    credentials.set_token("new").unwrap();
+    assert_eq!(attempt().await.unwrap_err().code, "unreachable");
+    let answered = async {
+        while attempt().await.is_err() {
+            sleep(TICK).await;
+        }
+    };
+    timeout(10 * DEAD_AFTER, answered).await.unwrap();
+}
