@@ -1,4 +1,4 @@
-//! The stored actors whose last word to the client of a stream was yes.
+//! The actors whose last word to the client of a stream was yes.
 //!
 //! One that is destroyed cannot be asked again, so its consent covers what it has emitted until then, and nothing later.
 
@@ -24,6 +24,7 @@ pub struct Consents {
 #[derive(Clone, Copy)]
 pub enum Presence {
     Stored,
+    /// The batch is one of the stream's kernel.
     AbsentAt(BatchIndex),
 }
 
@@ -41,6 +42,8 @@ impl Consents {
     pub fn note(&mut self, actor: &ActorId, says_yes: bool, presence: Presence) {
         let end = match (says_yes, presence) {
             (true, Presence::Stored) => Some(NO_END),
+            // It may have been destroyed just after its yes.
+            (true, Presence::AbsentAt(batch)) => Some(batch),
             (false, Presence::AbsentAt(batch)) if self.stands(actor) => Some(batch),
             _ => None,
         };
@@ -79,4 +82,12 @@ fn only_an_actor_that_was_stored_leaves_a_consent_and_only_for_its_own_time() {
         [5, 6].map(|batch| consents.covers(&actor, BatchIndex(batch)))
     };
     assert_eq!([Presence::Stored, gone].map(covered), [[true, false], [false, false]]);
+}
+
+#[test]
+fn an_actor_that_is_gone_just_after_its_yes_is_heard_up_to_then_and_no_further() {
+    let (actor, mut consents) = (ActorId::new("deal", "d"), Consents::default());
+    consents.note(&actor, true, Presence::AbsentAt(BatchIndex(5)));
+    assert_eq!([5, 6].map(|batch| consents.covers(&actor, BatchIndex(batch))), [true, false]);
+    assert!(!consents.stands(&actor), "a later refusal would move the end");
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use crank_kernel::{
-    ActorFilter, ActorId, Answer, App, BatchIndex, Code, FEED_GUARD, IdPattern, Problem, Query,
+    ActorFilter, ActorId, Answer, App, BatchIndex, Code, FEED_GUARD, IdPattern, KernelId, Problem,
+    Query,
 };
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
@@ -50,11 +51,12 @@ impl Readership {
         })
     }
 
-    /// Asks these actors anew. Fails if one of them cannot answer now.
+    /// Asks these actors anew for a stream of `kernel`. Fails if one of them cannot answer now.
     pub async fn learn(
         &mut self,
         api: &ApiState,
         pass: &Pass,
+        kernel: KernelId,
         mut actors: BTreeSet<&ActorId>,
     ) -> Result<(), ApiError> {
         (self.unguarded_types, self.verdicts) = Default::default();
@@ -66,7 +68,7 @@ impl Readership {
                 return Ok(());
             }
             let asks = Vec::from_iter(
-                actors.iter().take(READS_AT_ONCE).map(|it| self.ask_again(api, pass, it)),
+                actors.iter().take(READS_AT_ONCE).map(|it| self.ask_again(api, pass, kernel, it)),
             );
             let answers = join_all(asks).await;
             for (&actor, answer) in actors.iter().zip(answers) {
@@ -87,13 +89,14 @@ impl Readership {
         &self,
         api: &ApiState,
         pass: &Pass,
+        kernel: KernelId,
         actor: &ActorId,
     ) -> Result<(Result<Leave, ApiError>, Option<Presence>), ApiError> {
         let leave = Self::ask(api, pass, actor).await;
         if matches!(leave, Ok(Leave::Given)) == self.consents.stands(actor) {
             return Ok((leave, None));
         }
-        Ok((leave, Some(presence(api, pass, actor).await?)))
+        Ok((leave, Some(presence(api, pass, kernel, actor).await?)))
     }
 
     /// Whether an actor is known to let the client read its event of a batch. Fails if its guard has said neither yes nor no.
@@ -157,7 +160,12 @@ impl Readership {
     }
 }
 
-async fn presence(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<Presence, ApiError> {
+async fn presence(
+    api: &ApiState,
+    pass: &Pass,
+    kernel: KernelId,
+    actor: &ActorId,
+) -> Result<Presence, ApiError> {
     let filter = ActorFilter {
         principal: pass.principal().to_owned(),
         actor_type: actor.actor_type.clone(),
@@ -166,13 +174,14 @@ async fn presence(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<Presen
         after: None,
         most: 1,
     };
-    let kernel = api.kernel_of_named(actor).await?;
-    let (answer, batch) = api.ask(kernel, Query::Actors(Box::new(filter))).await?;
-    Ok(if answer == Answer::Actors(Vec::new()) {
-        Presence::AbsentAt(batch)
-    } else {
-        Presence::Stored
-    })
+    let look_on = |kernel| api.ask(kernel, Query::Actors(Box::new(filter.clone())));
+    let home = api.kernel_of_named(actor).await?;
+    let (answer, batch) = look_on(home).await?;
+    if answer != Answer::Actors(Vec::new()) {
+        return Ok(Presence::Stored);
+    }
+    // A split actor emits on other kernels than its own, and each counts its own batches.
+    Ok(Presence::AbsentAt(if home == kernel { batch } else { look_on(kernel).await?.1 }))
 }
 
 /// What an actor's events get. It fails only for a trouble that would meet the other actors too.

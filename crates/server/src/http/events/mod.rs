@@ -165,7 +165,7 @@ impl Listener {
     async fn pass_on(&mut self, frames: Vec<Arc<Frame>>) -> Result<(), ApiError> {
         let emitters = frames.iter().filter(|it| self.wants(it)).map(|it| &it.actor).collect();
         let waiting = self.outbox.hold(frames.iter().map(|it| it.text.len()).sum())?;
-        self.readership.learn(&self.api, &self.pass, emitters).await?;
+        self.readership.learn(&self.api, &self.pass, self.kernel, emitters).await?;
         self.api.guard.ready().await;
         self.pass.check()?;
         drop(waiting);
