@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actors::Place;
-use crate::apps::members;
+use crate::collections::cbor::members;
 use crate::collections::encoding::encode;
 
 /// Objects are taken apart to this depth.
