@@ -849,3 +849,5 @@ This covers 77c5c66f..9eb24ee8, and a port of the record check. An independent c
 - All other tests and planted bugs in that range are new, or only gain cases or assertions.
 
 The rule `errands` now asks whether the reads were made.
+
+Later, `a_timer_waits_for_a_flood_between_kernels_only_while_that_stands_still` came to be expected to fail, since its fix was undone. Nobody else has read that change.

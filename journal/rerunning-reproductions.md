@@ -77,3 +77,11 @@ Why a script was stale was mostly read from its source.
 | `upgrade-narrows-map-keys` | Its app has the old forms of migration and undo, and picks a version through a private call of the SDK | ported and run: gone | 409, which names the keys' range |
 | `upgrade-narrows-string` | Its app has unmarked `async` methods, and picks a version through a private call of the SDK | ported and run: gone | 409, which names the string's format |
 | `what-if-says-same` | Its `async` methods have no mark | ported and run: gone | Both candidates are reported, and the real module passes |
+
+## The other 121, and the record check
+
+On `ab3c59a8`, 118 of the 121 said that their bug was gone, and none showed it. `crank-call-says-refused-but-settled`, `hold-open-for-ever` and `rollback-half-applies-trade` gave no verdict.
+They keep a trade waiting by pausing a firm first, and [such a trade is now refused](bugs/paused-firm-takes-new-trades.md). They have not been ported.
+
+The record check runs every kind of request under every kind of fault, and ends with a restore. On `612b4e77` it failed three of five seeds, since calls to other servers are [now withheld](../docs/operations/incidents.md#withheld-calls) after a restore.
+A copy whose operator ends the withholding passed one of those again, and nine of ten fresh seeds. The tenth left a request waiting for a paused vat. The check's own faults pause vats, and a backup keeps a pause.

@@ -3,6 +3,9 @@
 Each says how the bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. [bugs.md](../bugs.md) has earlier ones, and
 [the README](../../README.md#known-issues) lists those that are open.
 
+A file's name begins with its K number, if it has one. These have no file of their own: [K15 and K112](k14-text-key-pays-twice.md), [K17](repair-of-plain-await-pays-twice.md), [K31](waiting-task-written-off.md),
+[K51](no-reopening-in-mid-move.md), [K80](trace-omits-confirmed-cancel.md) and [K127](k126-old-majority-goes-on.md). K89 is not reached: the long checks have not been run on the final code. [Its commit has been read](../replaced-tests.md).
+
 ## Fixed, or shown to be no bug
 
 - [answered-request-runs-again](answered-request-runs-again.md): After a vouch, a request that its client had seen end took effect otherwise, with no incident.
@@ -406,16 +409,22 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 
 - [abandoned-move-displaces-node](abandoned-move-displaces-node.md): The copy of a move that was given up displaced the node.
 - [all-disks-wait-to-be-dialled](all-disks-wait-to-be-dialled.md): Disks that had all been displaced waited for each other's call for ever.
+- [amounts-are-still-taken-back-twice](amounts-are-still-taken-back-twice.md): A stalled request refunds an escrow beside a final credit, or reverses a payment twice.
+- [answered-copies-replace-backup](answered-copies-replace-backup.md): Copies that start while the store is slow write there, though they are answered later. **Open.**
 - [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning.
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
 - [burst-jams-slow-link](burst-jams-slow-link.md): Large calls that shared a slow link all failed together.
 - [cache-serves-stale-reads](cache-serves-stale-reads.md): A caching proxy served old reads.
 - [cancel-never-ends-after-forward](cancel-never-ends-after-forward.md): A request that was forwarded to another kernel cannot be cancelled while its handler makes one call after another.
 - [cancel-of-two-forwarding-callees](cancel-of-two-forwarding-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees each poll by a call and then a forward to themselves.
+- [cancels-deadlock-behind-kept-replies](cancels-deadlock-behind-kept-replies.md): Cancels waited for each other in a healthy cluster.
+- [census-blames-the-peer](census-blames-the-peer.md): A reopening that waited for the store told the operator to vouch for a sound kernel.
 - [check-passes-false-books](check-passes-false-books.md): The check of a snapshot passed false books.
 - [clean-stop-drops-open-calls](clean-stop-drops-open-calls.md): A node that gets SIGTERM hangs up, with no answer, on every call that needs more than about a second longer.
 - [clients-return-to-silent-node](clients-return-to-silent-node.md): A paused vat sends a client back to a frozen node.
+- [clock-step-at-failover-stops-kernel](clock-step-at-failover-stops-kernel.md): A step of the clocks during a failover was taken for a snapshot.
 - [clock-step-refuses-text-keys](clock-step-refuses-text-keys.md): After a step of all clocks, nodes refused calls with a text key or none.
+- [clock-step-still-refuses-text-keys](clock-step-still-refuses-text-keys.md): After a step of all clocks, a node that had served no call refused text keys for ten minutes.
 - [clock-step-stops-feeds](clock-step-stops-feeds.md): Feeds stop in silence when all clocks step back.
 - [close-called-given-up](close-called-given-up.md): A replica that was behind was taken as proof that a close did not exist.
 - [close-called-refused](close-called-refused.md): A close whose answer was lost was reported as refused.
@@ -426,8 +435,10 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [close-misses-half-trade-from-before-switch](close-misses-half-trade-from-before-switch.md): A close missed a half trade from before the switch of the rules.
 - [close-takes-first-credit-for-opening](close-takes-first-credit-for-opening.md): A close took a half trade for an opening balance.
 - [close-unwritable-after-moves](close-unwritable-after-moves.md): An earlier close could not be written out after its machines were replaced.
-- [cold-start-collapse](cold-start-collapse.md): A load that is easy once a firm is split shuts that firm for tens of seconds if it comes while the firm is whole. **Open.**
+- [cold-start-collapse](cold-start-collapse.md): On a very slow machine, a full load that meets a whole firm shuts that firm for tens of seconds. **Open.**
 - [commands-stay-at-cut-off-node](commands-stay-at-cut-off-node.md): Commands failed beside a healthy majority, since their first address was cut off.
+- [consent-passes-to-successor](consent-passes-to-successor.md): A stream got the last event of a successor that had never let it in.
+- [console-hides-open-holds](console-hides-open-holds.md): The console hid a stalled task's open holds.
 - [console-resend-called-refused](console-resend-called-refused.md): The console said that a call had had no effect, and a second click ran it again.
 - [console-shows-running-call-as-done](console-shows-running-call-as-done.md): The console takes a 202 for a result.
 - [copy-with-same-address-shuts-kernels](copy-with-same-address-shuts-kernels.md): Copies that advertised the live nodes' addresses shut every kernel.
@@ -439,14 +450,18 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [destroyed-actor-stays-listed](destroyed-actor-stays-listed.md): `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good.
 - [destroyer-debits-successor](destroyer-debits-successor.md): Somebody opens a till with 500 and has 400: the handler that destroyed its predecessor woke up and debited it, with a 200.
 - [dev-restore-ignored](dev-restore-ignored.md): A rehearsal of a restore passed without reading the export.
+- [earlier-close-fails-its-check](earlier-close-fails-its-check.md): A true close of 96095e44 failed its check.
 - [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
 - [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
+- [endless-timeout-panics](endless-timeout-panics.md): The Rust client panicked at a timeout of `Duration::MAX`.
 - [event-data-reaches-the-terminal](event-data-reaches-the-terminal.md): An event's data could command the terminal.
 - [event-loops-ignore-their-timeout](event-loops-ignore-their-timeout.md): A client's loop over a stuck feed never ended.
 - [event-names-cost-no-fuel](event-names-cost-no-fuel.md): The names in an event's copies cost no fuel.
 - [events-keep-first-verdict](events-keep-first-verdict.md): A kernel's stream kept each guard's first verdict.
 - [events-skip-authorize-feed](events-skip-authorize-feed.md): A kernel's stream showed events that `authorize_feed` refused.
+- [export-at-the-upgrade-fails-as-receipt](export-at-the-upgrade-fails-as-receipt.md): The end of an export that lay exactly at an upgrade failed as a receipt.
 - [export-builds-on-rot](export-builds-on-rot.md): A second export built on a damaged file of the first.
+- [export-stays-at-cut-off-node](export-stays-at-cut-off-node.md): An export failed beside a healthy majority, since its first address was cut off.
 - [export-strips-signatures](export-strips-signatures.md): An export that added nothing erased the signatures.
 - [failed-call-loses-receipt](failed-call-loses-receipt.md): A failed call was printed without its receipt.
 - [failed-migration-blocks-event-stream](failed-migration-blocks-event-stream.md): One guard's `migration_failed` blocked a kernel's event stream.
@@ -457,13 +472,17 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [fence-is-tried-only-once](fence-is-tried-only-once.md): An old cluster that came back with its store was never told to stop.
 - [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
 - [flattened-row-still-undone](flattened-row-still-undone.md): A step that writes back a row with a flattened hash map has its undo sent.
-- [follower-misses-last-events](follower-misses-last-events.md): A follower of `/v1/events` whom an actor has let in never gets that actor's last event. **Open.**
+- [follower-misses-last-events](follower-misses-last-events.md): A follower of `/v1/events` whom an actor had let in never got that actor's last event.
 - [forward-escapes-isolation](forward-escapes-isolation.md): Two withdrawals of 100 from a wallet of 100 both get 200, and leave -100, although both of the wallet's methods are `#[isolated]`.
 - [fresh-snapshot-needs-first-batch](fresh-snapshot-needs-first-batch.md): A fresh snapshot could not be read while the store was away.
 - [full-disk-revives-revoked-token](full-disk-revives-revoked-token.md): A token that was revoked while the disks were full works again after a restart.
+- [full-disk-ruins-kept-keys](full-disk-ruins-kept-keys.md): A failed write ruined the auditor's file of keys.
 - [gap-ends-repeated-export](gap-ends-repeated-export.md): No export could continue one whose end lay in a lost segment.
+- [gateway-404-empties-backup](gateway-404-empties-backup.md): A proxy's 404 made a repeated export delete what only the backup had.
 - [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 hid a charge whose answer a gateway had lost.
+- [given-up-history-exports-as-whole](given-up-history-exports-as-whole.md): An export from the store passed with batches that a forced recovery had given up.
 - [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
+- [hot-copies-bar-live-folders](hot-copies-bar-live-folders.md): Snapshots of running nodes barred the only folders that had the confirmed calls. **Fixed in part.**
 - [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
 - [infinite-result-is-null](infinite-result-is-null.md): An infinite result comes as `null`.
 - [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then.
@@ -471,10 +490,19 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [joined-undos-in-wrong-order](joined-undos-in-wrong-order.md): Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money.
 - [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind. **Fixed in part.**
 - [k10-one-gap-ends-all-backups](k10-one-gap-ends-all-backups.md): One lost segment ended all backups (K10).
+- [k100-promises-without-a-rule](k100-promises-without-a-rule.md): Restores, repairs, upgrades, destroys and scopes had no rule in the outside check. **Fixed in part.**
+- [k101-fuzzers-lack-transfers](k101-fuzzers-lack-transfers.md): The fuzzers knew neither cancels nor transfers, and no run was recorded for format 6. **Fixed in part.**
+- [k102-planted-bugs-that-seeds-miss](k102-planted-bugs-that-seeds-miss.md): The simulator missed planted bugs, and met no repair without consent. **Fixed in part.**
 - [k103-stale-reproductions](k103-stale-reproductions.md): Old reproductions no longer reached their bugs.
+- [k104-early-202-excused](k104-early-202-excused.md): The simulator and the outside check excused an early 202.
 - [k105-proxy-drops-late-bytes](k105-proxy-drops-late-bytes.md): The check's proxy dropped the late bytes of a dead node.
+- [k106-log-engine-assertions-off](k106-log-engine-assertions-off.md): The debug assertions of the log's engine were off.
 - [k107-damaged-key-files-untried](k107-damaged-key-files-untried.md): Two replicas with damaged files of keys were never tried.
-- [k11-two-machines-as-one-node](k11-two-machines-as-one-node.md): Replaced disks that are a majority by themselves, and hear nobody else, still serve. **Open.**
+- [k108-logs-lost-before-a-checkpoint](k108-logs-lost-before-a-checkpoint.md): The loss of logs before the first checkpoint was no longer tried.
+- [k109-four-paths-without-a-test](k109-four-paths-without-a-test.md): Four paths of the kernel had no test.
+- [k11-two-machines-as-one-node](k11-two-machines-as-one-node.md): Replaced disks that are a majority by themselves, and hear nobody else, still served. **Fixed in part.**
+- [k110-wide-model-checks-not-run](k110-wide-model-checks-not-run.md): The wide model checks had not been run for a long time. **Fixed in part.**
+- [k111-small-loosenings](k111-small-loosenings.md): Seven tests had been loosened a little. **No bug.**
 - [k113-late-repeat-runs-again](k113-late-repeat-runs-again.md): A text key ran again after the key window (K113).
 - [k114-revoked-token-at-cut-off-node](k114-revoked-token-at-cut-off-node.md): A revoked token worked for ever where the revocation was not known (K114).
 - [k115-removed-node-at-cut-off-node](k115-removed-node-at-cut-off-node.md): A removed node was heard for ever where the removal was not known (K115).
@@ -494,7 +522,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
 - [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
 - [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new.
-- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Open.**
+- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Fixed in part.**
 - [k19-absent-row-keeps-undo](k19-absent-row-keeps-undo.md): A `failed` request gives a wallet 100, with no incident.
 - [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields. **Fixed in part.**
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
@@ -508,7 +536,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [k28-app-failure-passes-for-notice](k28-app-failure-passes-for-notice.md): An app's failure could pass for the kernel's notice.
 - [k29-forgotten-message-listed-twice](k29-forgotten-message-listed-twice.md): After two forced recoveries, one payment had two incidents.
 - [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Fixed in part.**
-- [k30-large-loss-is-listed-in-bulk](k30-large-loss-is-listed-in-bulk.md): After a large loss, half trades are not listed one by one. **Open.**
+- [k30-large-loss-is-listed-in-bulk](k30-large-loss-is-listed-in-bulk.md): After a large loss, half trades were not listed one by one. **Fixed in part.**
 - [k32-freeze-that-no-clock-shows](k32-freeze-that-no-clock-shows.md): A trade that waited through a freeze which no clock showed could settle twice (K32).
 - [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **Fixed in part.**
 - [k34-damage-joins-a-given-up-past](k34-damage-joins-a-given-up-past.md): A damaged replica gave the hashes of a past that was given up, or replayed it.
@@ -533,16 +561,16 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [k52-one-task-kills-every-replica](k52-one-task-kills-every-replica.md): One task that went on growing killed every replica.
 - [k53-cold-start-collapses](k53-cold-start-collapses.md): A cold start at full load collapses (K53). **Open.**
 - [k54-starved-nodes-do-not-meet](k54-starved-nodes-do-not-meet.md): Starved nodes of a secure cluster did not meet again after restarts. **Open.**
-- [k55-eighty-nodes-lose-their-leaders](k55-eighty-nodes-lose-their-leaders.md): A cluster of 80 nodes once lost all its leaders. **Open.**
+- [k55-eighty-nodes-lose-their-leaders](k55-eighty-nodes-lose-their-leaders.md): A cluster of 80 nodes once lost all its leaders. **No bug.**
 - [k56-repaired-halt-comes-back](k56-repaired-halt-comes-back.md): A replica halts for a divergence that was repaired long before.
 - [k57-starved-cluster-settles-little](k57-starved-cluster-settles-little.md): A starved cluster settled almost nothing in a surge (K57). **Fixed in part.**
-- [k58-requests-given-up-at-half-load](k58-requests-given-up-at-half-load.md): Some loads have requests given up at half of saturation (K58). **Open.**
+- [k58-requests-given-up-at-half-load](k58-requests-given-up-at-half-load.md): Some loads have requests given up at half of saturation (K58). **No bug.**
 - [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines, and has not been tried there since (K59). **Open.**
 - [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one. **Fixed in part.**
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
-- [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stop a kernel with two voters. **Open.**
+- [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **Fixed in part.**
 - [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
-- [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): One dead kernel stops all feeds, closes and deploys. **Open.**
+- [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): While one kernel is dead, all feeds wait. **Fixed in part.**
 - [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another.
 - [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
 - [k66-slow-links-make-no-token](k66-slow-links-make-no-token.md): With 0.33 s of delay each way, a cluster never became ready and made no token.
@@ -566,32 +594,45 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [k83-chosen-key-window-grows](k83-chosen-key-window-grows.md): A key window of 15 minutes becomes 24 hours at the upgrade from format 5. **No bug.**
 - [k84-repeated-202-moves](k84-repeated-202-moves.md): A repeated 202 named another batch after a restart (K84).
 - [k85-command-overtaken-after-waking](k85-command-overtaken-after-waking.md): A new command can be refused as `overtaken` just after its node wakes. **No bug.**
-- [k86-deployment-files-never-run](k86-deployment-files-never-run.md): The files for Docker, Kubernetes, systemd and Grafana have never been run. **Open.**
+- [k86-deployment-files-never-run](k86-deployment-files-never-run.md): The files for Docker, Kubernetes, systemd and Grafana had never been run. **Fixed in part.**
 - [k87-early-builds-accept-each-other](k87-early-builds-accept-each-other.md): Early builds of format 6 with other peer messages accept each other. **No bug.**
-- [k88-too-few-answers-pile-up](k88-too-few-answers-pile-up.md): A test waited in vain for an answer to be withheld. **Fixed in part.**
+- [k88-too-few-answers-pile-up](k88-too-few-answers-pile-up.md): The test of the bound on unread answers failed now and then.
 - [k9-store-rots-unseen](k9-store-rots-unseen.md): Rot in the shared store went unnoticed until an audit.
 - [k90-no-seed-reaches-a-loss-in-memory](k90-no-seed-reaches-a-loss-in-memory.md): No seed reached a loss that only a running replica knows of, nor the inquiry.
+- [k91-test-of-a-gap-failed](k91-test-of-a-gap-failed.md): The test of an upgrade with a gap failed once. **No bug.**
 - [k92-languages-leave-different-parts](k92-languages-leave-different-parts.md): K92: Rust and TypeScript leave different rows at the parts of a split actor. **No bug.**
-- [k93-unexplained-pause-of-a-leader](k93-unexplained-pause-of-a-leader.md): A leader once stood still for 70 to 100 ms, and a saturated rate once sank (K93). **Open.**
+- [k93-unexplained-pause-of-a-leader](k93-unexplained-pause-of-a-leader.md): A leader once stood still for 70 to 100 ms, and a saturated rate once sank (K93). **No bug.**
 - [k94-outvoted-kernel-waits](k94-outvoted-kernel-waits.md): With another leader, an old disk and a replica that missed a batch left their kernel unavailable. **No bug.**
+- [k95-short-timeout-bounds-first-probe](k95-short-timeout-bounds-first-probe.md): A short request timeout also bounded the first probe. **No bug.**
+- [k96-new-proxy-hides-slow-dials](k96-new-proxy-hides-slow-dials.md): The check's new proxy could hide nodes that swamp a slow link.
+- [k97-garbled-escrow-rows-untried](k97-garbled-escrow-rows-untried.md): Nothing showed that a garbled row of an escrow halts a replica cleanly.
+- [k98-promises-were-reworded](k98-promises-were-reworded.md): Three promises were reworded, and the short manual dropped 31.
+- [k99-manual-dropped-caveats](k99-manual-dropped-caveats.md): The short manual dropped three caveats with no fix.
+- [kept-borrow-no-longer-builds](kept-borrow-no-longer-builds.md): A Rust app with no undo no longer builds, if a kept closure returns a borrow.
 - [kept-event-no-longer-builds](kept-event-no-longer-builds.md): Some correct Rust apps that use `keep_on_failure` no longer build.
-- [kept-field-sends-undo](kept-field-sends-undo.md): A Rust step whose only change is a field inside `keep_on_failure` sends its undo. **Fixed in part.**
-- [kept-field-still-sends-undo](kept-field-still-sends-undo.md): A Rust step that keeps a field still has its undo sent, though it has changed nothing else. **Open.**
+- [kept-field-sends-undo](kept-field-sends-undo.md): A Rust step whose only change is a field inside `keep_on_failure` sends its undo.
+- [kept-field-still-sends-undo](kept-field-still-sends-undo.md): A Rust step that keeps a field still has its undo sent, though it has changed nothing else.
 - [kept-helper-loses-refund](kept-helper-loses-refund.md): After a rebuild, a debit that a helper makes inside `keep_on_failure` is no longer refunded.
+- [kept-list-change-misleads-undo](kept-list-change-misleads-undo.md): A kept change to a list makes a step's undo be sent wrongly, or withheld. **Fixed in part.**
+- [kept-row-fails-its-step](kept-row-fails-its-step.md): A Rust step that keeps only a row or an event fails at every call.
 - [kept-row-sends-undo](kept-row-sends-undo.md): A `failed` request makes money: a wallet with 30 refuses a charge of 100, and then has 130.
 - [key-struct-changes-unchecked](key-struct-changes-unchecked.md): The deploy check did not look inside the keys of a Rust map.
 - [lagging-follower-marks-store-current](lagging-follower-marks-store-current.md): A follower that lagged could mark the shared store as up to date.
 - [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed.
+- [large-call-fails-its-neighbours](large-call-fails-its-neighbours.md): Behind nginx, the Rust client ended small calls as `too_large` because of those beside them.
 - [late-connection-sends-timed-out-call](late-connection-sends-timed-out-call.md): A call left after its timeout, and nobody waited for its answer.
 - [leads-of-apps](leads-of-apps.md): Leads about apps, the SDKs and the engine. **No bug.**
 - [leads-of-clients-and-feeds](leads-of-clients-and-feeds.md): Leads on clients, feeds and closes that are no bugs. **No bug.**
 - [leads-of-guards](leads-of-guards.md): Leads of the guards that were no bug, or had been fixed. **No bug.**
-- [leads-of-money](leads-of-money.md): Leads on money, undos and cancels. **Fixed in part.**
+- [leads-of-money](leads-of-money.md): Leads on money, undos and cancels.
 - [leads-of-operator](leads-of-operator.md): Leads on nodes and the operator's tools that were no further bugs. **No bug.**
+- [leads-of-server](leads-of-server.md): Leads on the server and its clients that are no bugs. **No bug.**
+- [left-behind-folders-stop-moved-cluster](left-behind-folders-stop-moved-cluster.md): Folders that a move had left behind stopped the moved cluster. **Fixed in part.**
 - [listing-tasks-stops-a-kernel](listing-tasks-stops-a-kernel.md): Lists of tasks stopped a kernel.
 - [lists-of-actors-fill-the-door](lists-of-actors-fill-the-door.md): One firm's lists of actors have others' calls refused.
 - [logs-hide-a-restart](logs-hide-a-restart.md): `crank logs` was empty after a restart, with `gap: false`.
 - [lone-replica-refuses-min-batch](lone-replica-refuses-min-batch.md): When a kernel loses its majority, the replica that is left refuses `?min_batch=N` with 503, although it has long released batch N.
+- [long-line-shuts-its-firm](long-line-shuts-its-firm.md): A firm refuses all calls while a long line of transfers drains.
 - [long-time-limit-breaks-waits](long-time-limit-breaks-waits.md): With `--request-timeout-ms 20000`, the Rust client with no timeout gives up a saved call of 40 s on a healthy cluster.
 - [long-view-argument-fails](long-view-argument-fails.md): A read with an argument of 54 KB fails in Python and TypeScript.
 - [look-ups-shut-out-text-keys](look-ups-shut-out-text-keys.md): One principal's look-ups held up all calls under text keys.
@@ -605,20 +646,28 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [migration-sees-1970](migration-sees-1970.md): `new Date()` gave 1970 in a migration.
 - [missing-snapshot-blocks-revocation](missing-snapshot-blocks-revocation.md): Reads of a missing snapshot held up revocations.
 - [mistyped-bucket-becomes-folder](mistyped-bucket-becomes-folder.md): `crank history export s3:/b/x` wrote a local folder.
+- [moved-store-fence-missed-on-waking](moved-store-fence-missed-on-waking.md): A cluster that woke from a freeze did not look for the fence at its store's former place.
 - [moved-store-fills-mount-point](moved-store-fills-mount-point.md): After a store's move, its old history was copied under a mount that was away.
 - [moved-store-loses-history](moved-store-loses-history.md): Moving the shared store lost history.
 - [moved-store-passes-too-soon](moved-store-passes-too-soon.md): An export from a moved store passed before the nodes had filled it.
+- [namesake-copies-replace-backup](namesake-copies-replace-backup.md): Clones with the live nodes' addresses write into the live cluster's store. **Open.**
 - [nested-maps-share-their-rows](nested-maps-share-their-rows.md): Two fields of a Rust actor that each hold a `Map` inside a struct are one map, so a write to one overwrites the other's confirmed rows.
 - [netting-settles-after-deadline](netting-settles-after-deadline.md): In the manual's example of settlement instructions, one firm without cash stops a whole batch.
 - [new-default-changes-stored-value](new-default-changes-stored-value.md): A new default changed a stored value that serde had left out.
+- [new-module-on-old-build-diverges](new-module-on-old-build-diverges.md): A module of the new SDKs computes one thing on 96095e44 and another on a later build.
+- [new-token-does-not-reach-feed](new-token-does-not-reach-feed.md): A Rust client with a new token was told that its token had expired.
+- [new-token-is-not-used-at-once](new-token-is-not-used-at-once.md): A Rust call just after `set_token` went under the old token.
 - [null-still-becomes-undefined](null-still-becomes-undefined.md): After a rollback, old TypeScript code still turns a stored `null` into `undefined`, if it has the field as `limit?: number`.
 - [old-client-behind-proxy](old-client-behind-proxy.md): Behind a proxy, the client of format 5 took a running call for a success.
 - [old-handler-debits-successor](old-handler-debits-successor.md): A handler of a destroyed firm takes 100 from the next firm of that name: it was opened with 5,000, and has 4,900.
 - [old-handler-sees-successor](old-handler-sees-successor.md): A handler that has outlived its actor reads the successor, emits into its feed, or waits in vain.
+- [old-incident-retry-hits-successor](old-incident-retry-hits-successor.md): The retry of an incident from before `crank rules 3` changes a successor.
 - [old-index-passes-scope-check](old-index-passes-scope-check.md): A scope check passed if every index that answered was of an earlier release.
 - [old-machine-displaces-moved-node](old-machine-displaces-moved-node.md): A folder that a move had left behind displaced the running node.
 - [old-majority-of-earlier-build-goes-on](old-majority-of-earlier-build-goes-on.md): Old disks from before an upgrade asked nobody.
+- [old-site-serves-after-store-moved](old-site-serves-after-store-moved.md): The old site served again after nodes and store had moved together.
 - [old-undo-hits-successor](old-undo-hits-successor.md): An undo from before `crank rules 3` reaches a successor that was made afterwards.
+- [old-undo-still-hits-new-successor](old-undo-still-hits-new-successor.md): An undo from before `crank rules 3` credits a successor that began with a row, or that was revived.
 - [old-write-still-dropped](old-write-still-dropped.md): After a rollback, old code's confirmed write is still dropped in silence, if the migration only adds a field.
 - [old-write-to-fields-is-dropped](old-write-to-fields-is-dropped.md): Old code's write to a field was dropped if it equalled what that code was shown.
 - [old-write-undone-by-new-field](old-write-undone-by-new-field.md): Old code's own write was put back if a new optional field was set beside it.
@@ -626,8 +675,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [open-events-miss-new-guard](open-events-miss-new-guard.md): An open stream gave the events of a successor, and of a type that had gained a guard.
 - [other-app-writes-into-feed](other-app-writes-into-feed.md): An app could put events into another app's feeds.
 - [other-page-passes-for-empty-listing](other-page-passes-for-empty-listing.md): A page that was no listing counted as an empty folder of a bucket.
-- [overload-collapses-goodput](overload-collapses-goodput.md): Offered three times what it can settle for 20 s, a cluster answers in time only a fraction of what it can, leaves a third of the attempts unanswered instead of refused, and hands leaderships round. **Open.**
+- [overload-collapses-goodput](overload-collapses-goodput.md): Offered three times what it could settle, a cluster settled a fraction of that, and handed leaderships round.
 - [overtaken-deploy-unknown-for-ever](overtaken-deploy-unknown-for-ever.md): A deploy that was repeated after a later one got 504 for ever.
+- [owed-refund-is-withheld](owed-refund-is-withheld.md): A stalled request withholds a refund, though nothing that did its work stands.
 - [parquet-answer-has-no-status](parquet-answer-has-no-status.md): In the Parquet tables, the answer to a forwarded request had no status.
 - [paused-firm-takes-new-trades](paused-firm-takes-new-trades.md): After `crank vat pause firm/bob --note "default declared"`, the manual's own example, new trades with that firm are still admitted.
 - [payment-to-unopened-actor](payment-to-unopened-actor.md): A payment to a firm that was never opened, or was closed, gets 200.
@@ -639,40 +689,55 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [python-threads-wait-at-frozen-node](python-threads-wait-at-frozen-node.md): Threads that shared a Python client gave up at a frozen node.
 - [queued-call-never-admitted](queued-call-never-admitted.md): A look-up says 404 of a call that is saved and still queued.
 - [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet.
+- [quiet-feeds-shut-out-calls](quiet-feeds-shut-out-calls.md): A principal with 76 open feeds could open no more, and hardly call.
 - [quiet-kernel-hides-a-forked-store](quiet-kernel-hides-a-forked-store.md): After a forced recovery, a quiet kernel did not report the lost batches in the shared store.
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
+- [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` does not get the last event of a destroyed actor whose guard needs its state. **Open.**
+- [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
+- [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunds a wallet twice, though it has made the undo's very call itself. **Open.**
+- [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
 - [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
 - [rehearsal-passes-unseen](rehearsal-passes-unseen.md): A rehearsal passed unseen if its exchange held an earlier upgrade.
 - [rehearsal-stops-live-cluster](rehearsal-stops-live-cluster.md): A node of a drill that had neither flag stopped the live cluster.
-- [reordered-row-is-not-undone](reordered-row-is-not-undone.md): A failed request leaves a TypeScript record in the order that its step gave it. **Open.**
+- [relayed-timers-kill-a-healthy-node](relayed-timers-kill-a-healthy-node.md): While one kernel was down, the timers of a second killed the node of a third.
+- [relayed-timers-pass-the-bound](relayed-timers-pass-the-bound.md): Timers filled a node's memory if they reached a paused actor through another.
+- [reminder-that-waits-blocks-close](reminder-that-waits-blocks-close.md): A reminder held up every close once its handler waited.
+- [reordered-row-is-not-undone](reordered-row-is-not-undone.md): A failed request leaves a TypeScript record in the order that its step gave it.
 - [repair-after-restore-pays-twice](repair-after-restore-pays-twice.md): After a restore no repair was refused, so a retry paid twice.
 - [repair-counts-undone-debit](repair-counts-undone-debit.md): A debit that lost batches had undone was answered as if it stood.
+- [repair-leaves-twin-incidents](repair-leaves-twin-incidents.md): A repair listed its lost call a second time, and mending both paid twice.
 - [repair-of-plain-await-pays-twice](repair-of-plain-await-pays-twice.md): The repair of an awaited call paid twice, and was not refused.
 - [repair-repeats-at-a-branch](repair-repeats-at-a-branch.md): A repair paid again at a branch that had opened since the loss.
 - [repair-repeats-transfer](repair-repeats-transfer.md): The first repair of a lost call made its transfer again.
+- [repair-repeats-what-stands](repair-repeats-what-stands.md): The manual's first, exact repair made a payment again that was listed as standing.
 - [repeated-address-stops-failover](repeated-address-stops-failover.md): A repeated address stops failover in Python and TypeScript.
 - [repeated-cancel-refunds-twice](repeated-cancel-refunds-twice.md): A cancel that was lost and repeated refunded twice.
+- [replaced-disks-keep-serving](replaced-disks-keep-serving.md): Replaced disks that heard of a forced recovery in turn admitted each other again.
 - [rerun-accepts-unsigned-close](rerun-accepts-unsigned-close.md): A second run wrote a close that no majority had signed.
 - [restart-lets-expired-key-run-again](restart-lets-expired-key-run-again.md): A rolling restart let an expired text key run again.
 - [restore-forgets-last-close](restore-forgets-last-close.md): After a restore, a close was compared with the cluster's first day.
+- [restore-waits-for-old-store](restore-waits-for-old-store.md): A restore took 65 seconds if the old cluster's store hung.
 - [restored-gap-stops-backup-and-feeds](restored-gap-stops-backup-and-feeds.md): A cluster that was restored past a gap sent no latest batches to its store.
 - [retired-method-frees-new-map](retired-method-frees-new-map.md): A retired method's name counted as a retired map.
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
-- [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields. **Fixed in part.**
-- [returned-row-is-still-copied](returned-row-is-still-copied.md): After a rollback, old code's copy of a frozen card is held back. **Open.**
+- [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
+- [returned-row-is-still-copied](returned-row-is-still-copied.md): An old task copied a row that new code had returned, and the copy lacked its new fields.
 - [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 - [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.
 - [rollback-refuses-update-in-place](rollback-refuses-update-in-place.md): After a rollback, a timer that adds 1 to each row pauses its vat as a "copy", though it moves nothing and the migration has the manual's `merge`.
 - [rolling-restart-ends-quiet-feed](rolling-restart-ends-quiet-feed.md): A follower of a quiet feed gave up during a rolling restart.
+- [rust-client-sends-nan-as-none](rust-client-sends-nan-as-none.md): The Rust client sent `Some(NaN)` as `None`.
 - [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node.
 - [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
 - [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.
 - [second-undo-of-destroy-fails](second-undo-of-destroy-fails.md): A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone.
+- [secure-start-outlasts-timeout](secure-start-outlasts-timeout.md): A secure node that had just started held requests beyond their time limit.
 - [seed-variable-overrules-seeds](seed-variable-overrules-seeds.md): `CRANK_SEED` overruled `crank test --seeds` in silence.
 - [short-change-outlives-deadline](short-change-outlives-deadline.md): A transfer that is short of one asset takes no place in its line and outlives its deadline, while a branch holds rights to another asset.
+- [short-lived-actor-loses-last-event](short-lived-actor-loses-last-event.md): A stream missed the last event of an actor that ended just after letting it in.
 - [slow-answer-cuts-rust-stream](slow-answer-cuts-rust-stream.md): The Rust client never got a large result over a slow link.
 - [slow-answer-never-heard](slow-answer-never-heard.md): An answer after half of the timeout was never heard.
 - [slow-trace-never-arrives](slow-trace-never-arrives.md): A slow trace never reached a client.
@@ -681,11 +746,16 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [snapshot-reads-shut-others-out](snapshot-reads-shut-others-out.md): One firm's reads of a snapshot had all others refused.
 - [sound-join-stalls](sound-join-stalls.md): An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client.
 - [split-actor-blocks-event-stream](split-actor-blocks-event-stream.md): A guarded actor's branch stopped its kernel's stream of events.
+- [split-successor-leaks-events](split-successor-leaks-events.md): A stream got the events of a split successor whose guard refused it.
+- [stale-copies-bar-live-folders](stale-copies-bar-live-folders.md): Stale copies that booted while the cluster was down barred its own folders.
 - [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the store passed as whole though a kernel had stopped uploading.
 - [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green.
-- [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks. **Open.**
+- [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks. **Fixed in part.**
+- [stateless-actor-cannot-refuse](stateless-actor-cannot-refuse.md): An actor that stored nothing could not shut an open stream out.
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
+- [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Fixed in part.**
 - [successor-reads-old-feed](successor-reads-old-feed.md): A new actor's guard opens the events of the destroyed actor that had its name. **No bug.**
+- [suspended-node-runs-old-key-again](suspended-node-runs-old-key-again.md): A node that had been suspended ran a text key a second time.
 - [switch-after-loss-withholds-nothing](switch-after-loss-withholds-nothing.md): A payment was made twice if the loss came before the switch of rules.
 - [switch-locks-out-needed-build](switch-locks-out-needed-build.md): A switch of rules that failed locked out the build that the kernels waited for.
 - [test-passes-without-running](test-passes-without-running.md): `crank test` passes though it has run nothing, or one seed of a thousand.
@@ -705,8 +775,9 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-ended-call-called-running](ts-ended-call-called-running.md): The TypeScript client reports ended calls as running, beside others that time out.
 - [ts-first-rows-break-views](ts-first-rows-break-views.md): Every view of a TypeScript actor that begins with rows fails with 422 until some method has run on it.
 - [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo.
-- [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was. **Fixed in part.**
-- [ts-kept-field-divides-step](ts-kept-field-divides-step.md): A TypeScript step that debits, keeps a field and takes the debit back is refunded. **Open.**
+- [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was.
+- [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel. **Open.**
+- [ts-kept-field-divides-step](ts-kept-field-divides-step.md): A TypeScript step that debits, keeps a field and takes the debit back is refunded.
 - [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
 - [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
 - [ts-month-zero-is-a-date](ts-month-zero-is-a-date.md): `Date.parse("2023-00-01")` gives a day in 2000.
@@ -717,6 +788,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [ts-response-json-stalls](ts-response-json-stalls.md): `response.json()` runs out of fuel on 150 KB.
 - [ts-row-still-never-readable](ts-row-still-never-readable.md): A TypeScript row that grows after a wait can never be read.
 - [ts-set-keeps-duplicates](ts-set-keeps-duplicates.md): In TypeScript, a `Set` did not find an equal long string.
+- [ts-small-calls-refused-as-too-large](ts-small-calls-refused-as-too-large.md): Behind nginx, the TypeScript client ended small calls as `too_large`.
 - [ts-state-never-readable](ts-state-never-readable.md): A TypeScript actor can store, with 200, fields that it can never read again.
 - [ts-table-shows-in-new-object](ts-table-shows-in-new-object.md): A table shows in the value of a new TypeScript object.
 - [ts-undo-steps-run-out-of-fuel](ts-undo-steps-run-out-of-fuel.md): A TypeScript method that changes 50 rows, each with its undo, runs out of fuel if its actor has about 13 KB of fields.
@@ -728,16 +800,23 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 - [undo-hits-successor](undo-hits-successor.md): An undo of a destroyed actor runs on the next actor of that name.
 - [undo-overtaken-at-split-actor](undo-overtaken-at-split-actor.md): A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had.
 - [undo-sent-after-success](undo-sent-after-success.md): A charge is refunded after its request got 200.
+- [undone-destroy-fails-across-switch](undone-destroy-fails-across-switch.md): A request that is open at `crank rules 3` stalls if it has to undo a `destroy`.
 - [undone-destroy-strands-handlers](undone-destroy-strands-handlers.md): A request that is `failed` makes another lose 100: that one stalls with "till/b does not exist", though the till does.
+- [unlisted-tail-exports-as-whole](unlisted-tail-exports-as-whole.md): An export passed though the later parts of a tail were gone.
 - [unreached-server-stalls-request](unreached-server-stalls-request.md): A short call to a server that could not be reached stalled its request.
 - [unread-lists-fill-memory](unread-lists-fill-memory.md): Unread lists of actors filled a node's memory.
+- [unrecorded-move-lets-both-sites-serve](unrecorded-move-lets-both-sites-serve.md): A move that succeeded at its second attempt was not recorded, and both sites served. **Fixed in part.**
+- [unrelated-pause-keeps-timer-from-ending-flood](unrelated-pause-keeps-timer-from-ending-flood.md): An unrelated pause keeps a timer from ending its own flood. **Open.**
 - [unset-field-pauses-old-task](unset-field-pauses-old-task.md): An optional field that was set nowhere paused the vat of an old task.
 - [upgrade-moves-kernels-to-lost-disks](upgrade-moves-kernels-to-lost-disks.md): An upgrade moved replicas to stand-ins, whose data it threw away.
 - [upgrade-pauses-task-that-only-reads](upgrade-pauses-task-that-only-reads.md): An upgrade pauses the vat of an old task that only reads an array in its actor's fields.
 - [upgraded-row-still-undone](upgraded-row-still-undone.md): After an upgrade, a step that writes a row back unchanged has its undo sent.
 - [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After an upgrade, a backup that passed its replay could not be restored.
+- [viewed-row-is-copied-unseen](viewed-row-is-copied-unseen.md): After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed. **Open.**
 - [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
 - [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.
+- [what-if-shows-false-difference](what-if-shows-false-difference.md): `what-if` showed a payment that both sides made for only one.
+- [wholly-undone-request-stalls](wholly-undone-request-stalls.md): A request whose undos have put every field back is `stalled`, with an incident, once its app is built again. **Open.**
 - [withholding-notice-blocks-close](withholding-notice-blocks-close.md): The notice that a kernel withholds calls blocked every close.
 - [witness-of-abandoned-move-displaces-nodes](witness-of-abandoned-move-displaces-nodes.md): A node that started late made running nodes exit, for copies that were deleted.
 - [younger-takes-second-asset](younger-takes-second-asset.md): A younger transfer gets the shares that an older one lacks and waits for.
