@@ -696,7 +696,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
 - [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` does not get the last event of a destroyed actor whose guard needs its state. **Open.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
-- [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunds a wallet twice, though it has made the undo's very call itself. **Open.**
+- [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
 - [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
@@ -816,7 +816,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
 - [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.
 - [what-if-shows-false-difference](what-if-shows-false-difference.md): `what-if` showed a payment that both sides made for only one.
-- [wholly-undone-request-stalls](wholly-undone-request-stalls.md): A request whose undos have put every field back is `stalled`, with an incident, once its app is built again. **Open.**
+- [wholly-undone-request-stalls](wholly-undone-request-stalls.md): A request stalled though its undos had put every field back.
 - [withholding-notice-blocks-close](withholding-notice-blocks-close.md): The notice that a kernel withholds calls blocked every close.
 - [witness-of-abandoned-move-displaces-nodes](witness-of-abandoned-move-displaces-nodes.md): A node that started late made running nodes exit, for copies that were deleted.
 - [younger-takes-second-asset](younger-takes-second-asset.md): A younger transfer gets the shares that an older one lacks and waits for.

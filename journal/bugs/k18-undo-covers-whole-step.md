@@ -28,5 +28,5 @@ An earlier attempt read the text of the undo's method at build time. That saw no
 
 `so_it_does_if_the_undo_counts_itself` is expected to fail.
 
-The check is also bounded, so that it makes no request run out of fuel or room. It leaves out a step that has several undos, has changed over 16 rows, has over 32 KiB of fields and such rows, or comes after 16 others of its crank.
+Only [an actor's oldest undo](wholly-undone-request-stalls.md) is judged. The check is also bounded, so that it makes no request run out of fuel or room. It leaves out a step that has several undos, has changed over 16 rows, has over 32 KiB of fields and such rows, or comes after 16 others of its crank.
 TypeScript shows the kernel only 32 KiB in a crank.

@@ -1,10 +1,23 @@
-# A stalled request refunds a wallet twice, though it has made the undo's very call itself
+# A stalled request refunded twice if its own refund had called a tally
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/refund-with-a-receipt-is-repeated.py) is expected to fail.
+**Fixed.** Found by an independent check of [the fix for withheld refunds](owed-refund-is-withheld.md), which had caused it.
 
-A stalled request refunds a wallet twice, though it has made the undo's very call itself.
+## How it showed
 
-Takes: plain use. The refund's own change has no undo, but it also calls a tally, which has one for its own count.
-Promises: B3, and docs/guide/sdk.md: a request that stalls "does not repeat what it has already done with no undo".
-Cause: `Mark::answer_calls` forgets a call that has brought any undo, even another actor's, and though the call's own change has none.
-Control: a refund that calls no tally.
+The request made the undo's very call itself, and then failed. The wallet got 100 too much.
+
+## Cause
+
+A call counted as taken back if it had brought any undo, even another actor's.
+
+## Fix
+
+A call stands if it has left a change with no undo, and has brought none for its own actor.
+
+## Test
+
+`nor_if_that_call_has_brought_another_actors_undo`, which failed without the fix.
+
+## Cost
+
+If that lasting change was only an event, a refund that is owed waits for the operator. A call that was forwarded is judged as before.

@@ -1,11 +1,23 @@
-# A request whose undos have put every field back is `stalled`, with an incident, once its app is built again
+# A request stalled though its undos had put every field back
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/money/wholly-undone-request-stalls.py) is expected to fail.
+**Fixed.** Found by an independent check of [the fix for K18](k18-undo-covers-whole-step.md), which had caused it.
 
-A request whose undos have put every field back is `stalled`, with an incident, once its app is built again.
+## How it showed
 
-Takes: plain use. One step sets an order's status, and its undo resets that. A later step debits the cash and moves the status on,
-and its undo refunds. So the first undo overwrites the status, as in examples/instructions.
-Promise: docs/guide/sdk.md: "The request ends as `failed` if every change was undone". CHANGELOG.md warns only of changes that are to stay.
-Cause: `judge_undo` in crank/step_records.rs judges each undo as it ends, before the same actor's older undos have run.
-Control: the second step leaves the status alone.
+One step set a status, and its undo reset that. A later step debited and moved the status on, and its undo refunded.
+
+## Cause
+
+Each undo was judged as it ended, before the same actor's older ones had run.
+
+## Fix
+
+Only the oldest undo that the failing task has for an actor is judged.
+
+## Test
+
+`a_change_that_an_older_undo_takes_back_does_not`, which stalled without the fix.
+
+## Cost
+
+A change that one of an actor's later undos forgets is not noticed, as before the fix for K18.

@@ -109,7 +109,10 @@ impl Undos {
     /// Notes the call that the task has run, which came with these undos. It ends here unless it is forwarded.
     pub fn note_own_call(&mut self, call: Envelope<'_>, forwarded_undos: &[u8], goes_on: bool) {
         let before = take::<usize>(forwarded_undos).map_or(0, |it| it.0);
-        self.mark.add_call(call, before, Kind::Open);
+        // The undos of other actors cannot take back what it has done at its own.
+        let is_here = |it: &Undo| it.envelope().is_ok_and(|it| it.to == call.to);
+        let stands = self.mark.is_set() && !goes_on && !self.list.iter().skip(before).any(is_here);
+        self.mark.add_call(call, before, if stands { Kind::Made } else { Kind::Open });
         if !goes_on {
             self.mark.answer_calls(self.list.iter().filter(|it| !it.is_unheard()).count());
         }

@@ -46,6 +46,11 @@ fn so_it_does_in_typescript() {
     check(&build_project("ledgers"));
 }
 
+#[test]
+fn a_change_that_an_older_undo_takes_back_does_not() {
+    regret(&mut cards(&crank_forge::app("bank"), RULES), "reset").failure();
+}
+
 /// What remains of K18. To the kernel this is the case `revoked`.
 #[test]
 #[should_panic(expected = "the points stay")]

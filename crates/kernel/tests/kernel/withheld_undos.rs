@@ -109,6 +109,14 @@ fn nor_is_one_that_arrives_after_that_call() {
 }
 
 #[test]
+fn nor_if_that_call_has_brought_another_actors_undo() {
+    let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
+    cluster.call("shop/s", "attempt", &"returned_order").stall();
+    cluster.drain();
+    assert_eq!(cluster.view::<(u64, i64)>("shop/desk", "books", &()), (0, 0));
+}
+
+#[test]
 fn a_call_that_is_cancelled_or_undone_withholds_nothing() {
     assert_eq!(["confirmed", "taken_back"].map(|it| after_case(RULES, it)), [(1000, 0); 2]);
 }

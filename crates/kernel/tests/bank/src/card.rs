@@ -40,6 +40,11 @@ impl Card {
         })?;
         match &*case {
             "shared" => ctx.keep_on_failure(|| ctx.me().hold(1).send()),
+            "reset" => ctx.with(|card| {
+                ctx.undo_by(ctx.me().refund(String::new()));
+                card.cash -= 100;
+                card.points += 1;
+            })?,
             "second_step" => ctx.with(|card| {
                 ctx.undo_by(ctx.me().refund(String::new()));
                 card.cash -= 100;
@@ -55,6 +60,7 @@ impl Card {
         self.cash += 100;
         match &*case {
             "whole" => self.points -= 5,
+            "reset" => self.points = 0,
             "revoked" => self.revoked += 5,
             "counted" => self.refunds += 1,
             "member" => self.book(100, 0),

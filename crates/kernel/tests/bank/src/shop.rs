@@ -36,6 +36,20 @@ impl Shop {
         ctx.undo_by(ctx.me().count(-orders));
     }
 
+    #[internal]
+    fn take_order(&mut self, ctx: Context<Self>) {
+        self.orders -= 1;
+        ctx.undo_by(ctx.me().return_order());
+    }
+
+    /// Only its call to the tally has an undo.
+    #[internal]
+    #[overlapping]
+    async fn return_order(ctx: Context<Self>) -> Result<()> {
+        ctx.with(|shop| shop.orders += 1)?;
+        ctx.actor::<Shop>("tally").count(1).await
+    }
+
     /// Refunds for a caller that holds the undo.
     #[internal]
     #[overlapping]
@@ -111,6 +125,10 @@ impl Shop {
                     shop.stock(ctx, 1)
                 })??;
                 ctx.yield_now().await;
+            }
+            "returned_order" => {
+                ctx.actor::<Shop>("desk").take_order().await?;
+                ctx.actor::<Shop>("desk").return_order().await?;
             }
             "expired" => _ = wallet.reserve(0).await?,
             "confirmed" => wallet.confirm(wallet.reserve(60_000).await?).await?,
