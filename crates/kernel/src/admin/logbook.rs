@@ -1,5 +1,6 @@
 //! What operators have done to a kernel lately. The history has all of it, for ever.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,15 @@ impl Logbook {
             && entries().next().is_some_and(|oldest| oldest.time > time);
         let later = entries().filter(move |entry| entry.time > time);
         (!has_lost_some).then(|| later.map(|entry| &entry.command))
+    }
+
+    /// When the command last took effect within a span of time.
+    pub fn time_of(&self, command: &Command, span: Range<Time>) -> Option<Time> {
+        let entries = self.entries.range(..).map(|(_, kept)| &kept.0);
+        entries
+            .filter(|it| span.contains(&it.time) && it.command == *command)
+            .map(|it| it.time)
+            .max()
     }
 
     pub fn has(&self, command: &Command) -> bool {

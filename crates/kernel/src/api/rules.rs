@@ -80,6 +80,8 @@ pub(crate) struct Rules {
     pub guards_feeds: bool,
     /// An operator's call is refused if another was made for its incident under the same key.
     pub keeps_repair_keys_apart: bool,
+    /// A command that was held up until its key may be forgotten is looked for in the logbook.
+    pub knows_late_copies: bool,
 }
 
 const VERSIONS: [Rules; 3] = [Rules::version(1), Rules::version(2), Rules::version(3)];
@@ -119,6 +121,7 @@ impl Rules {
 
             guards_feeds: version >= 3,
             keeps_repair_keys_apart: version >= 3,
+            knows_late_copies: version >= 3,
         }
     }
 

@@ -14,7 +14,7 @@ use crate::crank::work::Work;
 use crate::state::State;
 use crate::{
     Attempt, Code, Command, Directive, Fault, LogbookEntry, NAME_BYTES_MAX, NOTE_BYTES_MAX, Notice,
-    Outcome, Pause, Problem, Quotas, Revision, Time, Vat, Versioned,
+    Outcome, Pause, Problem, Quotas, Revision, Time, Vat, Versioned, delay_max_ms,
 };
 
 /// A whole window must fit in the queues between two nodes.
@@ -63,19 +63,31 @@ impl State {
         }
         let overtaken = "this command was held up, and a later one about the same thing has taken \
                          effect; look at how things stand before giving it again";
-        require(!self.is_overtaken(command, *given), Code::Overtaken, overtaken)?;
+        let knows_late_copies = self.head.rules()?.knows_late_copies;
+        let original = self.forgotten_original(command, *given).filter(|_| knows_late_copies);
+        let since = original.unwrap_or(Time(given.0.saturating_add(OVERTAKING_MS)));
+        require(!self.is_overtaken(command, since), Code::Overtaken, overtaken)?;
+        if original.is_some() {
+            return Ok(());
+        }
         self.carry_out(attempt, command, (principal, note), work)?;
         self.keys.admit(claim, (Account::default(), KeyHome::default()), attempt.batch);
         self.keys.end(claim.digest, attempt.batch, Outcome::Returned(Bytes::new()));
         Ok(())
     }
 
-    /// Whether a command would undo one that took effect after it was given.
-    fn is_overtaken(&self, command: &Command, given: Time) -> bool {
-        let Some(mut later) = self.logbook.since(Time(given.0.saturating_add(OVERTAKING_MS)))
-        else {
-            return true;
-        };
+    /// When an equal command took effect, whose key was kept when this one was given and may be
+    /// forgotten by now. Only a step of a deploy reaches the log so late.
+    fn forgotten_original(&self, command: &Command, Time(given): Time) -> Option<Time> {
+        let window_ms = self.keys.window_ms();
+        let in_time = self.head.time.0.saturating_sub(delay_max_ms(window_ms));
+        let [from, to] = [given, in_time].map(|time| Time(time.saturating_sub(window_ms)));
+        self.logbook.time_of(command, from..to)
+    }
+
+    /// Whether a command would undo one that took effect after that time.
+    fn is_overtaken(&self, command: &Command, since: Time) -> bool {
+        let Some(mut later) = self.logbook.since(since) else { return true };
         later.any(|later| self.would_undo(command, later))
     }
 

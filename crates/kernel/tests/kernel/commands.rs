@@ -1,13 +1,14 @@
 //! An operator's command takes effect once, and never after a later one that it would undo.
 
 use crank_kernel::{
-    Code, Command, Directive, Input, Invocation, Key, QuotaChanges, Remedy, Revision, Vat,
-    Versioned,
+    Answer, Code, Command, Directive, Input, Invocation, Key, Query, QuotaChanges, Remedy,
+    Revision, Vat, Versioned,
 };
 use probe_actors::Step::{Add, Call, Panic};
 
 use crate::cluster::{Cluster, actor, encode};
 use crate::fate::Fate;
+use crate::keys::{STEPS, window_ms};
 use crate::network::Weather::Calm;
 use crate::puppets::stage;
 
@@ -19,6 +20,11 @@ fn give(cluster: &mut Cluster, directive: &Directive) -> Fate {
 fn given_now(cluster: &Cluster, key: &str, command: Command) -> Directive {
     let directive = Directive::new(Key::Text(key.into()), command);
     Directive { given: cluster.time, note: key.into(), ..directive }
+}
+
+fn commands_obeyed(cluster: &Cluster) -> usize {
+    let Answer::Logbook(logbook) = cluster.query(0, &Query::Logbook) else { panic!() };
+    logbook.len()
 }
 
 fn vat_of(cluster: &Cluster, puppet: &str) -> Vat {
@@ -66,6 +72,30 @@ fn a_command_that_was_held_up_is_refused_if_it_would_undo_a_later_one() {
         let anew = Directive { given: cluster.time, ..early };
         assert_eq!(give(&mut cluster, &anew), Fate::Done);
     }
+}
+
+#[test]
+fn a_copy_that_was_held_up_until_its_key_is_forgotten_does_nothing() {
+    let (mut cluster, [a, ..]) = stage(Calm, 0);
+    let limit = Command::LimitVat(vat_of(&cluster, &a), Some(5));
+    let originals = [given_now(&cluster, "undone", backlog(7)), given_now(&cluster, "kept", limit)];
+    for original in &originals {
+        assert_eq!(give(&mut cluster, original), Fate::Done);
+    }
+    cluster.pass_time(1_000);
+    assert_eq!(cluster.direct(0, backlog(8)), Fate::Done);
+    cluster.pass_time(1_000);
+    let [undone, kept] = originals.map(|it| Directive { given: cluster.time, ..it });
+    for _ in 0..2 * STEPS {
+        cluster.time.0 += window_ms() / STEPS;
+        cluster.tell(&a, &[Add(1)]);
+    }
+    let entries = commands_obeyed(&cluster);
+    let fates = [&undone, &kept].map(|copy| give(&mut cluster, copy));
+    assert_eq!((cluster.standing(0).quotas.vat_backlog, commands_obeyed(&cluster)), (8, entries));
+    let [undone, kept] = fates;
+    assert_eq!((undone.refusal().code, kept), (Code::Overtaken, Fate::Done));
+    cluster.assert_replays(1);
 }
 
 #[test]

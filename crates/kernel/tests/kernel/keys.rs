@@ -18,9 +18,9 @@ fn request(cluster: &mut Cluster, id: &str, script: &[Step]) -> Request {
 }
 
 /// Keys do not age by a leap of time, so a window must pass in many batches.
-const STEPS: u64 = 64;
+pub const STEPS: u64 = 64;
 
-fn window_ms() -> u64 {
+pub fn window_ms() -> u64 {
     Settings::new(1).key_window_ms
 }
 
