@@ -851,3 +851,10 @@ This covers 77c5c66f..9eb24ee8, and a port of the record check. An independent c
 The rule `errands` now asks whether the reads were made.
 
 Later, `a_timer_waits_for_a_flood_between_kernels_only_while_that_stands_still` came to be expected to fail, since its fix was undone. Nobody else has read that change.
+
+## Moves that are recorded as they serve
+
+Nobody else has read these changes. They were made with [the rule](the-store-as-witness.md#the-holder), and not after a failure.
+
+- `folders_that_a_whole_cluster_has_left_behind_do_not_start_until_they_are_copied_back` and `nor_do_they_start_if_the_store_has_moved_with_the_cluster` killed the moved node once its port answered. They now kill it once it serves, since a copy that has not served must bar nobody.
+- The three tests in `residence.rs` called steps that no longer exist. `residences.rs` has their cases.

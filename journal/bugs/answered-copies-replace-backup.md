@@ -1,9 +1,10 @@
 # Copies that start while the store is slow write there, though they are answered later
 
-**Open.** An independent check of [the store as a witness](../the-store-as-witness.md) found it. It is part of what is left of [K7](k7-copy-counts-as-a-move.md). The manual warns against such copies.
+**Fixed.** An independent check of [the store as a witness](../the-store-as-witness.md) found it. It was part of [K7](k7-copy-counts-as-a-move.md). The manual warns against such copies.
 
-Snapshots of all disks start at other addresses, and reach only each other and the store. If their first look there takes over a second, they start without it. When the live nodes answer a moment later, the copies only log an error.
-Their longer tail replaces the live one's, so an export from the store restores their calls.
+Snapshots of all disks started at other addresses, and reached only each other and the store. Their first look there took over a second, so they started without it. When the live nodes answered a moment later, the copies only logged an error.
+Their longer tail replaced the live one's, so an export from the store restored their calls. It was a regression of [another fix](left-behind-folders-stop-moved-cluster.md).
 
-To stop whoever is answered late [stopped a truly moved cluster](left-behind-folders-stop-moved-cluster.md). These copies serve, so [the rule for shut starts](hot-copies-bar-live-folders.md) does not reach them.
-No fix was tried. One could stop a process that is answered before it has confirmed a call, which needs an exact account of that.
+The cause was that uploads waited for no verdict. Now only [a node's holder](../the-store-as-witness.md#the-holder) archives, and a process that was answered never becomes that.
+
+The test is `a_copy_that_is_answered_late_does_not_archive`. Without the fix, the store has the copy's calls. After a restart, a node archives five seconds later.

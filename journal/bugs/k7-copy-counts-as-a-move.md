@@ -13,7 +13,7 @@ Nobody but the copy looked for the original, and a copy that reached nobody went
 ## Fix
 
 A place is [taken only once others have looked for its holder in vain](../taking-a-place.md). A copy is refused if its node answers, or [has started since](old-machine-displaces-moved-node.md), and waits if too few members answer.
-It also [asks through the shared store](../the-store-as-witness.md), so copies on another network no longer write there beside the live cluster, [unless it is slow at their start](answered-copies-replace-backup.md).
+It also [asks through the shared store](../the-store-as-witness.md), so copies on another network no longer write there beside the live cluster.
 
 ## What no fix can reach
 

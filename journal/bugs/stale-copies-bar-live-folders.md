@@ -4,6 +4,6 @@
 
 The store did not know how recent a folder was, so copies from a move that had been given up recorded a move. The only good folders then refused to start.
 
-Each start is now recorded in `nodes/N`. A move is recorded only by the process that makes it, and only if its folder is of the latest start.
+Each start that serves is now recorded in `nodes/N`. A folder from before that is refused at another address.
 
-The test is `only_a_copy_of_the_latest_start_that_has_asked_in_vain_bars_another`. Each start writes one small file.
+The test is `a_copy_is_outdated_once_its_original_has_served_again`. Each start writes a small file.

@@ -68,13 +68,16 @@ type Prepared = Option<Result<(), StoreError>>;
 
 impl Custody {
     /// The shared store is not asked anything yet: a node must start while that is down.
-    pub fn open(settings: &Settings, node: NodeId, map: &Map) -> Result<Self, StartError> {
+    pub fn open(
+        settings: &Settings,
+        node: NodeId,
+        (shared, former): Stores,
+    ) -> Result<Self, StartError> {
         let key = settings.archiving.signing_key.clone();
         let key = key.unwrap_or_else(|| settings.data_dir.join(KEY_FILE));
         let signer = Signer::from_file(node, &key).map_err(|error| {
             StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
         })?;
-        let (shared, former) = stores(settings, map)?;
         Ok(Self { node, signer, shared, former })
     }
 
@@ -116,10 +119,9 @@ impl Custody {
 }
 
 /// The shared store, and the same at each place where it lay before.
-pub fn stores(
-    settings: &Settings,
-    map: &Map,
-) -> Result<(Option<SharedStore>, Vec<SharedStore>), StartError> {
+pub type Stores = (Option<SharedStore>, Vec<SharedStore>);
+
+pub fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
     let (shared, mut former) = (shared_store(settings, map)?, Vec::new());
     if let (Some(shared), Some(place)) = (&shared, &settings.archiving.store) {
         let warn = |error: &_| tracing::warn!("cannot tell where the shared store was: {error}");
@@ -200,6 +202,8 @@ fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, St
 }
 
 /// Sends an uploader on a round for each replica here, every second, unless it is still on the last.
+///
+/// Only the process that the store has as [this node](crank_storage::Residence) may write there.
 pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     let Some(shared) = api.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
@@ -208,6 +212,8 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     loop {
         sleep(ROUND).await;
         let Some(prepared) = prepared.borrow().clone() else { continue };
+        let permission = hands.store_watch.as_ref().and_then(|it| it.permission());
+        let Some(prepared) = prepared.err().map(Err).or(permission) else { continue };
         // What a halted replica holds may be wrong, and one that is loading has nothing new.
         let mut replicas = api.inbox.status().await;
         replicas.retain(|replica| replica.answers);

@@ -133,10 +133,10 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
-        membership.take_place(&settings, port).await?;
-        Ok::<_, StartError>((membership, folder))
+        let watch = membership.take_place(&settings, port).await?;
+        Ok::<_, StartError>((membership, watch, folder))
     };
-    let (membership, folder) = tokio::select! {
+    let (membership, watch, folder) = tokio::select! {
         enrolled = enrol => enrolled?,
         () = &mut stop => return Ok(()),
     };
@@ -148,7 +148,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     };
     let http_socket = http_socket.map_err(cannot_listen("clients", &http_at))?;
     let peer_port = (peer_listener, runtimes.greetings.each_ref().map(|it| it.handle().clone()));
-    let (api, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
+    let (api, log, rounds) = start(settings, (membership, watch), &folder, peer_port, trust)?;
     // Not before: reading the disk can take long, and a request must not wait unseen meanwhile.
     let http_listener = {
         let _among_clients = runtimes.clients.enter();
@@ -194,7 +194,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
 /// Reads the log, and starts the node and all that works for it.
 fn start(
     settings: Settings,
-    membership: Membership,
+    (membership, store_watch): (Membership, Option<StoreWatch>),
     folder: &Folder,
     (peer_listener, greetings): (TcpListener, [Handle; 2]),
     trust: Option<Arc<Trust>>,
@@ -213,7 +213,7 @@ fn start(
             tracing::warn!("kernel {kernel}: results that build {build} has released may change");
         }
     }
-    let Membership { me, profile, map, own, previous, latest, memo, .. } = membership;
+    let Membership { me, profile, map, own, latest, memo, .. } = membership;
     let boot = own.boot;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
     abort_on_panic();
@@ -227,18 +227,14 @@ fn start(
     let metrics = Arc::new(Metrics::default());
     crate::memory::watch(inbox.clone(), Arc::clone(&metrics))?;
     crate::folder_watch::start(settings.data_dir.clone(), Arc::clone(&metrics))?;
-    let custody = Custody::open(&settings, me, &map)?;
+    let stores = store_watch.as_ref().map(StoreWatch::stores).unwrap_or_default();
+    let (custody, store_watch) = (Custody::open(&settings, me, stores)?, store_watch.map(Arc::new));
     restore((&settings, &map, &own), (folder, &custody), &sandbox, &mut saved)?;
     // An export names the place that the store had then.
     for former in custody.former_stores() {
         tokio::spawn(crate::fence::keep_looking(Some(former.clone())));
     }
     tokio::spawn(crate::fence::keep_raising(predecessor(&settings, &map, me)));
-    let stores = (custody.store().cloned(), custody.former_stores().to_vec());
-    let store_watch = StoreWatch::new(stores, me, (&own, &previous));
-    if let Some(watch) = store_watch.clone() {
-        tokio::spawn(watch.keep_looking(inbox.clone(), map.control()));
-    }
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let runs = Runs::start(settings.threads.runs, map.control(), &inbox)?;
@@ -246,6 +242,9 @@ fn start(
     let incarnations = Incarnations::new(me, own, latest, inbox.clone());
     let control =
         Arc::new(Control::new(map, incarnations, inbox.clone(), settings.request_timeout));
+    if let Some(watch) = store_watch.clone() {
+        tokio::spawn(watch.keep_looking(inbox.clone(), Arc::clone(&control)));
+    }
     let log = LogWriter::start(
         (log, folder.space()),
         control.watch(),

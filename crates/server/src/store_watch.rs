@@ -1,162 +1,243 @@
 //! What a node learns from the shared store when none of its peers can tell it.
 //!
 //! Replaced disks that are a majority by themselves hear no witness. So each node keeps looking there for two things:
-//! whether it has [moved](Residence), and whether an operator has reopened one of its kernels without it.
-//! A store that is away holds up nothing for long, since a healthy cluster must do without it.
+//! whether it is [the node's holder](Residence), and whether an operator has reopened one of its kernels without it.
+//! A store that is away holds up no request for long, since a healthy cluster must do without it.
 
-use std::sync::mpsc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Once, mpsc};
 use std::time::Instant;
 
 use crank_kernel::KernelId;
-use crank_node::{Event, NodeId};
-use crank_storage::{Moment, Residence, Resident, SharedStore, StoreError, Tenure};
+use crank_node::{Event, Node, NodeId};
+use crank_storage::{
+    Moment, Residence, Resident, SharedStore, Stage, StoreError, Tenure, UNANSWERED_LOOKS,
+};
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::StartError;
-use crate::cluster::control::Incarnation;
+use crate::cluster::control::{Control, Incarnation};
+use crate::custody::Stores;
 use crate::fence::{exit, exit_if_raised};
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::custody::ROUND;
 use crate::timeouts::fence::LOOK_PATIENCE;
 
-/// For how many rounds in a row a process at a new address waits for an answer from the old one, which looks once in each.
-const UNANSWERED_ROUNDS: u32 = 5;
+/// Of how many other nodes a process reads the records before it becomes the holder.
+const FELLOWS_MAX: usize = 4;
 
-#[derive(Clone)]
 pub struct StoreWatch {
-    store: SharedStore,
-    /// Where it lay before it was moved. An export names the place that it had then, so a fence may be raised there.
-    former: Vec<SharedStore>,
     me: NodeId,
-    own: Resident,
+    place: Arc<Place>,
+    /// Where the store lay before it was moved. That is where the folders look that were left behind with it.
+    /// And an export names the place that it had then, so a fence may be raised there.
+    former: Vec<Arc<Place>>,
+    /// Whether it has come from another address, and is not known to have served at this one.
+    is_moving: bool,
+    /// Lets each shard begin to serve.
+    arrival: Once,
+    /// Locked by whoever ends the process because it has not.
+    has_served: Mutex<bool>,
+    fellows: Mutex<Vec<(NodeId, u64)>>,
+    /// What the store last said, or why it says nothing.
+    tenure: Mutex<Result<Tenure, StoreError>>,
 }
 
-type Look = fn(&Residence) -> Result<Tenure, StoreError>;
+/// This process's claim at one of the store's places.
+struct Place {
+    store: SharedStore,
+    residence: Mutex<Residence>,
+    /// The same as it began, for a glance that must not wait for a look.
+    unasked: Residence,
+    /// Whether it asked there as it started, and waited for the answer.
+    has_waited: Mutex<bool>,
+}
 
 impl StoreWatch {
     /// Nothing if there is no store. `previous` is the last start of this node's folder.
     pub fn new(
-        (store, former): (Option<SharedStore>, Vec<SharedStore>),
+        (store, former): Stores,
         me: NodeId,
         (own, previous): (&Incarnation, &Incarnation),
     ) -> Option<Self> {
-        let Incarnation { disk, start, boot, address, .. } = own.clone();
-        let moves_from = (previous.address != address).then_some(previous.start);
+        let place = |store: SharedStore| {
+            let Incarnation { disk, start, boot, address, .. } = own.clone();
+            let own = Resident { disk, start, boot, address };
+            let unasked = Residence::new(store.clone(), me, own, previous.start);
+            let residence = Mutex::new(unasked.clone());
+            Arc::new(Place { store, residence, unasked, has_waited: Mutex::new(false) })
+        };
         Some(Self {
-            store: store?,
-            former,
             me,
-            own: Resident { disk, start, boot, address, moves_from },
+            place: place(store?),
+            former: former.into_iter().map(place).collect(),
+            is_moving: previous.address != own.address,
+            arrival: Once::new(),
+            has_served: Mutex::new(false),
+            fellows: Mutex::default(),
+            tenure: Mutex::new(Ok(Tenure::Waits)),
         })
     }
 
-    /// For a process that is starting. Says whether the node has run elsewhere, and has had its time to answer.
-    pub async fn ask_for_original(&self) -> Result<bool, StartError> {
-        for _ in 0..UNANSWERED_ROUNDS {
-            if !self.is_unanswered(Residence::ask).await? {
-                return Ok(false);
+    /// The store and its former places. They share with this what they learn of the store's id.
+    pub fn stores(&self) -> Stores {
+        (Some(self.place.store.clone()), self.former.iter().map(|it| it.store.clone()).collect())
+    }
+
+    /// For a process that is starting. If it moves, the node's last address gets its time to answer.
+    pub async fn ask_for_original(&mut self) -> Result<(), StartError> {
+        // If only the store shows that it moves, the former places are asked one look later.
+        let looks = UNANSWERED_LOOKS + u32::from(!self.is_moving);
+        for _ in 0..looks {
+            if !self.waits_to_move().await? {
+                break;
             }
+            self.is_moving = true;
             sleep(ROUND).await;
         }
-        Ok(true)
+        Ok(())
     }
 
-    /// Follows that, once the members have allowed the move too.
-    pub async fn record_move(&self) -> Result<(), StartError> {
-        self.is_unanswered(Residence::take).await.map(drop)
+    /// Follows that, once the members have allowed the start too.
+    pub async fn ask_again(&self) -> Result<(), StartError> {
+        if self.is_moving { self.waits_to_move().await.map(drop) } else { Ok(()) }
     }
 
-    /// A store that moves with its nodes leaves a place behind too, and that is where the old folders look.
-    async fn is_unanswered(&self, look: Look) -> Result<bool, StartError> {
-        let former = self.former.iter().filter(|_| self.own.moves_from.is_some());
-        let looks = Vec::from_iter(former.chain([&self.store]).map(|store| {
-            let residence = self.residence_at(store);
-            timeout(LOOK_PATIENCE, spawn_blocking(move || look(&residence)))
-        }));
-        let mut is_unanswered = false;
-        for tenure in join_all(looks).await.into_iter().flatten().flatten().flatten() {
-            match tenure {
-                Tenure::Undisputed => {}
-                Tenure::Unanswered => is_unanswered = true,
-                Tenure::LeftFor(address) => {
-                    return Err(StartError::Dismissed(self.why_left(&address)));
-                }
-                Tenure::RunsAt(address) => {
-                    return Err(StartError::Dismissed(format!(
-                        "node {} still runs at {address}, and has answered through the shared store; to \
-                         move the node, stop it there first, and then copy its folder",
-                        self.me
-                    )));
-                }
-            }
+    async fn waits_to_move(&self) -> Result<bool, StartError> {
+        let former = self.former.iter().filter(|_| self.is_moving);
+        let looks =
+            Vec::from_iter(former.chain([&self.place]).cloned().map(|place| {
+                timeout(LOOK_PATIENCE, spawn_blocking(move || place.look_at_start()))
+            }));
+        let tenures =
+            Vec::from_iter(join_all(looks).await.into_iter().flatten().flatten().flatten());
+        match tenures.iter().find_map(|it| self.why_refused(it)) {
+            Some(why) => Err(StartError::Dismissed(why)),
+            None => Ok(tenures.contains(&Tenure::WaitsToMove)),
         }
-        Ok(is_unanswered)
     }
 
-    /// For a process that runs. One that has moved while the store was away asks now.
-    ///
-    /// If it is answered then, both sides have served, and nothing shows which is the copy. So neither stops the other.
-    pub async fn keep_looking(self, inbox: Inbox, control: KernelId) {
-        let mut unanswered = self.own.moves_from.map(|_| 0);
-        let (mut has_served, mut withdraws) = (false, false);
-        loop {
-            if !has_served {
-                let replicas = inbox.status().await;
-                has_served = replicas.iter().any(|it| it.kernel != control && it.leader.is_some());
-                if has_served && withdraws {
-                    // It has asked already, and its move counts after all.
-                    unanswered = unanswered.or(self.own.moves_from.map(|_| UNANSWERED_ROUNDS));
-                }
-                withdraws = !has_served && (withdraws || replicas.iter().any(|it| it.shut));
-            }
-            let (this, reaches, inbox) = (self.clone(), inbox.reaches().await, inbox.clone());
-            let look: Look = match unanswered {
-                Some(UNANSWERED_ROUNDS..) => Residence::take,
-                Some(_) => Residence::ask,
-                None if withdraws => Residence::withdraw,
-                None => Residence::hold,
-            };
-            let round = spawn_blocking(move || {
-                let tenure = this.exit_if_left(look);
-                let _ = this.compare_eras(&reaches, &inbox);
-                tenure
+    /// Call it before a node's effects are carried out. So a move is recorded before its first call is confirmed, and no sooner.
+    pub fn before_effects(self: &Arc<Self>, node: &Node) {
+        let mut kernels = (0..self.place.store.settings().kernels).map(KernelId);
+        if !self.arrival.is_completed() && kernels.any(|it| node.leader(it).is_some()) {
+            self.arrival.call_once(|| self.arrive());
+        }
+    }
+
+    fn arrive(self: &Arc<Self>) {
+        let (done, looked) = mpsc::channel::<()>();
+        let former = self.former.iter().filter(|it| *it.has_waited.lock());
+        for place in former.chain([&self.place]).cloned() {
+            let (this, done) = (Arc::clone(self), done.clone());
+            spawn(move || {
+                this.look(&place, Stage::Serves);
+                drop(done);
             });
-            unanswered = match round.await.ok().flatten() {
-                Some(Tenure::Unanswered) => unanswered.map(|rounds| rounds + 1),
-                Some(Tenure::RunsAt(address)) => {
-                    tracing::error!(
-                        "node {} also runs at {address}; stop whichever is the copy",
-                        self.me
-                    );
-                    None
-                }
-                Some(_) => None,
-                None => unanswered.map(|_| 0),
-            };
+        }
+        drop(done);
+        if self.is_moving {
+            // This ends once every thread has.
+            let _ = looked.recv_timeout(LOOK_PATIENCE);
+        }
+        *self.has_served.lock() = true;
+    }
+
+    /// For a process that runs.
+    pub async fn keep_looking(self: Arc<Self>, inbox: Inbox, control: Arc<Control>) {
+        loop {
+            let (replicas, reaches) = (inbox.status().await, inbox.reaches().await);
+            let kernels = self.place.store.settings().kernels;
+            let replicas = Vec::from_iter(replicas.into_iter().filter(|it| it.kernel.0 < kernels));
+            let serves = replicas.iter().any(|it| it.leader.is_some());
+            let voters = BTreeSet::from_iter(replicas.into_iter().flat_map(|it| it.voters));
+            *self.fellows.lock() = (voters.into_iter().filter(|&node| node != self.me))
+                .filter_map(|node| Some((node, control.incarnations.of(node)?.boot)))
+                .take(FELLOWS_MAX)
+                .collect();
+            let (this, inbox) = (Arc::clone(&self), inbox.clone());
+            let round = spawn_blocking(move || {
+                this.look(&this.place, if serves { Stage::Serves } else { Stage::Runs });
+                this.compare_eras(&reaches, &inbox)
+            });
+            let _ = round.await;
             sleep(ROUND).await;
         }
     }
 
-    fn exit_if_left(&self, look: Look) -> Option<Tenure> {
-        match look(&self.residence_at(&self.store)).ok()? {
-            Tenure::LeftFor(address) => exit(&self.why_left(&address)),
-            tenure => Some(tenure),
+    /// Whether this process may write history to the store. Nothing, while that is open and nothing is amiss.
+    pub fn permission(&self) -> Option<Result<(), StoreError>> {
+        match self.tenure.lock().clone() {
+            Ok(Tenure::Holds) => Some(Ok(())),
+            Ok(tenure) => self.why_disputed(&tenure).map(|why| Err(StoreError::Failed(why))),
+            Err(error) => Some(Err(error)),
         }
     }
 
-    fn why_left(&self, address: &str) -> String {
-        let node = self.me;
-        format!(
-            "node {node} has moved to {address}, as the shared store shows, since this folder was copied \
-             or left behind; to move it, copy the folder that it has there; if that is lost or will never \
-             run again, delete the file `nodes/{node}` in the store"
-        )
+    fn why_disputed(&self, tenure: &Tenure) -> Option<String> {
+        match tenure {
+            Tenure::RunsAt(address) => Some(format!(
+                "another process runs as node {}, at {address}; stop whichever is the copy, and if \
+                 that is the other, restart this one",
+                self.me
+            )),
+            Tenure::WaitsFor(node) => Some(format!(
+                "two processes have run as node {node}; stop whichever cluster is the copy, and if \
+                 that is the other, restart node {node}"
+            )),
+            tenure => self.why_refused(tenure),
+        }
     }
 
-    fn residence_at(&self, store: &SharedStore) -> Residence {
-        Residence::new(store.clone(), self.me, self.own.clone())
+    fn look(&self, place: &Arc<Place>, stage: Stage) {
+        let (mut residence, fellows) = (place.residence.lock(), self.fellows.lock().clone());
+        // A new cluster's store may have yet to be claimed.
+        let is_claimed = place.store.id().is_some();
+        let tenure = residence.look(stage, &fellows);
+        tenure.iter().for_each(|it| self.exit_if_refused(it));
+        let mut last = self.tenure.lock();
+        // A failure changes no verdict.
+        let is_open = matches!(*last, Ok(Tenure::Waits | Tenure::WaitsToMove) | Err(_));
+        if Arc::ptr_eq(place, &self.place) && (tenure.is_ok() || is_open && is_claimed) {
+            let news = tenure.as_ref().ok().filter(|_| *last != tenure);
+            if let Some(why) = news.and_then(|it| self.why_disputed(it)) {
+                tracing::error!("this process archives nothing: {why}");
+            }
+            *last = tenure;
+        }
+    }
+
+    /// A move can be given up until it has served. Any other process stops only if its folder was left behind.
+    fn exit_if_refused(&self, tenure: &Tenure) {
+        let has_served = self.has_served.lock();
+        if let Some(why) = self.why_refused(tenure)
+            && (matches!(tenure, Tenure::LeftFor(_)) || self.is_moving && !*has_served)
+        {
+            exit(&why);
+        }
+    }
+
+    fn why_refused(&self, tenure: &Tenure) -> Option<String> {
+        let node = self.me;
+        let since = |what: &str, address: &str| {
+            format!(
+                "node {node} has {what} {address}, as the shared store shows, since this folder was copied \
+                 or left behind; to move it, copy the folder that it has there; if that is lost or will never \
+                 run again, delete the file `nodes/{node}` in the store"
+            )
+        };
+        match tenure {
+            Tenure::Holds | Tenure::Waits | Tenure::WaitsToMove | Tenure::WaitsFor(_) => None,
+            Tenure::LeftFor(address) => Some(since("moved to", address)),
+            Tenure::Outdated(address) => Some(since("served at", address)),
+            Tenure::RunsAt(address) => Some(format!(
+                "node {node} still runs at {address}, and has answered through the shared store; to \
+                 move the node, stop it there first, and then copy its folder"
+            )),
+        }
     }
 
     fn compare_eras(
@@ -164,13 +245,13 @@ impl StoreWatch {
         reaches: &[(KernelId, Moment)],
         inbox: &Inbox,
     ) -> Result<(), StoreError> {
-        let reopenings = self.store.reopenings()?;
+        let reopenings = self.place.store.reopenings()?;
         for &(kernel, own) in reaches {
             let stored = reopenings.get(&kernel).copied().unwrap_or_default();
             if own.0 < stored.0 {
                 inbox.report(kernel, Event::Reopened(kernel, stored));
             } else if own.0 > stored.0 {
-                self.store.note_reopening(kernel, own)?;
+                self.place.store.note_reopening(kernel, own)?;
             }
         }
         Ok(())
@@ -178,25 +259,42 @@ impl StoreWatch {
 
     /// Looks once, also for [a fence](crate::fence), for a node that has been frozen and has yet to answer anybody.
     /// Returns what that must hear first.
-    pub fn look_on_waking(self) -> impl Iterator<Item = Event> {
+    pub fn look_on_waking(self: Arc<Self>) -> impl Iterator<Item = Event> {
         let ((done, looked), deadline) = (mpsc::channel(), Instant::now() + LOOK_PATIENCE);
-        let thread = || std::thread::Builder::new().name("fence".to_owned());
-        for store in [self.former.clone(), vec![self.store.clone()]].concat() {
+        for place in self.former.iter().chain([&self.place]).cloned() {
             let done = done.clone();
-            let _ = thread().spawn(move || {
-                exit_if_raised(&store);
+            spawn(move || {
+                exit_if_raised(&place.store);
                 drop(done);
             });
         }
-        let _ = thread().spawn(move || {
-            self.exit_if_left(Residence::ask);
-            done.send(self.store.reopenings().unwrap_or_default())
+        spawn(move || {
+            self.place
+                .unasked
+                .clone()
+                .glance()
+                .iter()
+                .flatten()
+                .for_each(|it| self.exit_if_refused(it));
+            let _ = done.send(self.place.store.reopenings().unwrap_or_default());
         });
         // This ends once every thread has.
         let next = || looked.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
         let reopenings = std::iter::from_fn(next).last().unwrap_or_default();
         reopenings.into_iter().map(|(kernel, reached)| Event::Reopened(kernel, reached))
     }
+}
+
+impl Place {
+    fn look_at_start(&self) -> Result<Tenure, StoreError> {
+        let tenure = self.residence.lock().look(Stage::Starts, &[]);
+        *self.has_waited.lock() |= tenure == Ok(Tenure::WaitsToMove);
+        tenure
+    }
+}
+
+fn spawn(look: impl FnOnce() + Send + 'static) {
+    let _ = std::thread::Builder::new().name("fence".to_owned()).spawn(look);
 }
 
 #[test]
@@ -215,6 +313,6 @@ fn a_node_that_wakes_looks_for_a_fence_at_the_stores_former_places_too() {
     let watch = StoreWatch::new((Some(store), vec![former]), NodeId(1), (&own, &own)).unwrap();
     let (opened, is_read) = mpsc::channel();
     std::thread::spawn(move || opened.send(std::fs::File::create(fence).is_ok()));
-    assert_eq!(watch.look_on_waking().count(), 0);
+    assert_eq!(Arc::new(watch).look_on_waking().count(), 0);
     assert_eq!(is_read.recv_timeout(60 * LOOK_PATIENCE), Ok(true));
 }

@@ -54,7 +54,7 @@ pub use memo::Memo;
 pub use pace::with_pauses;
 pub use places::former_places;
 pub use reader::{Inventory, ReadError, Reader};
-pub use residence::{Residence, Resident, Tenure};
+pub use residence::{Residence, Resident, Stage, Tenure, UNANSWERED_LOOKS};
 pub use scrub::{Rot, Scrub};
 pub use shared::SharedStore;
 pub use signing::{PublicKey, Signature, Signer, Statement};

@@ -1,14 +1,23 @@
-//! Where each node runs, as the shared store has it.
+//! Which process is each node, as the shared store has it.
 //!
 //! Two processes of one node may reach no common peer: the folders that a whole cluster has left behind, or copies that are tried
-//! on another network. They still meet at the store. A process at a new address asks there whether the node still runs, and gives
-//! way if it is answered. Otherwise it records the move, and the folder that it has left behind gives way from then on.
-//! A start that turns out shut before it has served does not count, and puts back the record that it replaced.
+//! on another network. They still meet at the store, where one rule holds:
+//!
+//! **A process becomes the node's holder once it serves and has asked for any other in vain. Only the holder writes history.**
+//!
+//! So a start that never serves changes nothing, and a move is recorded by whichever start first serves at the new address.
+//! `journal/the-store-as-witness.md` has the table of cases.
 
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{SharedStore, Store, StoreError, envelope};
+
+/// For how many looks a question must stand. Whoever could answer it looks as often.
+pub const UNANSWERED_LOOKS: u32 = 5;
+
+/// The oldest are dropped. A process that still waits then asks again.
+const QUESTIONS_MAX: usize = 16;
 
 /// One process's claim to be a node.
 #[derive(Clone)]
@@ -16,211 +25,213 @@ pub struct Residence {
     store: SharedStore,
     node: NodeId,
     own: Resident,
+    /// Its folder's start before this one.
+    previous_start: u64,
+    /// How often it has found its question open.
+    unanswered: u32,
+    /// Its question, once that was answered. This is final, or a copy would take over at the next restart of its original.
+    answered: Option<Question>,
 }
 
 /// One start of a node.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Resident {
     /// Rises with each move or replacement.
     pub disk: u64,
-    /// Rises with each start.
+    /// Rises with each start, and follows the clock.
     pub start: u64,
     /// Tells this process from any other.
+    #[serde(default)]
     pub boot: u64,
     /// Where its peers dial it.
     pub address: String,
-    /// Its folder's last start, if that was at another address.
-    pub moves_from: Option<u64>,
+}
+
+/// What a process does at the moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// Its start is neither saved nor announced.
+    Starts,
+    /// None of its kernels has a leader.
+    Runs,
+    /// It may confirm calls, or is about to.
+    Serves,
 }
 
 /// What the store says of a [`Residence`].
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Tenure {
-    /// Nothing stands in its way.
-    Undisputed,
-    /// The node has run elsewhere. It has been asked whether it still does, and has not answered so far.
-    Unanswered,
-    /// It has answered, and was last recorded at this address.
+    /// It is the holder.
+    Holds,
+    /// Nothing stands in its way so far.
+    Waits,
+    /// The same, but the holder is an earlier disk at another address.
+    WaitsToMove,
+    /// It serves together with a process of this other node that was answered, so it may be a copy too.
+    WaitsFor(NodeId),
+    /// A process at this address has answered.
     RunsAt(String),
-    /// It has moved to this address, so this folder was left behind.
+    /// The node has served at this address since this folder was copied from there.
+    Outdated(String),
+    /// The node has moved to this address, so this folder was left behind.
     LeftFor(String),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Record {
-    disk: u64,
-    start: u64,
-    address: String,
+    #[serde(flatten)]
+    holder: Resident,
     /// Whether an earlier address was asked in vain. The first process to come has asked nobody, and so bars nobody.
     has_moved: bool,
-    /// The boot of a process that waits for an answer.
-    asker: Option<u64>,
-    /// The record before this one.
-    replaced: Option<Box<Record>>,
+    #[serde(default)]
+    questions: Vec<Question>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Answer {
-    asker: u64,
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Question {
+    asker: Resident,
+    stage: Stage,
+    answered_at: Option<String>,
 }
 
 impl Residence {
     /// Nothing is asked of the store yet.
-    pub fn new(store: SharedStore, node: NodeId, own: Resident) -> Self {
-        Self { store, node, own }
+    pub fn new(store: SharedStore, node: NodeId, own: Resident, previous_start: u64) -> Self {
+        Self { store, node, own, previous_start, unanswered: 0, answered: None }
     }
 
-    /// Looks at the record. A process that moves also asks whether the node runs elsewhere.
-    pub fn ask(&self) -> Result<Tenure, StoreError> {
-        let record = self.store.read_note::<Record>(&self.name())?;
-        let Some(record) = record.filter(|it| it.address != self.own.address) else {
-            return Ok(Tenure::Undisputed);
+    /// Asks, answers others, and becomes the holder if it may. Call it about once a second.
+    ///
+    /// `fellows` are some nodes with which it shares kernels, each with the boot that it knows.
+    pub fn look(&mut self, stage: Stage, fellows: &[(NodeId, u64)]) -> Result<Tenure, StoreError> {
+        let found = self.read(self.node)?;
+        if let Some(lost) = found.as_ref().and_then(|it| self.loss(it)) {
+            return Ok(lost);
+        } else if let Some(address) = self.rival() {
+            return Ok(Tenure::RunsAt(address));
+        }
+        // An answer would refuse this start, and a plain restart is not to be kept from serving.
+        if stage == Stage::Starts && !found.as_ref().is_some_and(|it| self.moves_from(&it.holder)) {
+            return Ok(Tenure::Waits);
+        }
+        let has_asked = found.as_ref().is_some_and(|it| it.question_of(self.own.boot).is_some());
+        self.unanswered = if has_asked { self.unanswered.saturating_add(1) } else { 0 };
+        let stage = match found.as_ref().and_then(|it| self.outdated_by(it)) {
+            Some(at) if self.unanswered >= UNANSWERED_LOOKS => return Ok(Tenure::Outdated(at)),
+            // It outranks nobody, and asks only to tell its operator whether the node runs.
+            Some(_) => Stage::Starts,
+            None => stage,
         };
-        if self.is_barred_by(&record) {
-            return Ok(Tenure::LeftFor(record.address));
-        } else if self.own.moves_from.is_none() {
-            return Ok(Tenure::Undisputed);
-        } else if self.answered()? == Some(self.own.boot) {
-            return Ok(Tenure::RunsAt(record.address));
-        } else if record.asker != Some(self.own.boot) {
-            self.write(&self.name(), &Record { asker: Some(self.own.boot), ..record })?;
+        let holds = |record: &Record| record.holder == self.own;
+        let Some(next) = self.revise(found.clone(), stage) else { return Ok(Tenure::Waits) };
+        if found.as_ref() != Some(&next) {
+            let is_contender = stage == Stage::Serves && !found.as_ref().is_some_and(holds);
+            if is_contender && let Some(fellow) = self.answered_among(fellows)? {
+                return Ok(Tenure::WaitsFor(fellow));
+            }
+            let is_unchanged = |file: &[u8]| envelope::unwrap_json(file).ok() == found;
+            let (name, file) = (name(self.node), envelope::wrap_json(&next));
+            self.store.root().replace_if(&name, file, &is_unchanged)?;
+            // Another's write may have come first.
+            if is_contender && holds(&next) && !self.read(self.node)?.as_ref().is_some_and(holds) {
+                return Ok(Tenure::Waits);
+            }
         }
-        Ok(Tenure::Unanswered)
-    }
-
-    /// Records the move, if the question is still unanswered and the folder is of the node's latest start.
-    /// Call it only once the other has had its time.
-    pub fn take(&self) -> Result<Tenure, StoreError> {
-        let tenure = self.ask()?;
-        if tenure != Tenure::Unanswered {
-            return Ok(tenure);
-        }
-        let record = self.store.read_note::<Record>(&self.name())?;
-        if record.as_ref().map(|it| it.start) <= self.own.moves_from {
-            self.record(true, record)?;
-        }
-        Ok(Tenure::Undisputed)
-    }
-
-    /// For a process that runs, and has no question open. It answers whoever asks, and records its start.
-    pub fn hold(&self) -> Result<Tenure, StoreError> {
-        self.answer_or(|record| match record {
-            Some(it) if it.start >= self.own.start => Ok(()),
-            Some(it) => self.record(it.has_moved && it.address == self.own.address, Some(it)),
-            None => self.record(false, None),
+        Ok(match &next.holder {
+            holder if *holder == self.own => Tenure::Holds,
+            holder if self.moves_from(holder) => Tenure::WaitsToMove,
+            _ => Tenure::Waits,
         })
     }
 
-    /// For one that is shut and has never served. It answers too, but takes its start out of the record.
-    pub fn withdraw(&self) -> Result<Tenure, StoreError> {
-        let is_own = |it: &Record| it.start == self.own.start && it.address == self.own.address;
-        self.answer_or(|record| match record.filter(is_own) {
-            Some(Record { replaced: Some(replaced), .. }) => self.write(&self.name(), &replaced),
-            Some(_) => self.store.root().delete(&self.name()),
-            None => Ok(()),
-        })
+    /// Only reads whether it has lost its claim, and how.
+    pub fn glance(&mut self) -> Result<Option<Tenure>, StoreError> {
+        Ok(self.read(self.node)?.and_then(|record| self.loss(&record)))
     }
 
-    fn answer_or(
-        &self,
-        update: impl FnOnce(Option<Record>) -> Result<(), StoreError>,
-    ) -> Result<Tenure, StoreError> {
-        match self.store.read_note::<Record>(&self.name())? {
-            Some(record) if self.is_barred_by(&record) => {
-                return Ok(Tenure::LeftFor(record.address));
-            }
-            Some(Record { asker: Some(asker), .. })
-                if asker != self.own.boot && self.answered()? != Some(asker) =>
-            {
-                self.write(&self.answer_name(), &Answer { asker })?;
-            }
-            record => update(record)?,
+    fn loss(&mut self, record: &Record) -> Option<Tenure> {
+        let answered = record.question_of(self.own.boot).filter(|it| it.answered_at.is_some());
+        self.answered = self.answered.take().or(answered.cloned());
+        let (holder, own) = (&record.holder, &self.own);
+        // Nothing shows which of two that served at once is the copy, so neither stops the other.
+        let served_beside = self.answered.as_ref().is_some_and(|it| it.stage == Stage::Serves);
+        let is_left = record.has_moved && holder.address != own.address && holder.disk >= own.disk;
+        match is_left && !served_beside {
+            true => Some(Tenure::LeftFor(holder.address.clone())),
+            false => self.rival().map(Tenure::RunsAt),
         }
-        Ok(Tenure::Undisputed)
     }
 
-    fn is_barred_by(&self, record: &Record) -> bool {
-        record.has_moved && record.address != self.own.address && record.disk >= self.own.disk
+    /// The address at which the node has served since this folder was copied, if it has.
+    fn outdated_by(&self, record: &Record) -> Option<String> {
+        let has_served = |it: &&Question| it.stage == Stage::Serves && it.answered_at.is_none();
+        let served = record.questions.iter().filter(has_served).map(|it| &it.asker);
+        let is_later = |it: &&Resident| self.moves_from(it) && it.start > self.previous_start;
+        // One that has started after this process, and has yet to hold, is outranked instead.
+        let mut starts = served.filter(|it| it.start < self.own.start).chain([&record.holder]);
+        starts.find(is_later).map(|it| it.address.clone())
     }
 
-    fn record(&self, has_moved: bool, replaced: Option<Record>) -> Result<(), StoreError> {
-        let replaced = replaced.map(|it| Box::new(Record { asker: None, replaced: None, ..it }));
-        let Resident { disk, start, address, .. } = self.own.clone();
-        self.write(&self.name(), &Record { disk, start, address, has_moved, asker: None, replaced })
+    /// The record as this process wants it.
+    fn revise(&self, found: Option<Record>, stage: Stage) -> Option<Record> {
+        let (own, serves) = (&self.own, stage == Stage::Serves);
+        let first = || Record { holder: own.clone(), has_moved: false, questions: Vec::new() };
+        let Record { mut holder, mut has_moved, mut questions } = found.or(serves.then(first))?;
+        if serves && self.unanswered >= UNANSWERED_LOOKS {
+            has_moved |= holder.address != own.address;
+            holder = own.clone();
+            questions.retain(|it| it.asker != *own);
+        }
+        let holds = holder == *own;
+        match questions.iter_mut().find(|it| it.asker == *own) {
+            Some(asked) => asked.stage = stage,
+            None if holds => {}
+            None => questions.push(Question { asker: own.clone(), stage, answered_at: None }),
+        }
+        for question in questions.iter_mut().filter(|it| self.outranks(it, stage, holds)) {
+            question.answered_at.get_or_insert_with(|| own.address.clone());
+        }
+        questions.drain(..questions.len().saturating_sub(QUESTIONS_MAX));
+        Some(Record { holder, has_moved, questions })
     }
 
-    fn answered(&self) -> Result<Option<u64>, StoreError> {
-        Ok(self.store.read_note::<Answer>(&self.answer_name())?.map(|it| it.asker))
+    /// The holder comes first, then whoever has got further, and of two that serve the one that has run longer.
+    /// But nobody outranks a disk that an operator has put in its place.
+    fn outranks(&self, question: &Question, stage: Stage, holds: bool) -> bool {
+        let (asker, own) = (&question.asker, &self.own);
+        let is_replaced = asker.address == own.address && asker.disk > own.disk;
+        let is_elder = stage == Stage::Serves && own.start < asker.start;
+        !is_replaced && (holds || stage > question.stage || is_elder)
     }
 
-    fn write(&self, name: &str, note: &impl Serialize) -> Result<(), StoreError> {
-        self.store.root().put(name, envelope::wrap_json(note))
+    fn moves_from(&self, holder: &Resident) -> bool {
+        holder.address != self.own.address && holder.disk < self.own.disk
     }
 
-    fn name(&self) -> String {
-        format!("nodes/{}", self.node)
+    fn rival(&self) -> Option<String> {
+        self.answered.as_ref()?.answered_at.clone()
     }
 
-    fn answer_name(&self) -> String {
-        format!("nodes/{}-answer", self.node)
+    fn answered_among(&self, fellows: &[(NodeId, u64)]) -> Result<Option<NodeId>, StoreError> {
+        for &(node, boot) in fellows {
+            if self.read(node)?.and_then(|it| it.question_of(boot)?.answered_at.clone()).is_some() {
+                return Ok(Some(node));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read(&self, node: NodeId) -> Result<Option<Record>, StoreError> {
+        self.store.read_note(&name(node))
     }
 }
 
-#[cfg(test)]
-fn starts_at_one_store() -> impl Fn(&str, u64, u64, Option<u64>) -> Residence {
-    let memory = std::sync::Arc::new(crate::MemoryStore::default());
-    let store = SharedStore::new(memory, "test".into(), crank_kernel::Settings::new(1));
-    store.claim().unwrap();
-    move |address: &str, disk, start, moves_from| {
-        let own = Resident { disk, start, boot: start, address: address.into(), moves_from };
-        Residence::new(store.clone(), NodeId(1), own)
+impl Record {
+    fn question_of(&self, boot: u64) -> Option<&Question> {
+        self.questions.iter().find(|it| it.asker.boot == boot)
     }
 }
 
-#[test]
-fn a_move_is_recorded_after_an_attempt_that_stayed_shut() {
-    let at = starts_at_one_store();
-    at("here", 1, 2, None).hold().unwrap();
-    for stale in [at("there", 2, 3, Some(1)), at("there", 2, 4, None)] {
-        stale.take().and(stale.hold()).and(stale.withdraw()).unwrap();
-    }
-    at("there", 2, 5, Some(2)).take().unwrap();
-    assert_eq!(at("here", 1, 6, None).ask(), Ok(Tenure::LeftFor("there".into())));
-}
-
-#[test]
-fn a_start_that_stays_shut_takes_back_its_own_move_and_no_other() {
-    let at = starts_at_one_store();
-    at("first", 1, 1, None).hold().and(at("here", 2, 2, Some(1)).take()).unwrap();
-    let (snapshot, live) = (at("there", 3, 3, Some(2)), at("here", 2, 4, None));
-    snapshot.take().and(snapshot.withdraw()).and(snapshot.withdraw()).unwrap();
-    assert_eq!(live.ask(), Ok(Tenure::Undisputed));
-
-    live.hold().and(live.withdraw()).unwrap();
-    assert_eq!(at("first", 1, 5, None).ask(), Ok(Tenure::LeftFor("here".into())));
-}
-
-#[test]
-fn only_a_copy_of_the_latest_start_that_has_asked_in_vain_bars_another() {
-    let at = starts_at_one_store();
-    let (original, undisputed) = (at("here", 1, 2, None), Ok(Tenure::Undisputed));
-    assert_eq!(at("drill", 2, 1, Some(0)).hold(), undisputed);
-    assert_eq!(original.hold(), undisputed);
-
-    let copy = at("there", 2, 3, Some(2));
-    assert_eq!(copy.ask(), Ok(Tenure::Unanswered));
-    assert_eq!(original.hold(), undisputed);
-    assert_eq!(copy.take(), Ok(Tenure::RunsAt("here".into())));
-
-    for stale in [at("there", 2, 4, Some(1)), at("there", 2, 5, None)] {
-        assert!([stale.take(), stale.hold(), stale.hold()].iter().all(|it| *it == undisputed));
-        assert_eq!(original.hold(), undisputed);
-    }
-
-    assert_eq!(at("here", 1, 6, None).hold(), undisputed);
-    assert_eq!(at("there", 2, 7, Some(6)).take(), undisputed);
-    for left in [original.hold(), original.ask(), at("elsewhere", 2, 8, Some(6)).ask()] {
-        assert_eq!(left, Ok(Tenure::LeftFor("there".into())));
-    }
-    assert_eq!(at("here", 3, 9, Some(7)).ask(), Ok(Tenure::Unanswered));
+fn name(node: NodeId) -> String {
+    format!("nodes/{node}")
 }

@@ -6,7 +6,7 @@
 //! kernels/7/store-id, begun-7     the same for a kernel's folder, and the sign that it was given one
 //! superseded                      if it is there, another cluster was restored from it, and its own must stop
 //! reopened                        the kernels whose recovery was forced, each with its latest era
-//! nodes/3, nodes/3-answer         where a node runs, and its word that it still does
+//! nodes/3                         which process is that node, and which others have asked to be
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records

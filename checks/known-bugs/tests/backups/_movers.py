@@ -28,16 +28,3 @@ def add(cluster: Nodes, calls: int) -> int:
 
 def exits(cluster: Nodes) -> dict[int, int]:
     return {n: code for n, it in cluster.p.items() if (code := it.poll()) is not None}
-
-
-class Namesakes(Nodes):
-    """Nodes with another cluster's advertised addresses, on a network of their own."""
-
-    def __init__(self, name: str, other: Nodes) -> None:
-        ports = range(1, other.n + 1)
-        via = ",".join(f"127.0.0.1:{other.base + 10 + n}=127.0.0.1:1831{n}" for n in ports)
-        extra = ["--peer-listen=127.0.0.1:1831{n}", f"--via={via}", "--insecure", *other.extra]
-        super().__init__(name, base=other.base, nodes=other.n, extra=extra)
-
-    def port(self, n: int) -> int:
-        return 18300 + n

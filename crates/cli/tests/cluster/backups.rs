@@ -108,7 +108,7 @@ pub fn readdress(cluster: &mut Cluster, node: u64) -> String {
 }
 
 /// Tries a copy of a stopped node at a new address, and gives that up. Returns the command that starts the copy.
-pub fn try_a_move(cluster: &mut Cluster, node: u64) -> Vec<String> {
+fn try_a_move(cluster: &mut Cluster, node: u64) -> Vec<String> {
     let (original, copy) = (cluster.node(node).clone(), cluster.folder().join("copy"));
     let copied = Command::new("cp").arg("-R").args([&original.data_dir, &copy]).status();
     assert!(copied.unwrap().success());

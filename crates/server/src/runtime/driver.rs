@@ -49,7 +49,7 @@ pub struct Hands {
     pub indexer: Arc<Indexer>,
     pub calls: Calls,
     pub inquirer: Arc<Inquirer>,
-    pub store_watch: Option<StoreWatch>,
+    pub store_watch: Option<Arc<StoreWatch>>,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
     pub inbox: Inbox,
@@ -128,6 +128,7 @@ impl Driver {
             letters.drain(..).for_each(|letter| self.open(now, letter));
             self.begin_errands(now, ERRANDS_PER_ROUND);
             self.node.poll(now, &mut effects);
+            self.hands.store_watch.iter().for_each(|it| it.before_effects(&self.node));
             self.carry_out(&mut effects);
             self.metrics.rounds.add(1);
             if self.errands.is_empty() {

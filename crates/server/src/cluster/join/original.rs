@@ -44,26 +44,27 @@ enum Original {
 }
 
 impl Membership {
-    /// Returns once this folder may start as its node, and saves that start.
+    /// Returns once this folder may start as its node, and saves that start. Gives its claim at the shared store.
     pub async fn take_place(
         &mut self,
         settings: &Settings,
         (listener, trust): (&TcpListener, Option<&Arc<Trust>>),
-    ) -> Result<(), StartError> {
+    ) -> Result<Option<StoreWatch>, StartError> {
+        let stores = stores(settings, &self.map)?;
         if let Some(successor) = self.successor.clone() {
-            return self.come_back(successor, settings, (listener, trust)).await;
+            self.come_back(successor, settings, (listener, trust)).await?;
+            return Ok(StoreWatch::new(stores, self.me, (&self.own, &self.own)));
         }
         let (trust, is_reached) = (trust.map(Arc::as_ref), AtomicBool::new(false));
         let (dialler, movers) = (Dialler { settings, trust }, Movers::default());
-        let watch =
-            StoreWatch::new(stores(settings, &self.map)?, self.me, (&self.own, &self.previous));
+        let mut watch = StoreWatch::new(stores, self.me, (&self.own, &self.previous));
         let check = async {
-            let mover = match &watch {
-                Some(watch) => watch.ask_for_original().await?.then_some(watch),
-                None => None,
-            };
+            if let Some(watch) = &mut watch {
+                watch.ask_for_original().await?;
+            }
             self.check_original_is_gone(dialler, &movers, &is_reached).await?;
-            if let Some(watch) = mover { watch.record_move().await } else { Ok(()) }
+            // The members may have taken long.
+            if let Some(watch) = &watch { watch.ask_again().await } else { Ok(()) }
         };
         tokio::select! {
             checked = check => checked?,
@@ -71,7 +72,7 @@ impl Membership {
         }
         // This also mends a copy that is damaged. It can wait if the disk is full.
         let _ = self.save();
-        Ok(())
+        Ok(watch)
     }
 
     async fn check_original_is_gone(

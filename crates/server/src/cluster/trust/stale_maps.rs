@@ -415,7 +415,7 @@ fn a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_rem
         let port = port.unwrap();
         tokio::select! {
             biased;
-            done = disk.take_place(&settings, (&port, Some(&trust))) => done.unwrap(),
+            done = disk.take_place(&settings, (&port, Some(&trust))) => drop(done.unwrap()),
             () = calls => {}
         }
     });
