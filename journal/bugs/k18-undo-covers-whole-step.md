@@ -1,32 +1,33 @@
 # A request is `failed`, with no incident, and the 5 points that it gave stay
 
-**Fixed in part.** An independent check of the rules for money found it.
+**Open.** An independent check of the rules for money found it. A fix was built and undone, and none is possible.
 
-K18. It takes a step that changes two fields, and an undo that reverses one. That breaks B3 and D3.
+K18. It takes a step that changes two fields, and an undo that forgets one. That breaks B3 and D3. The guide says that nothing checks this.
 
-**Cause.** Any undo covered its whole step.
+**Cause.** Any undo covers its whole step (`CrankUndos::is_marked`).
 
-**Fix.** Under rules 3 an undo carries a record of the fields, rows and members that its step has changed (`tasks/step_record.rs`). If it finds all of them as the step left them, and does nothing but put some back,
-it has forgotten the others. It is committed, and its request stalls with the name of one. Apps must be built again, so none that is deployed begins to stall.
+**What was tried.**
 
-An earlier attempt read the text of the undo's method at build time. That saw no rows and no helpers, and would have stalled `examples/instructions`, whose undo marks a trade as cancelled and leaves its terms.
+1. The build read the text of the undo's method, and marked a step that changed a field which it never used. That saw no rows and no helpers, and would have stalled `examples/instructions`, whose undo marks a trade as cancelled and leaves its terms. It never landed.
+2. An undo carried a record of the fields, rows and members that its step had changed. If it found all of them as the step had left them, and did nothing but put some back, its request stalled. That landed, and cost some 40 bytes for each undo.
+3. That [stalled a request that an older undo put right](wholly-undone-request-stalls.md), so only an actor's oldest undo was judged.
 
-**Tests.** `partial_undos`, in both languages. Under rules 2 each of its forgetful requests is `failed`.
+**Why it was undone.** Correct apps still stalled once they were built again: one whose undo [rightly leaves a change](sound-undo-stalls.md), and one whose [caller takes back the rest](wholly-undone-callee-stalls.md).
+Each such stall waits for an operator. K18 takes a wrong undo, and the check caught only some of those.
 
-**Cost.** A change that is meant to stay, such as a counter of ids, now needs `keep_on_failure`. An undo has some 40 more bytes, and TypeScript encodes its fields twice more for each step.
-
-**What remains, and why no fix is possible.** An undo is any code, and only its author knows what the fields mean. In each of these pairs the kernel sees the same reads and writes, so it must answer both alike, and the sound one must be `failed`.
+**Why no fix is possible.** An undo is any code, and only its author knows what the fields mean. In each of these pairs the kernel sees the same reads and writes, so it must answer both alike, and the sound one must be `failed`.
 
 | The undo | Forgetful | Sound |
 |---|---|---|
+| Puts back only some fields | It leaves a bonus point | It leaves a counter of ids, a high-water mark or a timestamp |
 | Writes something else | It leaves `points`, and raises `refunds` | It leaves `points`, and raises `revoked`, which is subtracted from them |
 | Writes a third value | It refunds 90 of 100 | It sets a status to `cancelled`, or keeps a fee |
-| Leaves a row or a member that the step has added | The row is an award | The row is a balance of zero, and an absent one means the same. A first version stalled the property test's careful handlers for this |
-| Puts nothing back | It is empty | It emits the event that revokes the step for its readers |
+| Leaves a row that the step has added | The row is an award | The row is a balance of zero, and an absent one means the same |
+| Puts nothing back | It only emits a notice | It emits the event that revokes the step for its readers |
 | Calls or sends | It sends a notice | It has another method take the rest back |
 | Finds other changes, or reads other rows | It leaves a flag | It leaves a flag that another holder now needs too |
 
-`so_it_does_if_the_undo_counts_itself` is expected to fail.
+An app that keeps its amounts in escrows has no such risk, since the kernel writes those undos.
 
-Only [an actor's oldest undo](wholly-undone-request-stalls.md) is judged. The check is also bounded, so that it makes no request run out of fuel or room. It leaves out a step that has several undos, has changed over 16 rows, has over 32 KiB of fields and such rows, or comes after 16 others of its crank.
-TypeScript shows the kernel only 32 KiB in a crank.
+**Tests.** `a_change_that_its_steps_undo_has_forgotten_stalls_a_failure` and [the reproduction](../../checks/known-bugs/tests/money/k18-undo-covers-whole-step.py) are expected to fail.
+The first runs the very code of the sound case `next_id` in `partial_undos`.

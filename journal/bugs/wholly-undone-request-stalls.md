@@ -12,12 +12,12 @@ Each undo was judged as it ended, before the same actor's older ones had run.
 
 ## Fix
 
-Only the oldest undo that the failing task has for an actor is judged.
+The fix for K18 is undone. A first attempt judged only the oldest undo that the failing task had for an actor, which [still stalled a callee](wholly-undone-callee-stalls.md).
 
 ## Test
 
-`a_change_that_an_older_undo_takes_back_does_not`, which stalled without the fix.
+The case `own_status` of `an_undo_that_rightly_leaves_a_change_does_not_stall_a_failure`.
 
 ## Cost
 
-A change that one of an actor's later undos forgets is not noticed, as before the fix for K18.
+K18 is open again.

@@ -1,6 +1,5 @@
 //! The containers and the encoding that a kernel's state is made of.
 
-pub mod cbor;
 pub mod encoding;
 pub mod index;
 pub mod lookup;

@@ -18,7 +18,6 @@ mod residents;
 pub mod rows_in_hand;
 pub mod shown;
 pub mod step;
-pub mod step_record;
 pub mod task;
 pub mod turnover;
 pub mod undo;

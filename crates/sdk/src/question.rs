@@ -48,7 +48,6 @@ pub enum Tag {
     EmitTo = 29,
     UndoByHand = 32,
     UndoIfChanged = 33,
-    SoleUndo = 35,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.

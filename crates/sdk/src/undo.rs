@@ -10,9 +10,6 @@ use crate::call::Message;
 use crate::question::{Question, Tag};
 use crate::root;
 
-/// The kernel would not compare larger fields.
-const SHOWN_BYTES_MAX: usize = 32 << 10;
-
 thread_local! {
     /// Whether the kernel's current step has a write.
     static IS_STEP_USED: Cell<bool> = const { Cell::new(false) };
@@ -46,27 +43,19 @@ pub fn begin_step() {
 }
 
 /// Registers the step's undos, if it has written. The kernel drops them if those writes have changed nothing.
-///
-/// `found` is the state as the step found it, or no bytes if that is the stored one.
 #[inline(always)]
-pub fn end_step(found: &[u8]) {
+pub fn end_step() {
     let named = NAMED.take();
     if !named.is_empty() {
-        tell_if_used(ManuallyDrop::into_inner(named), found);
+        tell_if_used(ManuallyDrop::into_inner(named));
     }
 }
 
 #[inline(never)]
-fn tell_if_used(named: Vec<Message>, found: &[u8]) {
+fn tell_if_used(named: Vec<Message>) {
     if IS_STEP_USED.get() {
         if !Question::may_be_later() {
             return named.into_iter().for_each(|undo| undo.tell(Tag::Undo));
-        }
-        if named.len() == 1 && found.len() <= SHOWN_BYTES_MAX {
-            let mut question = Question::new(Tag::SoleUndo);
-            question.name(found);
-            question.name([]);
-            question.tell();
         }
         named.into_iter().for_each(|undo| undo.tell(Tag::UndoIfChanged));
     }

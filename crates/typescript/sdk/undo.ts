@@ -5,7 +5,7 @@
 
 import { Call, registerUndo } from "./call.ts";
 import { type Change, Difference } from "./runtime/snapshots.ts";
-import { changes, difference, dropSnapshots, noteBare, noteCovered, type Snapshot, showStep, snapshot } from "./runtime/state.ts";
+import { changes, difference, dropSnapshots, noteBare, noteCovered, type Snapshot, snapshot } from "./runtime/state.ts";
 import { Ask, begin, knowsLaterAsks, tell, waive } from "./runtime/wire.ts";
 
 interface Step {
@@ -34,7 +34,6 @@ export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
       const found = difference(own.stretches);
       if (found === Difference.None && changes === before) return;
       if (!knowsLaterAsks()) return registerUndo(Ask.Undo, undo);
-      if (found !== Difference.Doubtful) showStep(own.stretches);
       if (found === Difference.Certain) registerUndo(Ask.Undo, undo);
       else if (found === Difference.Doubtful) registerUndo(Ask.UndoInDoubt, undo);
       else registerUndo(Ask.UndoIfChanged, undo);

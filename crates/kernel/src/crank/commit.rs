@@ -351,9 +351,6 @@ impl Crank<'_> {
     fn answer_with(&mut self, task: &mut Task, result: &[u8], runs_on: bool) -> Result<(), Fault> {
         let mut buffer = Vec::new();
         let (handle, handover) = self.hand_over(task, (runs_on, false), &mut buffer)?;
-        if let Some(failure) = self.work.effects.undos.forgotten.take() {
-            return self.reply(handle, Verdict::Stalled(*failure));
-        }
         self.reply(handle, Verdict::Returned { result, handover, account: task.origin.account })
     }
 
@@ -490,11 +487,6 @@ impl Writer<'_, '_> {
         if end.is_ok() {
             let mut fuel = 0;
             self.excuse_idle_step(&mut fuel)?;
-            if self.task.origin.is_undo && matches!(end, Ok(None)) {
-                let verdict =
-                    self.judge_undo(&mut fuel).or_else(|it| it.into_failure().map(|_| None));
-                self.crank.work.effects.undos.forgotten = verdict?.map(Box::new);
-            }
             self.crank.fuel += fuel;
         }
         Ok(end)

@@ -24,9 +24,6 @@ impl Writer<'_, '_> {
         difference: Difference,
     ) -> Result<(), Halt> {
         self.check_undo(envelope)?;
-        if difference != Difference::Certain {
-            self.crank.work.effects.undos.step_record.clear();
-        }
         match difference {
             Difference::Certain => return self.register_undo(envelope, Status::Due),
             Difference::Doubtful => {
@@ -141,10 +138,8 @@ impl Writer<'_, '_> {
         let bytes = &mut self.crank.work.scratch;
         encode(bytes, &envelope);
         premise.inspect(|premise| append(bytes, &(premise, self.crank.id)));
-        let undos = &mut self.crank.work.effects.undos;
-        let record = std::mem::take(&mut undos.step_record);
-        bytes.extend(record.into_iter().filter(|_| premise.is_some()));
         let message = Stored::new(&bytes[..]);
+        let undos = &mut self.crank.work.effects.undos;
         undos.register(Undo { message, written_for, lineage, status });
         if !self.task.undos.has_room_for(undos.list()) {
             return Err(Halt::violation(format!(

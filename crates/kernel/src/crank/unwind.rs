@@ -136,16 +136,6 @@ impl Crank<'_> {
         let envelope = undo.envelope()?;
         let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
-        // Only an actor's oldest undo is judged, since it may take back what the newer ones have left.
-        let is_oldest = |record: &&[u8]| {
-            let is_its = |it: &&Undo| {
-                it.envelope().is_ok_and(|it| it.to == envelope.to && it.method != ESCROW)
-            };
-            let oldest = task.undos.list().iter().find(is_its);
-            oldest.is_none_or(|it| it.step_record().is_ok_and(|it| it == Some(*record)))
-        };
-        let record = undo.step_record()?.filter(is_oldest).map(|it| [Mark::NOTHING, it].concat());
-        start.handover.undos = record.as_deref().unwrap_or_default();
         let (written_for, lineage) = (undo.written_for, undo.lineage);
         let origin = task.origin.undoing();
         let premise = undo.premise(self.state.head.rules()?)?;

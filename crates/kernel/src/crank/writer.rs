@@ -57,9 +57,7 @@ impl Answers for Writer<'_, '_> {
         if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
             // None of these owns anything.
             match *ManuallyDrop::new(read_usual_ask(question)) {
-                Some(Ask::Get { map, key })
-                    if !self.crank.state.apps.has_old_writes() && !self.task.origin.is_undo =>
-                {
+                Some(Ask::Get { map, key }) if !self.crank.state.apps.has_old_writes() => {
                     return self.lens().get((map, key), answer, converted);
                 }
                 Some(Ask::SetRoot(value)) => return self.set_root(value),
@@ -95,9 +93,6 @@ impl Answers for Writer<'_, '_> {
             | Ask::Fail(_)
             | Ask::Escrow(EscrowAsk::Standing | EscrowAsk::Total(_) | EscrowAsk::Totals(_)) => {
                 let Self { program, actor, name, .. } = *self;
-                if self.task.origin.is_undo {
-                    self.note_undos_read(&ask)?;
-                }
                 if let Ask::Log { level, text } = ask {
                     let state = &mut *self.crank.state;
                     state.logs.add((self.crank.id, state.head.time), actor, level, text);
@@ -142,7 +137,6 @@ impl Answers for Writer<'_, '_> {
             Ask::UndoInDoubt(undo) => {
                 self.undo_step(undo, self.judge_step(converted)?.max(Difference::Doubtful))?
             }
-            Ask::SoleUndo { found, left } => self.record_step([found, left], converted)?,
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {
                 self.excuse_idle_step(converted)?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crank_abi::{Address, CallId, Envelope, Failure};
+use crank_abi::{Address, CallId, Envelope};
 
 use crate::actors::{Actors, Written};
 use crate::escrow::Change;
@@ -22,12 +22,6 @@ pub(crate) struct CrankUndos {
     pub(super) is_undone_by_hand: bool,
     step_writes: StepWrites,
     step_has_undo: bool,
-    /// The encoded [record](crate::tasks::step_record) for the next undo, or nothing.
-    pub step_record: Vec<u8>,
-    /// Whether this crank, which makes an undo, has read what its step did not write.
-    pub has_looked_elsewhere: bool,
-    /// What that undo answers in place of its result, if it has left a change.
-    pub forgotten: Option<Box<Failure>>,
     is_bookkeeping: bool,
     /// How many waivers are open.
     waivers: u32,

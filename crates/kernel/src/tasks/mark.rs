@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Fault;
 use crate::api::rules::TASK_CALLS_MAX;
-use crate::collections::encoding::{append, take};
+use crate::collections::encoding::{append, decode};
 use crate::tasks::joint_undo::JointUndo;
 use crate::tasks::undo::Undo;
 
@@ -84,8 +84,6 @@ impl Mark {
     pub const ANY_AMOUNTS: Self = Self::of_bits(EFFECT | CREDIT | DEBIT);
     /// What a task that holds undos, or follows any, hands to its callees.
     pub const FOR_CALLEES: &[u8] = &[0, FOLLOWS_UNDOS];
-    /// No undos, no bits and no calls. Other bytes may follow these.
-    pub const NOTHING: &[u8] = &[0, 0, 0];
 
     const fn of_bits(bits: u8) -> Self {
         Self { bits, calls: Vec::new() }
@@ -199,7 +197,7 @@ impl Mark {
     /// Reads that. The handover itself says whether there is an effect.
     pub fn from_trailer(trailer: &[u8]) -> Self {
         let Some((&bits, calls)) = trailer.split_first() else { return Self::default() };
-        Self { bits: bits & !EFFECT, calls: take(calls).map(|it| it.0).unwrap_or_default() }
+        Self { bits: bits & !EFFECT, calls: decode(calls).unwrap_or_default() }
     }
 
     /// The places of the undos whose work may be done already. Each call that was made accounts for one, and is then forgotten.

@@ -310,16 +310,12 @@ impl Undos {
         if self.list.is_empty() {
             return Handover { undos: buffer.map_or(&[], |it| mark.without_undos(it)), ..handover };
         }
-        let mut due =
+        let due =
             Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due() || undo.is_in_doubt()));
         handover.is_marked |= !self.list.is_empty();
         self.list.retain(Undo::is_for_unheard_hold);
         if let Some(buffer) = buffer {
             append(buffer, &due);
-            if buffer.len() > VALUE_BYTES_MAX {
-                due.iter_mut().for_each(Undo::drop_step_record);
-                encode(buffer, &due);
-            }
             if buffer.len() <= VALUE_BYTES_MAX {
                 mark.append_to(buffer);
                 return Handover { undos: buffer, ..handover };

@@ -16,7 +16,7 @@ import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { type Change, copied, Difference, differenceOf } from "./snapshots.ts";
 import { readStored, writeStored } from "./stored.ts";
-import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive, writeByte } from "./wire.ts";
+import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
 
 const enum Standing {
   /** Its fields are written back. */
@@ -200,27 +200,6 @@ export function difference(stretches: Change[]): Difference {
   return stretches.length === 1 && scene.type.fields.some(differs) ? Difference.Certain : differenceOf(scene.type.stateSchema, stretches);
 }
 
-/** Encoding is costly, so a crank shows no further step once it has shown so much. Each counts for a sixteenth at least. */
-const SHOWN_BYTES_MAX = 32 << 10;
-let shownBytes = 0;
-
-/** Shows the kernel the fields around a step, so that it can tell if the undo that comes next leaves a change. */
-export function showStep(stretches: Change[]): void {
-  if (stretches.length > 1 || stretches[0]?.includes(undefined) || shownBytes + 2 * beforeLength >= SHOWN_BYTES_MAX) return;
-  const start = begin(Ask.SoleUndo);
-  try {
-    if (stretches.length === 0) [0, 0].forEach(writeByte);
-    else for (const values of stretches[0]) writeValue(scene.type.state, Object.assign(Object.create(Object.getPrototypeOf(fields)), values), "state");
-  } catch {
-    // The fields need fit their type only as the crank ends.
-    shownBytes = SHOWN_BYTES_MAX;
-    return seek(start);
-  }
-  shownBytes += Math.max(at - start, SHOWN_BYTES_MAX / 16);
-  if (at - start > SHOWN_BYTES_MAX) seek(start);
-  else tell(start);
-}
-
 /** Gives a test of whether the fields are still as they are now. Nothing if the handler has not touched them in this crank. */
 export function rememberTouched(): (() => boolean) | undefined {
   if (!isAssigned && !isShared) return undefined;
@@ -285,7 +264,6 @@ function takeChange(): boolean {
 
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
-  shownBytes = 0;
   if (isShared) hasChanged(undefined);
   lent = undefined;
   isSet = isAssigned = isShared = hasCoveredChange = hasBareChange = false;

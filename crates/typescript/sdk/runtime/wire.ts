@@ -45,7 +45,6 @@ export const enum Ask {
   UndoByHand,
   UndoIfChanged,
   UndoInDoubt,
-  SoleUndo,
 }
 
 /** The glue sets this byte when the engine reads the time. */

@@ -3,6 +3,7 @@
 use crank_abi::{CallId, Envelope};
 use serde::{Deserialize, Serialize};
 
+use crate::api::fault::decode_own;
 use crate::api::id::ModuleTag;
 use crate::api::rules::Rules;
 use crate::checkpoint::stored::Stored;
@@ -12,12 +13,10 @@ use crate::messages::message::Premise;
 use crate::parts::{ESCROW, wire};
 use crate::{DeliveryId, Fault, escrow};
 
-type Trailer<'a> = (Premise, DeliveryId, &'a [u8]);
-
 /// A call that an actor has written to itself, to take one of its changes back.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Undo {
-    /// The encoded [`Envelope`], and after that its [`Premise`], the crank that registered it and its step's record, if it has those.
+    /// The encoded [`Envelope`], and after that its [`Premise`] and the crank that registered it, if it has those.
     pub message: Stored,
     pub written_for: ModuleTag,
     /// It is fixed when the undo is registered, since the order of replies may differ after a restore.
@@ -65,23 +64,8 @@ impl Undo {
         matches!(self.status, Status::InDoubt { .. })
     }
 
-    /// The encoded [record](crate::tasks::step_record) of its step.
-    pub fn step_record(&self) -> Result<Option<&[u8]>, Fault> {
-        Ok(self.trailer()?.map(|it| it.2).filter(|it| !it.is_empty()))
-    }
-
-    /// Makes it smaller. It is then sent unchecked.
-    pub(super) fn drop_step_record(&mut self) {
-        if let (Ok(Some(record)), Ok(bytes)) = (self.step_record(), self.message.read()) {
-            self.message = Stored::new(&bytes[..bytes.len() - record.len()]);
-        }
-    }
-
-    fn trailer(&self) -> Result<Option<Trailer<'_>>, Fault> {
-        let rest = Some(self.open()?.1).filter(|rest| !rest.is_empty());
-        let damaged = || Fault::Damaged("an undo has no premise".into());
-        let read = rest.map(|it| take(it).ok_or_else(damaged)).transpose()?;
-        Ok(read.map(|((premise, crank), record)| (premise, crank, record)))
+    fn trailer(&self) -> Result<Option<(Premise, DeliveryId)>, Fault> {
+        Some(self.open()?.1).filter(|rest| !rest.is_empty()).map(decode_own).transpose()
     }
 
     fn open(&self) -> Result<(Envelope<'_>, &[u8]), Fault> {

@@ -1,24 +1,13 @@
-//! Steps with several changes, whose undos may leave one.
+//! Steps with several changes, whose undos leave some.
 
-use crankworks::{Context, Map, Result, bail};
+use crankworks::{Context, Result, bail};
 
 #[crankworks::state]
 #[derive(Default)]
 pub struct Card {
     cash: i64,
-    points: i64,
-    revoked: i64,
-    refunds: i64,
-    is_held: bool,
-    holds: Map<u8, ()>,
-    accounts: Map<u8, Account>,
-}
-
-#[crankworks::data]
-#[derive(Default)]
-pub struct Account {
-    cash: i64,
-    points: i64,
+    /// What this means depends on the case.
+    number: i64,
 }
 
 #[crankworks::actor]
@@ -27,71 +16,47 @@ impl Card {
     #[public]
     #[overlapping]
     async fn regret(ctx: Context<Self>, case: String) -> Result<()> {
+        if case == "own_status" {
+            ctx.with(|card| card.begin(ctx))?;
+        }
         ctx.with(|card| {
-            ctx.undo_by(ctx.me().refund(case.clone()));
+            ctx.undo_by(ctx.me().refund());
             card.cash -= 100;
             match &*case {
-                "row" => card.holds.insert(&0, &()),
-                "kept_row" => ctx.keep_on_failure(|| card.holds.insert(&0, &())),
-                "member" => card.book(-100, 5),
-                "shared" => card.hold(0),
-                _ => card.points += 5,
+                "highest_debt" => card.number = card.number.max(-card.cash),
+                _ => card.number += 1,
             }
         })?;
-        match &*case {
-            "shared" => ctx.keep_on_failure(|| ctx.me().hold(1).send()),
-            "reset" => ctx.with(|card| {
-                ctx.undo_by(ctx.me().refund(String::new()));
-                card.cash -= 100;
-                card.points += 1;
-            })?,
-            "second_step" => ctx.with(|card| {
-                ctx.undo_by(ctx.me().refund(String::new()));
-                card.cash -= 100;
-            })?,
-            _ => {}
-        }
-        ctx.me().cash().await?;
+        ctx.me().books().await?;
         bail!("no, after all")
     }
 
-    #[internal]
-    fn refund(&mut self, case: String) {
-        self.cash += 100;
-        match &*case {
-            "whole" => self.points -= 5,
-            "reset" => self.points = 0,
-            "revoked" => self.revoked += 5,
-            "counted" => self.refunds += 1,
-            "member" => self.book(100, 0),
-            "shared" => {
-                self.holds.remove(&0);
-                self.is_held = self.holds.get(&1).is_some();
-            }
-            _ => {}
-        }
-    }
-
+    /// Its undo takes back what that of its callee leaves.
     #[public]
-    fn enrol(&mut self) {
-        self.book(0, 0);
+    #[overlapping]
+    async fn delegate(ctx: Context<Self>) -> Result<()> {
+        ctx.with(|card| card.begin(ctx))?;
+        ctx.me().regret("callers_status".into()).await
     }
 
     #[internal]
-    fn hold(&mut self, holder: u8) {
-        self.holds.insert(&holder, &());
-        self.is_held = true;
+    fn begin(&mut self, ctx: Context<Self>) {
+        ctx.undo_by(ctx.me().reset());
+        self.number = 1;
+    }
+
+    #[internal]
+    fn reset(&mut self) {
+        self.number = 0;
+    }
+
+    #[internal]
+    fn refund(&mut self) {
+        self.cash += 100;
     }
 
     #[view]
-    fn cash(&self) -> i64 {
-        self.cash
-    }
-}
-
-impl Card {
-    fn book(&mut self, cash: i64, points: i64) {
-        let old = self.accounts.get(&0).unwrap_or_default();
-        self.accounts.insert(&0, &Account { cash: old.cash + cash, points: old.points + points });
+    fn books(&self) -> Vec<i64> {
+        vec![self.cash, self.number]
     }
 }

@@ -5,15 +5,46 @@ use minicbor::data::Type;
 
 use super::DEPTH_MAX;
 use crate::Hash;
-pub(crate) use crate::collections::cbor::{Member, has_next, members, take};
 
 /// Below this depth, only the same bytes are the same value. Each level above it is copied once more.
 const SORT_DEPTH_MAX: u64 = 16;
 
 const NULL: u8 = 0xf6;
 
+/// A key and its value, as CBOR.
+pub(super) type Member<'v> = [&'v [u8]; 2];
+
+pub(crate) fn members(object: &[u8]) -> Option<Vec<Member<'_>>> {
+    let (mut from, mut members) = (Decoder::new(object), Vec::new());
+    let mut left = from.map().ok()?;
+    while has_next(&mut from, &mut left)? {
+        members.push([take(&mut from)?, take(&mut from)?]);
+    }
+    Some(members)
+}
+
 pub(super) fn name_in(key: &[u8]) -> Option<&str> {
     Decoder::new(key).str().ok()
+}
+
+/// Whether a map or an array goes on. One that does not say how much is `left` ends with a mark.
+pub(super) fn has_next(from: &mut Decoder<'_>, left: &mut Option<u64>) -> Option<bool> {
+    match left {
+        Some(0) => return Some(false),
+        Some(left) => *left -= 1,
+        None if from.datatype().ok()? == Type::Break => {
+            from.set_position(from.position() + 1);
+            return Some(false);
+        }
+        None => {}
+    }
+    Some(true)
+}
+
+pub(super) fn take<'v>(from: &mut Decoder<'v>) -> Option<&'v [u8]> {
+    let start = from.position();
+    from.skip().ok()?;
+    from.input().get(start..from.position())
 }
 
 pub(super) fn items(array: &[u8]) -> Option<Vec<&[u8]>> {
