@@ -34,6 +34,7 @@ pub struct Readership {
     unguarded_types: HashSet<String>,
     verdicts: HashMap<ActorId, Result<bool, ApiError>>,
     consents: Consents,
+    is_of_one_actor: bool,
 }
 
 enum Leave {
@@ -43,6 +44,12 @@ enum Leave {
 }
 
 impl Readership {
+    /// The refusal of an actor that is gone may be due only to that. A stream of that one actor ends there with an error.
+    /// A wider one cannot, or every stranger's actor would end it.
+    pub fn new(is_of_one_actor: bool) -> Self {
+        Self { is_of_one_actor, ..Self::default() }
+    }
+
     /// Fails if the actor has the view, and that fails or does not let the client in.
     pub async fn require(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<(), ApiError> {
         Self::ask(api, pass, actor).await.map(drop).map_err(|error| match error.status() {
@@ -79,12 +86,18 @@ impl Readership {
                 if let Some(presence) = presence {
                     self.consents.note(actor, matches!(leave, Ok(Leave::Given)), presence);
                 }
-                self.verdicts.insert(actor.clone(), verdict_of(actor, leave)?);
+                let verdict = match (verdict_of(actor, leave)?, presence) {
+                    (Ok(false), Some(Presence::AbsentAt(_))) if self.is_of_one_actor => {
+                        Err(gone(actor))
+                    }
+                    (verdict, _) => verdict,
+                };
+                self.verdicts.insert(actor.clone(), verdict);
             }
         }
     }
 
-    /// If the answer begins or ends a consent, it also finds out whether the actor is there.
+    /// If the answer begins or ends a consent, or may end the stream, it also finds out whether the actor is there.
     async fn ask_again(
         &self,
         api: &ApiState,
@@ -93,7 +106,8 @@ impl Readership {
         actor: &ActorId,
     ) -> Result<(Result<Leave, ApiError>, Option<Presence>), ApiError> {
         let leave = Self::ask(api, pass, actor).await;
-        if matches!(leave, Ok(Leave::Given)) == self.consents.stands(actor) {
+        let may_end = self.is_of_one_actor && leave.is_err();
+        if !may_end && matches!(leave, Ok(Leave::Given)) == self.consents.stands(actor) {
             return Ok((leave, None));
         }
         Ok((leave, Some(presence(api, pass, kernel, actor).await?)))
@@ -182,6 +196,13 @@ async fn presence(
     }
     // A split actor emits on other kernels than its own, and each counts its own batches.
     Ok(Presence::AbsentAt(if home == kernel { batch } else { look_on(kernel).await?.1 }))
+}
+
+fn gone(actor: &ActorId) -> ApiError {
+    let detail = format!(
+        "{actor} is destroyed or has stored nothing, and without its state `{FEED_GUARD}` refuses"
+    );
+    Problem::new(Code::Forbidden, detail).into()
 }
 
 /// What an actor's events get. It fails only for a trouble that would meet the other actors too.

@@ -87,9 +87,13 @@ fn an_actor_that_guards_its_feed_guards_its_events_in_the_kernels_stream() {
 
 /// The topics that Eve hears on one stream of the first kernel.
 fn follow_topics(cluster: &Cluster) -> impl Iterator<Item = Value> + use<> {
+    follow_topics_after(cluster, "")
+}
+
+fn follow_topics_after(cluster: &Cluster, cursor: &str) -> impl Iterator<Item = Value> + use<> {
     let eve = Token::new(cluster, "--principal eve --scope */*/*");
     let mut stream = connect(cluster, 1);
-    let head = "GET /v1/events?kernel=0 HTTP/1.1\r\nhost: node";
+    let head = format!("GET /v1/events?kernel=0&after={cursor} HTTP/1.1\r\nhost: node");
     write!(stream, "{head}\r\nauthorization: Bearer {}\r\n\r\n", eve.text).unwrap();
     let lines = BufReader::new(stream).lines().map_while(Result::ok);
     lines.flat_map(|line| frames(line.as_bytes())).map(|it| it["topic"].clone())
@@ -120,7 +124,40 @@ fn a_destroyed_actors_last_verdict_stands() {
     }
 }
 
-/// This is the known issue `reconnect-loses-last-event`, so the test is expected to fail.
+#[test]
+fn a_resumed_stream_hears_the_end_of_those_actors_that_let_it_in() {
+    let cluster = start_diaries(1);
+    for (room, is_open) in [("open", true), ("shut", false)] {
+        cluster.send(&Request::call("room", room, "announce").args(&is_open).unwrap()).unwrap();
+    }
+    let mut topics = follow_topics_after(&cluster, "2");
+    let mut count_news = || {
+        cluster.send(&Request::call("diary", "eve", "write")).unwrap();
+        topics.by_ref().take_while(|topic| topic != "written").count()
+    };
+    assert_eq!(count_news(), 0);
+    for (room, heard) in [("open", 1), ("shut", 0)] {
+        cluster.send(&Request::call("room", room, "close")).unwrap();
+        assert_eq!(count_news(), heard, "room/{room}");
+    }
+}
+
+#[test]
+fn a_stream_of_one_actor_ends_with_an_error_if_that_is_gone_and_refuses() {
+    let cluster = start_diaries(1);
+    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
+    let read = || {
+        let path = "/v1/events?kernel=0&follow=false&type=room&id=r";
+        String::from_utf8_lossy(&eve.get(&cluster, 1, path).body).into_owned()
+    };
+    cluster.send(&Request::call("room", "r", "announce").args(&false).unwrap()).unwrap();
+    assert!(!read().contains("data:"), "an actor that is there decides for itself");
+    cluster.send(&Request::call("room", "r", "close")).unwrap();
+    let stream = read();
+    assert!(stream.contains("room/r is destroyed") && !stream.contains("topic"), "{stream}");
+}
+
+/// This is what is left of the known issue `reconnect-loses-last-event`, so the test is expected to fail.
 #[test]
 #[should_panic(expected = "nobody is left to let the client in")]
 fn a_new_stream_hears_a_destroyed_actor_that_would_have_let_it_in() {
