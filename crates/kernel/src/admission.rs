@@ -1,6 +1,7 @@
 //! Which requests a kernel takes: idempotency keys, quotas and backpressure.
 
 pub mod backpressure;
+pub mod ceilings;
 pub mod credits;
 pub mod favour;
 pub mod floods;

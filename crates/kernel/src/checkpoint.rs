@@ -105,6 +105,7 @@ pub(crate) enum Section {
     RowsInHand = 142,
     RowsInHandWeights = 143,
     Waits = 160,
+    Ceilings = 165,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

@@ -125,6 +125,7 @@ impl State {
                 self.renew_limits(peer);
             }
             news.limits.into_iter().for_each(|limits| self.limits.hear(peer, limits));
+            news.ceiling.iter().for_each(|culprits| _ = self.ceilings.note(peer, culprits));
             let messages = news.messages.into_iter().filter(|_| listens).map(|(_, it)| it);
             self.hear_roll_call((peer, messages.collect(), news.rolls), at, work)?;
         } else if packet.is_search() {

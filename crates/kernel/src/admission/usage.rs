@@ -148,7 +148,7 @@ impl Share {
 pub(crate) struct Held {
     pub total: u64,
     pub principal: Share,
-    method: Share,
+    pub method: Share,
     actor: Share,
     pub request: u64,
 }

@@ -71,6 +71,8 @@ pub(crate) struct Rules {
     pub shares_fetches: bool,
     /// A timer or a sleep that sends little does not wait for a flood that is being delivered.
     pub rings_beside_floods: bool,
+    /// Calls whose messages reach a kernel's [ceiling](crate::admission::ceilings) are stopped on all kernels.
+    pub bounds_relayed_messages: bool,
     /// Calls are not refused on the word of a peer that no longer answers.
     pub lets_refusals_lapse: bool,
     /// Each feed's copy of an event is paid for in full, with its names.
@@ -116,6 +118,7 @@ impl Rules {
             bounds_old_repeats: version >= 3,
             shares_fetches: version >= 3,
             rings_beside_floods: version >= 3,
+            bounds_relayed_messages: version >= 3,
             lets_refusals_lapse: version >= 3,
             charges_whole_events: version >= 3,
 
@@ -239,6 +242,8 @@ pub(crate) const TARGET_LETTER_BYTES: u64 = 16 << 20;
 /// are put off. Towards their method, the calls to one actor count for at most the second number.
 pub(crate) const BACKLOG_BYTES_MAX: [u64; 2] = [512 << 20, 1024 << 20];
 pub(crate) const TARGET_BACKLOG_BYTES: u64 = 16 << 20;
+/// What they may fill before they are [stopped on all kernels](crate::admission::ceilings). A flood that the stop has ended stays below it.
+pub(crate) const BACKLOG_CEILING_BYTES: u64 = 1280 << 20;
 /// How much a kernel lists of the failed calls of one vat whose callers had ended.
 pub(crate) const UNHEARD_BYTES_MAX: u64 = 12 << 20;
 /// What an incident, or a call in one, weighs besides its bytes.

@@ -37,6 +37,7 @@ use crate::admission::credits::Credits;
 use crate::admission::limits::Culprits;
 use crate::admission::silence::Silence;
 use crate::admission::waits::Waits;
+use crate::api::rules::{BACKLOG_BYTES_MAX, BACKLOG_CEILING_BYTES};
 use crate::api::slots::Slots;
 use crate::checkpoint::Saved;
 use crate::collections::lookup::Lookup;
@@ -185,6 +186,7 @@ impl Mail {
                 Frame::Release(app, release) => news.releases.push((app, release)),
                 Frame::Pause(pause) => self.pause(*pause),
                 Frame::Ping => {}
+                Frame::Ceiling(culprits) => news.ceiling = Some(*culprits),
                 Frame::Resume(vat) => self.resume(vat),
                 Frame::NotPaused(vat) => self.end_inherited_pause(vat),
                 Frame::Backpressure(queue, report) => self.hear(peer, queue, report),
@@ -308,7 +310,12 @@ impl Mail {
 
     /// The calls whose waiting messages have filled each of the rooms.
     pub fn culprits(&self) -> [Culprits; 2] {
-        self.backlog.culprits()
+        BACKLOG_BYTES_MAX.map(|room| self.backlog.culprits(room))
+    }
+
+    /// Those whose messages have reached the [ceiling](crate::admission::ceilings).
+    pub fn culprits_at_ceiling(&self) -> Culprits {
+        self.backlog.culprits(BACKLOG_CEILING_BYTES)
     }
 
     /// Readies the run queue for about so many messages.

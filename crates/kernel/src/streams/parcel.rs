@@ -4,7 +4,7 @@ use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::backpressure::{Queue, Report};
-use crate::admission::limits::Limits;
+use crate::admission::limits::{Culprits, Limits};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
 use crate::messages::message::Message;
@@ -36,6 +36,8 @@ pub(crate) enum Frame {
     Taken(Box<Progress>),
     /// It says nothing. Its acknowledgement shows that the receiver is up.
     Ping,
+    /// The calls whose messages are at the sender's [ceiling](crate::admission::ceilings), from now on.
+    Ceiling(Box<Culprits>),
 }
 
 impl Frame {

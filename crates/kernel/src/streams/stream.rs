@@ -357,7 +357,7 @@ impl Streams {
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
             Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) => return true,
-            Frame::Backpressure(..) | Frame::Ping => return true,
+            Frame::Backpressure(..) | Frame::Ping | Frame::Ceiling(_) => return true,
             Frame::Taken(progress) => return progress.taken.len() == self.streams.kernels(),
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,

@@ -136,7 +136,18 @@ fn the_messages_that_requests_send_at_a_reply_are_bounded() {
 
 #[test]
 fn a_timer_ends_a_flood_that_goes_on_until_it_runs() {
+    end_a_flood_by_a_timer(cluster(1));
+}
+
+#[test]
+fn a_timer_ends_its_flood_although_a_message_waits_for_a_paused_actor() {
     let mut cluster = cluster(1);
+    cluster.tell("writer", &[After(DAY_MS, vec![Send("paused".into(), vec![])])]);
+    cluster.pull("puppet/paused", Command::Pause);
+    end_a_flood_by_a_timer(cluster);
+}
+
+fn end_a_flood_by_a_timer(mut cluster: Cluster) {
     let script = [Call("clock".into(), vec![Sleep(DAY_MS)]), Circle(MB)];
     let tickets: Vec<_> = (0..560).map(|_| cluster.begin("looper", &script)).collect();
     cluster.tell("looper", &[After(2 * DAY_MS, vec![Add(1), Send("other".into(), vec![])])]);
@@ -173,6 +184,69 @@ fn a_timer_waits_for_a_paused_actor_that_it_reaches_through_another() {
     cluster.drain();
     cluster.pass_time(DAY_MS);
     assert_eq!(cluster.count(&sink), 1);
+}
+
+/// 760 sleepers on kernel 0 each send a megabyte by way of an actor on each of these kernels, of which the last is paused.
+/// Returns their requests and that actor, once all have woken.
+fn relay_to_a_paused_actor(cluster: &mut Cluster, kernels: &[usize]) -> (Vec<Ticket>, String) {
+    let way = Vec::from_iter(kernels.iter().map(|it| cluster.id_on(*it, "puppet", "relay")));
+    let begin = |it: u64| {
+        let source = cluster.id_on(0, "puppet", &format!("p{it}-"));
+        cluster.begin(&source, &[Sleep(DAY_MS + 50 * it), Relay(way.clone(), MB)])
+    };
+    let tickets: Vec<_> = (0..760).map(begin).collect();
+    cluster.drain();
+    let sink = format!("puppet/{}", way.last().unwrap());
+    cluster.pull(&sink, Command::Pause);
+    cluster.time.0 += DAY_MS - 20_000;
+    (0..1300).for_each(|_| cluster.pass_time(50));
+    let sent = tickets.len() - count_open(cluster, &tickets);
+    assert!((650..720).contains(&sent), "{sent} messages of a megabyte wait");
+    (tickets, sink)
+}
+
+#[test]
+fn senders_wait_for_a_paused_actor_at_the_end_of_a_chain_and_nobody_else_does() {
+    let mut cluster = cluster(4);
+    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "other"));
+    cluster.tell(&near, &[After(2 * DAY_MS, vec![Send(far.clone(), vec![Add(1)])])]);
+    let wait = Call(near.clone(), vec![Sleep(2 * DAY_MS)]);
+    let at_a_reply = cluster.begin(&near, &[wait, LargeSend(far.clone(), MB)]);
+    let (tickets, sink) = relay_to_a_paused_actor(&mut cluster, &[1, 2, 3]);
+
+    // The messages wait in this kernel's outbox, and are still there when it is back.
+    cluster.network.cut_off = Some(KernelId(2));
+    for _ in 0..2 {
+        let request = cluster.begin(&near, &[Sleep(1)]);
+        cluster.run_until(|cluster| !cluster.fate(request).is_open());
+        assert!(cluster.fate(request).is_overloaded());
+        cluster.time.0 += DAY_MS / 2;
+    }
+    cluster.run_until(|cluster| !cluster.fate(at_a_reply).is_open());
+    cluster.network.cut_off = None;
+    assert_eq!(cluster.count(&far), 0, "a small timer may add to them too");
+    assert!(format!("{:?}", cluster.fate(at_a_reply)).contains("far too many messages"));
+    let script = encode(&[Sleep(1), LargeSend(far.clone(), MB)].as_slice());
+    let request = cluster.request(&format!("puppet/{near}"), "perform", script);
+    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+
+    cluster.pull(&sink, Command::Resume);
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    tickets.into_iter().for_each(|ticket| _ = cluster.fate(ticket).bytes());
+    assert_eq!(cluster.count(&far), 1);
+    cluster.assert_no_incidents();
+}
+
+#[test]
+fn a_ceiling_ends_when_the_kernel_that_told_of_it_has_lost_those_batches() {
+    let mut cluster = cluster(3);
+    let before = cluster.members[1].log.len();
+    let (tickets, _) = relay_to_a_paused_actor(&mut cluster, &[0, 1, 2]);
+    cluster.lose(1, before);
+    cluster.drain();
+    cluster.pass_time(DAY_MS);
+    assert_eq!(count_open(&cluster, &tickets), 0);
 }
 
 /// This is what is left of the known issue K62, so the last assertion is expected to fail.

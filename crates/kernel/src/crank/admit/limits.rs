@@ -2,7 +2,7 @@
 
 use crank_abi::VatId;
 
-use crate::admission::limits::Limits;
+use crate::admission::limits::{Culprits, Limits};
 use crate::api::origin::{Account, Origin};
 use crate::state::State;
 use crate::streams::parcel::Frame;
@@ -22,6 +22,14 @@ impl State {
                 self.mail.streams.send(peer, Frame::Limits(Box::new(self.limits.own().clone())));
             }
         }
+        if self.head.rules().is_ok_and(|rules| rules.bounds_relayed_messages) {
+            let culprits = self.mail.culprits_at_ceiling();
+            if self.ceilings.note(self.id, &culprits) {
+                for peer in self.peers() {
+                    self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
+                }
+            }
+        }
     }
 
     /// Forgets a peer's limits and tells it ours, since batches are lost in which either may have been told.
@@ -30,10 +38,19 @@ impl State {
         if *self.limits.own() != Limits::default() {
             self.mail.streams.send(peer, Frame::Limits(Box::new(self.limits.own().clone())));
         }
+        self.ceilings.note(peer, &Culprits::default());
+        if let Some(culprits) = self.ceilings.of(self.id) {
+            self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
+        }
     }
 
     /// Why a new request that would leave work behind must be refused, if calls like it have left too many messages.
     pub fn refusal_for_messages(&mut self, origin: Origin) -> Option<Problem> {
+        // This does not lapse, or the request would be admitted only to be stopped halfway.
+        if self.ceilings.stop(origin.account) {
+            let detail = "far too many messages of requests like this one wait; try again shortly";
+            return Some(Problem::new(Code::Overloaded, detail));
+        }
         let heeds = |kernel| self.heeds(kernel);
         let blame = || {
             let teller = self.mail.backpressure.blamers(origin.trail?).find(|&it| heeds(it))?;
@@ -64,13 +81,16 @@ impl State {
         self.limits.stop_letters(self.id, account).any(|kernel| self.heeds(kernel))
     }
 
-    /// Whether it should wait before it sends to these vats. A peer's word holds only for that peer's vats, since it may have died.
+    /// Whether it should wait before it sends to these vats. Below its ceiling, a peer's word holds only for that peer's vats.
     pub fn is_stopped_for_backlog(
         &self,
         account: Account,
         mut receivers: impl Iterator<Item = VatId>,
     ) -> bool {
-        receivers.any(|vat| self.limits.stop_messages(account, self.mail.slots.owner(vat)))
+        receivers.any(|vat| {
+            self.ceilings.stop(account)
+                || self.limits.stop_messages(account, self.mail.slots.owner(vat))
+        })
     }
 
     /// The same, by the word of their kernels alone.

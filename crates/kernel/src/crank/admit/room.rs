@@ -58,6 +58,7 @@ impl Crank<'_> {
             || self.is_restrained()
             || !self.state.holds_little(0)
             || (self.state.limits.stop_any_messages() && self.state.bounds_all_growth())
+            || self.state.ceilings.stop_any()
     }
 
     /// Why a run that has ended well, and leaves its task so, cannot be kept.
@@ -113,11 +114,13 @@ impl Crank<'_> {
 
     /// Messages that are being delivered may go round until this very crank ends that, so it does not wait if it sends little.
     /// A peer's word is never passed, since this kernel cannot see whether the messages there are being delivered.
+    /// Nor is a ceiling, since they may be delivered more slowly than such cranks add to them.
     fn may_pass_flood(&self, task: &Task) -> bool {
         self.state.head.rules().is_ok_and(|rules| rules.rings_beside_floods)
             && self.added_message_bytes(task) <= SMALL_STEP_BYTES
+            && !self.state.ceilings.stop(task.origin.account)
             && !self.state.is_stopped_by_peer(task.origin.account, self.receivers(task))
-            && self.state.mail.is_flowing_to(self.receivers(task))
+            && self.state.mail.is_flowing_to(task.origin.account, self.receivers(task))
     }
 
     /// A crank that adds much to such messages is not kept even if it cannot wait.

@@ -4,7 +4,7 @@ use crank_abi::VatId;
 
 use super::Mail;
 use crate::admission::backpressure::{Queue, Report};
-use crate::api::origin::Trail;
+use crate::api::origin::{Account, Trail};
 use crate::api::rules::SILENT_CREDITS_MIN;
 use crate::streams::parcel::Frame;
 use crate::{KernelId, Time};
@@ -75,16 +75,23 @@ impl Mail {
         queues.into_iter().any(|queue| self.backpressure.has_heard(self.slots.owner(by), queue))
     }
 
-    /// Whether nothing waits for a vat that is paused or parked, little waits to leave this kernel, and none of that is for these.
-    pub fn is_flowing_to(&self, mut receivers: impl Iterator<Item = VatId>) -> bool {
+    /// Whether most messages of such calls wait for vats that are neither paused nor parked, little waits to leave this kernel,
+    /// and none of that is for these receivers.
+    pub fn is_flowing_to(
+        &self,
+        account: Account,
+        mut receivers: impl Iterator<Item = VatId>,
+    ) -> bool {
         let waits_for =
             |vat| self.outboxes.get(&self.slots.owner(vat)).is_some_and(|it| it.backlog(vat) > 0);
         let is_stuck = |peer| {
-            self.outboxes.get(&peer).is_some_and(|it| {
-                it.suspended().next().is_some() || it.spread_backlog() >= self.silent_credits()
-            })
+            self.outboxes.get(&peer).is_some_and(|it| it.spread_backlog() >= self.silent_credits())
         };
-        self.run_queue.suspended().all(|vat| self.run_queue.backlog(vat) == 0)
+        // A weight is a message's KiB, rounded up. All that stands still is taken to be of these calls.
+        let queues = self.outboxes.values().chain([&self.run_queue]);
+        let standing_kib: u64 =
+            queues.flat_map(|it| it.suspended().map(|vat| it.backlog(vat))).sum();
+        standing_kib * 1024 <= self.backlog.bytes_of_calls(account) / 2
             && !(0..self.slots.kernels).map(KernelId).any(is_stuck)
             && !receivers.any(waits_for)
     }

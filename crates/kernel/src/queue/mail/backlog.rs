@@ -53,19 +53,27 @@ impl Backlog {
         }
     }
 
-    /// The calls that have filled each of the rooms.
-    pub fn culprits(&self) -> [Culprits; 2] {
-        BACKLOG_BYTES_MAX.map(|room| {
-            let Some(accounts) = self.accounts.as_ref().filter(|_| self.bytes > room / 2) else {
-                return Culprits::default();
-            };
-            let heavy = accounts.targets.iter().filter(|it| *it.1 > TARGET_BACKLOG_BYTES);
-            let has_filled = |target: &Account| accounts.usage.held(*target).has_filled(room);
-            Culprits {
-                methods: accounts.spread.calls_that_fill(room),
-                targets: heavy.map(|(target, _)| *target).filter(has_filled).collect(),
-            }
-        })
+    /// The calls that have filled a room.
+    pub fn culprits(&self, room: u64) -> Culprits {
+        let Some(accounts) = self.accounts_near(room) else {
+            return Culprits::default();
+        };
+        let heavy = accounts.targets.iter().filter(|it| *it.1 > TARGET_BACKLOG_BYTES);
+        let has_filled = |target: &Account| accounts.usage.held(*target).has_filled(room);
+        Culprits {
+            methods: accounts.spread.calls_that_fill(room),
+            targets: heavy.map(|(target, _)| *target).filter(has_filled).collect(),
+        }
+    }
+
+    /// What waits of one principal's calls of one method, or 0 if nobody is near a limit.
+    pub fn bytes_of_calls(&self, account: Account) -> u64 {
+        self.accounts_near(BACKLOG_BYTES_MAX[0]).map_or(0, |it| it.usage.held(account).method.bytes)
+    }
+
+    /// Nobody has filled a room that is half empty.
+    fn accounts_near(&self, room: u64) -> Option<&Accounts> {
+        self.accounts.as_deref().filter(|_| self.bytes > room / 2)
     }
 
     /// All of it that can decide a result.

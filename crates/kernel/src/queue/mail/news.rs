@@ -1,7 +1,7 @@
 //! What a packet says beside its messages.
 
 use crate::Release;
-use crate::admission::limits::Limits;
+use crate::admission::limits::{Culprits, Limits};
 use crate::messages::message::Message;
 use crate::streams::loss::{Loss, Roll};
 
@@ -14,5 +14,6 @@ pub(crate) struct News {
     /// The packet's own messages, with their numbers, if they were asked for.
     pub messages: Vec<(u64, Message)>,
     pub limits: Option<Limits>,
+    pub ceiling: Option<Culprits>,
     pub releases: Vec<(String, Release)>,
 }

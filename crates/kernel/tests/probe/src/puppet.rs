@@ -121,6 +121,8 @@ pub enum Step {
     Circle(usize),
     /// The same, but to and fro between it and another puppet.
     Volley(String, usize),
+    /// Send a message of about so many bytes to the first of these puppets, which passes it on to the next.
+    Relay(Vec<String>, usize),
     /// Set a timer for a method that only gossips may call.
     Remind,
     /// In one step whose undo adds 100: write or remove these rows, and note the attempt in row 99 if so asked.
@@ -331,6 +333,13 @@ impl Puppet {
                     let back = Step::Volley(ctx.id().to_string(), bytes);
                     let load = Step::Put(0, "x".repeat(bytes));
                     ctx.actor::<Puppet>(&id).perform(vec![back, load, Step::Remove(0)]).send();
+                }
+            }
+            Step::Relay(way, bytes) => {
+                if let [next, rest @ ..] = &way[..] {
+                    let (on, load) =
+                        (Step::Relay(rest.into(), bytes), Step::Put(0, "x".repeat(bytes)));
+                    ctx.actor::<Puppet>(next).perform(vec![on, load, Step::Remove(0)]).send();
                 }
             }
             Step::Remind => _ = ctx.after(Duration::from_millis(1), |me| me.lower()),
