@@ -8,7 +8,7 @@
 - **The fix.** Under rules 3 each kernel has a *ceiling* (`kernel/src/admission/ceilings.rs`): 640 MiB for a principal that is alone, where the stop is at 512. It tells all its peers whose messages have reached it.
   On every kernel those calls are then refused, their timers and sleeps wait if they send anything anywhere, and their other cranks fail if they add over 4 KiB. Deliveries, short replies and undos go on, so what waits can drain.
 - **The tests.** Without the fix, `kernel/backlogs::senders_wait_for_a_paused_actor_at_the_end_of_a_chain_and_nobody_else_does` found all 760 messages of a megabyte waiting.
-  `a_ceiling_ends_when_the_kernel_that_told_of_it_has_lost_those_batches` came with the fix.
+  `a_ceiling_ends_when_the_kernel_that_told_of_it_has_lost_those_batches` came with the fix. On a real node of four kernels, 400 timers of 3.5 KB stopped at 189,000 messages and 1,151 MiB of memory, and went on after the resume. Without the fix they had not slowed at 1,581 MiB.
 - **The cost.** If a kernel goes down at its ceiling, that principal's calls of that method stay stopped everywhere until it is back or has been vouched for. No timer that sends can end a flood of its own method which is above the ceiling.
   Format and protocol: a new kind of frame and a new section of the checkpoint, both used only at a ceiling.
 
