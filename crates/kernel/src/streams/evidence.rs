@@ -70,7 +70,7 @@ impl Sign {
     /// Asks a census for the calls themselves, and is no hash either.
     pub const CALLS: Self = Self(u64::MAX - 1);
 
-    fn of(value: &impl Serialize) -> Self {
+    pub fn of(value: &impl Serialize) -> Self {
         Self(xxh3_64(encode(&mut Vec::new(), value)) >> 8)
     }
 

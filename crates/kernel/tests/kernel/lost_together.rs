@@ -259,6 +259,15 @@ fn nor_does_that_of_a_call_whose_answer_may_be_untrue() {
 
 #[test]
 fn nor_does_one_exact_repair_of_each_call_that_is_gone() {
+    repair_each_call_that_is_gone([0, 1]);
+}
+
+#[test]
+fn nor_if_the_callee_is_mended_first() {
+    repair_each_call_that_is_gone([1, 0]);
+}
+
+fn repair_each_call_that_is_gone(kernels: [usize; 2]) {
     let mut scene = Scene::new(Calm, 0);
     let [_, b, c] = scene.ids.clone();
     scene.begin(0, 1);
@@ -270,7 +279,7 @@ fn nor_does_one_exact_repair_of_each_call_that_is_gone() {
     (0..2).for_each(|kernel| scene.cluster.lose(kernel, survives[kernel]));
     scene.cluster.drain();
     scene.open(0);
-    for kernel in 0..2 {
+    for kernel in kernels {
         let mut gone = scene.cluster.incidents(kernel);
         gone.retain(|it| it.invocation.is_some() && it.failure.message.contains("did is gone"));
         assert!(!gone.is_empty());
