@@ -1,6 +1,6 @@
 # A vouch stalled a trade that had only been waiting
 
-Reproduction: none with real nodes. The test below shows it.
+**Fixed in part.** What is [still open](#still-open) is K31. It has no reproduction with real nodes, but the tests below show it.
 
 Found by an independent check of [undo-overtakes-slow-message](undo-overtakes-slow-message.md).
 
