@@ -30,12 +30,11 @@ impl Nemesis {
             self.faults.contains(&Fault::ClockJump) || self.faults.contains(&Fault::Hibernation);
         let has_run = world.judge.frontier(kernel).0 > 0;
         if !has_run
-            || !self.wounds.can_bear(kernel, &group, None)
             || (group.len() == 1 && spoils_clocks)
+            || !self.wounds.try_place(world, kernel, group)
         {
             return;
         }
-        world.place(kernel, group);
         let lag = self.chance.pick(&[1, 1, 10, 100]) * world.shape.timing.heartbeat;
         for node in world.shape.node_ids() {
             if !self.chance.one_in(5) {
@@ -90,8 +89,7 @@ impl Nemesis {
             let spare = self.chance.shuffled(world.shape.node_ids().filter(is_spare));
             let Some((seat, node)) = choose(&group, &victims, &spare) else { continue };
             group[seat] = node;
-            if self.wounds.can_bear(kernel, &group, None) {
-                world.place(kernel, group);
+            if self.wounds.try_place(world, kernel, group) {
                 world.probes.reach(probe);
                 has_changed = true;
             }

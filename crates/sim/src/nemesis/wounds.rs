@@ -35,6 +35,19 @@ impl Wounds {
         whole.count() > group.len() / 2
     }
 
+    /// Wants a kernel on a group, if a majority of that is whole. A node that has two machines is not, though
+    /// it had no replica to wound when the second came.
+    pub fn try_place(&mut self, world: &mut World, kernel: KernelId, group: Vec<NodeId>) -> bool {
+        let (doubles, others): (Vec<NodeId>, Vec<_>) =
+            group.iter().partition(|&&node| world.has_double(node));
+        if others.iter().filter(|&&node| !self.has(kernel, node)).count() <= group.len() / 2 {
+            return false;
+        }
+        doubles.into_iter().for_each(|node| self.wound(world, kernel, node));
+        world.place(kernel, group);
+        true
+    }
+
     pub fn has(&self, kernel: KernelId, node: NodeId) -> bool {
         self.0.contains_key(&(kernel, node))
     }
