@@ -62,6 +62,8 @@ pub enum Order {
         members: Vec<NodeId>,
         /// Nodes that have left, and so will archive nothing that they do not have yet.
         former: Vec<NodeId>,
+        /// Whether this replica is a member. If not, nobody tells it where its group has moved since.
+        is_member: bool,
     },
     /// The replica has left its group: give up any load, and delete every checkpoint and all history.
     Erase,
@@ -173,7 +175,7 @@ impl std::fmt::Debug for Order {
             Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
             Self::Stored { through, .. } => write!(formatter, "Stored({through})"),
             Self::Peer(node, bytes) => write!(formatter, "Peer({node}, {} bytes)", bytes.len()),
-            Self::Peers { members, former } => {
+            Self::Peers { members, former, .. } => {
                 write!(formatter, "Peers({:?})", [&members[..], former].concat())
             }
             Self::Erase => write!(formatter, "Erase"),

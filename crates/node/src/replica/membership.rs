@@ -89,17 +89,18 @@ impl Replica {
             self.undismissed.keys().filter(|it| !(is_awaited && self.members.former.contains(it)));
         let former =
             awaited.chain(earlier).filter(|&&it| !self.members.contains(it) && it != cx.config.me);
-        let is_told = |(members, told): &(Vec<_>, Vec<_>)| {
-            *members == self.peers && told.iter().eq(former.clone())
+        let is_member = self.members.contains(cx.config.me);
+        let is_told = |(members, told, was_member): &(Vec<_>, Vec<_>, _)| {
+            *members == self.peers && is_member == *was_member && told.iter().eq(former.clone())
         };
         if !self.donors.as_ref().is_some_and(is_told) && self.members.is_known() {
             let (members, former) = (self.peers.clone(), former.copied().collect::<Vec<_>>());
             // Its archive will now read the whole history, but may be too busy to say so before a node is removed.
-            if members.is_empty() && self.donors.as_ref().is_some_and(|(it, _)| !it.is_empty()) {
+            if members.is_empty() && self.donors.as_ref().is_some_and(|(it, ..)| !it.is_empty()) {
                 self.keeper.checked = Some(BatchIndex(0));
             }
-            self.donors = Some((members.clone(), former.clone()));
-            self.order(cx, Order::Peers { members, former });
+            self.donors = Some((members.clone(), former.clone(), is_member));
+            self.order(cx, Order::Peers { members, former, is_member });
         }
     }
 

@@ -91,8 +91,8 @@ pub struct Replica {
     /// The last members that the log names, and those of them that are not this one.
     members: Arc<Members>,
     peers: Vec<NodeId>,
-    /// Whom the archive was last told to fetch from.
-    donors: Option<(Vec<NodeId>, Vec<NodeId>)>,
+    /// Whom the archive was last told to fetch from, and whether this replica was a member then.
+    donors: Option<(Vec<NodeId>, Vec<NodeId>, bool)>,
     /// When each former member last asked this leader for a dismissal, in vain.
     undismissed: BTreeMap<NodeId, Instant>,
     /// Since when it has served without all that the former members had.

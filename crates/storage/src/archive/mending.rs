@@ -245,6 +245,7 @@ impl Archive {
                 let end = self.kept.checkpoint.batch.next();
                 let after = self.mending.beyond.into_iter().chain(ours).fold(end, Ord::min);
                 if (matches!(step, Step::Failed { all_denied: true }) || self.mending.is_known_lost)
+                    && self.is_member
                     && after > gap
                     && self.mending.lost.insert(gap, after).is_none()
                 {
@@ -319,7 +320,7 @@ impl Archive {
         let gap = self.history.first_missing(self.mending.next_batch);
         let segment = (gap <= self.kept.checkpoint.batch).then_some(File::Segment(gap));
         if self.peers.is_empty() {
-            if self.knows_peers
+            if self.is_member
                 && segment.is_some()
                 && self.mending.lost.insert(gap, gap.next()).is_none()
             {

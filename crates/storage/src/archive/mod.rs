@@ -115,6 +115,8 @@ pub struct Archive {
     former: Vec<NodeId>,
     /// Until it is told who they are, to have no peers does not mean that there are none.
     knows_peers: bool,
+    /// Only a member has asked every replica when it has asked its peers.
+    is_member: bool,
     shared: Option<Arc<dyn Store>>,
     /// Whether the node has no memory left for a copy of the kernel.
     is_memory_full: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -204,6 +206,7 @@ impl Archive {
             peers: Vec::new(),
             former: Vec::new(),
             knows_peers: false,
+            is_member: false,
             shared: None,
             is_memory_full: Arc::new(|| false),
             opened: false,
@@ -291,7 +294,10 @@ impl Archive {
             }
             Order::Stored { through, compared } => self.prune(through, &compared)?,
             Order::Peer(peer, bytes) => self.hear(peer, &bytes)?,
-            Order::Peers { members, former } => self.meet(members, former)?,
+            Order::Peers { members, former, is_member } => {
+                self.is_member = is_member;
+                self.meet(members, former)?
+            }
             Order::Erase => self.erase()?,
             Order::Tick if self.erasure == Some(Erasure::LacksRoom) => self.resume_erasure()?,
             Order::Tick => self.tick()?,
@@ -314,7 +320,7 @@ impl Archive {
         let old = std::mem::replace(self, blank);
         (self.peers, self.former, self.knows_peers) = (old.peers, old.former, old.knows_peers);
         (self.shared, self.attesting) = (old.shared, old.attesting);
-        self.is_memory_full = old.is_memory_full;
+        (self.is_member, self.is_memory_full) = (old.is_member, old.is_memory_full);
         (self.orders, self.handled) = (old.orders, old.handled);
         (self.halt, self.evidence) = (old.halt, old.evidence);
         self.checked = old.checked.and(Some(BatchIndex(0)));

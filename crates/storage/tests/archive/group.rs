@@ -206,7 +206,7 @@ impl Group {
     pub fn introduce(&mut self, who: usize) {
         let peers = (0..self.members.len()).filter(|&peer| peer != who);
         let members = peers.map(|peer| NodeId(peer as u64)).collect();
-        self.order(who, Order::Peers { members, former: Vec::new() });
+        self.order(who, Order::Peers { members, former: Vec::new(), is_member: true });
     }
 
     pub fn order(&mut self, who: usize, order: Order) {

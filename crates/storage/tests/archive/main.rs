@@ -209,6 +209,23 @@ fn a_gap_is_waited_for_until_every_peer_has_said_that_it_has_it_too() {
 }
 
 #[test]
+fn a_replica_that_has_left_its_group_gives_no_gap_up() {
+    for is_member in [true, false] {
+        let mut group = two_ahead(40);
+        let segment = &group.files(0, "history")[2];
+        for who in 0..2 {
+            group.members[who].disk.memory.files().remove(segment);
+            group.boot(who);
+            group.order(who, Order::Load { at_least: BatchIndex(40) });
+        }
+        let members = vec![crank_node::NodeId(1)];
+        group.order(0, Order::Peers { members, former: Vec::new(), is_member });
+        group.deliver(usize::MAX);
+        assert_eq!(group.remarked(0, "history_lost"), is_member);
+    }
+}
+
+#[test]
 fn a_gap_is_not_given_up_before_the_peers_are_known() {
     let mut group = two_ahead(40);
     let segment = &group.files(0, "history")[2];

@@ -32,7 +32,7 @@ fn a_replica_that_is_left_alone_checks_its_history_though_its_archive_panics_as_
 
     group.boot(0);
     group.members[0].is_checking = true;
-    let alone = Order::Peers { members: Vec::new(), former: vec![NodeId(1)] };
+    let alone = Order::Peers { members: Vec::new(), former: vec![NodeId(1)], is_member: true };
     panic_at(&mut group, "checkpoint", alone);
     group.order(0, Order::Load { at_least: BatchIndex(40) });
     group.until(|group| group.members[0].history == 40 && !group.members[0].is_checking);

@@ -38,7 +38,7 @@ fn a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole() {
         group.order(0, Order::Tick);
         let name = group.files(0, "history").remove(7);
         group.members[0].disk.flip(&name);
-        let alone = |former| Order::Peers { members: Vec::new(), former };
+        let alone = |former| Order::Peers { members: Vec::new(), former, is_member: true };
         group.order(0, alone(vec![NodeId(1)]));
         if restarts {
             group.boot(0);
@@ -47,7 +47,10 @@ fn a_replica_that_is_left_alone_reads_its_history_before_it_calls_it_whole() {
             group.order(0, alone(vec![NodeId(1)]));
         }
         if grows {
-            group.order(0, Order::Peers { members: vec![NodeId(2)], former: vec![NodeId(1)] });
+            group.order(
+                0,
+                Order::Peers { members: vec![NodeId(2)], former: vec![NodeId(1)], is_member: true },
+            );
             assert!(group.members[0].is_checking, "the newcomer has no copy yet");
             group.order(0, alone(vec![NodeId(1)]));
         }
@@ -71,7 +74,7 @@ fn a_check_outlasts_a_panic_in_the_order_that_begins_it() {
 
     group.members[0].is_checking = true;
     let archive = group.members[0].archive.as_mut().unwrap();
-    let alone = Order::Peers { members: Vec::new(), former: vec![NodeId(1)] };
+    let alone = Order::Peers { members: Vec::new(), former: vec![NodeId(1)], is_member: true };
     assert!(catch_unwind(AssertUnwindSafe(|| archive.handle(alone))).is_err());
     archive.restart();
     group.order(0, Order::Load { at_least: BatchIndex(40) });
