@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::index::text;
 
 /// Whose word counts, and how many it takes.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Keyring {
     /// How many replicas a kernel has, at least. A history names its own members, so without this one
     /// stolen key could sign for a group of one.
@@ -22,6 +22,18 @@ pub struct Keyring {
     /// Every group that the auditor has seen hold a kernel.
     #[serde(default)]
     pub groups: BTreeSet<Holders>,
+    /// The keys whose nodes the auditor has since seen with another, as after a restore or on a new disk.
+    #[serde(default)]
+    pub replaced: BTreeSet<ReplacedKey>,
+}
+
+/// A key that its node no longer has.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplacedKey {
+    #[serde(flatten)]
+    key: NodeKey,
+    /// When the auditor saw its successor. It cannot sign for an export that is as late as this.
+    until_ms: u64,
 }
 
 /// The nodes that held a kernel.
@@ -56,6 +68,23 @@ impl Keyring {
         let end = |it: Holders| Holders { until_ms: it.until_ms.or(Some(now.0)), ..it };
         self.groups = self.groups.difference(&present).cloned().map(end).collect();
         self.groups.extend(present);
+    }
+
+    /// Notes the key that a node has now. Those that it had before can sign only for earlier exports.
+    pub fn note_key(&mut self, present: NodeKey, now: Time) {
+        self.replaced.retain(|it| it.key != present);
+        for &key in self.keys.iter().filter(|&&it| it.node == present.node && it != present) {
+            if self.replaced.iter().all(|it| it.key != key) {
+                self.replaced.insert(ReplacedKey { key, until_ms: now.0 });
+            }
+        }
+        self.keys.insert(present);
+    }
+
+    /// When the key of a signature was seen to be replaced, if it was.
+    pub(crate) fn replaced_at(&self, signature: &Signature) -> Option<Time> {
+        let key = NodeKey { node: signature.node, key: signature.key };
+        self.replaced.iter().find(|it| it.key == key).map(|it| Time(it.until_ms))
     }
 
     /// Where a kernel's succession begins.

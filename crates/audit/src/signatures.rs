@@ -95,15 +95,15 @@ impl Export {
 
         let (digest, cut) = (summary.digest, self.index.cut.0);
         let settings = Statement::hash_of_settings(self.settings());
-        let endorsed = listing.endorsements.iter().filter(|it| {
-            keyring.knows(&it.signature)
-                && it.signature.is_for(&Statement::Cut {
-                    kernel,
-                    digest,
-                    settings,
-                    cut,
-                    as_of: it.as_of,
-                })
+        let mut known = Vec::new();
+        for endorsement in listing.endorsements.iter().filter(|it| keyring.knows(&it.signature)) {
+            match keyring.replaced_at(&endorsement.signature) {
+                Some(time) if endorsement.as_of.max(self.latest_time(kernel)?) >= time => {}
+                _ => known.push(endorsement),
+            }
+        }
+        let endorsed = known.iter().filter(|it| {
+            it.signature.is_for(&Statement::Cut { kernel, digest, settings, cut, as_of: it.as_of })
         });
         let endorsed = Vec::from_iter(endorsed.map(|it| (it.signature.node, it.as_of)));
         let as_of = endorsed.iter().map(|&(_, time)| time).min().unwrap_or_default();
@@ -120,8 +120,7 @@ impl Export {
         let are_successors =
             version > Some(summary.members.epoch) && signers.len() > keyring.replicas / 2;
         if !are_successors && !keyring.is_majority(&signers, &summary.members) {
-            let known = listing.endorsements.iter().filter(|it| keyring.knows(&it.signature));
-            let error = match known.count() > signers.len() {
+            let error = match known.len() > signers.len() {
                 true => {
                     "its end or its settings are not what was signed: it was changed or cut off"
                         .into()

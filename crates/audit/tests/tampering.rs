@@ -150,7 +150,7 @@ fn holders(nodes: &[u64], version: u64) -> BTreeSet<Holders> {
 
 fn keyring(trusted: &[u64], groups: BTreeSet<Holders>) -> Keyring {
     let keys = trusted.iter().map(|&node| NodeKey { node: NodeId(node), key: signer(node).key() });
-    Keyring { replicas: 3, keys: keys.collect(), groups }
+    Keyring { replicas: 3, keys: keys.collect(), groups, ..Keyring::default() }
 }
 
 fn verify(store: &MemoryStore, trusted: &[u64]) -> Vec<Result<Signed, Finding>> {
@@ -378,6 +378,22 @@ fn former_members_cannot_sign_for_later_batches_by_backdating_the_end() {
     assert!(passes(&store, &keyring));
     keyring.note(holders(&[1, 4, 5], 9), Time(NOW.0 + 1));
     assert!(!passes(&store, &keyring));
+}
+
+#[test]
+fn replaced_keys_sign_only_for_batches_and_an_end_from_before_the_auditor_saw_their_successors() {
+    let mut logs = HONEST.clone();
+    logs[1].last_mut().unwrap().time = Time(NOW.0 + 9);
+    let (honest, backdated) = (honest(), Nodes::run(&logs, &[2, 3]).export());
+    let replaced_at = |time| {
+        let mut keyring = keyring(&[1, 2, 3, 4], &holders(&[1, 2, 3], 0) | &holders(&[2, 3, 4], 0));
+        for node in 1..=4 {
+            keyring.note_key(NodeKey { node: NodeId(node), key: signer(node + 10).key() }, time);
+        }
+        [&honest, &backdated].map(|store| passes(store, &keyring))
+    };
+    let verdicts = [0, 1, 10].map(|later_ms| replaced_at(Time(NOW.0 + later_ms)));
+    assert_eq!(verdicts, [[false, false], [true, false], [true, true]]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod tables;
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use crank_kernel::{Batch, BatchIndex, CutEnd, Hash, Kernel, KernelId, Time};
+use crank_kernel::{Batch, BatchIndex, Command, CutEnd, Hash, Input, Kernel, KernelId, Time};
 use serde::{Deserialize, Serialize};
 
 pub use self::reader::SnapshotReader;
@@ -33,6 +33,14 @@ pub struct SnapshotCut {
 struct SnapshotEnd {
     batch: BatchIndex,
     hash_start: String,
+}
+
+/// The time of a kernel's first batch after a snapshot.
+#[derive(Clone, Copy)]
+struct Next {
+    time: Time,
+    /// If so, the batch that took the snapshot was left behind, and this one is later.
+    follows_restore: bool,
 }
 
 impl SnapshotCut {
@@ -82,11 +90,13 @@ impl Auditor<'_> {
         reached: Time,
         signed: &[Signed],
     ) -> Result<(), AuditError> {
-        let next = |id| self.time_of(id, snapshot.batch(id).next());
+        let next = |id| self.time_after(id, snapshot.batch(id));
         let times = self.kernels(None).into_iter().map(next).collect::<Result<Vec<_>, _>>()?;
-        let least = times.iter().flatten().copied().fold(reached, Time::max);
+        let own = times.iter().flatten().filter(|it| !it.follows_restore);
+        let least = own.map(|it| it.time).fold(reached, Time::max);
         let by = |kernel| signed.get(kernel).map_or(Time(u64::MAX), |it: &Signed| it.next_by);
-        let bounds = times.iter().enumerate().map(|(kernel, time)| time.unwrap_or(by(kernel)));
+        let bounds =
+            times.iter().enumerate().map(|(kernel, next)| next.map_or(by(kernel), |it| it.time));
         let fits = (least..=bounds.fold(reached, Time::max)).contains(&snapshot.time_ms);
         if fits && snapshot.id.starts_with(&snapshot.id_start()) {
             return Ok(());
@@ -95,12 +105,27 @@ impl Auditor<'_> {
         Err(AuditError::Absent(words))
     }
 
-    fn time_of(&self, id: KernelId, batch: BatchIndex) -> Result<Option<Time>, Finding> {
+    /// A restored kernel's first batches are passed over, since they only repeat the time of the one before.
+    fn time_after(&self, id: KernelId, mut last: BatchIndex) -> Result<Option<Next>, Finding> {
+        let mut restored_at = None;
+        while let Some(Batch { time, inputs, .. }) = self.recorded(id, last.next())? {
+            if inputs.iter().any(|it| matches!(it, Input::Command(Command::Restored { .. }))) {
+                restored_at = Some(time);
+            }
+            if restored_at.is_none_or(|it| time > it) {
+                return Ok(Some(Next { time, follows_restore: restored_at.is_some() }));
+            }
+            last = last.next();
+        }
+        Ok(None)
+    }
+
+    fn recorded(&self, id: KernelId, batch: BatchIndex) -> Result<Option<Batch>, Finding> {
         let Some(span) = self.history.outline(id)?.span(batch) else { return Ok(None) };
         let batches = self.history.segment(id, span)?.batches();
         let batches = batches.map_err(|it| Finding::in_file(id, batch, &span.name(), it))?;
         let recorded = batches.iter().find(|it| it.index == batch);
-        Ok(recorded.and_then(|it| Batch::decode(&it.batch).ok()).map(|it| it.time))
+        Ok(recorded.and_then(|it| Batch::decode(&it.batch).ok()))
     }
 
     fn kernel_at(&self, snapshot: &SnapshotCut, id: KernelId) -> Result<Kernel, AuditError> {

@@ -71,10 +71,12 @@ impl Keys {
             cluster.kernels.iter().map(|kernel| kernel.replicas.len()).min().unwrap_or(1);
         let mut keyring = match self.file.exists() {
             true => read_keyring(&self.file)?,
-            false => Keyring { replicas, keys: Default::default(), groups: Default::default() },
+            false => Keyring { replicas, ..Keyring::default() },
         };
+        keyring.replicas = keyring.replicas.min(replicas);
         let present = cluster.kernels.iter().flat_map(|kernel| holders(kernel, cluster.version));
-        keyring.note(present.collect(), Time(UNIX_EPOCH.elapsed()?.as_millis() as u64));
+        let now = Time(UNIX_EPOCH.elapsed()?.as_millis() as u64);
+        keyring.note(present.collect(), now);
         let (before, mut silent) = (keyring.keys.len(), Vec::new());
         let endpoints = self.remote.nodes(&cluster).await?;
         for node in &cluster.nodes {
@@ -85,7 +87,7 @@ impl Keys {
                 response.await.ok()?.ok()?.json::<NodeKey>().ok()
             };
             match key.await.filter(|key| key.node.0 == node.id) {
-                Some(key) => drop(keyring.keys.insert(key)),
+                Some(key) => keyring.note_key(key, now),
                 None => silent.push(node.id),
             }
         }

@@ -292,3 +292,19 @@ fn kept_keys_outlast_a_write_that_fails() {
     assert!(String::from_utf8_lossy(&failed.stderr).contains("cannot write"), "{failed:?}");
     assert_eq!(crank(&cluster, &["history", "keys", &keys])["new"], 0);
 }
+
+#[test]
+fn kept_keys_follow_a_group_that_is_made_smaller() {
+    let mut cluster = setup(3, 1).without_app().start().unwrap();
+    let [keys, export] = ["keys.json", "export"].map(|it| path(&cluster, it));
+    crank(&cluster, &["history", "keys", &keys]);
+    crank(&cluster, &["replicas", "1", "--kernel", "0"]);
+    let is_alone = |cluster: &Cluster| {
+        let status = crank(cluster, &["status"]);
+        (status["kernels"][0]["replicas"].as_array()?.len() == 1).then_some(())
+    };
+    cluster.wait_for("the others to leave", is_alone).unwrap();
+    crank(&cluster, &["history", "keys", &keys]);
+    crank(&cluster, &["history", "export", &export]);
+    passes(&cluster, &["replay", &export, "--keys", &keys]);
+}

@@ -263,3 +263,14 @@ fn the_first_close_after_a_restore_does_not_take_the_books_for_known() {
     body(&close(r#"{"close": true, "accept_difference": true}"#), 200);
     body(&close(r#"{"close": true}"#), 200);
 }
+
+#[test]
+fn a_close_passes_its_check_against_the_history_of_a_cluster_that_was_restored_to_it() {
+    let lone = || setup(1, 1).shape(1, 1, 1).flags(CALM);
+    let old = lone().start().unwrap();
+    let [monday, tuesday, history] = ["monday", "tuesday", "history"].map(|it| path(&old, it));
+    crank(&old, &["snapshot", &monday, "--close"]);
+    let new = lone().without_app().flags(["--restore", &monday]).start().unwrap();
+    crank(&new, &["snapshot", &tuesday, "--history", &history]);
+    passes(&new, &["snapshot", &monday, "--check", "--history", &history]);
+}
