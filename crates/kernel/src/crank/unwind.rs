@@ -172,7 +172,9 @@ impl Crank<'_> {
             && !undos.is_empty()
             && self.withholds_undos()
         {
-            task.undos.add_mark(&Mark::from_trailer(trailer).after_stall());
+            let mut mark = Mark::from_trailer(trailer);
+            mark.lose_all_undos();
+            task.undos.add_mark(&mark);
             task.undos.add_mark(&Mark::of_dropped(undos.iter()));
         }
     }

@@ -7,6 +7,7 @@ mod jug;
 mod ledger;
 mod purse;
 mod shop;
+mod till;
 mod vault;
 mod wallet;
 
@@ -18,7 +19,8 @@ pub use ledger::{End, Ledger, Op, Target};
 pub use purse::Label;
 use purse::Purse;
 use shop::Shop;
+use till::Till;
 use vault::Vault;
 use wallet::Wallet;
 
-crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug, Card, Debtor, Purse);
+crankworks::app!("bank": Ledger, Shop, Wallet, Gate, Vault, Jug, Card, Debtor, Purse, Till);
