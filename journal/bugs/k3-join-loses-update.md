@@ -22,3 +22,6 @@ A first fix took any write after a read and a wait for a lost update. An indepen
 - Futures are run side by side by the app's own code. Nothing then says which of them reads or writes, and one sound future that sets a field twice looks the same.
 
 `an_arm_that_looks_again_and_writes_the_older_value_conflicts` is expected to fail. Reads and writes beyond the bounds in those two files are not watched either, since a handler's memory is bounded.
+
+**What remains in TypeScript alone.** An arm that assigns to a member of a field, as in `this.lid.coins = old + 100`, still loses the other's update. To the SDK that looks like `+=`.
+Proxies told the two apart, and were removed because [they gave sound programs wrong data](ts-arm-removes-wrong-item.md). `an_arm_that_overwrites_a_member_of_a_field_conflicts` is expected to fail.

@@ -44,7 +44,7 @@ fn both_hold_in_typescript() {
     cluster.wait(first).bytes();
     assert_eq!(cluster.wait(second).failure().kind, FailureKind::Conflict);
 
-    for place in ["field", "lid", "row"] {
+    for place in ["field", "row"] {
         let fate = cluster.call(&format!("pot/{place}"), "addToEach", &[place; 2]);
         assert_eq!(fate.stall().kind, FailureKind::Conflict);
     }
@@ -78,6 +78,47 @@ fn an_arm_conflicts_only_if_it_overwrites_what_another_has_written() {
         cluster.call("jug/rows", "add_to_rows", &[1, 1]).stall().kind,
         FailureKind::Conflict
     );
+}
+
+fn with_project(name: &str) -> Cluster {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project(name)).unwrap();
+    cluster
+}
+
+#[test]
+fn javascript_does_the_same_in_an_arm_as_outside() {
+    let mut cluster = with_project("joins");
+    for operation in cluster.view::<Vec<String>>("payer/a", "operations", &()) {
+        let [outside, inside] = [false, true].map(|is_joined| {
+            let name = &format!("payer/{operation}-{is_joined}");
+            let fate = cluster.call(name, "perform", &(&operation, is_joined));
+            (fate.result::<Vec<String>>(), cluster.view::<String>(name, "stored", &()))
+        });
+        assert_eq!(inside, outside, "{operation}");
+    }
+}
+
+#[test]
+fn an_arm_that_assigns_a_field_conflicts_with_a_change_inside_it() {
+    let mut cluster = with_project("joins");
+    cluster.call("payer/a", "putBack", &"looks").bytes();
+    for rival in ["adds", "pops"] {
+        let fate = cluster.call(&format!("payer/{rival}"), "putBack", &rival);
+        assert_eq!(fate.stall().kind, FailureKind::Conflict);
+    }
+}
+
+#[test]
+fn many_arms_that_read_a_large_field_have_the_fuel() {
+    with_project("joins").call("payer/a", "sumInGroups", &30).bytes();
+}
+
+/// What remains of K3 in TypeScript alone.
+#[test]
+#[should_panic(expected = "expected `stalled`")]
+fn an_arm_that_overwrites_a_member_of_a_field_conflicts() {
+    with_project("probe").call("pot/a", "addToEach", &["lid"; 2]).stall();
 }
 
 /// What remains of K3.

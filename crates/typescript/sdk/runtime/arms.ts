@@ -2,7 +2,10 @@
 //
 // The kernel sees one task, whose own writes are no conflict. So the SDK has a rule of its own. An arm may not *overwrite* a place
 // that it has read, and that another arm has written since. To overwrite is to write without having looked since the last wait, as
-// `cash = old + 100` does and `cash += 100` does not. A place is a row, a field, or a member of a field.
+// `cash = old + 100` does and `cash += 100` does not. A place is a row or a field.
+//
+// A change inside a field's object writes that field, but never overwrites it. Only a proxy could tell `=` from `+=` there, and
+// an arm must have the object itself, or `indexOf` and `===` would go wrong.
 //
 // An arm has no name, so it is known by its waits. What is written while one of them lasts is another arm's doing.
 
@@ -33,8 +36,8 @@ class Arms {
   private readonly waiting = new Map<number, Stretch>();
   /** The count at each place's last write. */
   private readonly written = new Map<string, number>();
-  /** For each object that the running arm could write unseen, what notes its changes. */
-  private readonly lent = new Map<string, () => void>();
+  /** The objects that arms could change unseen in this crank, by field. `at` is the count that such a change gets. */
+  private readonly lent = new Map<string, { before: unknown[]; at: number }>();
 
   read(place: string): void {
     (this.reads ??= new Set()).add(place);
@@ -45,7 +48,7 @@ class Arms {
   }
 
   write(place: string): void {
-    if (this.openJoins > 0) this.checkOverwrite(place, place);
+    if (this.openJoins > 0) this.checkOverwrite(place);
     this.note(place);
   }
 
@@ -56,19 +59,15 @@ class Arms {
     else this.note(`${table}[${key}]`);
   }
 
-  /** A field's value, as the running arm is to have it. */
+  /** Notes that the running arm has a field's value in hand, and returns it. */
   lend(field: string, value: unknown): unknown {
     this.read(field);
-    if (this.openJoins === 0 || !isObject(value)) return value;
-    if (!this.lent.has(field)) {
-      const before = membersOf(field, value);
-      this.lent.set(field, () => membersOf(field, value).forEach((now, path) => Object.is(now, before.get(path)) || this.notePath(path)));
-    }
-    return this.guard(field, field, value);
+    // Any arm of this crank may make the change, so it counts as made before their next waits.
+    if (this.openJoins > 0 && isObject(value) && !this.lent.has(field)) this.lent.set(field, { before: contentsOf(value), at: ++this.writes });
+    return value;
   }
 
   beginWait(call: number): void {
-    this.endLoans();
     const { reads, earlier, writes } = this;
     if (reads === undefined && earlier === undefined) return;
     // Many calls that are made at once share what is kept.
@@ -103,51 +102,35 @@ class Arms {
     this.written.clear();
   }
 
-  private note(place: string): void {
-    if (this.written.size < WRITES_MAX || this.written.has(place)) this.written.set(place, ++this.writes);
-  }
-
-  private notePath(path: string): void {
-    for (let end = path.length; end > 0; end = path.lastIndexOf(".", end - 1)) this.note(path.slice(0, end));
+  private note(place: string, at = ++this.writes): void {
+    if (this.written.size < WRITES_MAX || this.written.has(place)) this.written.set(place, at);
   }
 
   private endLoans(): void {
     if (this.lent.size === 0) return;
-    this.lent.forEach((noteChanges) => noteChanges());
+    for (const [field, { before, at }] of this.lent) {
+      if (at < (this.written.get(field) ?? 0)) continue;
+      const now = contentsOf(before[0]);
+      if (now.length !== before.length || now.some((it, nth) => !Object.is(it, before[nth]))) this.note(field, at);
+    }
     this.lent.clear();
   }
 
-  /** Whether another arm has written a place since the running one read it, or the field that it is in. */
-  private isStale(place: string, read: string): boolean {
+  /** Whether another arm has written a place since the running one read it. */
+  private isStale(place: string): boolean {
     const at = this.written.get(place) ?? 0;
     let isOthers = false;
     for (let stretch = this.earlier; stretch !== undefined; stretch = stretch.earlier) {
       isOthers ||= stretch.began < at && at <= stretch.ended;
-      if (isOthers && stretch.reads?.has(read)) return true;
+      if (isOthers && stretch.reads?.has(place)) return true;
     }
     return false;
   }
 
-  private checkOverwrite(place: string, read: string): void {
-    if (this.reads?.has(place) || !this.isStale(place, read)) return;
+  private checkOverwrite(place: string): void {
+    if (this.reads?.has(place) || !this.isStale(place)) return;
     const advice = "await them in turn, or change the value in place, as with `+=`";
     fail("conflict", `conflict: an arm of this isolated method read \`${place}\`, and would overwrite what another has written since; ${advice}`);
-  }
-
-  /** An update is lost even by writing the value that is there, which no comparison would show. */
-  private guard(field: string, path: string, value: unknown): unknown {
-    if (!isObject(value) || Object.isFrozen(value) || !this.isStale(path, field)) return value;
-    return new Proxy(value, {
-      get: (target, name) => {
-        if (typeof name === "symbol") return Reflect.get(target, name);
-        this.read(`${path}.${name}`);
-        return this.guard(field, `${path}.${name}`, target[name]);
-      },
-      set: (target, name, member) => {
-        this.checkOverwrite(`${path}.${String(name)}`, field);
-        return Reflect.set(target, name, member);
-      },
-    });
   }
 }
 
@@ -155,15 +138,15 @@ function isObject(value: unknown): value is Record<string, unknown> {
   return typeof value === "object" && value !== null && !ArrayBuffer.isView(value);
 }
 
-/** The first of an object's plain values, at any depth, by their paths. */
-function membersOf(path: string, object: Record<string, unknown>, members = new Map<string, unknown>()): Map<string, unknown> {
-  for (const name in object) {
-    if (members.size >= MEMBERS_MAX) break;
-    const member = object[name];
-    if (isObject(member)) membersOf(`${path}.${name}`, member, members);
-    else members.set(`${path}.${name}`, member);
+/** A value, and then the names and values of its first members, at any depth. */
+function contentsOf(value: unknown): unknown[] {
+  const contents = [value];
+  for (let nth = 0; nth < contents.length; nth += 2) {
+    const holder = contents[nth];
+    if (!isObject(holder)) continue;
+    for (const name in holder) if (contents.push(name, holder[name]) > 2 * MEMBERS_MAX) return contents;
   }
-  return members;
+  return contents;
 }
 
 /** Nothing unless the task is marked as isolated. */
