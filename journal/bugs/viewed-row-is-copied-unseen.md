@@ -1,10 +1,11 @@
 # After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed
 
-**Open.** An independent check found it. [Its reproduction](../../checks/known-bugs/tests/apps/viewed-row-is-copied-unseen.py) is expected to fail.
+**Fixed.** An independent check of [the rule for returned rows](returned-row-is-copied-unseen.md) found it.
 
-After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed. The call gets 200.
+The call got 200, and there was no incident. Only a method's run noted the rows that it read, so a view's result had no notes.
 
-Takes: an optional field in a row, and a rollback. The copy is unchanged, and there is no incident.
-Promise: N87. docs/guide/upgrades.md: old code "may return the row, but an old caller cannot copy it either".
-Cause: only the `Writer` notes the rows that a handler reads and annotates its result (crank/old_writes/asks.rs). A view's result has no notes.
-Controls: the same copy on the new version; a method returns the row instead of a view.
+**Fix.** The `Reader`, which answers both, now notes them. A view's result for a handler gets the same notes as a method's. A client's read gets none.
+
+**Test.** The ways that begin with `viewed` in `after_a_rollback_only_the_actor_that_copies_a_returned_row_is_stopped`, for an optional field and a migration.
+
+**Cost.** It needs rules 3. An old view that a handler awaits pays the same fuel for those rows as a method, and is held back like one if its result has no room for the notes.

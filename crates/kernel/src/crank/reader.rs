@@ -17,6 +17,7 @@ use crate::guest::wire::write_entry;
 use crate::guest::{Answers, Halt, NoActor, Returning, Viewed, check_size, run_guest};
 use crate::parts::rows;
 use crate::tasks::isolation::Isolation;
+use crate::tasks::shown::Shown;
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX};
 
 #[inline(always)]
@@ -40,11 +41,27 @@ pub(crate) struct Reader<'a> {
     pub logs: Option<&'a mut Vec<(LogLevel, String)>>,
     /// Only a view that a client reads has these, since a crank cannot wait for other kernels.
     pub branches: Option<&'a Branches<'a>>,
+    /// Where to note the rows that old code reads. Nothing for a run whose result no handler could copy.
+    pub shown: Option<&'a mut Option<Box<Shown>>>,
 }
 
 impl Reader<'_> {
     /// Answers an ask that has no effect, and refuses any other.
     pub fn read(
+        &mut self,
+        ask: Ask<'_>,
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        let start = answer.len();
+        let fuel = self.look_up(ask.clone(), answer, converted)?;
+        if let (Some(lens), Some(shown)) = (self.lens, &mut self.shown) {
+            *converted += lens.note_rows(&ask, &answer[start..], shown)?;
+        }
+        Ok(fuel)
+    }
+
+    fn look_up(
         &mut self,
         ask: Ask<'_>,
         answer: &mut Vec<u8>,
@@ -191,6 +208,7 @@ impl Lens<'_> {
         cause: Cause<'_>,
         logs: Option<&mut Vec<(LogLevel, String)>>,
         branches: Option<&Branches<'_>>,
+        shown: Option<&mut Option<Box<Shown>>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
         if let Err(failure) =
@@ -198,7 +216,7 @@ impl Lens<'_> {
         {
             return Ok((fuel, Err(failure)));
         }
-        let (spent, result) = Reader { lens: Some(self), logs, branches }.run(
+        let (spent, result) = Reader { lens: Some(self), logs, branches, shown }.run(
             &self.program.module,
             self.program.is_old,
             entry,

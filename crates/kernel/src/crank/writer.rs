@@ -99,11 +99,8 @@ impl Answers for Writer<'_, '_> {
                 }
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                let start = answer.len();
-                let fuel =
-                    Reader { lens, logs, branches: None }.read(ask.clone(), answer, converted)?;
-                *converted += self.note_rows(&ask, &answer[start..])?;
-                return Ok(fuel);
+                let shown = Some(&mut self.crank.work.effects.shown);
+                return Reader { lens, logs, branches: None, shown }.read(ask, answer, converted);
             }
             Ask::Escrow(ask) => return self.ask_escrow(ask, answer),
             Ask::SetRoot(value) => return self.set_root(value),

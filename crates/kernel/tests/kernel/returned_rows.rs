@@ -5,7 +5,8 @@ use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
 use crate::typescript::build_project;
 
-const WAYS: [&str; 5] = ["look", "card", "late", "relayed", "token"];
+const WAYS: [&str; 8] =
+    ["look", "viewed-look", "card", "late", "relayed", "token", "viewed-card", "viewed-token"];
 
 /// The ways in which an old task is held back, if it asks another pack for its rows.
 fn held_back([old, new]: &[Vec<u8>; 2], is_frozen: bool, rolls_back: bool) -> Vec<&'static str> {
@@ -25,7 +26,7 @@ fn held_back([old, new]: &[Vec<u8>; 2], is_frozen: bool, rolls_back: bool) -> Ve
     assert!(!is_paused("source"), "the pack that only returns its rows is stopped");
     for (way, task) in WAYS.into_iter().zip(tasks) {
         let copies = cluster.view::<u64>(&format!("pack/{way}"), "count", &());
-        assert_eq!(copies, u64::from(way != "look" && !is_paused(way)), "{way}");
+        assert_eq!(copies, u64::from(!way.ends_with("look") && !is_paused(way)), "{way}");
         if !is_paused(way) {
             cluster.wait(task).bytes();
         }
@@ -37,13 +38,13 @@ fn held_back([old, new]: &[Vec<u8>; 2], is_frozen: bool, rolls_back: bool) -> Ve
 #[test]
 fn an_old_task_does_not_copy_a_row_that_new_code_has_returned() {
     let versions = ["trials/old", "trials/new"].map(build_project);
-    assert_eq!(held_back(&versions, true, false), WAYS[1..]);
+    assert_eq!(held_back(&versions, true, false), WAYS[2..]);
     assert!(held_back(&versions, false, false).is_empty());
 }
 
 #[test]
 fn after_a_rollback_only_the_actor_that_copies_a_returned_row_is_stopped() {
     let versions = ["trials/old", "trials/new"].map(build_project);
-    assert_eq!(held_back(&versions, true, true), WAYS[1..]);
+    assert_eq!(held_back(&versions, true, true), WAYS[2..]);
     assert!(held_back(&versions, false, true).is_empty());
 }

@@ -2,19 +2,71 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::{Ask, Cause, Rows};
+use crank_abi::{Ask, Cause, Failure, Rows};
 
 use super::copies::{Read, note_row};
 use super::replies::rows_in;
 use super::{Check, check_old_writes, has_newer_root, outline_of};
+use crate::Fault;
 use crate::actors::{Place, RowName};
 use crate::api::fault::decode_own;
+use crate::api::id::{InVat, TaskId};
 use crate::collections::encoding::{decode, encode};
 use crate::crank::lens::Lens;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::messages::message::{Body, Handle, Waiter};
 use crate::tasks::shown::Shown;
+
+impl Lens<'_> {
+    /// Notes the rows in the answer to an ask, if this is old code for their map. Returns the fuel for that.
+    pub fn note_rows(
+        self,
+        ask: &Ask<'_>,
+        answer: &[u8],
+        shown: &mut Option<Box<Shown>>,
+    ) -> Result<u64, Halt> {
+        let Self { state, actor, .. } = self;
+        let (Ask::Get { map, .. } | Ask::Range { map, .. }) = *ask else { return Ok(0) };
+        if !state.apps.has_old_writes() || !state.head.rules()?.keeps_old_writes_exact {
+            return Ok(0);
+        }
+        if state.apps.latest_shape(actor.actor_type, map) <= Some(self.own_shape(Some(map)))
+            && outline_of(self, Some(map)).is_none()
+        {
+            return Ok(0);
+        }
+        let rows = match *ask {
+            Ask::Get { key, .. } => {
+                Vec::from_iter(decode_own::<Option<&[u8]>>(answer)?.map(|value| (key, value)))
+            }
+            _ => decode_own::<Rows<'_>>(answer)?.rows,
+        };
+        let Shown { rows: read, places, .. } = &mut **shown.get_or_insert_default();
+        places.extend(rows.iter().map(|(key, _)| Place::Row(RowName::new(map, key))));
+        rows.into_iter().map(|(key, shown)| note_row(read, self, (map, key), shown)).sum()
+    }
+
+    /// A view's result for a handler, with the notes that a method's would have.
+    #[cold]
+    pub fn annotate_view(
+        self,
+        task: InVat<TaskId>,
+        shown: &Shown,
+        result: Vec<u8>,
+        fuel: &mut u64,
+    ) -> Result<Result<Vec<u8>, Failure>, Fault> {
+        let read = Read { in_crank: shown, earlier: &self.state.tasks.rows_in_hand, task };
+        let mut spent = 0;
+        let reply = Check { lens: self, fuel: &mut spent, allows_removal: BTreeMap::new() }
+            .annotate(read, &result);
+        *fuel += spent;
+        match reply {
+            Ok(reply) => Ok(Ok(reply.unwrap_or(result))),
+            Err(halt) => halt.into_failure().map(Err),
+        }
+    }
+}
 
 impl Writer<'_, '_> {
     pub fn shown(&mut self) -> &mut Shown {
@@ -31,32 +83,6 @@ impl Writer<'_, '_> {
             self.shown().is_root_given_back = true;
         }
         Ok(is_kept)
-    }
-
-    /// Notes the rows in the answer to an ask, if this is old code for their map. Returns the fuel for that.
-    pub fn note_rows(&mut self, ask: &Ask<'_>, answer: &[u8]) -> Result<u64, Halt> {
-        let Self { program, actor, name, .. } = *self;
-        let state = &*self.crank.state;
-        let (Ask::Get { map, .. } | Ask::Range { map, .. }) = *ask else { return Ok(0) };
-        if !state.apps.has_old_writes() || !state.head.rules()?.keeps_old_writes_exact {
-            return Ok(0);
-        }
-        let lens = Lens { state, program, actor, name };
-        if state.apps.latest_shape(actor.actor_type, map) <= Some(lens.own_shape(Some(map)))
-            && outline_of(lens, Some(map)).is_none()
-        {
-            return Ok(0);
-        }
-        let rows = match *ask {
-            Ask::Get { key, .. } => {
-                Vec::from_iter(decode_own::<Option<&[u8]>>(answer)?.map(|value| (key, value)))
-            }
-            _ => decode_own::<Rows<'_>>(answer)?.rows,
-        };
-        let Shown { rows: read, places, .. } =
-            &mut **self.crank.work.effects.shown.get_or_insert_default();
-        places.extend(rows.iter().map(|(key, _)| Place::Row(RowName::new(map, key))));
-        rows.into_iter().map(|(key, shown)| note_row(read, lens, (map, key), shown)).sum()
     }
 
     /// The arguments of the run's messages.

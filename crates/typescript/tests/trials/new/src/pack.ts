@@ -34,13 +34,17 @@ export class Pack {
     return { card: this.cards.get("a")!, tokens: [this.tokens.get("a")!] };
   }
 
+  @view rows(): { card: Card; tokens: Token[] } {
+    return { card: this.cards.get("a")!, tokens: [...this.tokens.values()] };
+  }
+
   @method @overlapping async ask([pack, way]: [string, string]): Promise<number> {
     await ctx.sleep(1000);
     const source = ctx.actor(Pack, pack), relays = Number(way === "relayed");
-    const [{ card, tokens }] = await Promise.all([source.give(relays), source.count()]);
+    const [{ card, tokens }] = await Promise.all([way.startsWith("viewed") ? source.rows() : source.give(relays), source.count()]);
     if (way === "late") await ctx.sleep(0);
-    if (way === "token") this.tokens.set("a", tokens[0]);
-    else if (way !== "look") this.cards.set("a", card);
+    if (way.endsWith("token")) this.tokens.set("a", tokens[0]);
+    else if (!way.endsWith("look")) this.cards.set("a", card);
     return card.cents;
   }
 
