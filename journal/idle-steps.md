@@ -10,7 +10,7 @@ A Rust step [cannot keep a field](kept-fields.md), so its fields are compared by
 | The step has | On a failure |
 |---|---|
 | Left each member as it was. Around a kept change to the same integer, its own changes add up to 0 | No undo is sent |
-| Changed a member. Around a kept change to the same number or list, its own changes add up to another number or length | The undo is sent |
+| Changed a member. Around a kept change to the same number or list, its own changes add up to another number, length or [sum](#lists) | The undo is sent |
 | Only reordered a record, or changed any other value both before and after a kept change to it | The request stalls, and its incident lists the undo for a `retry` |
 
 The order of a struct's members means nothing, nor does that of a map which is flattened into it.
@@ -32,3 +32,17 @@ and finds their first difference, which decides the usual step. These are the st
 | Copying and comparing in the engine, which was chosen | 981 | 332 | 42 |
 
 A crank whose steps each change one number has fuel for 2,720 of them, where it had 3,363.
+
+## Lists
+
+A field or a key has a name, but a list's item has only a place, which a kept change may shift. So if a step changes a list both before and after a kept change to it, its changes to all the items are added up, member by member.
+If they come to another length, or leave each length alone and come to another sum, the undo is sent. Anything else is in doubt.
+
+| Option | Why not |
+|---|---|
+| Pair items by their places | It [refunded an idle step](bugs/kept-list-change-misleads-undo.md) after a kept sort |
+| Follow them by their values | It [confused equal items](bugs/equal-item-withholds-undo.md), and lost one that the kept change had altered |
+| Follow them by their identity | Numbers and rows have none |
+| Send the undo if any part of the step has changed something | It [refunds a debit that was taken back](bugs/ts-kept-field-divides-step.md) |
+
+Names are taken at their word. If a kept change moves a value to another field or key, a step that changes it in both places has changed two things.

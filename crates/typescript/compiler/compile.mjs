@@ -7,9 +7,11 @@ import { describeActors, manifestOf } from "./actors.mjs";
 import { advise } from "./advice.mjs";
 import { bundle } from "./bundle.mjs";
 import { Complaints, quit, SDK } from "./complaints.mjs";
+import { markShallowCallbacks } from "./kept.mjs";
 import { sendListsInOrder } from "./lists.mjs";
 import { findLocales } from "./locales.mjs";
 import { findMistakes } from "./mistakes.mjs";
+import { withInsertions } from "./syntax.mjs";
 
 const scratch = process.argv[2];
 const { name, version = "0.0.0" } = JSON.parse(ts.sys.readFile("package.json"));
@@ -36,7 +38,11 @@ const actors = describeActors(program.getTypeChecker(), files, complaints);
 findMistakes(program, files, actors, complaints);
 findLocales(program, files, complaints);
 const allFiles = program.getSourceFiles().filter((file) => !file.isDeclarationFile && !file.fileName.startsWith(SDK));
-const rewritten = sendListsInOrder(program.getTypeChecker(), allFiles, complaints);
+const rewritten = new Map(), classes = actors.map((actor) => actor.node);
+for (const file of allFiles) {
+  const insertions = [...sendListsInOrder(program.getTypeChecker(), file, complaints), ...markShallowCallbacks(program, file, classes)];
+  if (insertions.length > 0) rewritten.set(file.fileName, withInsertions(file.text, insertions));
+}
 complaints.quitIfAny();
 if (actors.every((actor) => actor.description.isForeign)) {
   quit("there is no actor in src/: export a class, and mark it `@actor`");

@@ -11,34 +11,28 @@ import { within } from "./syntax.mjs";
 const MIXED = "the promises in this list are already under way, and would overtake its calls: write each call as `call.then()`, which sends it where it stands";
 
 /**
- * Gives the new text of each file that has such a list. Every line stays where it was.
+ * Gives what to insert in a file.
  *
  * @param {ts.TypeChecker} checker
- * @param {ts.SourceFile[]} files
+ * @param {ts.SourceFile} file
  * @param {import("./complaints.mjs").Complaints} complaints
- * @returns {Map<string, string>}
+ * @returns {[place: number, text: string][]}
  */
-export function sendListsInOrder(checker, files, complaints) {
-  const texts = new Map();
-  for (const file of files) {
-    /** @type {[place: number, text: string][]} */
-    const insertions = [];
-    for (const join of within(file, isJoin, true)) {
-      for (const [node, isList] of partsOf(join.arguments[0])) {
-        const type = checker.getTypeAtLocation(node);
-        const types = isList ? alternatives(type).flatMap((it) => itemTypes(checker, it)) : alternatives(type);
-        if (!types.some((it) => isOurs(it.symbol, "Call") || isUnknown(it))) continue;
-        if (isList && types.some((it) => it.symbol?.name === "Promise")) complaints.add(node, MIXED);
-        if (node === join.arguments[0]) continue;
-        insertions.push([node.getStart(), isList ? "Array.from(" : "__sendIfCall("], [node.end, isList ? ", __sendIfCall)" : ")"]);
-      }
+export function sendListsInOrder(checker, file, complaints) {
+  /** @type {[place: number, text: string][]} */
+  const insertions = [];
+  for (const join of within(file, isJoin, true)) {
+    for (const [node, isList] of partsOf(join.arguments[0])) {
+      const type = checker.getTypeAtLocation(node);
+      const types = isList ? alternatives(type).flatMap((it) => itemTypes(checker, it)) : alternatives(type);
+      if (!types.some((it) => isOurs(it.symbol, "Call") || isUnknown(it))) continue;
+      if (isList && types.some((it) => it.symbol?.name === "Promise")) complaints.add(node, MIXED);
+      if (node === join.arguments[0]) continue;
+      insertions.push([node.getStart(), isList ? "Array.from(" : "__sendIfCall("], [node.end, isList ? ", __sendIfCall)" : ")"]);
     }
-    refuseHiddenMixtures(checker, file, complaints);
-    let { text } = file;
-    for (const [place, added] of insertions.toSorted(([one], [other]) => other - one)) text = text.slice(0, place) + added + text.slice(place);
-    if (insertions.length > 0) texts.set(file.fileName, text);
   }
-  return texts;
+  refuseHiddenMixtures(checker, file, complaints);
+  return insertions;
 }
 
 /**

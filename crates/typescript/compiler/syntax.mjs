@@ -46,3 +46,9 @@ export function leadsTo(wait, later) {
   }
   return true;
 }
+
+/** A text with further ones at these places. None may break a line, so that every line stays where it was. */
+export function withInsertions(text, insertions) {
+  for (const [place, added] of insertions.toSorted(([one], [other]) => other - one)) text = text.slice(0, place) + added + text.slice(place);
+  return text;
+}

@@ -3,7 +3,7 @@
 // An `await` looks `then` up, so that look sends. Packages ask the question too, so this works on the bundled script.
 
 import ts from "typescript";
-import { within } from "./syntax.mjs";
+import { withInsertions, within } from "./syntax.mjs";
 
 /**
  * Gives the new text of the script. Every line stays where it was.
@@ -20,8 +20,7 @@ export function askWithoutSending(script) {
     const isInChain = ts.isOptionalChain(look) && !ts.isNonNullChain(look) && look.questionDotToken === undefined;
     insertions.push([owner.getStart(), "__unsent("], [owner.end, !isInChain ? ")" : ts.isElementAccessExpression(look) ? ")?." : ")?"]);
   }
-  for (const [place, added] of insertions.toSorted(([one], [other]) => other - one)) script = script.slice(0, place) + added + script.slice(place);
-  return script;
+  return withInsertions(script, insertions);
 }
 
 /**

@@ -5,7 +5,7 @@
 
 import { Call, registerUndo } from "./call.ts";
 import { type Change, Difference } from "./runtime/snapshots.ts";
-import { changes, difference, dropSnapshots, noteBare, noteCovered, type Snapshot, snapshot } from "./runtime/state.ts";
+import { changes, difference, dropSnapshots, isAmbiguous, noteBare, noteCovered, type Snapshot, snapshot, watchAssignments } from "./runtime/state.ts";
 import { Ask, begin, knowsLaterAsks, tell, waive } from "./runtime/wire.ts";
 
 interface Step {
@@ -40,6 +40,8 @@ export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
     });
     return result;
   } catch (error) {
+    // What a shallow callback has kept is not yet noted, and must not pass for a change with no undo.
+    if (own.stretches.length > 0) noteCovered(undefined, (isTouched) => isTouched && endStretch(own));
     if (!wasKeeping && difference(own.stretches) !== Difference.None) noteBare(true);
     throw error;
   } finally {
@@ -50,9 +52,11 @@ export function undoBy<R>(undo: Call<unknown>, change: () => R): R {
   }
 }
 
-export function keepOnFailure<R>(change: () => R): R {
+export function keepOnFailure<R>(change: () => R): R;
+export function keepOnFailure<R>(change: () => R, mark?: "shallow"): R {
   if (isKeeping) return checkEnded(waive(change));
   const around = step;
+  if (mark === "shallow" && around?.fields !== undefined && !isAmbiguous) return keepShallow(around, change);
   if (around === undefined) noteBare();
   else noteCovered(undefined, (isTouched) => isTouched && endStretch(around));
   isKeeping = true;
@@ -64,6 +68,20 @@ export function keepOnFailure<R>(change: () => R): R {
     noteCovered(result, (isTouched) => {
       if (around !== undefined && isTouched) around.fields = snapshot();
     });
+  }
+}
+
+/** The build has seen that this callback changes no object. So the step's stretch ends only for the fields that it assigns to. */
+function keepShallow<R>(own: Step, change: () => R): R {
+  const assigned = watchAssignments(own.fields!);
+  try {
+    return checkEnded(waive(change));
+  } finally {
+    const kept = assigned();
+    if (kept !== undefined) {
+      own.stretches.push([own.fields, kept[0]]);
+      own.fields = kept[1];
+    }
   }
 }
 

@@ -1,6 +1,9 @@
 //! A change that is kept on failure never has its step's undo sent, and never hides the change that the undo is for.
 
+use crank_kernel::{Finished, Outcome};
+
 use crate::cluster::Cluster;
+use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::typescript::build_project;
 
@@ -39,7 +42,7 @@ fn one_that_keeps_only_events_and_rows_is_undone_exactly() {
 }
 
 /// The changes of a step, of which those with a plus are kept. Then what the failed request gains, and whether it stalls.
-const STEPS: [(&str, f64, bool); 18] = [
+const STEPS: [(&str, f64, bool); 22] = [
     ("debit +count back", 0.0, false),
     ("half +count half +count back", 0.0, false),
     ("half +count half", 0.0, false),
@@ -56,6 +59,10 @@ const STEPS: [(&str, f64, bool); 18] = [
     ("draw +buy draw", 100.0, false),
     ("draw +buy repay", 0.0, true),
     ("draw +sort repay", 0.0, true),
+    ("draw +sort +levy repay", 0.0, true),
+    ("levy +buy levy", 100.0, false),
+    ("buy +levy sell", 0.0, true),
+    ("takeA +rotate giveB", 0.0, true),
     ("turn", 0.0, true),
     ("push +push shift", 0.0, true),
 ];
@@ -78,6 +85,70 @@ fn a_typescript_step_is_judged_by_its_own_changes_and_a_doubt_is_left_to_the_ope
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
     assert!(cluster.all_incidents().iter().all(|it| it.failed_undos.len() == 1));
+}
+
+#[test]
+fn no_order_of_own_and_kept_changes_to_a_list_has_an_undo_sent_or_dropped_wrongly() {
+    const OWN: [&str; 4] = ["takeA", "giveA", "takeB", "giveB"];
+    const KEPT: [&str; 5] = ["+rotate", "+double", "+drop", "+tax", "+count"];
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let (all, mut wrong) = ([&OWN[..], &KEPT].concat(), Vec::new());
+    // Every step of three changes, and an even sample of the longer ones.
+    for (length, stride) in [(3, 1), (4, 29), (6, 2003)] {
+        for code in (0..all.len().pow(length)).step_by(stride) {
+            let step =
+                Vec::from_iter((0..length).map(|nth| all[code / all.len().pow(nth) % all.len()]));
+            let [take_a, give_a, take_b, give_b] =
+                OWN.map(|name| step.iter().filter(|it| **it == name).count());
+            let is_owed = (take_a, take_b) != (give_a, give_b);
+            let stretches = step.split(|it| KEPT[..4].contains(it));
+            let may_stall = take_a + take_b == give_a + give_b
+                && stretches.filter(|all| all.iter().any(|it| OWN.contains(it))).count() > 1;
+            for place in ["field", "row"] {
+                let tab = &format!("tab/{place}{length}-{code}");
+                cluster.call(tab, "fill", &0).bytes();
+                let fate = cluster.call(tab, "regret", &(place, step.join(" ")));
+                let is_sent = cluster.view::<f64>(tab, "cash", &()) != 0.0;
+                let stalls =
+                    matches!(fate, Fate::Finished(Finished { outcome: Outcome::Stalled(_), .. }));
+                let is_right = if stalls { may_stall && !is_sent } else { is_sent == is_owed };
+                wrong.extend((!is_right).then(|| format!("{place} {step:?}: {is_sent}, {stalls}")));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "whether each was undone, and stalled: {wrong:#?}");
+}
+
+#[test]
+fn a_typescript_step_can_keep_an_event_a_row_or_a_count_for_each_of_many_changes() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    let mut steps = Vec::new();
+    for kept in ["+event", "+row", "+send", "+count"] {
+        steps.push((200, format!("debit {kept}"), 1.0));
+        steps.push((200, format!("debit {kept} back"), 0.0));
+    }
+    let idle = "+count,+debit,+helper,+getter,+pattern,count +count uncount,+count throw,\
+                debit +count +event back";
+    let owed = "+count uncount,uncount +count,debit +count +debit,+debit +count debit";
+    steps.extend(idle.split(',').map(|it| (1, it.to_owned(), 0.0)));
+    steps.extend(owed.split(',').map(|it| (1, it.to_owned(), 1.0)));
+    for (nth, (lots, changes, refunds)) in steps.into_iter().enumerate() {
+        let shelf = &format!("shelf/{nth}");
+        cluster.call(shelf, "fill", &lots).bytes();
+        assert_eq!(cluster.call(shelf, "regret", &changes).failure().message, REGRET, "{changes}");
+        assert_eq!(cluster.view::<f64>(shelf, "refunded", &()), refunds, "{changes}");
+        assert!(cluster.all_incidents().is_empty(), "{changes}");
+    }
+    for (shelf, changes) in
+        [("shelf/half", "debit +count throw"), ("shelf/doubt", "debit +count +debit +event back")]
+    {
+        cluster.call(shelf, "fill", &1).bytes();
+        cluster.call(shelf, "regret", &changes);
+        assert_eq!(cluster.view::<f64>(shelf, "refunded", &()), 0.0, "{changes}");
+    }
+    assert_eq!(cluster.all_incidents().len(), 2);
 }
 
 #[test]

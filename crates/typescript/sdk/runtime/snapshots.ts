@@ -18,8 +18,6 @@ type Root = Exclude<Schema, true>;
 
 /** Nothing that is nested deeper can be stored. */
 const DEPTH_MAX = 64;
-/** Each item that is followed is compared with every other. */
-const FOLLOWED_ITEMS_MAX = 16;
 
 const { keys, hasOwn } = Object, { isArray } = Array;
 
@@ -55,53 +53,46 @@ function atFirstDifference(root: Root, change: Change): Difference | undefined {
 
 function inFull(root: Root, all: Change[]): Difference {
   // The stack has room for only a few frames at each level of a value, so the parts wait in a list.
-  const left: [Schema[], Change[]][] = [[[root], all]];
+  const left: [types: Schema[], changes: Change[], isPooled: boolean][] = [[[root], all, false]];
   let most = Difference.None;
   while (left.length > 0 && most !== Difference.Certain) {
-    const [types, stretches] = left.pop()!, changes = joined(stretches);
+    const [types, stretches, isPooled] = left.pop()!, changes = isPooled ? stretches : joined(stretches);
     if (changes.length === 0) continue;
     const values = changes.flat(), isObjects = values.every(isObject);
-    const moved = changes.length > 1 ? followItems(changes) : undefined;
-    if (moved !== undefined && (moved.left.length === 0 ? moved.hasMoved : moved.left.length === 1)) {
-      if (moved.left.length === 0) most = Difference.Doubtful;
-      else left.push([typesOfMember(root, types, moved.left[0].index, false), [moved.left[0].change]]);
-      continue;
+    if (!isObjects && !(values.every(isArray) && changes.every(([before, after]) => before.length === after.length))) {
+      most = Math.max(most, changes.length === 1 && !isPooled ? Difference.Certain : ofSum(changes, values));
+    } else if (!isObjects && (isPooled || changes.length > 1)) {
+      // After a kept change to a list, nothing says which item is which. Only a sum over all of them can show a change.
+      most = Difference.Doubtful;
+      left.push([...pooled(root, types, changes), true]);
+    } else {
+      for (const name of changedNames(changes)) {
+        // A member that the type lacks is not stored.
+        const own = typesOfMember(root, types, name, isObjects);
+        const members = changes.map(([before, after]): Change => [memberOf(before, name), memberOf(after, name)]);
+        if (own.length > 0) left.push([own, isPooled ? members.filter((it) => differs(it[0], it[1], [])) : members, isPooled]);
+      }
+      // An object's members come back in the order of its type, and a record's as they were stored.
+      if (isObjects && types.some(isRecord) && changes.some(isTurned)) most = Difference.Doubtful;
     }
-    if (!isObjects && !values.every((it) => isArray(it) && it.length === values[0].length)) {
-      most = Math.max(most, ofWholes(changes, values));
-      continue;
-    }
-    for (const name of changedNames(changes)) {
-      // A member that the type lacks is not stored.
-      const own = typesOfMember(root, types, name, isObjects);
-      if (own.length > 0) left.push([own, changes.map(([before, after]) => [memberOf(before, name), memberOf(after, name)])]);
-    }
-    // An object's members come back in the order of its type, and a record's as they were stored.
-    if (isObjects && types.some(isRecord) && changes.some(isTurned)) most = Difference.Doubtful;
   }
   return most;
 }
 
-/** A kept change may move a list's items, so this knows them by their values. Nothing if the step has itself changed a length. */
-function followItems(changes: Change[]): { left: { index: string; change: Change }[]; hasMoved: boolean } | undefined {
-  if (!changes.every(([before, after]) => isArray(before) && isArray(after) && before.length === after.length)) return undefined;
-  let left: { index: string; change: Change }[] = [], hasMoved = false;
+/** The changes to all the items of a list, and what those items can be. */
+function pooled(root: Root, types: Schema[], changes: Change[]): [Schema[], Change[]] {
+  const own = new Set<Schema>(), items: Change[] = [];
   for (const [before, after] of changes) {
-    const own = [...changedNames([[before, after]])].map((index) => {
-      const place = left.findIndex((it) => !differs(it.change[1], before[index], []));
-      const earlier = place < 0 ? undefined : left.splice(place, 1)[0];
-      hasMoved ||= earlier !== undefined && earlier.index !== index;
-      return { index, change: [earlier ? earlier.change[0] : before[index], after[index]] as Change };
-    });
-    left = left.concat(own.filter((it) => differs(it.change[0], it.change[1], [])));
-    if (left.length > FOLLOWED_ITEMS_MAX) return undefined;
+    for (const index of changedNames([[before, after]])) {
+      for (const type of typesOfMember(root, types, index, false)) own.add(type);
+      items.push([before[index], after[index]]);
+    }
   }
-  return { left, hasMoved };
+  return [[...own], items];
 }
 
-/** The same for values that are not taken apart. */
-function ofWholes(changes: Change[], values: any[]): Difference {
-  if (changes.length === 1) return Difference.Certain;
+/** What changes to a number, or to the length of a list, add up to. Any others may have cancelled out. */
+function ofSum(changes: Change[], values: any[]): Difference {
   if (values.every((it) => typeof it === "bigint" || Number.isSafeInteger(it))) {
     return changes.reduce((sum, [before, after]) => sum + BigInt(after) - BigInt(before), 0n) === 0n ? Difference.None : Difference.Certain;
   }

@@ -38,7 +38,7 @@ let beforeLength = -1;
 /** Whether a constructor is running. */
 let isCreating = false;
 /** Whether they stand for other values, which a newer version has stored. To assign what is there is then a change. */
-let isAmbiguous = false;
+export let isAmbiguous = false;
 let hasAmbiguousObject = false;
 /** Whether the handler has given a field another value, since `takeChange` last looked. */
 let isSet = false;
@@ -183,6 +183,24 @@ export function snapshot(): Snapshot | undefined {
   const taken = { __proto__: null, ...fields, ...lent };
   (snapshots ??= []).push(taken);
   return taken;
+}
+
+/** The result gives `base` twice, with the old and the new values of the fields that have been assigned to since, if any have. */
+export function watchAssignments(base: Snapshot): () => Change | undefined {
+  const before = { ...fields };
+  return () => {
+    const names = scene.type.fields.filter((name) => !Object.is(before[name], fields[name]));
+    if (names.length === 0) return undefined;
+    const change: Change = [{ __proto__: null, ...base }, { __proto__: null, ...base }];
+    for (const name of names) {
+      change[0][name] = before[name];
+      change[1][name] = fields[name];
+    }
+    snapshots!.push(...change);
+    // The step may yet put the old values back, which is then a change of its own.
+    isSet = true;
+    return change;
+  };
 }
 
 /** Ends a step. */

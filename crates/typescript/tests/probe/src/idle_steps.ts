@@ -7,13 +7,15 @@ interface Books {
   tries: number;
   queue: string[];
   lots: { id: string; cash: number }[];
+  piles: number[];
   marks: Record<string, number>;
   memo?: string;
 }
 
-const opening = (): Books => ({ cash: 0, tries: 0, queue: [], lots: ["a", "b"].map((id) => ({ id, cash: 0 })), marks: { a: 0, b: 0 } });
+const opening = (): Books => ({ cash: 0, tries: 0, queue: [], lots: ["a", "b"].map((id) => ({ id, cash: 0 })), piles: [1, 0, 0, 50, 70], marks: { a: 0, b: 0 } });
 
-const CHANGES: Record<string, (books: Books) => unknown> = {
+/** Piles may be equal, so only the step knows which is which, by their `owners`. */
+const CHANGES: Record<string, (books: Books, owners: string[]) => unknown> = {
   debit: (it) => (it.cash -= 100),
   back: (it) => (it.cash += 100),
   half: (it) => (it.cash -= 50),
@@ -25,6 +27,16 @@ const CHANGES: Record<string, (books: Books) => unknown> = {
   repay: (it) => it.lots.find((lot) => lot.id === "a")!.cash++,
   sort: (it) => it.lots.reverse(),
   buy: (it) => it.lots.push({ id: "c", cash: 0 }),
+  takeA: (it, owners) => it.piles[owners.indexOf("a")]--,
+  giveA: (it, owners) => it.piles[owners.indexOf("a")]++,
+  takeB: (it, owners) => it.piles[owners.indexOf("b")]--,
+  giveB: (it, owners) => it.piles[owners.indexOf("b")]++,
+  rotate: (it, owners) => [it.piles.push(it.piles.shift()!), owners.push(owners.shift()!)],
+  double: (it, owners) => [it.piles.unshift(it.piles[0]), owners.unshift("")],
+  drop: (it, owners) => owners.includes("c") && [it.piles.splice(owners.indexOf("c"), 1), owners.splice(owners.indexOf("c"), 1)],
+  tax: (it) => (it.piles = it.piles.map((pile) => pile - 1)),
+  sell: (it) => it.lots.pop(),
+  levy: (it) => it.lots.map((lot) => lot.cash--),
   unset: (it) => (it.memo = undefined),
   stray: (it) => Object.assign(it, { stray: 1 }),
   mark: (it) => (it.marks.c = 0),
@@ -47,9 +59,10 @@ export class Tab {
   }
 
   @internal take([place, changes]: [string, string]): void {
+    const owners = [..."abcde"];
     const change = (name: string) => {
       const books = place === "row" ? this.rows.get("")! : this.books;
-      CHANGES[name](books);
+      CHANGES[name](books, owners);
       if (place === "row") this.rows.set("", books);
     };
     const take = (name: string) => (name.startsWith("+") ? ctx.keepOnFailure(() => change(name.slice(1))) : change(name));
@@ -66,5 +79,63 @@ export class Tab {
 
   @view cash(): number {
     return this.books.cash + this.rows.get("")!.cash;
+  }
+}
+
+/** Its kept changes are written out, so the build can see what they reach. */
+@actor
+export class Shelf {
+  lots: { id: string; cash: number }[] = [];
+  tries = 0;
+  refunds = 0;
+  notes = new Table<string, number>();
+
+  @method fill(count: number): void {
+    for (let nth = 0; nth < count; nth++) this.lots.push({ id: `lot${nth}`, cash: 0 });
+  }
+
+  @method @overlapping async regret(changes: string): Promise<void> {
+    await ctx.me(Shelf).take(changes.split(" "));
+    throw new Failure("no, after all");
+  }
+
+  /** Makes the changes for each lot. */
+  @internal take(changes: string[]): void {
+    const change = (lot: { id: string; cash: number }, name: string) => {
+      const debit = () => lot.cash--;
+      const meter = {
+        get next() {
+          return debit();
+        },
+      };
+      if (name === "debit") debit();
+      if (name === "back") lot.cash++;
+      if (name === "count") this.tries++;
+      if (name === "uncount") this.tries--;
+      if (name === "throw") throw new RangeError();
+      if (name === "+event") ctx.keepOnFailure(() => ctx.emit("charged", { id: `${lot.id}!`, of: this.lots.length }));
+      if (name === "+row") ctx.keepOnFailure(() => this.notes.set(lot.id, Math.abs(lot.cash)));
+      if (name === "+send") ctx.keepOnFailure(() => ctx.me(Shelf).fill(0).send());
+      if (name === "+count") ctx.keepOnFailure(() => this.tries++);
+      if (name === "+debit") ctx.keepOnFailure(() => ctx.emit("charged", lot.cash--));
+      if (name === "+helper") ctx.keepOnFailure(() => ctx.emit("charged", debit()));
+      if (name === "+getter") ctx.keepOnFailure(() => ctx.emit("charged", meter.next));
+      if (name === "+pattern") ctx.keepOnFailure(() => ([lot.cash] = [7]));
+    };
+    try {
+      ctx.undoBy(ctx.me(Shelf).refund(), () => {
+        for (const lot of this.lots) for (const name of changes) change(lot, name);
+      });
+    } catch (error) {
+      if (!(error instanceof RangeError)) throw error;
+    }
+  }
+
+  @internal refund(): void {
+    this.refunds++;
+  }
+
+  @view refunded(): number {
+    return this.refunds;
   }
 }

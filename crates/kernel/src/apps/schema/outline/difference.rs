@@ -11,8 +11,6 @@ use crate::api::rules::{CONVERSION_FUEL, Rules, SCHEMA_BYTE_FUEL};
 /// For each value that is looked at, and for each of its bytes.
 const VALUE_FUEL: u64 = 500;
 const VALUE_BYTE_FUEL: u64 = 16;
-/// Each item that is followed is compared with every other.
-const FOLLOWED_ITEMS_MAX: usize = 16;
 
 /// A part of a value before and after one stretch of a step. Whatever happened between two stretches is kept.
 type Change<'v> = [Option<&'v [u8]>; 2];
@@ -37,19 +35,22 @@ impl Difference {
         }
         *fuel += SCHEMA_BYTE_FUEL * schema.len() as u64;
         let own_nulls = crate::apps::schema::names_with_own_null(schema);
-        Outline::of(schema, 2 * schema.len(), own_nulls, rules).judge(Some(0), changes, 0, fuel)
+        Outline::of(schema, 2 * schema.len(), own_nulls, rules).judge(
+            Some(0),
+            changes,
+            false,
+            0,
+            fuel,
+        )
     }
 
-    /// The same for values that are not taken apart.
-    fn of_wholes(changes: &[Change<'_>]) -> Self {
+    /// What changes to a number, or to the length of a list, add up to. Any others may have cancelled out.
+    fn of_sum(changes: &[Change<'_>]) -> Self {
         let whole = |value| Decoder::new(value).int().ok().map(i128::from);
         let size = |value| {
             let length = || items(value).map(|it| it.len() as f64);
             whole(value).map(|it| it as f64).or(Decoder::new(value).f64().ok()).or_else(length)
         };
-        if changes.len() == 1 {
-            return Self::Certain;
-        }
         if let Some(wholes) = read_all(changes, whole) {
             let sum: i128 = wholes.iter().map(|[before, after]| after - before).sum();
             return if sum == 0 { Self::None } else { Self::Certain };
@@ -62,24 +63,30 @@ impl Difference {
 }
 
 impl Outline {
+    /// Changes that are pooled are those of all the items of a list, so one does not go on from another.
     fn judge(
         &self,
         part: Option<usize>,
-        changes: Vec<Change<'_>>,
+        mut changes: Vec<Change<'_>>,
+        is_pooled: bool,
         depth: usize,
         fuel: &mut u64,
     ) -> Difference {
         let sizes = changes.iter().flatten().map(|it| it.map_or(0, <[u8]>::len) as u64);
         *fuel += sizes.map(|bytes| VALUE_FUEL + VALUE_BYTE_FUEL * bytes).sum::<u64>();
-        let (changes, part) = (joined(changes), part.map(|it| &self.parts[it]));
+        changes.retain(|[before, after]| before != after);
+        let changes = if is_pooled { changes } else { joined(changes) };
+        let (part, is_undivided) =
+            (part.map(|it| &self.parts[it]), changes.len() == 1 && !is_pooled);
         if changes.is_empty() {
             return Difference::None;
         }
         // The crank fails once its fuel is spent, so the answer then does not matter.
-        let mut inner = |part, changes| match *fuel <= CONVERSION_FUEL && depth < DEPTH_MAX {
-            true => self.judge(part, changes, depth + 1, fuel),
-            false => Difference::Certain,
-        };
+        let mut inner =
+            |part, changes, is_pooled| match *fuel <= CONVERSION_FUEL && depth < DEPTH_MAX {
+                true => self.judge(part, changes, is_pooled, depth + 1, fuel),
+                false => Difference::Certain,
+            };
         if let Some(objects) = read_all(&changes, members) {
             let (named, others) = match part {
                 Some(Part::Object { named, others, .. }) => (named, *others),
@@ -101,56 +108,30 @@ impl Outline {
                         .copied()
                         .filter(|it: &&[u8]| own.is_none() || !self.is_unset(key, it))
                 };
-                inner(own.or(others), objects.iter().map(|it| it.each_ref().map(member)).collect())
+                let members = objects.iter().map(|it| it.each_ref().map(member));
+                inner(own.or(others), members.collect(), is_pooled)
             }));
             return if is_turned { most.max(Difference::Doubtful) } else { most };
         }
-        let lists = read_all(&changes, items).unwrap_or_default();
-        if let Some((left, has_moved)) = follow_items(&lists) {
-            match left[..] {
-                [] if has_moved => return Difference::Doubtful,
-                [(_, change)] => return inner(None, vec![change.map(Some)]),
-                _ => {}
-            }
+        let lists = read_all(&changes, items);
+        let Some(lists) = lists.filter(|all| all.iter().all(|it| it[0].len() == it[1].len()))
+        else {
+            return if is_undivided { Difference::Certain } else { Difference::of_sum(&changes) };
+        };
+        let pairs = lists.iter().flat_map(|[before, after]| before.iter().zip(after));
+        let pairs = pairs.map(|(&before, &after)| [Some(before), Some(after)]);
+        if !is_undivided {
+            // After a kept change to a list, nothing says which item is which. Only a sum over all of them can show a change.
+            return inner(None, pairs.collect(), true).max(Difference::Doubtful);
         }
-        match lists.first().map(|it| it[0].len()) {
-            Some(length) if lists.iter().flatten().all(|it| it.len() == length) => {
-                greatest((0..length).map(|nth| {
-                    let item = match part {
-                        Some(Part::Array { first, others }) => first.get(nth).copied().or(*others),
-                        _ => None,
-                    };
-                    inner(
-                        item,
-                        lists.iter().map(|it| it.each_ref().map(|it| Some(it[nth]))).collect(),
-                    )
-                }))
-            }
-            _ => Difference::of_wholes(&changes),
-        }
+        greatest(pairs.enumerate().map(|(nth, change)| {
+            let item = match part {
+                Some(Part::Array { first, others }) => first.get(nth).copied().or(*others),
+                _ => None,
+            };
+            inner(item, vec![change], false)
+        }))
     }
-}
-
-/// An item's place in its list, and its value before and after.
-type ItemChange<'v> = (usize, [&'v [u8]; 2]);
-
-/// A kept change may move a list's items, so this knows them by their values. It gives those that stay changed, and says whether
-/// any has moved. Nothing if the step has itself changed a length.
-fn follow_items<'v>(lists: &[[Vec<&'v [u8]>; 2]]) -> Option<(Vec<ItemChange<'v>>, bool)> {
-    let (mut left, mut has_moved) = (Vec::<ItemChange<'v>>::new(), false);
-    for [before, after] in lists {
-        let mut own = Vec::new();
-        for (nth, (&was, &is)) in before.iter().zip(after).enumerate().filter(|it| it.1.0 != it.1.1)
-        {
-            let earlier = left.iter().position(|it| it.1[1] == was).map(|it| left.remove(it));
-            has_moved |= earlier.is_some_and(|it| it.0 != nth);
-            let first = earlier.map_or(was, |it| it.1[0]);
-            own.extend((first != is).then_some((nth, [first, is])));
-        }
-        left.extend(own);
-        (before.len() == after.len() && left.len() <= FOLLOWED_ITEMS_MAX).then_some(())?;
-    }
-    (lists.len() > 1).then_some((left, has_moved))
 }
 
 /// Makes one of two changes that nothing came between, and leaves out those that change nothing.
