@@ -133,7 +133,10 @@ impl Conversion<'_> {
         let Begun { mut listing, mut pieces, .. } = begun;
         for earlier in old.history().skip(1) {
             let mut earlier = match earlier {
-                Err(ExportError::Missing(..)) if self.accepts_gaps => break,
+                Err(ExportError::Missing(..)) if self.accepts_gaps => {
+                    listing.has_gaps = true;
+                    break;
+                }
                 earlier => earlier?,
             };
             // An isolated cluster takes a checkpoint at every other batch, and those would only take room.

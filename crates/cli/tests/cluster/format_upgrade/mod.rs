@@ -401,12 +401,26 @@ fn a_secure_folder_with_a_gap_in_its_history_is_upgraded_once_that_is_accepted()
     passes(&mut upgrade(&old, old.folder(), &from_the_last_copy.path().join("new")));
     fs::remove_file(&lost[2]).unwrap();
 
+    let store = from_the_last_copy.path().join("store");
+    let store = store.to_str().unwrap();
     let prepare = |folder: &Path| {
         fails(&mut upgrade(&old, old.folder(), folder), "--accept-gaps");
-        passes(upgrade(&old, old.folder(), folder).arg("--accept-gaps"));
+        passes(upgrade(&old, old.folder(), folder).args(["--accept-gaps", "--archive", store]));
     };
-    let new = new_setup(3, 1).flags(CALM).start_after(prepare).unwrap();
+    let new = new_setup(3, 1).flags(CALM).flags(["--archive", store]);
+    let mut new = new.start_after(prepare).unwrap();
     assert!(new.node(1).url.starts_with("https:"));
     let standing = body(&new.get(1, "/v1/kernels/0/standing").unwrap(), 200);
     assert_eq!(standing["quotas"]["vat_backlog"], 1007);
+
+    let batch = crank(&new, &["status"])["kernels"][0]["replicas"][0]["batch"].as_u64().unwrap();
+    let quotas = r#"{"vat_backlog": 2000}"#;
+    body(&new.http(1, (Method::POST, "/v1/kernels/0/quotas"), &[], quotas).unwrap(), 200);
+    let export = crate::archive::path(&new, "export");
+    let is_stored = |new: &Cluster| {
+        let (_, report) =
+            crate::archive::offline(new, &["history", "export", &export, "--from", store]);
+        (report["kernels"][0]["batch"].as_u64()? > batch).then_some(())
+    };
+    new.wait_for("the store to have the batches since the upgrade", is_stored).unwrap();
 }
