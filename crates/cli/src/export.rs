@@ -63,12 +63,15 @@ impl Options {
         };
         let snapshot = self.snapshot.as_ref().map(find).transpose()?;
         let store = create_privately(&self.destination)?;
-        let exported = showing_progress("exporting", |progress| {
+        let mut exported = showing_progress("exporting", |progress| {
             crank_audit::export_until(&*origin, &store, snapshot.as_ref(), progress)
         })?;
         if let Some(from) = &self.from {
             crank_server::note_source(&store, from)?;
         }
+        let cluster = (&self.remote, &runtime);
+        let carried = crate::snapshot::carry_over(self.from.as_deref(), cluster, &self.destination);
+        exported.short.extend(carried.err().map(|error| format!("it lacks a snapshot: {error:#}")));
         let batches: u64 = exported.kernels.iter().map(|end| end.batch.0).sum();
         let mut words = format!(
             "exported {batches} batches of {} kernels to {} ({} files, {} bytes written)",

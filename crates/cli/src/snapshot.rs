@@ -4,10 +4,9 @@ use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use crank_audit::{Export, ObjectStore, Signed, SnapshotCut, SnapshotRows};
 use crank_client::{Method, Snapshot};
-use crank_storage::Store;
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -128,10 +127,8 @@ impl Options {
         runtime: &Runtime,
     ) -> Result<(SnapshotRows, Export)> {
         let folder = &self.destination;
-        let description = serde_json::to_string_pretty(snapshot)? + "\n";
-        fs::write(folder.join(UNFINISHED), &description)?;
-        let reaches_it =
-            |it: &Export| it.kernels().all(|id| it.end(id).batch >= snapshot.batch(id));
+        fs::write(folder.join(UNFINISHED), snapshot.description())?;
+        let reaches_it = |it: &Export| it.reaches(snapshot);
         let kept = self.history.as_ref().and_then(|_| Export::at(place).ok()).filter(reaches_it);
         if !kept.as_ref().is_some_and(|it| it.kernels().all(|id| it.is_signed(id))) {
             // A signature covers all that came before, so an unsigned history goes on to where today's replicas sign.
@@ -146,9 +143,8 @@ impl Options {
         let rows = self
             .machine
             .ask(&export, "tabulating", |it| it.tabulate_snapshot(snapshot, folder))??;
-        if self.history.is_some() {
-            ObjectStore::open(place)?.put(&description_name(&snapshot.id), description.into())?;
-        }
+        snapshot.save(&ObjectStore::open(place)?)?;
+        carry_over(None, (&self.remote, runtime), place)?;
         rustix::fs::syncfs(fs::File::open(folder)?)?;
         fs::rename(folder.join(UNFINISHED), folder.join(DESCRIPTION))?;
         fs::File::open(folder)?.sync_all()?;
@@ -197,7 +193,7 @@ impl Options {
 }
 
 pub async fn list(remote: Remote, report: Report) -> Result<()> {
-    let snapshots = remote.client().await?.snapshots().await?;
+    let snapshots = listed(&remote).await?;
     let line = |Snapshot { id, time_ms, close }: &Snapshot| {
         format!("{id}  {}{}\n", date(*time_ms), if *close { "  close" } else { "" })
     };
@@ -209,24 +205,48 @@ pub async fn list(remote: Remote, report: Report) -> Result<()> {
     Ok(())
 }
 
+async fn listed(remote: &Remote) -> Result<Vec<Snapshot>> {
+    Ok(remote.client().await?.snapshots().await?)
+}
+
 pub async fn find(remote: &Remote, id: &str) -> Result<SnapshotCut> {
     remote.insist(Method::GET, &format!("/v1/snapshots/{id}"), "").await
 }
 
-/// A snapshot that was written with `--history`, which outlasts the cluster and its list.
+/// A snapshot that an export or a shared store describes.
 pub fn find_at(place: &str, id: &str) -> Result<SnapshotCut> {
-    let name = description_name(id);
-    let file = ObjectStore::open(place)?.get(&name)?.with_context(|| {
+    let snapshot = SnapshotCut::load(&ObjectStore::open(place)?, id);
+    snapshot.with_context(|| format!("cannot read {place}"))?.with_context(|| {
+        let name = SnapshotCut::file_name(id);
         format!("{place} does not know snapshot {id}; copy its {DESCRIPTION} there, as {name}")
-    })?;
-    let snapshot: SnapshotCut =
-        serde_json::from_slice(&file).with_context(|| format!("cannot read {place}/{name}"))?;
-    ensure!(snapshot.id == id, "{place}/{name} is of snapshot {}", snapshot.id);
-    Ok(snapshot)
+    })
 }
 
-fn description_name(id: &str) -> String {
-    format!("snapshots/{id}.json")
+/// Describes in an export the snapshots that it reaches, of those that another place or else the cluster knows.
+pub fn carry_over(
+    from: Option<&str>,
+    (remote, runtime): (&Remote, &Runtime),
+    to: &str,
+) -> Result<()> {
+    let ids = match from {
+        Some(place) => SnapshotCut::ids_in(&ObjectStore::open(place)?)?,
+        None => runtime.block_on(listed(remote))?.into_iter().map(|it| it.id).collect(),
+    };
+    let store = create_privately(to)?;
+    let lacking = &ids - &SnapshotCut::ids_in(&store)?;
+    if lacking.is_empty() {
+        return Ok(());
+    }
+    let export = Export::at(to)?;
+    let carry = |id: &String| {
+        let snapshot = match from {
+            Some(place) => find_at(place, id)?,
+            None => runtime.block_on(find(remote, id))?,
+        };
+        Ok(export.reaches(&snapshot).then(|| snapshot.save(&store)).unwrap_or(Ok(()))?)
+    };
+    // One that is damaged does not keep the others out.
+    Vec::from_iter(lacking.iter().map(carry)).into_iter().collect()
 }
 
 pub fn id(text: &str) -> Result<String, &'static str> {

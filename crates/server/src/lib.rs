@@ -46,6 +46,7 @@ mod runtime;
 mod runtimes;
 mod server;
 mod settings;
+mod snapshot_notes;
 mod stderr;
 mod store_watch;
 mod timeouts;

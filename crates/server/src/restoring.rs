@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_audit::{Auditor, Export, Progress};
+use crank_audit::{Auditor, Export, ObjectStore, Progress};
 use crank_control::{Fact, Map};
 use crank_kernel::{Hash, KernelId, Sandbox};
 use crank_node::{NodeId, SavedLog};
@@ -21,7 +21,7 @@ use crate::cluster::control::Incarnation;
 use crate::cluster::trust::Revoked;
 use crate::custody::{Custody, claim_store};
 use crate::fence::Predecessor;
-use crate::{Settings, StartError};
+use crate::{Settings, StartError, snapshot_notes};
 
 const NOTE: &str = "origin";
 
@@ -36,7 +36,10 @@ struct Origin {
 /// Notes in a new map the export that the cluster is to go on from, if there is one.
 pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map, StartError> {
     let Some(location) = settings.archiving.restore.clone() else { return Ok(map) };
-    let fingerprint = open(&location, settings)?.fingerprint();
+    let export = open(&location, settings)?;
+    let fingerprint = export.fingerprint();
+    let store = ObjectStore::open(&location).map_err(StartError::storage)?;
+    let snapshots = snapshot_notes::restored(&export, &store).map_err(StartError::storage)?;
     let source = Predecessor::of(&location, map.charter().to_string());
     let predecessor =
         source.map_err(StartError::storage)?.filter(|_| !settings.archiving.is_rehearsal);
@@ -45,6 +48,7 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
     // No export says which of the old cluster's tokens were revoked, least of all after it was made.
     let old_tokens = Revoked::everything(now_ms);
     let mut facts = vec![Fact::Note(NOTE.into(), Some(note.into())), old_tokens];
+    facts.extend(snapshots);
     // The founders send the history there before there is a control plane.
     facts.extend(claim_store(settings, &map)?);
     map.apply(map.propose(facts));

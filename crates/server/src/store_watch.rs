@@ -23,6 +23,7 @@ use crate::cluster::control::{Control, Incarnation};
 use crate::custody::Stores;
 use crate::fence::{exit, exit_if_raised};
 use crate::runtime::inbox::Inbox;
+use crate::snapshot_notes::Archived;
 use crate::timeouts::custody::ROUND;
 use crate::timeouts::fence::LOOK_PATIENCE;
 
@@ -44,6 +45,7 @@ pub struct StoreWatch {
     fellows: Mutex<Vec<(NodeId, u64)>>,
     /// What the store last said, or why it says nothing.
     tenure: Mutex<Result<Tenure, StoreError>>,
+    snapshots: Mutex<Archived>,
 }
 
 /// This process's claim at one of the store's places.
@@ -72,6 +74,7 @@ impl StoreWatch {
         };
         Some(Self {
             me,
+            snapshots: Mutex::default(),
             place: place(store?),
             former: former.into_iter().map(place).collect(),
             is_moving: previous.address != own.address,
@@ -158,10 +161,15 @@ impl StoreWatch {
                 .filter_map(|node| Some((node, control.incarnations.of(node)?.boot)))
                 .take(FELLOWS_MAX)
                 .collect();
-            let (this, inbox) = (Arc::clone(&self), inbox.clone());
+            let (this, inbox, map) = (Arc::clone(&self), inbox.clone(), control.map());
             let round = spawn_blocking(move || {
                 this.look(&this.place, if serves { Stage::Serves } else { Stage::Runs });
-                this.compare_eras(&reaches, &inbox)
+                let _ = this.compare_eras(&reaches, &inbox);
+                // A few nodes are enough, and those of the first kernel archive anyway.
+                let is_chosen = map.group(KernelId(0)).is_some_and(|it| it.holds(this.me));
+                if is_chosen && this.permission() == Some(Ok(())) {
+                    let _ = this.snapshots.lock().complete(&map, &this.place.store.root());
+                }
             });
             let _ = round.await;
             sleep(ROUND).await;

@@ -7,6 +7,7 @@
 //! superseded                      if it is there, another cluster was restored from it, and its own must stop
 //! reopened                        the kernels whose recovery was forced, each with its latest era
 //! nodes/3                         which process is that node, and which others have asked to be
+//! snapshots/ID.json               where every kernel stood at a snapshot
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
@@ -222,7 +223,7 @@ impl SharedStore {
     }
 
     /// Its top folder.
-    pub(crate) fn root(&self) -> impl Store {
+    pub fn root(&self) -> impl Store {
         KernelFolder { shared: self.clone(), prefix: String::new() }
     }
 

@@ -1,5 +1,6 @@
 //! Snapshots: consistent cuts that the cluster has taken and named.
 
+mod descriptions;
 mod reader;
 mod tables;
 

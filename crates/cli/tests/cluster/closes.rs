@@ -274,3 +274,33 @@ fn a_close_passes_its_check_against_the_history_of_a_cluster_that_was_restored_t
     crank(&new, &["snapshot", &tuesday, "--history", &history]);
     passes(&new, &["snapshot", &monday, "--check", "--history", &history]);
 }
+
+#[test]
+fn a_restored_cluster_has_the_snapshots_that_its_export_reaches() {
+    let lone = || setup(1, 1).shape(1, 1, 1).flags(CALM);
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let store = scratch.path().to_str().unwrap();
+    let mut old = lone().flags(["--archive", store]).start().unwrap();
+    let [monday, early, late, stored] =
+        ["monday", "early", "late", "stored"].map(|it| path(&old, it));
+    body(&post(&old, 1, "firm/ada/open", &[], r#"{"cash": 7}"#), 200);
+    let first = crank(&old, &["snapshot", &monday, "--close"])["id"].clone();
+    let second = body(&old.http(1, (Method::POST, "/v1/snapshots"), &[], "{}").unwrap(), 200);
+    let (id, ids) = (first.as_str().unwrap(), [&first, &second["id"]]);
+    crank(&old, &["history", "export", &early, "--snapshot", id]);
+    crank(&old, &["history", "export", &late]);
+    let last = ids[1].as_str().unwrap();
+    let order = ["history", "export", &stored, "--from", store, "--snapshot", last];
+    let has_both = |old: &Cluster| (offline(old, &order).0 == 0).then_some(());
+    old.wait_for("the store to have both snapshots", has_both).unwrap();
+    old.kill(&[1]).unwrap();
+
+    for (export, count) in [(monday, 1), (early, 1), (late, 2), (stored, 2)] {
+        let new = lone().without_app().flags(["--restore", &export]).start().unwrap();
+        let listed = crank(&new, &["snapshots"]);
+        let listed = listed["snapshots"].as_array().unwrap().iter().map(|it| &it["id"]);
+        assert_eq!(Vec::from_iter(listed), ids[..count], "{export}");
+        let again = path(&new, "again");
+        assert_eq!(crank(&new, &["snapshot", &again, "--id", id])["tables"]["balances"], 1);
+    }
+}

@@ -1,4 +1,4 @@
-//! Taking and listing snapshots. Each is a note in the cluster map, which says where every kernel stood.
+//! Taking and listing snapshots.
 
 mod cutting;
 
@@ -20,12 +20,10 @@ use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Shared};
 use crate::restoring::is_restored;
+use crate::snapshot_notes::{NOTES, NOTES_BYTES_MAX, decode, note};
 
-const NOTES: &str = "snapshot/";
 /// The note with the imbalance of the last close. It outlasts that snapshot's own.
 const IMBALANCE: &str = "imbalance";
-/// Every node keeps the map in memory and writes it whole. This is some 3,000 snapshots of 64 kernels.
-const NOTES_BYTES_MAX: usize = 4 << 20;
 
 type Named = Result<Path<String>, PathRejection>;
 
@@ -86,8 +84,7 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
     let cut = cutting::cut(&api, close.then_some(terms)).await?;
     let mut snapshot = SnapshotCut::new(String::new(), close, &cut.ends);
     snapshot.id = snapshot.id_start() + &tag;
-    let note = postcard::to_allocvec(&snapshot).expect("it encodes");
-    let mut facts = vec![Fact::Note(format!("{NOTES}{}", snapshot.id), Some(note.into()))];
+    let mut facts = vec![note(&snapshot)];
     if let Some(imbalance) = cut.imbalance.filter(|it| close && Some(*it) != terms.imbalance) {
         let note = postcard::to_allocvec(&imbalance).expect("it encodes");
         facts.push(Fact::Note(IMBALANCE.into(), Some(note.into())));
@@ -131,8 +128,4 @@ pub async fn find(api: &ApiState, id: &str) -> Result<SnapshotCut, ApiError> {
     }
     let absent = || ApiError::not_found("there is no such snapshot; /v1/snapshots lists them");
     map.note(&name).and_then(|note| decode((id, note))).ok_or_else(absent)
-}
-
-fn decode((_, note): (&str, &bytes::Bytes)) -> Option<SnapshotCut> {
-    postcard::from_bytes(note).ok()
 }
