@@ -179,6 +179,13 @@ impl Listing {
             let batch = covered.min(self.batch).next();
             return Err(self.finding(batch, INDEX, "the history does not end where it says"));
         }
+        if self.seam > self.batch {
+            return Err(self.finding(
+                self.batch.next(),
+                INDEX,
+                "the history ends before its upgrade",
+            ));
+        }
         let stray = |batch| Err(self.finding(batch, INDEX, "no segment ends at this checkpoint"));
         checkpoints.next().map_or(Ok(()), stray)
     }
