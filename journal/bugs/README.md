@@ -410,11 +410,12 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [abandoned-move-displaces-node](abandoned-move-displaces-node.md): The copy of a move that was given up displaced the node.
 - [all-disks-wait-to-be-dialled](all-disks-wait-to-be-dialled.md): Disks that had all been displaced waited for each other's call for ever.
 - [amounts-are-still-taken-back-twice](amounts-are-still-taken-back-twice.md): A stalled request refunds an escrow beside a final credit, or reverses a payment twice.
-- [answered-copies-replace-backup](answered-copies-replace-backup.md): Copies that start while the store is slow write there, though they are answered later. **Open.**
+- [answered-copies-replace-backup](answered-copies-replace-backup.md): Copies that start while the store is slow write there, though they are answered later.
 - [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning.
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
 - [burst-jams-slow-link](burst-jams-slow-link.md): Large calls that shared a slow link all failed together.
 - [cache-serves-stale-reads](cache-serves-stale-reads.md): A caching proxy served old reads.
+- [callee-mended-first-pays-twice](callee-mended-first-pays-twice.md): The repairs of a call and of its caller each made the same payment.
 - [cancel-never-ends-after-forward](cancel-never-ends-after-forward.md): A request that was forwarded to another kernel cannot be cancelled while its handler makes one call after another.
 - [cancel-of-two-forwarding-callees](cancel-of-two-forwarding-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees each poll by a call and then a forward to themselves.
 - [cancels-deadlock-behind-kept-replies](cancels-deadlock-behind-kept-replies.md): Cancels waited for each other in a healthy cluster.
@@ -454,6 +455,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
 - [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
 - [endless-timeout-panics](endless-timeout-panics.md): The Rust client panicked at a timeout of `Duration::MAX`.
+- [equal-item-withholds-undo](equal-item-withholds-undo.md): A step's change to a list is not seen if a kept change adds or removes an equal item.
 - [event-data-reaches-the-terminal](event-data-reaches-the-terminal.md): An event's data could command the terminal.
 - [event-loops-ignore-their-timeout](event-loops-ignore-their-timeout.md): A client's loop over a stuck feed never ended.
 - [event-names-cost-no-fuel](event-names-cost-no-fuel.md): The names in an event's copies cost no fuel.
@@ -471,8 +473,10 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [feed-stays-at-cut-off-node](feed-stays-at-cut-off-node.md): A feed at a node that is cut off looks quiet.
 - [fence-is-tried-only-once](fence-is-tried-only-once.md): An old cluster that came back with its store was never told to stop.
 - [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
+- [final-refund-is-repeated](final-refund-is-repeated.md): A stalled request refunded twice if a callee had made its refund final.
 - [flattened-row-still-undone](flattened-row-still-undone.md): A step that writes back a row with a flattened hash map has its undo sent.
 - [follower-misses-last-events](follower-misses-last-events.md): A follower of `/v1/events` whom an actor had let in never got that actor's last event.
+- [former-member-calls-history-lost](former-member-calls-history-lost.md): A removed replica logged that no replica has a batch, though its group had it.
 - [forward-escapes-isolation](forward-escapes-isolation.md): Two withdrawals of 100 from a wallet of 100 both get 200, and leave -100, although both of the wallet's methods are `#[isolated]`.
 - [fresh-snapshot-needs-first-batch](fresh-snapshot-needs-first-batch.md): A fresh snapshot could not be read while the store was away.
 - [full-disk-revives-revoked-token](full-disk-revives-revoked-token.md): A token that was revoked while the disks were full works again after a restart.
@@ -482,7 +486,8 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 hid a charge whose answer a gateway had lost.
 - [given-up-history-exports-as-whole](given-up-history-exports-as-whole.md): An export from the store passed with batches that a forced recovery had given up.
 - [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
-- [hot-copies-bar-live-folders](hot-copies-bar-live-folders.md): Snapshots of running nodes barred the only folders that had the confirmed calls. **Fixed in part.**
+- [held-deploy-takes-effect-twice](held-deploy-takes-effect-twice.md): A rollback that waited at a paused node took effect a second time.
+- [hot-copies-bar-live-folders](hot-copies-bar-live-folders.md): Snapshots of running nodes barred the only folders that had the confirmed calls.
 - [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
 - [infinite-result-is-null](infinite-result-is-null.md): An infinite result comes as `null`.
 - [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then.
@@ -522,7 +527,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
 - [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
 - [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new.
-- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Fixed in part.**
+- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Open.**
 - [k19-absent-row-keeps-undo](k19-absent-row-keeps-undo.md): A `failed` request gives a wallet 100, with no incident.
 - [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields. **Fixed in part.**
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
@@ -613,10 +618,11 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [kept-field-sends-undo](kept-field-sends-undo.md): A Rust step whose only change is a field inside `keep_on_failure` sends its undo.
 - [kept-field-still-sends-undo](kept-field-still-sends-undo.md): A Rust step that keeps a field still has its undo sent, though it has changed nothing else.
 - [kept-helper-loses-refund](kept-helper-loses-refund.md): After a rebuild, a debit that a helper makes inside `keep_on_failure` is no longer refunded.
-- [kept-list-change-misleads-undo](kept-list-change-misleads-undo.md): A kept change to a list makes a step's undo be sent wrongly, or withheld. **Fixed in part.**
+- [kept-list-change-misleads-undo](kept-list-change-misleads-undo.md): A kept change to a list makes a step's undo be sent wrongly, or withheld.
 - [kept-row-fails-its-step](kept-row-fails-its-step.md): A Rust step that keeps only a row or an event fails at every call.
 - [kept-row-sends-undo](kept-row-sends-undo.md): A `failed` request makes money: a wallet with 30 refuses a charge of 100, and then has 130.
 - [key-struct-changes-unchecked](key-struct-changes-unchecked.md): The deploy check did not look inside the keys of a Rust map.
+- [keys-keep-first-group-size](keys-keep-first-group-size.md): A true export failed its audit after `crank replicas` had made the groups smaller.
 - [lagging-follower-marks-store-current](lagging-follower-marks-store-current.md): A follower that lagged could mark the shared store as up to date.
 - [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed.
 - [large-call-fails-its-neighbours](large-call-fails-its-neighbours.md): Behind nginx, the Rust client ended small calls as `too_large` because of those beside them.
@@ -637,6 +643,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [long-view-argument-fails](long-view-argument-fails.md): A read with an argument of 54 KB fails in Python and TypeScript.
 - [look-ups-shut-out-text-keys](look-ups-shut-out-text-keys.md): One principal's look-ups held up all calls under text keys.
 - [loopback-name-starts-in-silence](loopback-name-starts-in-silence.md): A node whose name meant loopback started in silence.
+- [lost-cluster-signs-for-restored](lost-cluster-signs-for-restored.md): The disks that a restore had replaced could still sign an export as today's.
 - [lost-output-exits-with-0](lost-output-exits-with-0.md): On a full disk, `crank token new > crank.token`, `crank call --json >> answers.ndjson`, `crank history export --json > report.json` and `crank incidents list > open.txt` write nothing, say nothing of it, and exit with 0.
 - [lost-transfer-cannot-be-repaired](lost-transfer-cannot-be-repaired.md): The lost half of a transfer could not be mended.
 - [many-slow-readers-kill-a-node](many-slow-readers-kill-a-node.md): Many clients with one slow stream each killed a node.
@@ -650,13 +657,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [moved-store-fills-mount-point](moved-store-fills-mount-point.md): After a store's move, its old history was copied under a mount that was away.
 - [moved-store-loses-history](moved-store-loses-history.md): Moving the shared store lost history.
 - [moved-store-passes-too-soon](moved-store-passes-too-soon.md): An export from a moved store passed before the nodes had filled it.
-- [namesake-copies-replace-backup](namesake-copies-replace-backup.md): Clones with the live nodes' addresses write into the live cluster's store. **Open.**
+- [namesake-copies-replace-backup](namesake-copies-replace-backup.md): Clones with the live nodes' addresses write into the live cluster's store.
 - [nested-maps-share-their-rows](nested-maps-share-their-rows.md): Two fields of a Rust actor that each hold a `Map` inside a struct are one map, so a write to one overwrites the other's confirmed rows.
 - [netting-settles-after-deadline](netting-settles-after-deadline.md): In the manual's example of settlement instructions, one firm without cash stops a whole batch.
 - [new-default-changes-stored-value](new-default-changes-stored-value.md): A new default changed a stored value that serde had left out.
 - [new-module-on-old-build-diverges](new-module-on-old-build-diverges.md): A module of the new SDKs computes one thing on 96095e44 and another on a later build.
 - [new-token-does-not-reach-feed](new-token-does-not-reach-feed.md): A Rust client with a new token was told that its token had expired.
 - [new-token-is-not-used-at-once](new-token-is-not-used-at-once.md): A Rust call just after `set_token` went under the old token.
+- [no-reopening-in-mid-move](no-reopening-in-mid-move.md): A kernel does not reopen after most of its disks were wiped in mid-move.
 - [null-still-becomes-undefined](null-still-becomes-undefined.md): After a rollback, old TypeScript code still turns a stored `null` into `undefined`, if it has the field as `limit?: number`.
 - [old-client-behind-proxy](old-client-behind-proxy.md): Behind a proxy, the client of format 5 took a running call for a success.
 - [old-handler-debits-successor](old-handler-debits-successor.md): A handler of a destroyed firm takes 100 from the next firm of that name: it was opened with 5,000, and has 4,900.
@@ -694,9 +702,10 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
-- [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` does not get the last event of a destroyed actor whose guard needs its state. **Open.**
+- [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed in part.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
+- [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
 - [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
@@ -713,13 +722,17 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [repair-repeats-at-a-branch](repair-repeats-at-a-branch.md): A repair paid again at a branch that had opened since the loss.
 - [repair-repeats-transfer](repair-repeats-transfer.md): The first repair of a lost call made its transfer again.
 - [repair-repeats-what-stands](repair-repeats-what-stands.md): The manual's first, exact repair made a payment again that was listed as standing.
+- [repaired-halt-comes-back](repaired-halt-comes-back.md): A halt that was repaired comes back when the checkpoint is damaged.
 - [repeated-address-stops-failover](repeated-address-stops-failover.md): A repeated address stops failover in Python and TypeScript.
 - [repeated-cancel-refunds-twice](repeated-cancel-refunds-twice.md): A cancel that was lost and repeated refunded twice.
 - [replaced-disks-keep-serving](replaced-disks-keep-serving.md): Replaced disks that heard of a forced recovery in turn admitted each other again.
 - [rerun-accepts-unsigned-close](rerun-accepts-unsigned-close.md): A second run wrote a close that no majority had signed.
+- [restart-before-vouch-lets-both-sites-serve](restart-before-vouch-lets-both-sites-serve.md): Moved nodes that restarted before the operator vouched recorded no move, and both sites served.
 - [restart-lets-expired-key-run-again](restart-lets-expired-key-run-again.md): A rolling restart let an expired text key run again.
+- [restore-forgets-all-closes](restore-forgets-all-closes.md): After a restore no earlier close could be listed, read or written out.
 - [restore-forgets-last-close](restore-forgets-last-close.md): After a restore, a close was compared with the cluster's first day.
 - [restore-waits-for-old-store](restore-waits-for-old-store.md): A restore took 65 seconds if the old cluster's store hung.
+- [restored-close-fails-its-check](restored-close-fails-its-check.md): A true close failed its check once a cluster that was restored to it had added to its history.
 - [restored-gap-stops-backup-and-feeds](restored-gap-stops-backup-and-feeds.md): A cluster that was restored past a gap sent no latest batches to its store.
 - [retired-method-frees-new-map](retired-method-frees-new-map.md): A retired method's name counted as a retired map.
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
@@ -745,6 +758,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [snapshot-history-open-to-all](snapshot-history-open-to-all.md): The folder of `crank snapshot --history` was open to all users.
 - [snapshot-reads-shut-others-out](snapshot-reads-shut-others-out.md): One firm's reads of a snapshot had all others refused.
 - [sound-join-stalls](sound-join-stalls.md): An isolated method whose arms each collect 100 and add it with `+=` stalls half done at every call, with no other client.
+- [sound-undo-stalls](sound-undo-stalls.md): A request stalled because its undo rightly left a counter of ids.
 - [split-actor-blocks-event-stream](split-actor-blocks-event-stream.md): A guarded actor's branch stopped its kernel's stream of events.
 - [split-successor-leaks-events](split-successor-leaks-events.md): A stream got the events of a split successor whose guard refused it.
 - [stale-copies-bar-live-folders](stale-copies-bar-live-folders.md): Stale copies that booted while the cluster was down barred its own folders.
@@ -760,6 +774,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [switch-locks-out-needed-build](switch-locks-out-needed-build.md): A switch of rules that failed locked out the build that the kernels waited for.
 - [test-passes-without-running](test-passes-without-running.md): `crank test` passes though it has run nothing, or one seed of a thousand.
 - [text-keys-pass-the-door](text-keys-pass-the-door.md): Calls that waited for a search of their keys filled a node's memory.
+- [throttled-leader-keeps-the-lead](throttled-leader-keeps-the-lead.md): A leader that signals keep stopping does not give way. **Open.**
 - [timely-funds-refused-as-short](timely-funds-refused-as-short.md): A transfer is refused as short, though its funds came seconds before the deadline.
 - [timer-stays-on-old-code](timer-stays-on-old-code.md): A timer that set itself again ran the old code for ever.
 - [timer-still-on-rolled-back-code](timer-still-on-rolled-back-code.md): After a rollback, a timer that sets itself again still runs the faulty code for ever, if its argument has a random id, a set or a map with integer keys.
@@ -769,17 +784,20 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
 - [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline. **Fixed in part.**
 - [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
+- [ts-arm-removes-wrong-item](ts-arm-removes-wrong-item.md): An arm of a `Promise.all` removes the wrong item from a list, with 200.
 - [ts-burst-over-tls-collapses](ts-burst-over-tls-collapses.md): A TypeScript client with a short timeout gives up a whole burst of calls over TLS.
 - [ts-constructor-rows-run-out-of-fuel](ts-constructor-rows-run-out-of-fuel.md): A constructor that fills or adjusts many rows runs out of fuel.
 - [ts-default-closure-sees-old-parameter](ts-default-closure-sees-old-parameter.md): A closure in a default value never sees another parameter change.
 - [ts-ended-call-called-running](ts-ended-call-called-running.md): The TypeScript client reports ended calls as running, beside others that time out.
 - [ts-first-rows-break-views](ts-first-rows-break-views.md): Every view of a TypeScript actor that begins with rows fails with 422 until some method has run on it.
+- [ts-grouped-arms-run-out-of-fuel](ts-grouped-arms-run-out-of-fuel.md): Many arms that read a large field run out of fuel.
 - [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo.
 - [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was.
-- [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel. **Open.**
+- [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel. **Fixed in part.**
 - [ts-kept-field-divides-step](ts-kept-field-divides-step.md): A TypeScript step that debits, keeps a field and takes the debit back is refunded.
 - [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
 - [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
+- [ts-migration-with-defaults-shuts-actors](ts-migration-with-defaults-shuts-actors.md): A TypeScript migration that reads the time and discards it shuts its actors. **Open.**
 - [ts-month-zero-is-a-date](ts-month-zero-is-a-date.md): `Date.parse("2023-00-01")` gives a day in 2000.
 - [ts-negative-bigint-compares-backwards](ts-negative-bigint-compares-backwards.md): In TypeScript, a negative `bigint` compared backwards with a negative `number`.
 - [ts-number-rounds-long-integer](ts-number-rounds-long-integer.md): A TypeScript `number` or `unknown` rounds an integer of more than 64 bits in silence, though it refuses or keeps a smaller one.
@@ -796,6 +814,8 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [ts-unknown-loses-unlisted-members](ts-unknown-loses-unlisted-members.md): A stored `unknown` loses an array's extra members, and those of an object that are not enumerable.
 - [ts-wake-up-is-lost](ts-wake-up-is-lost.md): A TypeScript `waitUntil` sleeps to its timeout although its condition holds, if its own handler has changed a field and changed it back in that crank.
 - [ts-wake-up-lost-on-first-call](ts-wake-up-lost-on-first-call.md): A TypeScript wait sleeps on in an actor's first call.
+- [twice-relayed-timers-pass-the-bound](twice-relayed-timers-pass-the-bound.md): Timers filled a node's memory if their messages were relayed over further kernels.
+- [two-doubles-shut-a-kernel](two-doubles-shut-a-kernel.md): A simulated kernel stayed shut after a move to two nodes that each had two machines. **No bug.**
 - [undo-dropped-after-destroy](undo-dropped-after-destroy.md): A request ends as `failed`, with no incident, and has made or lost money: 100 became 200 in one case, and 0 in the other.
 - [undo-hits-successor](undo-hits-successor.md): An undo of a destroyed actor runs on the next actor of that name.
 - [undo-overtaken-at-split-actor](undo-overtaken-at-split-actor.md): A request that fails cleanly on a whole firm stalls on a split one, and leaves it 100 in cash that it never had.
@@ -805,17 +825,19 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [unlisted-tail-exports-as-whole](unlisted-tail-exports-as-whole.md): An export passed though the later parts of a tail were gone.
 - [unreached-server-stalls-request](unreached-server-stalls-request.md): A short call to a server that could not be reached stalled its request.
 - [unread-lists-fill-memory](unread-lists-fill-memory.md): Unread lists of actors filled a node's memory.
-- [unrecorded-move-lets-both-sites-serve](unrecorded-move-lets-both-sites-serve.md): A move that succeeded at its second attempt was not recorded, and both sites served. **Fixed in part.**
-- [unrelated-pause-keeps-timer-from-ending-flood](unrelated-pause-keeps-timer-from-ending-flood.md): An unrelated pause keeps a timer from ending its own flood. **Open.**
+- [unrecorded-move-lets-both-sites-serve](unrecorded-move-lets-both-sites-serve.md): A move that succeeded at its second attempt was not recorded, and both sites served.
+- [unrelated-pause-keeps-timer-from-ending-flood](unrelated-pause-keeps-timer-from-ending-flood.md): An unrelated pause kept a timer from ending its own flood.
 - [unset-field-pauses-old-task](unset-field-pauses-old-task.md): An optional field that was set nowhere paused the vat of an old task.
 - [upgrade-moves-kernels-to-lost-disks](upgrade-moves-kernels-to-lost-disks.md): An upgrade moved replicas to stand-ins, whose data it threw away.
 - [upgrade-pauses-task-that-only-reads](upgrade-pauses-task-that-only-reads.md): An upgrade pauses the vat of an old task that only reads an array in its actor's fields.
+- [upgraded-gap-stops-backup](upgraded-gap-stops-backup.md): After `crank upgrade --accept-gaps`, the shared store lacked every call since the last checkpoint.
 - [upgraded-row-still-undone](upgraded-row-still-undone.md): After an upgrade, a step that writes a row back unchanged has its undo sent.
 - [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After an upgrade, a backup that passed its replay could not be restored.
-- [viewed-row-is-copied-unseen](viewed-row-is-copied-unseen.md): After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed. **Open.**
+- [viewed-row-is-copied-unseen](viewed-row-is-copied-unseen.md): After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed.
 - [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
 - [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.
 - [what-if-shows-false-difference](what-if-shows-false-difference.md): `what-if` showed a payment that both sides made for only one.
+- [wholly-undone-callee-stalls](wholly-undone-callee-stalls.md): A callee stalled though its request's undos put every field back.
 - [wholly-undone-request-stalls](wholly-undone-request-stalls.md): A request stalled though its undos had put every field back.
 - [withholding-notice-blocks-close](withholding-notice-blocks-close.md): The notice that a kernel withholds calls blocked every close.
 - [witness-of-abandoned-move-displaces-nodes](witness-of-abandoned-move-displaces-nodes.md): A node that started late made running nodes exit, for copies that were deleted.
