@@ -45,8 +45,7 @@ impl Consents {
             // It may have been destroyed just after its yes.
             (true, Presence::AbsentAt(batch)) => Some(batch),
             (false, Presence::AbsentAt(batch)) if self.stands(actor) => Some(batch),
-            // The yes of one that has ended is not its successor's to withdraw.
-            (false, _) => self.end(actor).filter(|&end| end != NO_END),
+            _ => None,
         };
         let digest = self.key.hash_one(actor);
         self.older.remove(&digest);
@@ -91,15 +90,4 @@ fn an_actor_that_is_gone_just_after_its_yes_is_heard_up_to_then_and_no_further()
     consents.note(&actor, true, Presence::AbsentAt(BatchIndex(5)));
     assert_eq!([5, 6].map(|batch| consents.covers(&actor, BatchIndex(batch))), [true, false]);
     assert!(!consents.stands(&actor), "a later refusal would move the end");
-}
-
-#[test]
-fn the_consent_of_an_actor_that_has_ended_outlasts_further_refusals() {
-    let (actor, mut consents) = (ActorId::new("deal", "d"), Consents::default());
-    consents.note(&actor, true, Presence::Stored);
-    let [first, second] = [5, 7].map(|batch| Presence::AbsentAt(BatchIndex(batch)));
-    for presence in [first, second, Presence::Stored] {
-        consents.note(&actor, false, presence);
-        assert_eq!([5, 6].map(|batch| consents.covers(&actor, BatchIndex(batch))), [true, false]);
-    }
 }
