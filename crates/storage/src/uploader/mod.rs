@@ -171,7 +171,9 @@ impl Uploader {
         // A segment's landmark is written before the manifest is.
         let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
         let (spares, spans) = self.local.spans(kept.checkpoint.batch)?;
-        if let Err(error) = self.carry(leads, &kept, &spans, tail) {
+        let mut tail = Some(tail);
+        let mut tail = || tail.take().map_or_else(Vec::new, |tail| tail());
+        if let Err(error) = self.carry(leads, &kept, &spans, &mut tail) {
             // After an outage the leader gets its head start again.
             (self.still, self.is_carrying) = (0, false);
             return Err(error);
@@ -181,6 +183,10 @@ impl Uploader {
         let is_held_up = is_lacking && self.still > GAP_ROUNDS;
         if is_held_up {
             self.carry_beyond(leads, &kept, &spans, &spares)?;
+            let has_checkpoint = self.beyond.sent.iter().any(|it| it.last == kept.checkpoint.batch);
+            if has_checkpoint && self.still.is_multiple_of(TAIL_ROUNDS) {
+                self.carry_tail(leads, &kept, tail)?;
+            }
         }
         // This comes last, so that the archive deletes just after it.
         self.compared = self.compare_due(&kept, &spans, &spares)?;
@@ -237,15 +243,25 @@ impl Uploader {
             self.is_carrying = false;
             if self.still >= TAIL_ROUNDS {
                 self.still = 0;
-                // A kernel that was reopened may take no checkpoint for long, and the store would pass for current.
-                let is_new = !self.has_compared_tail;
-                let (first, later) = if is_new { (tail(), None) } else { (Vec::new(), Some(tail)) };
-                self.check_tail_unforked(&first)?;
-                let tail = || later.map_or(first, |tail| tail());
-                self.is_current = self.tail.turn(leads, &kept.summary, tail)?;
+                self.is_current = self.carry_tail(leads, kept, tail)?;
             }
         }
         Ok(())
+    }
+
+    /// Says whether the store is known to hold all batches since the checkpoint.
+    fn carry_tail(
+        &mut self,
+        leads: bool,
+        kept: &Manifest,
+        tail: impl FnOnce() -> Vec<Recorded>,
+    ) -> Result<bool> {
+        // A kernel that was reopened may take no checkpoint for long, and the store would pass for current.
+        let is_new = !self.has_compared_tail;
+        let (first, later) = if is_new { (tail(), None) } else { (Vec::new(), Some(tail)) };
+        self.check_tail_unforked(&first)?;
+        let tail = || later.map_or(first, |tail| tail());
+        Ok(self.tail.turn(leads, &kept.summary, tail)?)
     }
 
     /// Looks, now and then, whether the store has what it had lost.
