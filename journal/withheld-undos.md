@@ -9,26 +9,14 @@ So a request's mark notes those two things, and travels with every reply, forwar
 | Option | Why not |
 |---|---|
 | Send every undo | It makes money in both cases above |
-| Send none once the request must stall | It loses money instead. A customer who is charged before one event is never refunded, against D21. And it makes money if a credit came first |
+| Send none once the request must stall | It loses money instead. A customer who is charged before one event is never refunded, against D21 |
 | Take back the changes to escrows that have no undo | An app that passes the amount on by a one-way message would make money, and a fee that is meant to stay would go |
 | Have each handler compare its own messages with its own undos, and put the directions of amounts into the text of a stall | This was built first. It [missed a forward](bugs/stalled-request-still-makes-money.md) and any callee, and an app could write that text |
 | Tell a callee of its caller's credit, so that it withholds its own refund | See the second proof below |
 
 Only the fourth and the chosen one were built.
 
-**Which calls count.** A call counts unless undos take back all that it did. It then takes the undo's place as a whole, so its own undos are withheld too.
-That leaves exactly what sending the undo would have left, since the kernel drops the undos of an undo.
-
-| Earlier rule | What went wrong |
-|---|---|
-| A call counts if its own handler has no undo | Its callee's undo [took the refund back](bugs/owed-refund-is-withheld.md) |
-| It counts if it has brought no undo | [A tally's undo](bugs/refund-with-a-receipt-is-repeated.md) hid the refund |
-| It counts if it has brought none for its own actor | So did [the undo of its own count](bugs/refund-with-own-count-is-repeated.md), and [one that was dropped later](bugs/final-refund-is-repeated.md) |
-
-Each of those guessed which part of a call is the refund. The present rule need not know.
-
-**Cost.** A call that is made while the request holds an undo has two more bytes. Its reply has about twelve more for each call with an effect, and for each change that had no undo.
-A task notes at most 8,192 of those, and a call that can be wholly undone only among the first 4,096.
+**Cost.** A call that is made while the request holds an undo has two more bytes. Its reply has about ten more for each call or change that had no undo. A task notes at most 4,096 such calls, as it keeps at most 4,096 undos.
 A refund waits for an operator even if the credit beside it had nothing to do with it.
 
 A withheld undo keeps no request waiting: the request ends as `stalled` at once. One that waits for a refund after a restore waits for [a withheld call to another server](../docs/operations/incidents.md#withheld-calls), which is another rule.
@@ -48,7 +36,6 @@ The books are then as if the payer had never been called. Only taking the credit
 **A refund that nobody waits for.** A one-way message's handler makes the refund, perhaps long after the request has ended. When the request fails, the kernel cannot tell that message from a notice, after which the refund is promised.
 A call that is still open when its handler succeeds is not noted either, since no reply tells of it.
 
-In `withheld_undos` and `refunds_by_hand`, one test for each of the three is expected to fail.
+**A refund with an undo of its own.** It looks exactly like [the second hop of a payment](bugs/second-hop-makes-money.md), whose withdrawal equals the undo of the first hop's deposit. One needs that undo withheld, and the other needs it sent.
 
-**A callee that refunds and then stalls.** It sends the refund's own undos, since it does not hold the charge's. If those cover only a part, they take back either the money or a count, and the kernel cannot tell which.
-So the charge's undo is withheld. No refund is repeated, and one that is owed is listed.
+In `withheld_undos` and `refunds_by_hand`, a test for each is expected to fail.

@@ -4,6 +4,6 @@
 
 **Cause.** The mark kept the call of a timer that was cancelled. It also noted a call that had left its change to a callee or a forward with an undo.
 
-**Fix.** The cancel of a timer is noted too, and takes its call out. A call that counts has [its own undos withheld too](refund-with-own-count-is-repeated.md), so its refund stands.
+**Fix.** The cancel of a timer is noted too, and takes its call out. A call counts only if it has brought no undo by the time that it is answered.
 
-**Tests.** `a_timer_that_is_cancelled_withholds_nothing` and `a_refund_that_withholds_an_undo_is_not_itself_undone`. Without the fix, the second left 900.
+**Test.** `a_call_that_is_cancelled_or_undone_withholds_nothing`. Without the fix, its forward left 900.

@@ -12,7 +12,7 @@ A call counted as taken back if it had brought any undo, even another actor's.
 
 ## Fix
 
-A call stands if it has left a change with no undo, [whatever undos it has brought](refund-with-own-count-is-repeated.md).
+A call stands if it has left a change with no undo, and has brought none for its own actor.
 
 ## Test
 
@@ -20,4 +20,4 @@ A call stands if it has left a change with no undo, [whatever undos it has broug
 
 ## Cost
 
-The tally's undo is withheld too.
+If that lasting change was only an event, a refund that is owed waits for the operator. A call that was forwarded is judged as before.

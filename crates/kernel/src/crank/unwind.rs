@@ -172,9 +172,7 @@ impl Crank<'_> {
             && !undos.is_empty()
             && self.withholds_undos()
         {
-            let mut mark = Mark::from_trailer(trailer);
-            mark.lose_all_undos();
-            task.undos.add_mark(&mark);
+            task.undos.add_mark(&Mark::from_trailer(trailer).after_stall());
             task.undos.add_mark(&Mark::of_dropped(undos.iter()));
         }
     }

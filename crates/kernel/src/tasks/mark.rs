@@ -3,12 +3,9 @@
 //! There is one rule: *a stalled request does not do a second time what it has already done with no undo.* The kernel knows an
 //! app's undo only as a call, and an escrow's as amounts. So the mark has the calls that were made, and the directions in which
 //! amounts have moved. It travels with every reply, forward and stall, so it does not matter which handler did what.
-//!
-//! A call counts unless undos take back all that it did. Of one that has undos for a part, nobody knows which part is the work.
-//! So it takes the undo's place as a whole: its own undos are withheld too, and all is as if that undo had been sent.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{BitOrAssign, Range};
+use std::ops::BitOrAssign;
 
 use crank_abi::{Address, Envelope, TimerId, home_id};
 use serde::{Deserialize, Serialize};
@@ -52,13 +49,11 @@ enum SavedMark {
     Detailed(u8, Vec<MadeCall>),
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct MadeCall {
     digest: [u8; 8],
     /// So many of the task's undos are older. Only one of those can it have stood in for.
     older_undos: usize,
-    /// Which of the task's undos it has brought.
-    own_undos: Range<usize>,
     kind: Kind,
 }
 
@@ -68,8 +63,6 @@ pub(crate) enum Kind {
     Made,
     /// A call that has not been answered yet, and may still get an undo.
     Open,
-    /// A call that its own undos take back wholly. It counts only once one of those is dropped.
-    Undoable,
     /// A timer, by a hash of its actor and its id.
     Timer(u64),
     /// The cancel of that timer.
@@ -118,16 +111,10 @@ impl Mark {
         32 * self.calls.len() as u64
     }
 
-    /// Notes a call that has no undo so far.
+    /// Notes a call that has no undo.
     pub fn add_call(&mut self, call: Envelope<'_>, older_undos: usize, kind: Kind) {
-        let own_undos = if kind == Kind::Open { older_undos..older_undos } else { 0..0 };
-        self.push(MadeCall { digest: digest(call), older_undos, own_undos, kind });
-    }
-
-    /// Calls that do not count yet leave room for as many that do.
-    fn push(&mut self, call: MadeCall) {
-        if self.calls.len() < TASK_CALLS_MAX * if call.kind == Kind::Undoable { 1 } else { 2 } {
-            self.calls.push(call);
+        if self.calls.len() < TASK_CALLS_MAX {
+            self.calls.push(MadeCall { digest: digest(call), older_undos, kind });
         }
     }
 
@@ -144,29 +131,14 @@ impl Mark {
         Self::of_amounts(sum.totals().map(|it| -it))
     }
 
-    /// Ends the open calls, as a task that holds so many undos answers.
+    /// Ends the open calls, as a task that holds so many undos answers. One that has brought any can be undone.
     pub fn answer_calls(&mut self, undos: usize) {
-        let kind = if self.is_set() { Kind::Made } else { Kind::Undoable };
-        for call in self.calls.iter_mut().filter(|it| it.kind == Kind::Open) {
-            (call.kind, call.own_undos.end) = (kind, undos);
-        }
-        self.calls.retain(|it| it.kind != Kind::Undoable || !it.own_undos.is_empty());
-    }
-
-    /// Follows the loss of undos, given how many of the first so many are lost. The calls that brought those now stand.
-    pub fn lose_undos(&mut self, lost_among: impl Fn(usize) -> usize) {
-        let left = |undos| undos - lost_among(undos);
-        for call in &mut self.calls {
-            let own_undos = left(call.own_undos.start)..left(call.own_undos.end);
-            if call.kind == Kind::Undoable && own_undos.len() < call.own_undos.len() {
-                call.kind = Kind::Made;
-            }
-            (call.older_undos, call.own_undos) = (left(call.older_undos), own_undos);
-        }
-    }
-
-    pub fn lose_all_undos(&mut self) {
-        self.lose_undos(|undos| undos);
+        let is_set = self.is_set();
+        self.calls.retain(|it| it.kind != Kind::Open || is_set && it.older_undos >= undos);
+        self.calls
+            .iter_mut()
+            .filter(|it| it.kind == Kind::Open)
+            .for_each(|it| it.kind = Kind::Made);
     }
 
     pub fn count_calls(&self) -> usize {
@@ -188,23 +160,19 @@ impl Mark {
     pub fn add(&mut self, other: &Self, older_undos: impl FnOnce() -> usize) {
         self.bits |= other.bits;
         if !other.calls.is_empty() {
-            let before = older_undos();
-            for it in &other.calls {
-                self.push(MadeCall {
-                    older_undos: it.older_undos.saturating_add(before),
-                    own_undos: it.own_undos.start + before..it.own_undos.end + before,
-                    ..*it
-                });
-            }
+            let (before, room) = (older_undos(), TASK_CALLS_MAX.saturating_sub(self.calls.len()));
+            let shifted = |it: &MadeCall| MadeCall {
+                older_undos: it.older_undos.saturating_add(before),
+                ..*it
+            };
+            self.calls.extend(other.calls.iter().take(room).map(shifted));
         }
     }
 
-    /// The same mark for the caller of a stalled task, which has sent or listed its undos itself.
+    /// The same mark for the caller of a stalled task, which gets none of its undos.
     pub fn after_stall(&self) -> Self {
-        let mut mark = self.clone();
-        mark.calls.retain(|it| it.kind != Kind::Undoable);
-        mark.lose_all_undos();
-        mark
+        let calls = self.calls.iter().map(|it| MadeCall { older_undos: 0, ..*it }).collect();
+        Self { bits: self.bits, calls }
     }
 
     /// Writes what follows the undos of a handover.
@@ -232,17 +200,18 @@ impl Mark {
         Self { bits: bits & !EFFECT, calls: decode(calls).unwrap_or_default() }
     }
 
-    /// The places of the undos whose work may be done already. Each call that was made accounts for one and its own, and is then forgotten.
+    /// The places of the undos whose work may be done already. Each call that was made accounts for one, and is then forgotten.
     pub fn take_repeats<'u>(
         &mut self,
         undos: impl Iterator<Item = (u32, &'u Undo)>,
     ) -> Result<BTreeSet<u32>, Fault> {
-        let (mut due, mut by_digest) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        let (mut sum, mut amounts) = (JointUndo::default(), Vec::new());
+        let mut by_digest = BTreeMap::<_, Vec<_>>::new();
         for (nth, (place, undo)) in undos.enumerate().filter(|it| it.1.1.is_due()) {
-            let call = undo.envelope()?;
-            due.insert(nth, (place, call));
-            if !self.calls.is_empty() {
-                by_digest.entry(digest(call)).or_default().insert(nth);
+            match undo.envelope()? {
+                call if sum.add(call) => amounts.push((place, call)),
+                _ if self.calls.is_empty() => {}
+                call => by_digest.entry(digest(call)).or_default().push((nth, place)),
             }
         }
         let kinds = BTreeSet::from_iter(self.calls.iter().map(|it| it.kind));
@@ -251,20 +220,11 @@ impl Mark {
         );
         let mut repeats = BTreeSet::new();
         self.calls.retain(|call| {
-            let alike = by_digest.get(&call.digest).filter(|_| call.kind != Kind::Undoable);
-            let is_anothers = |nth: &&usize| !call.own_undos.contains(nth);
-            let newest = alike.and_then(|it| it.range(..call.older_undos).rfind(is_anothers));
-            let Some(&newest) = newest else { return true };
-            for nth in call.own_undos.clone().chain([newest]) {
-                if let Some((place, undo)) = due.remove(&nth) {
-                    by_digest.entry(digest(undo)).or_default().remove(&nth);
-                    repeats.insert(place);
-                }
-            }
-            false
+            let Some(alike) = by_digest.get_mut(&call.digest) else { return true };
+            let newest = alike.partition_point(|it| it.0 < call.older_undos).checked_sub(1);
+            repeats.extend(newest.map(|it| alike.remove(it).1));
+            newest.is_none()
         });
-        let mut sum = JointUndo::default();
-        let amounts = Vec::from_iter(due.into_values().filter(|it| sum.add(it.1)));
         if self.bits & Self::of_amounts(sum.totals()).bits & (CREDIT | DEBIT) != 0 {
             repeats.extend(amounts.iter().map(|it| it.0));
         } else if !self.calls.is_empty() {

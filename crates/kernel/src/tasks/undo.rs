@@ -24,7 +24,6 @@ use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::collections::encoding::{append, encode, take};
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handover, Verdict};
-use crate::parts::ESCROW;
 use crate::tasks::crank_undos::CrankUndos;
 use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::task::{OpenCall, Purpose};
@@ -109,22 +108,13 @@ impl Undos {
 
     /// Notes the call that the task has run, which came with these undos. It ends here unless it is forwarded.
     pub fn note_own_call(&mut self, call: Envelope<'_>, forwarded_undos: &[u8], goes_on: bool) {
-        let held = self.list.iter().filter(|it| !it.is_unheard()).count();
-        let before = take::<usize>(forwarded_undos).map_or(0, |it| it.0).min(held);
-        if (before > 0 || self.mark.follows_undos()) && call.method != ESCROW {
-            self.mark.add_call(call, before, Kind::Open);
-        }
+        let before = take::<usize>(forwarded_undos).map_or(0, |it| it.0);
+        // The undos of other actors cannot take back what it has done at its own.
+        let is_here = |it: &Undo| it.envelope().is_ok_and(|it| it.to == call.to);
+        let stands = self.mark.is_set() && !goes_on && !self.list.iter().skip(before).any(is_here);
+        self.mark.add_call(call, before, if stands { Kind::Made } else { Kind::Open });
         if !goes_on {
-            self.mark.answer_calls(held);
-        }
-    }
-
-    /// Precedes the removal of these undos, since the mark knows the others by their numbers.
-    fn renumber_without(&mut self, is_lost: impl Fn(&Undo) -> bool) {
-        if self.mark.count_calls() > 0 {
-            let numbered = self.list.iter().filter(|it| !it.is_unheard()).enumerate();
-            let lost = Vec::from_iter(numbered.filter(|it| is_lost(it.1)).map(|it| it.0));
-            self.mark.lose_undos(|undos| lost.partition_point(|it| *it < undos));
+            self.mark.answer_calls(self.list.iter().filter(|it| !it.is_unheard()).count());
         }
     }
 
@@ -176,7 +166,6 @@ impl Undos {
 
     /// Removes the [notes of dropped undos](crate::tasks::dropped_undos), and says whether there were any.
     pub fn take_notes(&mut self) -> bool {
-        self.renumber_without(Undo::is_note);
         self.list.extract_if(.., |undo| undo.is_note()).count() > 0
     }
 
@@ -223,7 +212,6 @@ impl Undos {
         self.is_final |= crank.is_final;
         self.is_undone_by_hand = crank.is_undone_by_hand;
         if self.is_final {
-            self.mark.lose_all_undos();
             self.list.retain(Undo::is_unheard);
         }
     }
@@ -260,10 +248,7 @@ impl Undos {
                 let is_its = |undo: &Undo| undo.status == Status::AwaitsFetch(call.id);
                 match self.list.iter().position(is_its) {
                     Some(place) if handover.has_effects => self.list[place].status = Status::Due,
-                    Some(place) => {
-                        self.renumber_without(is_its);
-                        self.list.remove(place);
-                    }
+                    Some(place) => _ = self.list.remove(place),
                     None => {}
                 }
             }
@@ -289,18 +274,12 @@ impl Undos {
             return;
         }
         let Some((mut undos, trailer)) = take::<Vec<Undo>>(undos) else { return self.mark() };
+        self.add_mark(&Mark::from_trailer(trailer));
         for undo in &mut undos {
             undo.status =
                 if undo.is_in_doubt() { Status::InDoubt { is_received: true } } else { status };
         }
-        let mut mark = Mark::from_trailer(trailer);
-        if !self.has_room_for(&undos) {
-            undos.clear();
-            mark.lose_all_undos();
-            self.mark();
-        }
-        self.add_mark(&mark);
-        self.list.append(&mut undos);
+        if self.has_room_for(&undos) { self.list.append(&mut undos) } else { self.mark() }
     }
 
     /// Gives up the undos of a task that answers. They are encoded into `buffer` if anybody is there to take them.
@@ -327,8 +306,7 @@ impl Undos {
         };
         // A handler that goes on can no longer take back what it has answered for.
         let stays_marked = self.mark.is_set() || has_effects;
-        self.renumber_without(|it| matches!(it.status, Status::AwaitsFetch(_)));
-        let mut mark = std::mem::replace(&mut self.mark, stays_marked.into());
+        let mark = std::mem::replace(&mut self.mark, stays_marked.into());
         if self.list.is_empty() {
             return Handover { undos: buffer.map_or(&[], |it| mark.without_undos(it)), ..handover };
         }
@@ -344,7 +322,6 @@ impl Undos {
             }
             if tells_of_dropped {
                 encode(buffer, &vec![Undo::note_of_dropped()]);
-                mark.lose_all_undos();
                 mark.append_to(buffer);
                 return Handover { has_changed_escrow, undos: buffer, ..Handover::MARKED };
             }

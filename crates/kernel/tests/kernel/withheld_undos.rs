@@ -117,13 +117,8 @@ fn nor_if_that_call_has_brought_another_actors_undo() {
 }
 
 #[test]
-fn a_timer_that_is_cancelled_withholds_nothing() {
-    assert_eq!(after_case(RULES, "confirmed"), (1000, 0));
-}
-
-#[test]
-fn a_refund_that_withholds_an_undo_is_not_itself_undone() {
-    assert_eq!(after_case(RULES, "taken_back"), (1000, 2));
+fn a_call_that_is_cancelled_or_undone_withholds_nothing() {
+    assert_eq!(["confirmed", "taken_back"].map(|it| after_case(RULES, it)), [(1000, 0); 2]);
 }
 
 #[test]
