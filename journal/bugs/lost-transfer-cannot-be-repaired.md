@@ -12,7 +12,7 @@ Repairs were calls to the app's methods, and a transfer is made by none.
 
 ## Fix
 
-On an incident that a loss has caused, a call to `#escrow` makes the change that the incident names, or takes it back (`commands/lost_changes.rs`). It needs consent, takes no other amounts, and is refused if an open incident of that request has just had it made. That covers a transfer's sides and coordinator, a branch's change, an undo and the commit of a hold.
+On an incident that a loss has caused, a call to `#escrow` makes the change that the incident names, or takes it back (`commands/lost_changes.rs`). It needs consent, takes no other amounts, and [is made once](half-transfer-mended-at-both-ends.md). That covers a transfer's sides and coordinator, a branch's change, an undo and the commit of a hold.
 
 ## Test
 

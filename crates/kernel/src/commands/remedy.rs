@@ -11,6 +11,7 @@ use crate::admin::incident::{Kind, Retry};
 use crate::admin::logbook::Decision;
 use crate::api::objection::{Objection, require};
 use crate::collections::encoding::encode;
+use crate::commands::lost_changes::MAY_BE_THE_SAME;
 use crate::commands::repair::Mandate;
 use crate::crank::work::Work;
 use crate::messages::message::{Handle, Manner, Start, Waiter};
@@ -104,7 +105,7 @@ impl State {
                     && self.repair_may_repeat(kind, &incident);
                 let advice = "only the escrow may send that; to end a stalled task's holds, close its incident";
                 require(is_cut_short, Code::Forbidden, advice)?;
-                (call.actor.clone(), vec![incident.change_for(call, &self.incidents)?])
+                (call.actor.clone(), vec![incident.change_for(call)?])
             }
             _ => calls_for((kind, goes_on), &incident, remedy)?,
         };
@@ -128,8 +129,10 @@ impl State {
             true => self.repair_may_repeat(kind, &incident),
             false => calls.iter().any(|call| self.may_repeat(kind, &incident, call)),
         };
-        let warning =
-            "this repair may do a second time what lost batches have done, such as a payment";
+        let warning = match remedy {
+            Remedy::Call(call) if call.method == ESCROW => MAY_BE_THE_SAME,
+            _ => "this repair may do a second time what lost batches have done, such as a payment",
+        };
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
 
         let (is_retry, source) = (*remedy == Remedy::Retry, incident.source(attempt));

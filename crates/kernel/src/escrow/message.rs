@@ -63,7 +63,7 @@ pub(crate) enum Ruling {
     Order(Order),
 }
 
-/// What one part says to another. Only the first four and those of a transfer are answered, with a [`Ruling`].
+/// What one part says to another. Only the first four, the last and those of a transfer are answered, with a [`Ruling`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Message {
@@ -153,6 +153,9 @@ pub(crate) enum Message {
     Vote { birth: Birth, side: u32, vote: Vote },
     /// To a coordinator: its caller has failed.
     Withdraw { birth: Birth },
+
+    /// To the home, from an operator: make these changes, unless they are the last that were made under this name.
+    Mend { changes: Changes, name: u64 },
 }
 
 /// Which rows a recovery is going through. They come in this order.

@@ -64,6 +64,11 @@ impl Lineage {
         self.child(kind, now.count(kind, earlier))
     }
 
+    /// Of a task's nth message to an escrow, counted from 1.
+    pub fn escrow_message(self, nth: u64) -> Self {
+        self.child(Kind::Escrow, nth)
+    }
+
     /// Of the next undo. Those of an app count apart and from 0, as they did in format 5.
     pub fn next_undo(self, method: &str, earlier: Offspring, now: &mut Offspring) -> Self {
         match method {

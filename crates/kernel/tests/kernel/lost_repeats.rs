@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bank_actors::{Op, Target};
-use crank_kernel::{Code, Command, Incident, Invocation, KernelId, Key, Remedy, Request};
+use crank_kernel::{Code, Command, Incident, Invocation, KernelId, Key, Outcome, Remedy, Request};
 use probe_actors::Step::{self, Add, Book, Call, Fetch, Refuse, Send, Sleep};
 
 use crate::cluster::{Cluster, encode};
@@ -153,10 +153,11 @@ fn the_half_of_a_transfer_that_is_lost_can_be_made_and_the_half_that_stands_take
         let repair = if change > 0 { exact } else { by(change) };
         assert_eq!(cluster.resolve_accepting_repeat(&incident, repair), Fate::Done);
         cluster.drain();
-        assert_eq!(
-            cluster.resolve_accepting_repeat(&incident, by(change)).refusal().code,
-            Code::Conflict
-        );
+        cluster.resolve_accepting_repeat(&incident, by(change));
+        cluster.drain();
+        let repairs = cluster.all_incidents().into_iter().find(is_payees).unwrap().repairs;
+        let Some(Outcome::Failed(why)) = &repairs[1].outcome else { panic!("{repairs:?}") };
+        assert!(why.message.contains("an earlier repair has made this very change"));
         assert_eq!([cluster.cash(&b), cluster.cash(&c)], cash);
     }
 }

@@ -17,7 +17,7 @@ use crate::escrow::{
 };
 use crate::guest::Halt;
 use crate::messages::message::Start;
-use crate::parts::rows::{LEFT_HOLDS, Rows, key_of};
+use crate::parts::rows::{LEFT_HOLDS, MENDED, Rows, key_of};
 use crate::parts::wire;
 use crate::tasks::task::{Phase, Purpose, Task, open_start};
 use crate::{Fault, Time};
@@ -136,6 +136,7 @@ impl Part<'_, '_, '_> {
                     this,
                 );
             }
+            (Message::Mend { changes, name }, None) => return self.mend(changes, name, this),
             (Message::EndHold { changes, commits, recovery }, None) => {
                 self.end_hold(&borrow_all(&changes), end_of(commits), recovery)?;
             }
@@ -195,6 +196,28 @@ impl Part<'_, '_, '_> {
             None => return Ok(None),
         }
         Ok(Some(Ruling::Done))
+    }
+
+    /// Makes a lost change or takes it back, once. That is noted in the same crank, so a loss takes both or neither.
+    fn mend(
+        &mut self,
+        changes: Vec<(String, i64)>,
+        name: u64,
+        this: Try<'_>,
+    ) -> Result<Option<Ruling>, Halt> {
+        let (key, writer) = (name.to_be_bytes(), self.store().writer());
+        let last = Rows::new(&writer.crank.state.actors, writer.name).value(MENDED, &key)?;
+        if last.as_ref() == Some(&changes) {
+            return Err(error("an earlier repair has made this very change, and that stands"));
+        }
+        let (action, borrowed) = (Action::Apply, &borrow_all(&changes));
+        let request = Request { action, changes: borrowed, wants: None, waited_ms: 0 };
+        // Like any call that an operator has written, it is for whoever has the actor's name now.
+        let ruling = self.revert(request, u64::MAX, this)?;
+        if ruling.is_some() {
+            self.store().put_value(MENDED, &key, Some(&changes));
+        }
+        Ok(ruling)
     }
 
     fn decide(&mut self, request: Request<'_, '_>, this: Try<'_>) -> Result<Option<Ruling>, Halt> {
