@@ -18,7 +18,6 @@ Only the options in bold were built, so the others are arguments.
 | | **Withhold it** | Innocent calls wait too |
 | A repair | Ask only if it will not be recognised | That cannot be known: the peer's incident may be closed, or the handler may go another way |
 | | **Always ask, and let the consent travel** | It goes in the mark that every message has. The mark depends on the eras, so a later loss ends it |
-| Two repairs of one request | **Let each actor take only one of them** | [The other options](bugs/callee-mended-first-pays-twice.md) |
 
 **Wrong guesses.** I took the repeated cancel for one more kind to match. But a peer matches only while its incident is open, and without a second cancel the request would have succeeded though it was refunded.
 So the task must be given up where it lies. I also thought that a peer could see for itself that a call was undone. The undo may go to a third kernel.

@@ -21,7 +21,6 @@ pub mod lost_splits;
 pub mod lost_work;
 pub mod repeats;
 pub mod roll_call;
-pub mod runs;
 pub mod withheld_calls;
 pub mod witness;
 pub mod write_off;

@@ -17,7 +17,6 @@ use crate::crank::work::Work;
 use crate::messages::message::{Handle, Manner, Start, Waiter};
 use crate::parts::ESCROW;
 use crate::recovery::doubt::GOES_ON;
-use crate::recovery::runs::Visit;
 use crate::state::State;
 use crate::streams::era::Mark;
 use crate::tasks::undo_order::UndoQueue;
@@ -72,10 +71,6 @@ impl State {
             let decision = self.decide(&incident, remedy)?;
             let commits = matches!(remedy, Remedy::Decide(Outcome::Returned(_)));
             self.end_holds(&incident, commits, attempt, work);
-            // What it lists may stand all the same.
-            if let Some(visit) = incident.first_run.as_ref().and(Visit::of_incident(&incident)) {
-                self.note_other_work(visit);
-            }
             self.incidents.set(kind, number, None);
             self.incidents.take_retry(number);
             self.tasks.lives_mut().set_failed_undos(number, Vec::new());

@@ -65,9 +65,8 @@ impl State {
             let is_retraced = incident.lost_run == Some(lineage)
                 || ((kind, name, nth) == (Kind::Stalled, 0, 1)
                     && !incident.is_notice(NOT_DELIVERED));
-            let run = is_retraced.then(|| self.run_for_repair(incident));
-            let mark = if is_retraced { Mark::Retraced } else { Mark::Accepted };
-            origin.mark = self.eras.mark_in_run(mark, run);
+            origin.mark =
+                self.eras.mark_for(if is_retraced { Mark::Retraced } else { Mark::Accepted });
         }
         if is_cautious && name == 0 && incident.is_notice(NEVER_LEFT) {
             self.traces.note([Sign::of_message(incident.lineage)], self.head.time);

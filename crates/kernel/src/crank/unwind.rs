@@ -274,7 +274,7 @@ impl Crank<'_> {
             _ => None,
         };
         let is_lost = failure == written_off()
-            || (self.state.repeats_need_consent() && [orphaned(), kept_back()].contains(&failure));
+            || (self.state.repeats_need_consent() && failure == orphaned());
         let unrun = task.filter(|task| matches!(task.phase, Phase::New) && is_lost);
         let number = self.state.head.next_number();
         self.observe(|trace| trace.incidents.push(number));
@@ -344,12 +344,5 @@ pub(crate) fn written_off() -> Failure {
 /// The failure of a message that is given up as it comes to be delivered.
 pub(crate) fn orphaned() -> Failure {
     let words = "batches that are lost may have sent it or taken it in, and what they did is gone";
-    Failure::new(FailureKind::Stalled, words)
-}
-
-/// The failure of a message to an actor that another [run](crate::recovery::runs) of its request has reached.
-pub(crate) fn kept_back() -> Failure {
-    let words = "not delivered, since this actor has already run a message of this request, \
-                 for another repair or for lost batches; make this call only if it is still due";
     Failure::new(FailureKind::Stalled, words)
 }

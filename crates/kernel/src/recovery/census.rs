@@ -19,7 +19,7 @@ use crate::{Fault, Incident, KernelId};
 const PAGE_FRAMES: u64 = 2 * ENTRIES_MAX as u64;
 
 /// A census ends once the kernel has so many traces, which take about 100 MB.
-pub(crate) const TRACES_MAX: usize = 1 << 21;
+const TRACES_MAX: usize = 1 << 21;
 
 /// No more calls are asked for once their open incidents take so much. That is about 30,000 small ones.
 const LISTED_BYTES_MAX: usize = 16 << 20;

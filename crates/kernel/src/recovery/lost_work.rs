@@ -23,9 +23,8 @@ use crate::crank::work::Work;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Handover, Manner, Message, Start, Verdict, Waiter};
 use crate::parts::{ESCROW, wire};
-use crate::recovery::runs::Visit;
 use crate::state::State;
-use crate::streams::era::{Mark, Run};
+use crate::streams::era::Mark;
 use crate::streams::loss::Loss;
 use crate::streams::recent::Way;
 use crate::{Content, Fault, Incident, KernelId, Repeated, Source, escrow};
@@ -34,8 +33,6 @@ use crate::{Content, Fault, Incident, KernelId, Repeated, Source, escrow};
 pub(crate) const NEVER_LEFT: &str = "this may never have left";
 /// And that of one which may repeat a message that stands.
 pub(crate) const NOT_DELIVERED: &str = "not delivered";
-/// How that of a call ends which came in surviving batches, and was answered in lost ones.
-pub(crate) const MAY_BE_UNTRUE: &str = "that answer may be untrue";
 
 /// Replies, by who waited for them.
 type Replies<'a> = BTreeMap<(VatId, Waiter), (Source, Verdict<'a>)>;
@@ -174,7 +171,7 @@ impl State {
                 continue;
             }
             let words = format!(
-                "kernel {peer} lost the batches that answered this call, so {MAY_BE_UNTRUE}"
+                "kernel {peer} lost the batches that answered this call, so that answer may be untrue"
             );
             match calls.get(&waiter) {
                 Some((message, start, source)) => {
@@ -325,8 +322,8 @@ impl Crank<'_> {
         };
         let Some(mut first) = first else { return Ok(false) };
         // An undo may have gone to a third kernel. A one-way message has none.
-        let is_undone =
-            self.state.is_marked(start.origin.mark, Mark::Undone) && handle_of(start).is_some();
+        let is_undone = start.origin.mark == self.state.eras.mark_for(Mark::Undone)
+            && handle_of(start).is_some();
         let stands = !is_cautious || (first.repairs.is_empty() && !is_undone);
         let is_equal = first.invocation == Some(start.envelope.into());
         let (number, run) = (first.number, first.first_run.as_mut().expect("it was found by that"));
@@ -354,33 +351,18 @@ impl Crank<'_> {
                 };
                 self.reply(handle_of(start), verdict)?;
                 self.state.incidents.set(Kind::Stalled, number, None);
-                if is_cautious {
-                    let run = self.state.eras.run_of(start.origin.mark).unwrap_or(Run::FIRST);
-                    self.state.enter(Visit::new(start.origin, start.envelope.to), run);
-                }
             }
             _ => {
                 let words = format!(
                     "{NOT_DELIVERED}, since lost batches had sent it before: see incident {number}"
                 );
-                self.keep_back(message, start, Failure::new(FailureKind::Stalled, words))?;
+                self.write_off(message, Failure::new(FailureKind::Stalled, words))?;
+                if is_cautious && start.is_escrows() {
+                    self.free_hold_of(start)?;
+                }
             }
         }
         Ok(true)
-    }
-
-    /// Lists a message that may be a repeat, instead of delivering it.
-    pub fn keep_back(
-        &mut self,
-        message: &Message,
-        start: &Start<'_>,
-        why: Failure,
-    ) -> Result<(), Fault> {
-        self.write_off(message, why)?;
-        if self.state.repeats_need_consent() && start.is_escrows() {
-            self.free_hold_of(start)?;
-        }
-        Ok(())
     }
 
     /// No task or incident has a hold whose commit was not delivered, so its actor's recovery must free it.

@@ -9,7 +9,6 @@
 //!   [answers an exact repeat and stalls every other](crate::recovery::lost_work).
 //! - **It calls the outside.** That is [withheld](crate::recovery::withheld_calls).
 //! - **An operator repairs it.** That needs consent, which then travels with all that the repair causes.
-//!   It does not cover [what another repair has done](crate::recovery::runs).
 
 use crate::admin::incident::Kind;
 use crate::admission::keys::Claim;
@@ -82,11 +81,10 @@ impl State {
     pub fn mark_after_reopening(&self, Origin { account, mark, .. }: Origin) -> u32 {
         let eras = &self.eras;
         if self.traces.has_undo_of(account) && mark != eras.mark_for(Mark::Accepted) {
-            eras.mark_in_run(Mark::Undone, eras.run_of(mark))
+            eras.mark_for(Mark::Undone)
         } else if eras.doubts.contains_key(&account)
             && eras.has_lost_with_a_peer()
             && !self.has_consent(mark)
-            && eras.run_of(mark).is_none()
         {
             // Its receiver may have called the outside for it in lost batches, and would not know.
             !eras.mark
@@ -97,12 +95,8 @@ impl State {
 
     /// Whether an operator has accepted that work with this mark may repeat calls to the outside.
     pub fn has_consent(&self, mark: u32) -> bool {
-        self.may_repeat_anything(mark) || self.is_marked(mark, Mark::Retraced)
-    }
-
-    /// Whether a mark is of this kind, in whichever run.
-    pub fn is_marked(&self, mark: u32, kind: Mark) -> bool {
-        self.repeats_need_consent() && mark == self.eras.mark_in_run(kind, self.eras.run_of(mark))
+        self.repeats_need_consent()
+            && [Mark::Retraced, Mark::Accepted].iter().any(|it| self.eras.mark_for(*it) == mark)
     }
 
     /// Whether an operator has accepted that work with this mark may repeat whatever lost batches did.
@@ -110,13 +104,12 @@ impl State {
         self.repeats_need_consent() && mark == self.eras.mark_for(Mark::Accepted)
     }
 
-    /// Whether this kernel's lost batches or another repair may have sent something for a request. Only the receivers know, so a branch here must not stand in for one.
+    /// Whether this kernel's lost batches sent something for a request. Only the receivers list that, so a branch here must not stand in for one.
     pub fn may_repeat_lost_sends(&self, Origin { account, mark, .. }: Origin) -> bool {
-        let was_sent =
-            !self.eras.recoveries.is_empty() && self.traces.of_request(account).is_some();
-        (was_sent || self.eras.run_of(mark).is_some())
+        !self.eras.recoveries.is_empty()
             && self.repeats_need_consent()
             && !self.may_repeat_anything(mark)
+            && self.traces.of_request(account).is_some()
     }
 
     /// The open incident of the lost message that this one repeats, or else of any that its kernel has lost of its request.
@@ -147,7 +140,7 @@ impl State {
 }
 
 /// The escrow's recovery accounts for what parts tell each other. A vote or a release is harmless twice, and must get through.
-pub(crate) fn changes_no_amount(start: &Start<'_>) -> bool {
+fn changes_no_amount(start: &Start<'_>) -> bool {
     use escrow::Message::{EndHold, Vote};
     start.is_between_parts()
         || start.is_escrows()

@@ -20,9 +20,7 @@ use crate::crank::unwind::{orphaned, written_off};
 use crate::crank::work::Work;
 use crate::messages::message::{Body, Letter, Manner, Message, Sender, Start, Verdict, Waiter};
 use crate::parts::claims::Claims;
-use crate::recovery::runs::Visit;
 use crate::state::State;
-use crate::streams::era::Run;
 use crate::streams::evidence::{Evidence, Sign};
 use crate::tasks::task::{Phase, Task};
 use crate::{Code, DeliveryId, Fault, KernelId, KeyDigest, Notice, Problem};
@@ -72,26 +70,12 @@ impl State {
             self.tasks.rows_in_hand.forget(id);
             self.crank_without_guest(task.start.lane.to, work).give_up(&mut task)?;
         }
-        if self.repeats_need_consent() {
-            self.note_spared_tasks(requests)?;
-        }
         for message in messages {
             let ours = self.own_end_of(&message);
             count +=
                 u64::from(self.crank_without_guest(ours, work).write_off(&message, written_off())?);
         }
         Ok(count)
-    }
-
-    /// Their callers may list the calls that began them, and a repair must not begin them again.
-    fn note_spared_tasks(&mut self, requests: &BTreeSet<Account>) -> Result<(), Fault> {
-        let spared = self.tasks.sorted().filter(|(_, it)| requests.contains(&it.origin.account));
-        for message in Vec::from_iter(spared.map(|(_, task)| task.start.clone())) {
-            if let Body::Start(start) = message.open()?.body {
-                self.enter(Visit::new(start.origin, start.envelope.to), Run::FIRST);
-            }
-        }
-        Ok(())
     }
 
     /// The escrow's recovery replaces its own messages and timers, and a client that is not admitted yet must ask again.
@@ -251,12 +235,6 @@ impl Crank<'_> {
             let stalled = Message::new(message.lane, &letter, &mut self.work.scratch);
             self.deliver(&stalled)?;
         } else {
-            if let Body::Start(start) = body
-                && self.state.repeats_need_consent()
-            {
-                let expected = Visit::new(start.origin, start.envelope.to).expected();
-                self.state.traces.note([expected], self.state.head.time);
-            }
             self.write_off(message, failure)?;
         }
         let left = count - u32::from(self.held_back.is_none());

@@ -121,21 +121,6 @@ pub(crate) enum Mark {
     Accepted,
 }
 
-/// One [run](crate::recovery::runs) of a request. Its messages have its number added to [`Mark::Retraced`] or [`Mark::Undone`].
-#[derive(Clone, Copy)]
-pub(crate) struct Run(pub u16);
-
-impl Run {
-    /// The one that its client began.
-    pub const FIRST: Self = Self(1);
-
-    /// The one that an incident's repair begins.
-    pub fn of_incident(kernel: KernelId, number: u64) -> Self {
-        let number = number.wrapping_add(xxh3_64(&kernel.0.to_le_bytes()));
-        Self(2 + (number % u64::from(u16::MAX - 1)) as u16)
-    }
-}
-
 impl Tally {
     pub fn is_possible(&self) -> bool {
         /// No stream gets near this, and nothing below it overflows.
@@ -160,20 +145,6 @@ impl Eras {
     pub fn mark_for(&self, mark: Mark) -> u32 {
         let eras = self.peers.values().fold(self.own.0, |sum, era| sum.wrapping_add(era.0));
         xxh3_64([self.mark, eras, mark as u32].map(u32::to_le_bytes).as_flattened()) as u32
-    }
-
-    /// The same, for a message that may be of a repair's run.
-    pub fn mark_in_run(&self, mark: Mark, run: Option<Run>) -> u32 {
-        self.mark_for(mark).wrapping_add(run.map_or(0, |run| run.0.into()))
-    }
-
-    /// The run that a mark names, if it is that of a first exact repair.
-    pub fn run_of(&self, mark: u32) -> Option<Run> {
-        if [0, self.mark, !self.mark].contains(&mark) || mark == self.mark_for(Mark::Accepted) {
-            return None;
-        }
-        let number = |base| u16::try_from(mark.wrapping_sub(self.mark_for(base))).ok();
-        number(Mark::Retraced).or(number(Mark::Undone)).filter(|it| *it > 0).map(Run)
     }
 
     /// A time by which all of this kernel's lost batches had run, if it was ever restored or reopened.

@@ -73,7 +73,7 @@ pub struct Member {
     /// For each peer, its last ack, and for how many batches it has owed another.
     silence: BTreeMap<KernelId, (u64, u64)>,
     /// How many more batches pass before it is next compared with a restored kernel.
-    pub unchecked: usize,
+    unchecked: usize,
 }
 
 pub struct Cluster {
