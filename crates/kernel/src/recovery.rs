@@ -21,6 +21,7 @@ pub mod lost_splits;
 pub mod lost_work;
 pub mod repeats;
 pub mod roll_call;
+pub mod stale_undos;
 pub mod withheld_calls;
 pub mod witness;
 pub mod write_off;
@@ -172,6 +173,7 @@ impl State {
                 return Ok(());
             }
             let (sent, forgotten, taken) = (tally.sent, tally.forgotten, tally.taken.clone());
+            self.note_lost_messages(&tally);
             let (gap, loss, unconfirmed) =
                 self.mail.streams.reconcile(peer, tally, &mut self.eras.evidence)?;
             self.list_unconfirmed(peer, &unconfirmed, work)?;

@@ -71,6 +71,9 @@ impl State {
             self.crank_without_guest(task.start.lane.to, work).give_up(&mut task)?;
         }
         for message in messages {
+            if let Body::Start(start) = message.open()?.body {
+                self.note_lost_changes(Sign::of_request(start.origin.account));
+            }
             let ours = self.own_end_of(&message);
             count +=
                 u64::from(self.crank_without_guest(ours, work).write_off(&message, written_off())?);
@@ -204,6 +207,7 @@ impl Crank<'_> {
     #[cold]
     pub fn give_up(&mut self, task: &mut Task) -> Result<(), Fault> {
         task.calls.iter().for_each(|call| self.cancel_alarm(call.alarm));
+        self.state.note_lost_changes(Sign::of_request(task.origin.account));
         task.undos.mark();
         self.give_up_transfers(task)?;
         self.report(task, written_off())?;
