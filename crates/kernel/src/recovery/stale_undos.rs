@@ -40,7 +40,6 @@ impl Crank<'_> {
         let (state, Origin { account, mark, is_undo, .. }) = (&*self.state, start.origin);
         let Manner::Call(handle) = start.manner else { return Ok(false) };
         let is_refused = is_undo
-            && std::env::var("OLD").is_err()
             && matches!(handle.waiter, Waiter::Task(..))
             && state.traces.has(lost_changes_of(Sign::of_request(account)))
             && !(state.has_consent(mark) || state.eras.run_of(mark).is_some())

@@ -1,9 +1,11 @@
 //! What becomes of the undos of a request that a forced recovery has cut in two.
 
-use bank_actors::{Op, Target};
-use crank_kernel::Remedy;
+use std::collections::BTreeMap;
 
-use crate::cluster::Cluster;
+use bank_actors::{Op, Target};
+use crank_kernel::{ActorId, Invocation, Remedy};
+
+use crate::cluster::{Cluster, encode};
 use crate::network::Weather::Calm;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -84,4 +86,26 @@ fn a_lost_credit_that_no_testimony_names_is_not_taken_back() {
         }
     });
     assert_eq!(cluster.cash(&c), 100, "the undo has taken the payee's own cash");
+}
+
+#[test]
+fn the_debits_of_a_task_that_is_given_up_can_be_taken_back_once() {
+    let (mut cluster, [a, b, c]) = Cluster::of_ledgers(Calm, 0);
+    let pay = Op::Transfer(c.clone(), b.clone(), 2, None);
+    let ops = vec![Op::Apply(-5, true), pay, Op::Sleep(HOUR_MS), call(&a, Op::Refuse)];
+    cluster.start(&format!("ledger/{c}"), "run", &ops);
+    cluster.drain();
+    lose_and_fail(&mut cluster, |it| it.pass_time(HOUR_MS));
+    assert_eq!([cluster.cash(&b), cluster.cash(&c)], [100, 93]);
+
+    let incidents = cluster.all_incidents();
+    let given_up = incidents.iter().find(|it| it.undos.len() == 2).unwrap();
+    for (amount, cash) in [(8, 93), (-7, 93), (7, 100), (7, 100)] {
+        let argument = encode(&BTreeMap::from([("cash", amount)]));
+        let call =
+            Invocation { actor: ActorId::new("ledger", &c), method: "#escrow".into(), argument };
+        cluster.resolve_accepting_repeat(given_up, Remedy::Call(call));
+        cluster.drain();
+        assert_eq!(cluster.cash(&c), cash);
+    }
 }
