@@ -1,6 +1,6 @@
 # No remedy could undo the debit of a task that was given up
 
-**Fixed.** Found by an independent check of the core.
+**Fixed in part.** Found by an independent check of the core.
 
 ## How it showed
 

@@ -42,7 +42,7 @@ impl Crank<'_> {
         let is_refused = is_undo
             && matches!(handle.waiter, Waiter::Task(..))
             && state.traces.has(lost_changes_of(Sign::of_request(account)))
-            && !(state.has_consent(mark) || state.eras.run_of(mark).is_some())
+            && !state.has_consent(mark)
             && takes_back_a_change(start);
         if is_refused {
             let failure = Failure::new(FailureKind::Error, MAY_BE_LOST);
