@@ -14,7 +14,7 @@ A first fix took any write after a read and a wait for a lost update. An indepen
 
 **Tests.** `lost_updates`, in both languages.
 
-**Cost.** Rust's `#[actor]` reads the closures of an isolated method to see which fields they assign to. One that it cannot see, or that uses the state as a whole, counts as overwriting every field.
+**Cost.** Rust's `#[actor]` has the closures of an actor with an isolated method say which fields they read and assign to.
 
 **What remains, and why no fix is possible.** The runtime sees reads and writes, but not which read a written value came from. A method's own writes must not conflict, so it has to accept every order of them that a sound method can make.
 
@@ -25,3 +25,12 @@ A first fix took any write after a read and a wait for a lost update. An indepen
 
 **What remains in TypeScript alone.** An arm that assigns to a member of a field, as in `this.lid.coins = old + 100`, still loses the other's update. To the SDK that looks like `+=`.
 Proxies told the two apart, and were removed because [they gave sound programs wrong data](ts-arm-removes-wrong-item.md). `an_arm_that_overwrites_a_member_of_a_field_conflicts` is expected to fail.
+
+**What remains in Rust alone.** The SDK used to take any doubt for a conflict, which [stalled sound joins](rust-sound-join-stalls.md). These now go through, and may lose an update:
+
+- An assignment to an item, as in `it.slots[i] = old + 100`, or through a reference, or as a `match` arm without braces.
+- An assignment of a constant, as in `it.cash = 0`. A flag that every arm sets looks the same.
+- A read or write in a closure that is outside the `#[actor]` block, or that uses the state as a whole.
+- An update that the other arm made with a method such as `push` in a closure that names several fields, or to a struct around the member that is overwritten.
+
+`two_arms_that_overwrite_one_item_of_a_list_conflict` is expected to fail.

@@ -78,6 +78,9 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
     let mut methods = Vec::new();
     let mut errors = TokenStream::new();
     let has_undos = quote!(#block).to_string().contains("undo_by");
+    let has_isolation = block.items.iter().any(|item| {
+        matches!(item, ImplItem::Fn(it) if it.attrs.iter().any(|it| it.path().is_ident("isolated")))
+    });
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         let markers = method::take_markers(function);
@@ -88,6 +91,9 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
                 Ok(method) => methods.push(method),
                 Err(error) => checked = Err(error),
             }
+        }
+        if has_isolation {
+            crate::field_uses::declare(function);
         }
         kept_closures::clear(function, has_undos);
         errors.extend(checked.err().map(Error::into_compile_error));

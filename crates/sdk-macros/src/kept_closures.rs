@@ -237,7 +237,7 @@ fn lent_name(field: &Ident) -> Ident {
     format_ident!("lent_{}", field, span = Span::mixed_site())
 }
 
-fn refilled(group: &Group, stream: TokenStream) -> TokenTree {
+pub fn refilled(group: &Group, stream: TokenStream) -> TokenTree {
     let mut new = Group::new(group.delimiter(), stream);
     new.set_span(group.span());
     new.into()

@@ -26,7 +26,6 @@ pub fn apply(function: &mut ImplItemFn, is_method: bool) -> Result<()> {
         }
         [mark] => {
             if mark.meta.require_path_only()?.is_ident("isolated") {
-                crate::field_uses::declare(&mut function.block);
                 function.block.stmts.insert(0, parse_quote!(::crankworks::__private::isolate();));
             }
             Ok(())

@@ -1,11 +1,10 @@
 //! Keeps the arms of a join from losing each other's updates, in an `#[isolated]` method.
 //!
-//! The kernel sees one task, whose own writes are no conflict. So the SDK has a rule of its own. An arm may not *overwrite* a field
-//! or a row that it has read, and that another arm has written since. To overwrite is to write without having looked since the
-//! last wait, as `cash = old + 100` does and `cash += 100` does not.
+//! The kernel sees one task, whose own writes are no conflict. So the SDK has a rule of its own. An arm may not overwrite a field
+//! or a row that another arm has written since this one last read it. `cash = old + 100` may do that, but `cash += 100` reads anew.
 //!
-//! The SDK sees each use of a row. The fields are lent out together, so `#[actor]` has each `ctx.with` closure [say](uses_fields)
-//! which it uses. One that does not say is taken to overwrite all of them.
+//! The SDK sees each use of a row. The fields are lent out together, so `#[actor]` has each closure [say](uses_fields) which it
+//! uses. Only what is known to have been read, written and overwritten makes a conflict, since a needless one stalls a sound join.
 
 use std::cell::{Cell, RefCell};
 
@@ -17,20 +16,19 @@ use crate::{WriteKey, host, isolation, key};
 const READS_MAX: usize = 256;
 const WRITES_MAX: usize = 1024;
 
-/// A hash for a row, and one bit for a field. Two that collide may only have a needless conflict.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// A row goes by hashes, and a field by its path, such as `lid.coins.`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
-    Fields(u64),
+    Field(&'static str),
     Row { map: u64, key: u64 },
     Rows { map: u64 },
 }
 
-const ALL_FIELDS: Place = Place::Fields(u64::MAX);
-
 #[derive(Default)]
 struct Arm {
+    /// Sorted.
     reads: Vec<Place>,
-    /// What others have written of those.
+    /// What others have written of those, since the arm last read it.
     stale: Vec<Place>,
     /// The task's count of writes when the arm last ran.
     seen: u64,
@@ -39,20 +37,17 @@ struct Arm {
 struct Joins {
     /// The arm that runs, after those that it is part of.
     running: Vec<Arm>,
-    /// The stale rows that it has read since its last wait.
-    fresh: Vec<Place>,
-    /// Each with the count of writes at its last one.
+    /// Sorted, and each with the count of writes at its last one.
     written: Vec<(Place, u64)>,
     writes: u64,
-    /// The fields that the closure under way uses, and those that it overwrites.
-    loan: (Place, Place),
+    /// The fields that the closure under way has written, should the state have changed. Nothing if it does not say.
+    loan: Option<Vec<&'static str>>,
 }
 
 thread_local! {
     static IS_IN_ARM: Cell<bool> = const { Cell::new(false) };
     static JOINS: RefCell<Joins> = const {
-        let loan = (ALL_FIELDS, ALL_FIELDS);
-        RefCell::new(Joins { running: Vec::new(), fresh: Vec::new(), written: Vec::new(), writes: 0, loan })
+        RefCell::new(Joins { running: Vec::new(), written: Vec::new(), writes: 0, loan: None })
     };
 }
 
@@ -63,7 +58,7 @@ impl Place {
 
     fn covers(self, other: Self) -> bool {
         match (self, other) {
-            (Self::Fields(these), Self::Fields(those)) => these & those != 0,
+            (Self::Field(whole), Self::Field(part)) => part.starts_with(whole),
             (Self::Rows { map }, Self::Row { map: its, .. }) => map == its,
             _ => self == other,
         }
@@ -78,7 +73,6 @@ impl Joins {
                 arm.stale.push(place);
             }
         }
-        self.fresh.clear();
         self.running.push(arm);
         IS_IN_ARM.set(true);
     }
@@ -90,16 +84,18 @@ impl Joins {
 
     fn read(&mut self, place: Place) {
         for Arm { reads, stale, .. } in &mut self.running {
-            if reads.len() < READS_MAX && !reads.contains(&place) {
-                reads.push(place);
+            if reads.len() < READS_MAX
+                && let Err(nth) = reads.binary_search(&place)
+            {
+                reads.insert(nth, place);
             }
-            self.fresh.extend(stale.iter().filter(|it| place != ALL_FIELDS && place.covers(**it)));
+            stale.retain(|it| !place.covers(*it) && !it.covers(place));
         }
     }
 
     fn check_overwrite(&self, place: Place) {
         let mut stale = self.running.iter().flat_map(|arm| &arm.stale);
-        if stale.any(|it| place.covers(*it)) && !self.fresh.contains(&place) {
+        if stale.any(|it| place.covers(*it)) {
             host::fail(
                 FailureKind::Conflict,
                 "conflict: an arm of a join in this isolated method may overwrite what another has written \
@@ -111,10 +107,12 @@ impl Joins {
 
     fn write(&mut self, place: Place) {
         self.writes += 1;
-        if let Some(earlier) = self.written.iter_mut().find(|it| it.0 == place) {
-            earlier.1 = self.writes;
-        } else if self.written.len() < WRITES_MAX || matches!(place, Place::Fields(_)) {
-            self.written.push((place, self.writes));
+        match self.written.binary_search_by_key(&place, |it| it.0) {
+            Ok(nth) => self.written[nth].1 = self.writes,
+            Err(nth) if self.written.len() < WRITES_MAX || matches!(place, Place::Field(_)) => {
+                self.written.insert(nth, (place, self.writes));
+            }
+            Err(_) => {}
         }
     }
 }
@@ -156,31 +154,57 @@ impl ArmState {
 #[inline(always)]
 fn in_arm(note: impl FnOnce(&mut Joins)) {
     if IS_IN_ARM.get() {
-        JOINS.with_borrow_mut(note);
+        with_joins(note);
     }
+}
+
+#[cold]
+#[inline(never)]
+fn with_joins(note: impl FnOnce(&mut Joins)) {
+    JOINS.with_borrow_mut(note);
 }
 
 /// The state is about to be lent out.
 #[inline(always)]
 pub fn begin_loan() {
+    in_arm(|joins| joins.loan = None);
+}
+
+/// Says which fields the closure under way reads. If it names one field alone, any change is to that one.
+#[inline(always)]
+pub fn uses_fields(read: &[&'static str], is_alone: bool) {
     in_arm(|joins| {
-        joins.read(ALL_FIELDS);
-        joins.loan = (ALL_FIELDS, ALL_FIELDS);
+        read.iter().for_each(|it| joins.read(Place::Field(it)));
+        joins.loan = Some(if is_alone { read.to_vec() } else { Vec::new() });
     });
 }
 
-/// Says which fields the closure under way uses, and which of those it only assigns to.
+/// Says that it has just assigned to a field, or to a part of one.
 #[inline(always)]
-pub fn uses_fields(used: u64, overwritten: u64) {
-    in_arm(|joins| joins.loan = (Place::Fields(used), Place::Fields(overwritten)));
+pub fn assigns_field(path: &'static str, overwrites: bool) {
+    in_arm(|joins| {
+        overwrites.then(|| joins.check_overwrite(Place::Field(path)));
+        if let Some(written) = joins.loan.as_mut().filter(|it| !it.contains(&path)) {
+            written.push(path);
+        }
+    });
 }
 
-/// A closure that could write has ended. It has lost an update even if it wrote the value that was there.
+/// The closure has ended. One that has named no fields may have read any of them anew.
 #[inline(always)]
-pub fn end_loan(has_changed: bool) {
+pub fn end_loan() {
     in_arm(|joins| {
-        joins.check_overwrite(joins.loan.1);
-        has_changed.then(|| joins.write(joins.loan.0));
+        for arm in joins.running.iter_mut().filter(|_| joins.loan.is_none()) {
+            arm.stale.retain(|it| !matches!(it, Place::Field(_)));
+        }
+    });
+}
+
+/// That closure has changed the state.
+#[inline(always)]
+pub fn change_fields() {
+    in_arm(|joins| {
+        joins.loan.take().into_iter().flatten().for_each(|it| joins.write(Place::Field(it)));
     });
 }
 

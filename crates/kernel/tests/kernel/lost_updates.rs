@@ -121,7 +121,36 @@ fn an_arm_that_overwrites_a_member_of_a_field_conflicts() {
     with_project("probe").call("pot/a", "addToEach", &["lid"; 2]).stall();
 }
 
-/// What remains of K3.
+#[test]
+fn a_join_that_loses_no_update_goes_through() {
+    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
+    let alike = ["own slot", "pour", "push", "flag", "branch", "read anew", "read by a method"];
+    let mut pairs = vec![["left", "right"], ["look at the left", "left"]];
+    pairs.extend(alike.map(|it| [it; 2]));
+    pairs.retain(|ways| {
+        let jug = &format!("jug/{}", ways[0].replace(' ', "-"));
+        cluster.call(jug, "add_by", ways);
+        cluster.view::<i64>(jug, "total", &()) != 200
+    });
+    assert!(pairs.is_empty(), "{pairs:?}");
+}
+
+#[test]
+fn a_helper_that_overwrites_a_changed_member_or_list_conflicts() {
+    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
+    for ways in [["left", "left"], ["left", "both halves"], ["push", "new list"]] {
+        let fate = cluster.call(&format!("jug/{}", ways[1].replace(' ', "-")), "add_by", &ways);
+        assert_eq!(fate.stall().kind, FailureKind::Conflict, "{ways:?}");
+    }
+}
+
+/// What remains of K3, with the next.
+#[test]
+#[should_panic(expected = "expected `stalled`")]
+fn two_arms_that_overwrite_one_item_of_a_list_conflict() {
+    Cluster::new(1, &["bank"], Calm, 0).call("jug/a", "add_by", &["first slot"; 2]).stall();
+}
+
 #[test]
 #[should_panic(expected = "expected `stalled`")]
 fn an_arm_that_looks_again_and_writes_the_older_value_conflicts() {
