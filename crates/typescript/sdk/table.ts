@@ -53,7 +53,7 @@ export class Table<K extends Key, V> {
 
   /** Whether there is a row with this key. */
   has(key: K): boolean {
-    const start = wire.at, isThere = this.find(key);
+    const start = wire.at, isThere = this.find(key, true);
     wire.seek(start);
     return isThere;
   }
@@ -161,9 +161,11 @@ export class Table<K extends Key, V> {
   }
 
   /** Says whether there is a row. If so, the cursor is left on its value. */
-  private find(key: K): boolean {
+  private find(key: K, ignoresValue?: true): boolean {
     if (this.draft === undefined) this.noteUse("readRow", key);
-    const start = wire.beginRow(wire.Ask.Get, this.head, this.keyCodec, key);
+    const start = ignoresValue && this.draft === undefined
+      ? wire.beginHas(this.head, this.keyCodec, key)
+      : wire.beginRow(wire.Ask.Get, this.head, this.keyCodec, key);
     if (this.draft !== undefined) return this.draft.find(start, key);
     wire.ask(start);
     return wire.readByte() === 1;

@@ -4,8 +4,8 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK, Location,
-    PROBE, TimerId,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK, HAS,
+    Location, PROBE, TimerId,
 };
 
 use crate::actors::{ActorName, Place};
@@ -99,7 +99,8 @@ impl Answers for Writer<'_, '_> {
                 }
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                let shown = Some(&mut self.crank.work.effects.shown);
+                let shown =
+                    (!question.starts_with(&HAS)).then_some(&mut self.crank.work.effects.shown);
                 return Reader { lens, logs, branches: None, shown }.read(ask, answer, converted);
             }
             Ask::Escrow(ask) => return self.ask_escrow(ask, answer),

@@ -97,6 +97,33 @@ fn a_row_that_is_updated_to_what_another_was_is_no_copy() {
 }
 
 #[test]
+fn a_row_that_was_only_asked_about_or_shown_to_a_view_is_not_copied() {
+    let modules = ["trials/old", "trials/new"].map(build_project);
+    let succeeds = |act: &dyn Fn(&mut Cluster) -> Ticket| {
+        let act = |cluster: &mut Cluster| {
+            let task = act(cluster);
+            cluster.drain();
+            !cluster.fate(task).is_open() && !is_refused(cluster.fate(task).clone())
+        };
+        across_a_rollback((RULES, &modules), |it| it.call("pack/p", "fill", &true), act).1
+    };
+    let asked = succeeds(&|it| it.start("pack/p", "addSpare", &()));
+    let [shown, kept] =
+        [false, true].map(|keeps| succeeds(&|it| it.start("pack/p", "appraise", &keeps)));
+    assert_eq!([asked, shown, kept], [true, true, false]);
+}
+
+#[test]
+fn a_forward_does_not_hide_a_copy() {
+    let (_, fate) = across_a_rollback(
+        (RULES, &["trials/old", "trials/new"].map(build_project)),
+        |it| it.call("pack/p", "fill", &true),
+        |it| it.call("pack/p", "passOn", &()),
+    );
+    assert!(is_refused(fate));
+}
+
+#[test]
 fn old_code_keeps_its_own_order_and_nulls_and_the_nulls_of_new_fields() {
     let modules = ["trials/old", "trials/new"].map(build_project);
     for (rules, method, expected) in [

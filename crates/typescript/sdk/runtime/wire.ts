@@ -224,6 +224,13 @@ export function beginRow(ask: Ask, head: ArrayBuffer, codec: KeyCodec, key: unkn
   return start;
 }
 
+/** The same for the ABI's `HAS`, whose second byte is 0. */
+export function beginHas(head: ArrayBuffer, codec: KeyCodec, key: unknown): number {
+  const start = begin(Ask.Get | 0x80);
+  beginRow(0, head, codec, key);
+  return start;
+}
+
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
 export function ask(start: number): void {
   checkRoom(start);

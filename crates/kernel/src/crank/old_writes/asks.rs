@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::{Ask, Cause, Failure, Rows};
+use crank_abi::{Ask, Caller, Cause, Envelope, Failure, MethodKind, Rows};
 
 use super::copies::{Read, note_row};
 use super::replies::rows_in;
@@ -85,13 +85,30 @@ impl Writer<'_, '_> {
         Ok(is_kept)
     }
 
-    /// The arguments of the run's messages.
+    /// The arguments of the run's messages, but for those to views, which store nothing.
     fn sent_to_actors(&self) -> Result<Vec<&[u8]>, Halt> {
         let (effects, mut sent) = (&self.crank.work.effects, Vec::new());
+        let is_for_view = |Envelope { to, method, .. }: Envelope<'_>| {
+            let target = self.crank.state.apps.resolve(Some(Caller::Actor(self.actor)), to, method);
+            let own =
+                self.program.manifest.actor_type(to.actor_type).and_then(|it| it.method(method));
+            // Either the active version or the sender's own may run it.
+            target.is_ok_and(|it| it.kind == MethodKind::View)
+                && own.is_none_or(|it| it.kind == MethodKind::View)
+        };
         for message in &effects.messages {
-            if let Body::Start(start) = message.open()?.body {
+            if let Body::Start(start) = message.open()?.body
+                && !is_for_view(start.envelope)
+            {
                 sent.push(start.envelope.argument);
             }
+        }
+        // After a forward, a view could return its argument to a handler that knows nothing of the row.
+        let is_awaited = matches!(self.task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
+        if let Some(Ask::Forward(envelope)) = decode(&effects.answer)
+            && (is_awaited || !is_for_view(envelope))
+        {
+            sent.push(envelope.argument);
         }
         Ok(sent)
     }

@@ -1,6 +1,6 @@
 // Rows that travel in replies. The new version adds an optional field to a card, and migrates a token.
 
-import { actor, ctx, internal, method, type Migration, migrations, overlapping, Table, view } from "crankworks";
+import { actor, ctx, type Forward, internal, method, type Migration, migrations, overlapping, Table, view } from "crankworks";
 
 interface Card {
   cents: number;
@@ -46,6 +46,27 @@ export class Pack {
     if (way.endsWith("token")) this.tokens.set("a", tokens[0]);
     else if (!way.endsWith("look")) this.cards.set("a", card);
     return card.cents;
+  }
+
+  @method @overlapping async appraise(keeps: boolean): Promise<void> {
+    const card = await ctx.actor(Pack, "other").echo(this.cards.get("a")!);
+    if (keeps) this.cards.set("b", card);
+  }
+
+  @method passOn(): Forward<void> {
+    return ctx.actor(Pack, "other").keep(this.cards.get("a")!).forward();
+  }
+
+  @internal keep(card: Card): void {
+    this.cards.set("a", card);
+  }
+
+  @view echo(card: Card): Card {
+    return card;
+  }
+
+  @method addSpare(): void {
+    if (this.cards.has("a")) this.cards.set("b", { cents: 100 });
   }
 
   @view count(): number {
