@@ -1,6 +1,6 @@
 # One lost credit was mended twice
 
-**Fixed.** Found by an independent check of the core. It came from the fix of [lost-transfer-cannot-be-repaired](lost-transfer-cannot-be-repaired.md).
+**Fixed in part.** Found by an independent check of the core. It came from the fix of [lost-transfer-cannot-be-repaired](lost-transfer-cannot-be-repaired.md).
 
 ## How it showed
 

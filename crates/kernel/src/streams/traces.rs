@@ -1,7 +1,7 @@
 //! What a reopened kernel keeps of its peers' [evidence](crate::streams::evidence), once it runs again.
 //!
 //! A peer recognises a repeat only while its incident is open. These traces outlast the incidents, so that closing one
-//! lets nothing happen twice. Every kernel also notes here which actors the [repairs](crate::recovery::runs) have reached.
+//! lets nothing happen twice.
 
 use crate::api::origin::Account;
 use crate::checkpoint::table::Table;
@@ -10,7 +10,7 @@ use crate::messages::lineage::Lineage;
 use crate::streams::evidence::Sign;
 use crate::{Fault, Time};
 
-/// Only a loss and its repairs add to it. A testimony, a census and what repairs note have bounds.
+/// Only a forced recovery and its repairs add to it, and a testimony and a census have bounds.
 pub(crate) struct Traces {
     /// With the time at which each was last noted.
     signs: Table<Sign, Time>,
