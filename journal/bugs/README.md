@@ -415,7 +415,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
 - [burst-jams-slow-link](burst-jams-slow-link.md): Large calls that shared a slow link all failed together.
 - [cache-serves-stale-reads](cache-serves-stale-reads.md): A caching proxy served old reads.
-- [callee-mended-first-pays-twice](callee-mended-first-pays-twice.md): The repairs of a call and of its caller each made the same payment.
+- [callee-mended-first-pays-twice](callee-mended-first-pays-twice.md): The repairs of a call and of its caller each make the same payment. **Open.**
 - [cancel-never-ends-after-forward](cancel-never-ends-after-forward.md): A request that was forwarded to another kernel cannot be cancelled while its handler makes one call after another.
 - [cancel-of-two-forwarding-callees](cancel-of-two-forwarding-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees each poll by a call and then a forward to themselves.
 - [cancels-deadlock-behind-kept-replies](cancels-deadlock-behind-kept-replies.md): Cancels waited for each other in a healthy cluster.
@@ -454,6 +454,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [earlier-close-fails-its-check](earlier-close-fails-its-check.md): A true close of 96095e44 failed its check.
 - [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
 - [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
+- [early-202-at-a-clean-stop](early-202-at-a-clean-stop.md): A node that stops answers 202 before the call's time limit. **Open.**
 - [endless-timeout-panics](endless-timeout-panics.md): The Rust client panicked at a timeout of `Duration::MAX`.
 - [equal-item-withholds-undo](equal-item-withholds-undo.md): A step's change to a list is not seen if a kept change adds or removes an equal item.
 - [event-data-reaches-the-terminal](event-data-reaches-the-terminal.md): An event's data could command the terminal.
@@ -473,19 +474,23 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [feed-stays-at-cut-off-node](feed-stays-at-cut-off-node.md): A feed at a node that is cut off looks quiet.
 - [fence-is-tried-only-once](fence-is-tried-only-once.md): An old cluster that came back with its store was never told to stop.
 - [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
-- [final-refund-is-repeated](final-refund-is-repeated.md): A stalled request refunded twice if a callee had made its refund final.
+- [final-refund-is-repeated](final-refund-is-repeated.md): A stalled request refunded twice if a callee had made its refund final. **Open.**
 - [flattened-row-still-undone](flattened-row-still-undone.md): A step that writes back a row with a flattened hash map has its undo sent.
 - [follower-misses-last-events](follower-misses-last-events.md): A follower of `/v1/events` whom an actor had let in never got that actor's last event.
+- [forged-seam-panics-replay](forged-seam-panics-replay.md): A forged index made a replay panic.
 - [former-member-calls-history-lost](former-member-calls-history-lost.md): A removed replica logged that no replica has a batch, though its group had it.
 - [forward-escapes-isolation](forward-escapes-isolation.md): Two withdrawals of 100 from a wallet of 100 both get 200, and leave -100, although both of the wallet's methods are `#[isolated]`.
+- [forwarded-row-is-copied-unseen](forwarded-row-is-copied-unseen.md): Old code forwards a row, and the copy lacks its new fields.
 - [fresh-snapshot-needs-first-batch](fresh-snapshot-needs-first-batch.md): A fresh snapshot could not be read while the store was away.
 - [full-disk-revives-revoked-token](full-disk-revives-revoked-token.md): A token that was revoked while the disks were full works again after a restart.
 - [full-disk-ruins-kept-keys](full-disk-ruins-kept-keys.md): A failed write ruined the auditor's file of keys.
 - [gap-ends-repeated-export](gap-ends-repeated-export.md): No export could continue one whose end lay in a lost segment.
 - [gateway-404-empties-backup](gateway-404-empties-backup.md): A proxy's 404 made a repeated export delete what only the backup had.
 - [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 hid a charge whose answer a gateway had lost.
+- [given-up-debit-cannot-be-undone](given-up-debit-cannot-be-undone.md): No remedy could undo the debit of a task that was given up. **Fixed in part.**
 - [given-up-history-exports-as-whole](given-up-history-exports-as-whole.md): An export from the store passed with batches that a forced recovery had given up.
 - [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
+- [half-transfer-mended-at-both-ends](half-transfer-mended-at-both-ends.md): One lost credit was mended twice. **Fixed in part.**
 - [held-deploy-takes-effect-twice](held-deploy-takes-effect-twice.md): A rollback that waited at a paused node took effect a second time.
 - [hot-copies-bar-live-folders](hot-copies-bar-live-folders.md): Snapshots of running nodes barred the only folders that had the confirmed calls.
 - [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
@@ -644,7 +649,9 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [look-ups-shut-out-text-keys](look-ups-shut-out-text-keys.md): One principal's look-ups held up all calls under text keys.
 - [loopback-name-starts-in-silence](loopback-name-starts-in-silence.md): A node whose name meant loopback started in silence.
 - [lost-cluster-signs-for-restored](lost-cluster-signs-for-restored.md): The disks that a restore had replaced could still sign an export as today's.
+- [lost-credit-is-taken-back](lost-credit-is-taken-back.md): An undo took back a credit that was lost. **Fixed in part.**
 - [lost-output-exits-with-0](lost-output-exits-with-0.md): On a full disk, `crank token new > crank.token`, `crank call --json >> answers.ndjson`, `crank history export --json > report.json` and `crank incidents list > open.txt` write nothing, say nothing of it, and exit with 0.
+- [lost-repair-called-made](lost-repair-called-made.md): A lost repair of half a transfer could not be made again.
 - [lost-transfer-cannot-be-repaired](lost-transfer-cannot-be-repaired.md): The lost half of a transfer could not be mended.
 - [many-slow-readers-kill-a-node](many-slow-readers-kill-a-node.md): Many clients with one slow stream each killed a node.
 - [memory-stays-short-after-a-burst](memory-stays-short-after-a-burst.md): A node went on refusing growth after a burst had ended.
@@ -674,6 +681,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [old-machine-displaces-moved-node](old-machine-displaces-moved-node.md): A folder that a move had left behind displaced the running node.
 - [old-majority-of-earlier-build-goes-on](old-majority-of-earlier-build-goes-on.md): Old disks from before an upgrade asked nobody.
 - [old-site-serves-after-store-moved](old-site-serves-after-store-moved.md): The old site served again after nodes and store had moved together.
+- [old-task-that-reads-a-row-pauses-its-actor](old-task-that-reads-a-row-pauses-its-actor.md): An old task that passes a row to a view pauses its actor.
 - [old-undo-hits-successor](old-undo-hits-successor.md): An undo from before `crank rules 3` reaches a successor that was made afterwards.
 - [old-undo-still-hits-new-successor](old-undo-still-hits-new-successor.md): An undo from before `crank rules 3` credits a successor that began with a row, or that was revived.
 - [old-write-still-dropped](old-write-still-dropped.md): After a rollback, old code's confirmed write is still dropped in silence, if the migration only adds a field.
@@ -705,7 +713,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed in part.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
-- [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
+- [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count. **Open.**
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
 - [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
@@ -744,13 +752,17 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [rolling-restart-ends-quiet-feed](rolling-restart-ends-quiet-feed.md): A follower of a quiet feed gave up during a rolling restart.
 - [rust-client-sends-nan-as-none](rust-client-sends-nan-as-none.md): The Rust client sent `Some(NaN)` as `None`.
 - [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node.
+- [rust-sound-join-stalls](rust-sound-join-stalls.md): A Rust join that loses no update stalls half done.
 - [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
 - [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.
+- [second-equal-transfer-called-mended](second-equal-transfer-called-mended.md): Of two equal lost credits, only one could be mended.
+- [second-hop-makes-money](second-hop-makes-money.md): A payment through a clearing account stalled, and left 100 too much.
 - [second-undo-of-destroy-fails](second-undo-of-destroy-fails.md): A request that closes a till of 150 and then fails is `stalled`, and the till comes back with 100: its row is gone.
 - [secure-start-outlasts-timeout](secure-start-outlasts-timeout.md): A secure node that had just started held requests beyond their time limit.
 - [seed-variable-overrules-seeds](seed-variable-overrules-seeds.md): `CRANK_SEED` overruled `crank test --seeds` in silence.
 - [short-change-outlives-deadline](short-change-outlives-deadline.md): A transfer that is short of one asset takes no place in its line and outlives its deadline, while a branch holds rights to another asset.
 - [short-lived-actor-loses-last-event](short-lived-actor-loses-last-event.md): A stream missed the last event of an actor that ended just after letting it in.
+- [sibling-repairs-stall-midway](sibling-repairs-stall-midway.md): The repairs of different calls of one request stalled midway.
 - [slow-answer-cuts-rust-stream](slow-answer-cuts-rust-stream.md): The Rust client never got a large result over a slow link.
 - [slow-answer-never-heard](slow-answer-never-heard.md): An answer after half of the timeout was never heard.
 - [slow-trace-never-arrives](slow-trace-never-arrives.md): A slow trace never reached a client.
@@ -784,6 +796,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
 - [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline. **Fixed in part.**
 - [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
+- [ts-arm-misses-change-in-long-list](ts-arm-misses-change-in-long-list.md): A TypeScript arm overwrites another's change inside a long list. **Open.**
 - [ts-arm-removes-wrong-item](ts-arm-removes-wrong-item.md): An arm of a `Promise.all` removes the wrong item from a list, with 200.
 - [ts-burst-over-tls-collapses](ts-burst-over-tls-collapses.md): A TypeScript client with a short timeout gives up a whole burst of calls over TLS.
 - [ts-constructor-rows-run-out-of-fuel](ts-constructor-rows-run-out-of-fuel.md): A constructor that fills or adjusts many rows runs out of fuel.
@@ -795,6 +808,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was.
 - [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel. **Fixed in part.**
 - [ts-kept-field-divides-step](ts-kept-field-divides-step.md): A TypeScript step that debits, keeps a field and takes the debit back is refunded.
+- [ts-kept-undefined-stalls](ts-kept-undefined-stalls.md): A TypeScript request that has only kept `this.note = undefined` stalls, where it should fail. **Open.**
 - [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
 - [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
 - [ts-migration-with-defaults-shuts-actors](ts-migration-with-defaults-shuts-actors.md): A TypeScript migration that reads the time and discards it shuts its actors. **Open.**
@@ -833,6 +847,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [upgraded-gap-stops-backup](upgraded-gap-stops-backup.md): After `crank upgrade --accept-gaps`, the shared store lacked every call since the last checkpoint.
 - [upgraded-row-still-undone](upgraded-row-still-undone.md): After an upgrade, a step that writes a row back unchanged has its undo sent.
 - [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After an upgrade, a backup that passed its replay could not be restored.
+- [view-after-rollback-pauses-its-actor](view-after-rollback-pauses-its-actor.md): After a rollback, a view that returns very many rows to a handler pauses its actor. **Open.**
 - [viewed-row-is-copied-unseen](viewed-row-is-copied-unseen.md): After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed.
 - [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
 - [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.

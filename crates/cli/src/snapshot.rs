@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use crank_audit::{Export, ObjectStore, Signed, SnapshotCut, SnapshotRows};
 use crank_client::{Method, Snapshot};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::audit::{Against, Machine};
@@ -193,7 +193,7 @@ impl Options {
 }
 
 pub async fn list(remote: Remote, report: Report) -> Result<()> {
-    let snapshots = listed(&remote).await?;
+    let snapshots = remote.client().await?.snapshots().await?;
     let line = |Snapshot { id, time_ms, close }: &Snapshot| {
         format!("{id}  {}{}\n", date(*time_ms), if *close { "  close" } else { "" })
     };
@@ -205,8 +205,17 @@ pub async fn list(remote: Remote, report: Report) -> Result<()> {
     Ok(())
 }
 
+/// Asks the node that the rest of the command has chosen, since one that is cut off has an old list.
 async fn listed(remote: &Remote) -> Result<Vec<Snapshot>> {
-    Ok(remote.client().await?.snapshots().await?)
+    let mut list: Value = remote.insist(Method::GET, "/v1/snapshots", "").await?;
+    Ok(serde_json::from_value(list["snapshots"].take())?)
+}
+
+async fn find_unless_dropped(remote: &Remote, id: &str) -> Result<Option<SnapshotCut>> {
+    match find(remote, id).await {
+        Err(_) if listed(remote).await?.iter().all(|it| it.id != id) => Ok(None),
+        found => found.map(Some),
+    }
 }
 
 pub async fn find(remote: &Remote, id: &str) -> Result<SnapshotCut> {
@@ -240,10 +249,10 @@ pub fn carry_over(
     let export = Export::at(to)?;
     let carry = |id: &String| {
         let snapshot = match from {
-            Some(place) => find_at(place, id)?,
-            None => runtime.block_on(find(remote, id))?,
+            Some(place) => Some(find_at(place, id)?),
+            None => runtime.block_on(find_unless_dropped(remote, id))?,
         };
-        Ok(export.reaches(&snapshot).then(|| snapshot.save(&store)).unwrap_or(Ok(()))?)
+        Ok(snapshot.filter(|it| export.reaches(it)).map_or(Ok(()), |it| it.save(&store))?)
     };
     // One that is damaged does not keep the others out.
     Vec::from_iter(lacking.iter().map(carry)).into_iter().collect()
