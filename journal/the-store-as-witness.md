@@ -30,6 +30,8 @@ A folder from another address asks before it starts. Its node's thread then reco
 | The same, but the store is slow or down at its start | It exits if it has yet to serve. Otherwise it archives nothing |
 | A copy at the node's own address; the node runs | It archives nothing |
 | The node restarts while such a copy runs on | The node holds again |
+| An operator vouches for copies that were answered | They note no forced recovery, so the live cluster serves on |
+| A process has served, and loses its leaders before it holds | It still becomes the holder |
 | Copies of all nodes; one original is down | Its copy waits for its fellows |
 | A copy at a new address; the node is down, but has served from a later start | It is refused |
 | A copy that stays shut, or is stopped or restarted at any point before it serves | It bars nobody |

@@ -204,6 +204,8 @@ impl StoreWatch {
         let (mut residence, fellows) = (place.residence.lock(), self.fellows.lock().clone());
         // A new cluster's store may have yet to be claimed.
         let is_claimed = place.store.id().is_some();
+        // One that has lost its leaders since may have the only copy of what they confirmed.
+        let stage = if *self.has_served.lock() { Stage::Serves } else { stage };
         let tenure = residence.look(stage, &fellows);
         tenure.iter().for_each(|it| self.exit_if_refused(it));
         let mut last = self.tenure.lock();
@@ -259,10 +261,18 @@ impl StoreWatch {
             if own.0 < stored.0 {
                 inbox.report(kernel, Event::Reopened(kernel, stored));
             } else if own.0 > stored.0 {
-                self.place.store.note_reopening(kernel, own)?;
+                self.note_reopening(kernel, own)?;
             }
         }
         Ok(())
+    }
+
+    /// A known copy must not stop its original. Any other process notes it at once, even before it holds, since replaced disks may serve.
+    fn note_reopening(&self, kernel: KernelId, reached: Moment) -> Result<(), StoreError> {
+        if matches!(*self.tenure.lock(), Ok(Tenure::RunsAt(_) | Tenure::WaitsFor(_))) {
+            return Ok(());
+        }
+        self.place.store.note_reopening(kernel, reached)
     }
 
     /// Looks once, also for [a fence](crate::fence), for a node that has been frozen and has yet to answer anybody.
@@ -323,4 +333,43 @@ fn a_node_that_wakes_looks_for_a_fence_at_the_stores_former_places_too() {
     std::thread::spawn(move || opened.send(std::fs::File::create(fence).is_ok()));
     assert_eq!(Arc::new(watch).look_on_waking().count(), 0);
     assert_eq!(is_read.recv_timeout(60 * LOOK_PATIENCE), Ok(true));
+}
+
+/// Two starts of one folder at one address, of which the first is the holder.
+#[cfg(test)]
+fn holder_and_newcomer() -> [Arc<StoreWatch>; 2] {
+    let memory = Arc::new(crank_storage::MemoryStore::default());
+    let store = SharedStore::new(memory, "test".into(), crank_kernel::Settings::new(1));
+    store.claim().unwrap();
+    let [holder, newcomer] = [1, 2].map(|start| {
+        let own = Incarnation { start, boot: start, ..Incarnation::default() };
+        let stores = (Some(store.clone()), Vec::new());
+        Arc::new(StoreWatch::new(stores, NodeId(1), (&own, &own)).unwrap())
+    });
+    holder.look(&holder.place, Stage::Serves);
+    assert_eq!(holder.permission(), Some(Ok(())));
+    [holder, newcomer]
+}
+
+#[test]
+fn a_process_that_has_served_becomes_the_holder_though_it_has_no_leader_now() {
+    let [_, survivor] = holder_and_newcomer();
+    let look_without_leader = || {
+        (0..=UNANSWERED_LOOKS).for_each(|_| survivor.look(&survivor.place, Stage::Runs));
+        survivor.permission()
+    };
+    assert_eq!(look_without_leader(), None);
+    *survivor.has_served.lock() = true;
+    assert_eq!(look_without_leader(), Some(Ok(())));
+}
+
+#[test]
+fn a_copy_that_was_answered_notes_no_reopening() {
+    let [holder, copy] = holder_and_newcomer();
+    [&copy, &holder, &copy].iter().for_each(|it| it.look(&it.place, Stage::Serves));
+    let reached = (crank_kernel::Era(1), crank_kernel::BatchIndex(1));
+    for (watch, noted) in [(copy, 0), (holder, 1)] {
+        watch.note_reopening(KernelId(0), reached).unwrap();
+        assert_eq!(watch.place.store.reopenings().unwrap().len(), noted);
+    }
 }

@@ -84,7 +84,7 @@ impl Readership {
                     self.unguarded_types.insert(actor.actor_type.clone());
                 }
                 if let Some(presence) = presence {
-                    self.consents.note(actor, matches!(leave, Ok(Leave::Given)), presence);
+                    self.note(actor, matches!(leave, Ok(Leave::Given)), presence);
                 }
                 let verdict = match (verdict_of(actor, leave)?, presence) {
                     (Ok(false), Some(Presence::AbsentAt(_))) if self.is_of_one_actor => {
@@ -94,6 +94,13 @@ impl Readership {
                 };
                 self.verdicts.insert(actor.clone(), verdict);
             }
+        }
+    }
+
+    /// Only a change is noted. A second refusal would erase the end that the first has given to a consent.
+    fn note(&mut self, actor: &ActorId, is_given: bool, presence: Presence) {
+        if is_given != self.consents.stands(actor) {
+            self.consents.note(actor, is_given, presence);
         }
     }
 
@@ -242,4 +249,15 @@ fn a_failed_migration_holds_up_only_its_own_actors_events() {
         [Code::MigrationFailed, Code::Unavailable].map(verdict),
         [Ok(Err(_)), Err(_)]
     ));
+}
+
+#[test]
+fn a_destroyed_actors_consent_covers_every_page_of_its_last_events() {
+    let (mut readership, actor) = (Readership::new(true), ActorId::new("t", "i"));
+    readership.note(&actor, true, Presence::Stored);
+    for asked_at in [7, 9, 11] {
+        readership.note(&actor, false, Presence::AbsentAt(BatchIndex(asked_at)));
+        let admits = |batch| matches!(readership.admits(&actor, BatchIndex(batch)), Ok(true));
+        assert_eq!([6, 8].map(admits), [true, false]);
+    }
 }
