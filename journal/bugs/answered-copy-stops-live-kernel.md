@@ -1,6 +1,6 @@
 # A forced recovery on copies that had been answered stopped the live kernel
 
-**Fixed.** An independent check of [the holder](../the-store-as-witness.md#the-holder) found it.
+**Fixed in part.** An independent check of [the holder](../the-store-as-witness.md#the-holder) found it.
 
 Copies of all folders booted on another network, with the live cluster's store, and logged that they archive nothing. An operator vouched for them, and the live kernel stopped.
 

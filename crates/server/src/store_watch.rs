@@ -134,8 +134,8 @@ impl StoreWatch {
     fn arrive(self: &Arc<Self>) {
         let (done, looked) = mpsc::channel::<()>();
         let former = self.former.iter().filter(|it| *it.has_waited.lock());
-        for place in former.chain([&self.place]).cloned() {
-            let (this, done) = (Arc::clone(self), done.clone());
+        for place in former.chain([&self.place]) {
+            let (this, place, done) = (Arc::clone(self), Arc::clone(place), done.clone());
             spawn(move || {
                 this.look(&place, Stage::Serves);
                 drop(done);
