@@ -108,5 +108,6 @@ fn a_node_that_wakes_from_a_suspend_asks_what_was_revoked_before_it_judges_a_tok
     let before = asked(&cluster);
     mishaps.set(Mishap::ClockAheadSeconds, HOUR);
     cluster.wait_for("an answer", |cluster| cluster.get(4, "/v1/token").ok()).unwrap();
-    assert!(asked(&cluster) > before);
+    // Another thread writes the log.
+    cluster.wait_for("its question", |cluster| (asked(cluster) > before).then_some(())).unwrap();
 }
