@@ -858,3 +858,21 @@ Nobody else has read these changes. They were made with [the rule](the-store-as-
 
 - `folders_that_a_whole_cluster_has_left_behind_do_not_start_until_they_are_copied_back` and `nor_do_they_start_if_the_store_has_moved_with_the_cluster` killed the moved node once its port answered. They now kill it once it serves, since a copy that has not served must bar nobody.
 - The three tests in `residence.rs` called steps that no longer exist. `residences.rs` has their cases.
+
+## Two undone checks, the store's holder, and doubles in a move
+
+This covers eee49915..08b87b90. An independent check read these changes, and ran none of the tests. Model-labelled.
+
+- kernel `partial_undos::a_change_that_its_steps_undo_has_forgotten_...` (8c759637): **weaker**, as it went with the check that was undone. Three forgetful undos had to stall and name the field. One case is left, in Rust, and is expected to fail. K18 is open again.
+- The rest of `partial_undos`: **weaker**. `so_it_does_in_typescript` now tries only sound undos, and no expected failure takes its place. `so_it_does_if_the_undo_counts_itself` is removed, though its case is open. Four new sound cases replace six, and check the number that is left too, but none has a row or runs under rules 2.
+- kernel `lost_updates::both_hold_in_typescript` (fad5eb0c): **weaker**. Two arms that overwrite a member of a field had to conflict. That case is now a test of its own, expected to fail, since the proxies that caught it gave sound programs wrong data. The earlier tests in Rust are as strict.
+- The simulator's `Wounds::try_place` (066b3927): rightly changed, as the generator broke its own limit of a harmed minority. No judge is changed, and without a double it decides as before. It is slightly **narrower**: it makes no move to a group that doubles leave without a whole majority, and a placed double counts against later faults. The story that the entry cites wipes two disks, so it pins the shut kernel and the vouch, but not two machines that take turns.
+- cli `doubles::folders_that_a_whole_cluster_has_left_behind_...` and `nor_do_they_start_...`: rightly changed, since a copy that has not served must bar nobody. The refusals are the same, but the copy is killed later, once it serves.
+- storage, the three tests in `residence.rs`: rightly replaced by `residences.rs`, which is mostly stricter, as it tries every order of up to two failed starts. It is slightly **narrower** in two cases that it lacks: a copy that is the first to write a record does not bar its original, and a start that stays shut after a recorded move leaves that move in force.
+- kernel `lost_repeats::the_half_of_a_transfer_...` (51eac33e): rightly changed. A second repair is no longer refused at once, but must fail with its exact reason, and the balances are the same. The reply to that order is no longer checked.
+- kernel `returned_rows` and `kept_fields::a_typescript_step_is_judged_...`: stricter. They gain three ways and four steps, and each earlier one keeps its verdict. `old_writes` only gains tests.
+- cli `a_secure_folder_with_a_gap_...`: stricter, as the store must also get the batches since the upgrade. It is slightly **narrower**, since it no longer accepts a gap without a store.
+- kernel `lost_together::nor_does_one_exact_repair_...` and `backlogs::a_timer_ends_a_flood_...`: as strict. Each only shares its body with a new test. Of those, `nor_if_the_callee_is_mended_first` is expected to fail, and would fail alike if nothing were paid.
+- The reproduction `ts-kept-events-run-out-of-fuel`: stricter. Its two earlier cases must now pass, and it shows the one that remains.
+- The archive's `is_member`, the audit's `keyring`, `readers::follow_topics`, `keys.rs` and the other test apps only follow new fields, or gain cases: as strict.
+- `crates/chaos` and `checks/promises` are unchanged. The eight reproductions that were removed from `checks/known-bugs` were not read.

@@ -411,6 +411,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [all-disks-wait-to-be-dialled](all-disks-wait-to-be-dialled.md): Disks that had all been displaced waited for each other's call for ever.
 - [amounts-are-still-taken-back-twice](amounts-are-still-taken-back-twice.md): A stalled request refunds an escrow beside a final credit, or reverses a payment twice.
 - [answered-copies-replace-backup](answered-copies-replace-backup.md): Copies that start while the store is slow write there, though they are answered later.
+- [answered-copy-stops-live-kernel](answered-copy-stops-live-kernel.md): A forced recovery on copies that had been answered stopped the live kernel. **Fixed in part.**
 - [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning.
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
 - [burst-jams-slow-link](burst-jams-slow-link.md): Large calls that shared a slow link all failed together.
@@ -451,6 +452,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [destroyed-actor-stays-listed](destroyed-actor-stays-listed.md): `crank actors` and a snapshot's `actors` table list an account that was destroyed, and one that never existed, for good.
 - [destroyer-debits-successor](destroyer-debits-successor.md): Somebody opens a till with 500 and has 400: the handler that destroyed its predecessor woke up and debited it, with a 200.
 - [dev-restore-ignored](dev-restore-ignored.md): A rehearsal of a restore passed without reading the export.
+- [dropped-snapshot-fails-close](dropped-snapshot-fails-close.md): A close or an export failed if an old snapshot was dropped meanwhile.
 - [earlier-close-fails-its-check](earlier-close-fails-its-check.md): A true close of 96095e44 failed its check.
 - [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
 - [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
@@ -464,6 +466,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [events-skip-authorize-feed](events-skip-authorize-feed.md): A kernel's stream showed events that `authorize_feed` refused.
 - [export-at-the-upgrade-fails-as-receipt](export-at-the-upgrade-fails-as-receipt.md): The end of an export that lay exactly at an upgrade failed as a receipt.
 - [export-builds-on-rot](export-builds-on-rot.md): A second export built on a damaged file of the first.
+- [export-omits-close](export-omits-close.md): An export lacked a confirmed close, because a node that was cut off gave the list.
 - [export-stays-at-cut-off-node](export-stays-at-cut-off-node.md): An export failed beside a healthy majority, since its first address was cut off.
 - [export-strips-signatures](export-strips-signatures.md): An export that added nothing erased the signatures.
 - [failed-call-loses-receipt](failed-call-loses-receipt.md): A failed call was printed without its receipt.
@@ -632,6 +635,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed.
 - [large-call-fails-its-neighbours](large-call-fails-its-neighbours.md): Behind nginx, the Rust client ended small calls as `too_large` because of those beside them.
 - [late-connection-sends-timed-out-call](late-connection-sends-timed-out-call.md): A call left after its timeout, and nobody waited for its answer.
+- [leaderless-survivor-archives-nothing](leaderless-survivor-archives-nothing.md): A leader that outlives its followers does not send its history to the store. **Open.**
 - [leads-of-apps](leads-of-apps.md): Leads about apps, the SDKs and the engine. **No bug.**
 - [leads-of-clients-and-feeds](leads-of-clients-and-feeds.md): Leads on clients, feeds and closes that are no bugs. **No bug.**
 - [leads-of-guards](leads-of-guards.md): Leads of the guards that were no bug, or had been fixed. **No bug.**
@@ -688,6 +692,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [old-write-to-fields-is-dropped](old-write-to-fields-is-dropped.md): Old code's write to a field was dropped if it equalled what that code was shown.
 - [old-write-undone-by-new-field](old-write-undone-by-new-field.md): Old code's own write was put back if a new optional field was set beside it.
 - [oldest-undo-strands-the-others](oldest-undo-strands-the-others.md): A failed request stalls with two undos that no retry can make, though all three would succeed newest first.
+- [one-actor-stream-forgets-consent](one-actor-stream-forgets-consent.md): A follower of one actor got a 403 in place of that actor's last events.
 - [open-events-miss-new-guard](open-events-miss-new-guard.md): An open stream gave the events of a successor, and of a type that had gained a guard.
 - [other-app-writes-into-feed](other-app-writes-into-feed.md): An app could put events into another app's feeds.
 - [other-page-passes-for-empty-listing](other-page-passes-for-empty-listing.md): A page that was no listing counted as an empty folder of a bucket.
@@ -707,6 +712,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet.
 - [quiet-feeds-shut-out-calls](quiet-feeds-shut-out-calls.md): A principal with 76 open feeds could open no more, and hardly call.
 - [quiet-kernel-hides-a-forked-store](quiet-kernel-hides-a-forked-store.md): After a forced recovery, a quiet kernel did not report the lost batches in the shared store.
+- [quiet-kernel-lets-copies-bar-live-folders](quiet-kernel-lets-copies-bar-live-folders.md): Snapshots of running nodes bar the true folders if one kernel was quiet. **Open.**
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
@@ -737,6 +743,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [rerun-accepts-unsigned-close](rerun-accepts-unsigned-close.md): A second run wrote a close that no majority had signed.
 - [restart-before-vouch-lets-both-sites-serve](restart-before-vouch-lets-both-sites-serve.md): Moved nodes that restarted before the operator vouched recorded no move, and both sites served.
 - [restart-lets-expired-key-run-again](restart-lets-expired-key-run-again.md): A rolling restart let an expired text key run again.
+- [restarted-survivor-archives-nothing](restarted-survivor-archives-nothing.md): A node that had restarted during the store's outage archived nothing once it had lost its leader.
 - [restore-forgets-all-closes](restore-forgets-all-closes.md): After a restore no earlier close could be listed, read or written out.
 - [restore-forgets-last-close](restore-forgets-last-close.md): After a restore, a close was compared with the cluster's first day.
 - [restore-waits-for-old-store](restore-waits-for-old-store.md): A restore took 65 seconds if the old cluster's store hung.
@@ -746,6 +753,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
 - [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
 - [returned-row-is-still-copied](returned-row-is-still-copied.md): An old task copied a row that new code had returned, and the copy lacked its new fields.
+- [rewritten-close-fails-its-check](rewritten-close-fails-its-check.md): The close that a cluster was restored to fails `--check --keys`, if that cluster writes it out again. **Open.**
 - [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 - [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.
 - [rollback-refuses-update-in-place](rollback-refuses-update-in-place.md): After a rollback, a timer that adds 1 to each row pauses its vat as a "copy", though it moves nothing and the migration has the manual's `merge`.
