@@ -490,7 +490,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [gap-ends-repeated-export](gap-ends-repeated-export.md): No export could continue one whose end lay in a lost segment.
 - [gateway-404-empties-backup](gateway-404-empties-backup.md): A proxy's 404 made a repeated export delete what only the backup had.
 - [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 hid a charge whose answer a gateway had lost.
-- [given-up-debit-cannot-be-undone](given-up-debit-cannot-be-undone.md): No remedy could undo the debit of a task that was given up. **Fixed in part.**
+- [given-up-debit-cannot-be-undone](given-up-debit-cannot-be-undone.md): No remedy could undo the debit of a task that was given up. **Open.**
 - [given-up-history-exports-as-whole](given-up-history-exports-as-whole.md): An export from the store passed with batches that a forced recovery had given up.
 - [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
 - [half-transfer-mended-at-both-ends](half-transfer-mended-at-both-ends.md): One lost credit was mended twice. **Fixed in part.**
@@ -785,6 +785,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the store passed as whole though a kernel had stopped uploading.
 - [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green.
 - [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks. **Fixed in part.**
+- [standing-order-is-never-undone-again](standing-order-is-never-undone-again.md): After a forced recovery, every later failure of a standing order stalls. **Open.**
 - [stateless-actor-cannot-refuse](stateless-actor-cannot-refuse.md): An actor that stored nothing could not shut an open stream out.
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
 - [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Fixed in part.**

@@ -1,6 +1,6 @@
 # No remedy could undo the debit of a task that was given up
 
-**Fixed in part.** Found by an independent check of the core.
+**Open.** Found by an independent check of the core.
 
 ## How it showed
 
@@ -8,17 +8,13 @@ A handler took 5 from its escrow, slept and failed. A forced recovery lost all a
 
 ## Cause
 
-A repair of an escrow could only make the change of the incident's own message.
+A repair of an escrow can only make the change of the incident's own message.
 
-## Fix
+## What was tried
 
-The incident of a task that is given up before it has sent any undo lists them as unsent. For each actor, an operator may have the sum of their changes made, and its home does that once.
-`retry` still refuses, since lost batches may have sent some of them to other kernels.
+`11273784` let an operator have the sum of such a task's undos made. An independent check then found `given-up-debit-is-refunded-twice`: lost batches may have handed the undo to a caller, whose incident lists it too, and both remedies succeeded.
+That is worse than a refusal, so it was undone. A method of the app can still make the refund.
 
 ## Test
 
-`the_debits_of_a_task_that_is_given_up_can_be_taken_back_once`.
-
-## Cost
-
-None. The repair is still refused if the task has an open hold, or had begun its undos in batches that survive.
+`the_debits_of_a_task_that_is_given_up_can_be_taken_back_once` is expected to fail.

@@ -22,7 +22,6 @@ pub mod lost_work;
 pub mod repeats;
 pub mod roll_call;
 pub mod stale_undos;
-pub mod unsent_undos;
 pub mod withheld_calls;
 pub mod witness;
 pub mod write_off;

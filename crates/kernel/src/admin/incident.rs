@@ -50,7 +50,7 @@ pub struct Incident {
     pub undos: Vec<Invocation>,
     /// Those of them that failed and left no effect each time that they were made.
     pub failed_undos: Vec<Invocation>,
-    /// Whether none of `undos` was sent, since the task was given up, or its module is from before `crank upgrade`.
+    /// Whether none of `undos` was sent, since the task's module is from before `crank upgrade`.
     pub has_unsent_undos: bool,
     /// The actor that sent what failed, unless a client did.
     pub sender: Option<ActorId>,

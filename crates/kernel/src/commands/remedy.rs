@@ -13,7 +13,6 @@ use crate::api::objection::{Objection, require};
 use crate::collections::encoding::encode;
 use crate::commands::lost_changes::MAY_BE_THE_SAME;
 use crate::commands::repair::Mandate;
-use crate::crank::unwind::written_off;
 use crate::crank::work::Work;
 use crate::messages::message::{Handle, Manner, Start, Waiter};
 use crate::parts::ESCROW;
@@ -101,11 +100,7 @@ impl State {
                     && self.repair_may_repeat(kind, &incident);
                 let advice = "only the escrow may send that; to end a stalled task's holds, close its incident";
                 require(is_cut_short, Code::Forbidden, advice)?;
-                let change = match incident.has_unsent_undos && incident.failure == written_off() {
-                    true => incident.unsent_change_for(call)?,
-                    false => incident.change_for(call)?,
-                };
-                (call.actor.clone(), vec![change])
+                (call.actor.clone(), vec![incident.change_for(call)?])
             }
             _ => calls_for((kind, goes_on), &incident, remedy)?,
         };

@@ -227,10 +227,6 @@ impl Crank<'_> {
             if task.undos.is_list_only() && !incident.undos.is_empty() {
                 incident.failure.message += UNDOS_UNSENT;
                 incident.has_unsent_undos = true;
-            } else if failure == written_off() && self.state.repeats_need_consent() {
-                incident.has_unsent_undos = !incident.undos.is_empty()
-                    && !open_start(&task.start)?.is_escrows()
-                    && !matches!(task.phase, Phase::Unwinding(_) | Phase::Undoing(..));
             }
             let premises = premises_of_failed_undos(task, &incident, self.state.head.rules()?)?;
             self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
