@@ -35,4 +35,7 @@ assert cluster.crank("rollback", "shelves")[0] == 0
 assert len(cluster.read("shelf/s/all")) == ROWS
 count = cluster.call("report/r/count", headers=SOON)[0]
 status, body = cluster.call("shelf/s/ping", headers=SOON)
-end(int(status != 200), f"the report got {count}, and the shelf answers {status} {body.get('detail')}")
+end(
+    int(status != 200),
+    f"the report got {count}, and the shelf answers {status} {body.get('detail')}",
+)

@@ -13,7 +13,10 @@ import statistics
 from kit import *
 
 c = Live("throttled-leader-keeps-the-lead", APP, nodes=3, kernels=1)
-process = {it["id"]: int(it["url"].rsplit(":", 1)[1]) - c.base for it in c.req("GET", "/v1/cluster")[1]["nodes"]}
+process = {
+    it["id"]: int(it["url"].rsplit(":", 1)[1]) - c.base
+    for it in c.req("GET", "/v1/cluster")[1]["nodes"]
+}
 time.sleep(3)
 leader = process[c.kernel()["leader"]]
 door, follower = (n for n in c.p if n != leader)
@@ -42,7 +45,13 @@ def throttle() -> None:
 before = median_call(3)
 threading.Thread(target=throttle, daemon=True).start()
 rounds = [(median_call(5), process.get(c.kernel(n=door)["leader"])) for _ in range(8)]
-print(f"node {slow} is slow; calls took {before:.3f} s, and then", [(round(took, 3), n) for took, n in rounds])
+print(
+    f"node {slow} is slow; calls took {before:.3f} s, and then",
+    [(round(took, 3), n) for took, n in rounds],
+)
 if all(n == slow and took > 0.1 for took, n in rounds[-4:]):
-    end(1, f"the slow node still leads after 40 s, and calls take {rounds[-1][0] / before:.0f} times as long")
+    end(
+        1,
+        f"the slow node still leads after 40 s, and calls take {rounds[-1][0] / before:.0f} times as long",
+    )
 end(0, "the slow node does not hold its kernel up")

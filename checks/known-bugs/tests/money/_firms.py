@@ -105,7 +105,11 @@ class Firms(Live):
         return s.read(f"firm/{s.payer}/cash"), s.read(f"firm/{s.payee}/cash")
 
     def stalled(s) -> dict[str, Json]:
-        return {f"{k}:{it['number']}": it for k in (0, 1) for it in s.req("GET", f"/v1/kernels/{k}/stalled")[1]["stalled"]}
+        return {
+            f"{k}:{it['number']}": it
+            for k in (0, 1)
+            for it in s.req("GET", f"/v1/kernels/{k}/stalled")[1]["stalled"]
+        }
 
     def show_all(s) -> None:
         for name, it in s.stalled().items():

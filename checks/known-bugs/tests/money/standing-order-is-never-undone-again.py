@@ -29,5 +29,8 @@ c.must(f"firm/{c.payer}/stop")
 time.sleep(2)
 c.show_all()
 if later := c.stalled().keys() - earlier.keys():
-    end(1, f"{len(later)} new ticks stalled after the loss was closed, and the firms went from {before} to {c.cash()}")
+    end(
+        1,
+        f"{len(later)} new ticks stalled after the loss was closed, and the firms went from {before} to {c.cash()}",
+    )
 end(0, f"each later tick was undone: {before}, then {c.cash()}")
