@@ -66,7 +66,15 @@ impl Wire {
     /// Tells a replica to `diverge` or to `repair`.
     pub async fn order(&self, node: u64, kernel: u32, order: &str) -> Result<()> {
         let path = format!("/v1/nodes/{node}/kernels/{kernel}/{order}");
-        let response = timeout(PATIENCE, self.nodes[&node].exchange(Method::POST, &path, &[], ""));
+        let response = timeout(PATIENCE, async {
+            loop {
+                let response = self.nodes[&node].exchange(Method::POST, &path, &[], "").await?;
+                // A node that was paused refuses a command on each older connection, and closes that.
+                if !String::from_utf8_lossy(&response.body).contains("again on a new connection") {
+                    return anyhow::Ok(response);
+                }
+            }
+        });
         let response = response.await??;
         ensure!(response.status == 200, "{path}: {}", String::from_utf8_lossy(&response.body));
         Ok(())
