@@ -8,4 +8,4 @@
 
 **Test.** `a_restored_cluster_has_the_snapshots_that_its_export_reaches`, which failed without the fix.
 
-**Cost.** One small file for each snapshot. Nodes delete nothing from the store, so a restore lists dropped snapshots too. A backup that an earlier release made has no such files.
+**Cost.** One small file for each snapshot. Nodes delete nothing from the store, so a restore lists dropped snapshots too. It takes only the latest that fill half of the list, and none if it may not list the export. A backup that an earlier release made has no such files.

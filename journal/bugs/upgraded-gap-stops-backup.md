@@ -9,4 +9,4 @@ An uploader that has given up on a gap sent later segments, but never the batche
 
 **Test.** `a_secure_folder_with_a_gap_in_its_history_is_upgraded_once_that_is_accepted` now waits for the store to have a later batch, and failed with the first half alone. The reproduction covers that half.
 
-**Cost.** None.
+**Cost.** None. If the lost segment is the newest, nothing later can be restored before the next checkpoint, and an export says so.

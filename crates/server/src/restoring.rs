@@ -39,7 +39,7 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
     let export = open(&location, settings)?;
     let fingerprint = export.fingerprint();
     let store = ObjectStore::open(&location).map_err(StartError::storage)?;
-    let snapshots = snapshot_notes::restored(&export, &store).map_err(StartError::storage)?;
+    let snapshots = snapshot_notes::restored(&export, &store);
     let source = Predecessor::of(&location, map.charter().to_string());
     let predecessor =
         source.map_err(StartError::storage)?.filter(|_| !settings.archiving.is_rehearsal);

@@ -48,10 +48,13 @@ pub fn decode((_, note): (&str, &Bytes)) -> Option<SnapshotCut> {
     postcard::from_bytes(note).ok()
 }
 
-/// The notes for the latest snapshots of an export. One that cannot be read does not prevent a restore.
-pub fn restored(export: &Export, store: &dyn Store) -> Result<Vec<Fact>, StoreError> {
+/// The notes for the latest snapshots of an export, which leave half of the list for new ones.
+/// What cannot be read does not prevent a restore.
+pub fn restored(export: &Export, store: &dyn Store) -> Vec<Fact> {
     let (mut facts, mut bytes) = (Vec::new(), 0);
-    for id in SnapshotCut::ids_in(store)?.iter().rev() {
+    let ids = SnapshotCut::ids_in(store)
+        .inspect_err(|error| tracing::warn!("no snapshot is restored: {error}"));
+    for id in ids.unwrap_or_default().iter().rev() {
         match SnapshotCut::load(store, id) {
             Ok(Some(snapshot)) if export.reaches(&snapshot) => {
                 bytes += encode(&snapshot).len();
@@ -60,9 +63,9 @@ pub fn restored(export: &Export, store: &dyn Store) -> Result<Vec<Fact>, StoreEr
             Ok(_) => {}
             Err(error) => tracing::warn!("snapshot {id} is not restored: {error}"),
         }
-        if bytes >= NOTES_BYTES_MAX {
+        if bytes >= NOTES_BYTES_MAX / 2 {
             break;
         }
     }
-    Ok(facts)
+    facts
 }
