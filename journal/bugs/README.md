@@ -490,6 +490,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [gap-ends-repeated-export](gap-ends-repeated-export.md): No export could continue one whose end lay in a lost segment.
 - [gateway-404-empties-backup](gateway-404-empties-backup.md): A proxy's 404 made a repeated export delete what only the backup had.
 - [gateway-hides-a-charge](gateway-hides-a-charge.md): A 503 hid a charge whose answer a gateway had lost.
+- [given-up-call-is-repaired-twice](given-up-call-is-repaired-twice.md): The repairs of one call at its two ends each make it. **Open.**
 - [given-up-debit-cannot-be-undone](given-up-debit-cannot-be-undone.md): No remedy could undo the debit of a task that was given up. **Open.**
 - [given-up-history-exports-as-whole](given-up-history-exports-as-whole.md): An export from the store passed with batches that a forced recovery had given up.
 - [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
@@ -760,6 +761,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [rolling-restart-ends-quiet-feed](rolling-restart-ends-quiet-feed.md): A follower of a quiet feed gave up during a rolling restart.
 - [rust-client-sends-nan-as-none](rust-client-sends-nan-as-none.md): The Rust client sent `Some(NaN)` as `None`.
 - [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node.
+- [rust-join-loses-update-again](rust-join-loses-update-again.md): Three more kinds of Rust join lose an update. **Open.**
 - [rust-sound-join-stalls](rust-sound-join-stalls.md): A Rust join that loses no update stalls half done.
 - [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
 - [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.
