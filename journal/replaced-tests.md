@@ -876,3 +876,10 @@ This covers eee49915..08b87b90. An independent check read these changes, and ran
 - The reproduction `ts-kept-events-run-out-of-fuel`: stricter. Its two earlier cases must now pass, and it shows the one that remains.
 - The archive's `is_member`, the audit's `keyring`, `readers::follow_topics`, `keys.rs` and the other test apps only follow new fields, or gain cases: as strict.
 - `crates/chaos` and `checks/promises` are unchanged. The eight reproductions that were removed from `checks/known-bugs` were not read.
+
+## Four mistakes that the final checks showed in the checks
+
+- `a_node_that_wakes_from_a_suspend_...` read a log that another thread writes, and failed once. A second reader judged a wait for the line weaker. It now stops the node, and demands the line before that of the stop. Nobody else has read that.
+- Chaos took a paused node's documented refusal of a command for the end of the run. It now sends the command again, within the same limit. Nobody else has read that.
+- The planted bug `forgotten-undo-called-failed` survived 5,000 seeds. A crank now hands its mark over in two places, and the patch took out only one. It now takes out both.
+- `checks/promises` waited for the other replicas of a node that had none. Its independent reader mended that, and the maintainers judge it as strict.

@@ -122,6 +122,31 @@ One run of the full `cargo xtask build` settled 87,000 a second at 323 µs, whic
 
 ## With the third rules
 
+Three alternating runs of `bench/run half-clearing`, on quick builds and 32 cores that ran nothing else. Every answer was right. By the medians, 10% fewer are settled, each takes 13% more CPU, and the p99 is 5% longer.
+Half of saturation is of each run's own.
+
+| | `96095e44` | `e5ea58e7` |
+|---|---|---|
+| Thousands settled a second, at saturation | 140, 141, 139 | 122, 133, 126 |
+| µs of CPU a settlement, at saturation | 174, 172, 175 | 200, 184, 196 |
+| p99 in ms, at half of saturation | 25.6, 26.8, 27.3 | 26.5, 28.2, 28.5 |
+
+### What changed in formats, rules and protocols
+
+`FORMAT`, `PROTOCOL` and the guest's `VERSION` keep their numbers.
+
+| In | What is new |
+|---|---|
+| The rules | Version 3, whose switches are listed in `kernel/src/api/rules.rs` |
+| Checkpoints, under those rules | Sections 64, 65, 120 to 123, 140 to 143, 150, 151, 160 and 165 |
+| Batches and streams, under those rules | The command `Restrain`, the frame `Ceiling`, the escrow's `Mend`, and more notes in replies |
+| What a guest asks | `UndoIfChanged` and `UndoInDoubt`, only after a probe |
+| The shared store | `nodes/N`, `reopened`, `superseded` and `snapshots/` |
+| Exports | `has_gaps` in the index, and `snapshots/` |
+| The auditor's keys file | `replaced` |
+
+### An earlier comparison
+
 Three alternating runs of `bench/run half-clearing`, on quick builds and 32 cores that ran nothing else. Every answer was right.
 The host took time from the machine in all but the third pair, so that pair says most: 2% fewer settlements, 8% more CPU for each, and the same p99.
 

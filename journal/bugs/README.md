@@ -4,7 +4,7 @@ Each says how the bug showed, what caused it, how it was fixed, which test shows
 [the README](../../README.md#known-issues) lists those that are open.
 
 A file's name begins with its K number, if it has one. These have no file of their own: [K15 and K112](k14-text-key-pays-twice.md), [K17](repair-of-plain-await-pays-twice.md), [K31](waiting-task-written-off.md),
-[K51](no-reopening-in-mid-move.md), [K80](trace-omits-confirmed-cancel.md) and [K127](k126-old-majority-goes-on.md). K89 is not reached: the long checks have not been run on the final code. [Its commit has been read](../replaced-tests.md).
+[K51](no-reopening-in-mid-move.md), [K80](trace-omits-confirmed-cancel.md) and [K127](k126-old-majority-goes-on.md).
 
 ## Fixed, or shown to be no bug
 

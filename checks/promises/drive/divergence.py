@@ -25,6 +25,22 @@ def _serves_again(stage, node, kernel):
     stage.record.add("repaired", node=node, kernel=kernel)
 
 
+def _holds_others(stage, node, kernel):
+    """A move can leave a node with just one replica."""
+    return any(node in group for other, group in stage.groups.items() if other != kernel)
+
+
+def _others_serve(stage, node, kernel):
+    replicas = stage.client.replicas(node)
+    states = {each["state"] for other, each in replicas.items() if other != kernel}
+    return states == {"serving"} or (list(replicas) == [kernel] and not _holds_others(stage, node, kernel))
+
+
+def _is_back(stage, node, kernel):
+    states = {each["state"] for each in stage.client.replicas(node).values()}
+    return "serving" in states or ("halted" in states and not _holds_others(stage, node, kernel))
+
+
 def _is_outvoted(stage, kernel, victims):
     observe = stage.record.observe
     for node in victims:
@@ -37,13 +53,13 @@ def _is_outvoted(stage, kernel, victims):
         stage.wait("halts", "the log names that batch", lambda: in_log.search(stage.cluster.log(node).read_text(errors="replace")))
         stage.wait("halts", "crank status names that batch", lambda: re.search(rf"batch {first}\b", str(stage.cluster.crank("status")["report"])))
         observe("halts", "a node with a halted replica is not ready", {"status": 503}, stage.client.exchange(node, "GET", "/readyz"))
-        stage.wait("halts", "the node's other replicas serve", lambda: {each["state"] for other, each in stage.client.replicas(node).items() if other != kernel} == {"serving"})
+        stage.wait("halts", "the node's other replicas serve", lambda: _others_serve(stage, node, kernel))
     stage.goes_on(victims[:1] + stage.others(victims[:1]), "halts")
     stage.linger()
     node = victims[0]
     stage.cluster.kill(node)
     stage.cluster.start(node)
-    stage.wait("halts", "the node is back", lambda: any(each["state"] == "serving" for each in stage.client.replicas(node).values()))
+    stage.wait("halts", "the node is back", lambda: _is_back(stage, node, kernel))
     stage.linger()
     observe("halts", "it stays halted across a restart", {"state": "halted"}, stage.wait("halts", "it answers", lambda: stage.replica(node, kernel)))
     for node in victims:

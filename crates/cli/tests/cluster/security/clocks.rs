@@ -103,11 +103,15 @@ fn a_node_that_wakes_from_a_suspend_asks_what_was_revoked_before_it_judges_a_tok
     assert_eq!(cluster.get(4, "/v1/token").unwrap().status, 200);
     // With nobody left to answer, its log shows that it has asked.
     cluster.kill(&[1, 2, 3]).unwrap();
-    let asked =
-        |cluster: &Cluster| cluster.log(4).unwrap().matches("what was revoked lately").count();
+    let asked = |cluster: &Cluster| {
+        let log = cluster.log(4).unwrap();
+        let running = log.split("stopping: handing over").next().unwrap();
+        running.matches("what was revoked lately").count()
+    };
     let before = asked(&cluster);
     mishaps.set(Mishap::ClockAheadSeconds, HOUR);
     cluster.wait_for("an answer", |cluster| cluster.get(4, "/v1/token").ok()).unwrap();
-    // Another thread writes the log.
-    cluster.wait_for("its question", |cluster| (asked(cluster) > before).then_some(())).unwrap();
+    // Another thread writes the log, in order. A clean stop marks this moment in it, and flushes it.
+    cluster.terminate(&[4]).unwrap();
+    assert!(asked(&cluster) > before);
 }
