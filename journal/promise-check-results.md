@@ -1,6 +1,6 @@
 # Results of the independent check
 
-These are the last three full runs, each made once with a release build, by someone who wrote none of the code. No rule in them saw a wrong answer or lost data.
+[The latest runs](#with-the-third-rules) are below. These are three earlier full runs, each made once with a release build, by someone who wrote none of the code. No rule in them saw a wrong answer or lost data.
 
 | Commit | Seed | Load | Result | Why |
 |---|---|---|---|---|
@@ -9,6 +9,26 @@ These are the last three full runs, each made once with a release build, by some
 | `f9b989a` | 496310 | 100 to 250 | **51 passed, 13 failed** | Five clusters stopped early, through [a bug, a mistake of the check and a busy machine](checking-the-promises.md#the-run-on-f9b989a). A second bug failed `shape`. Both are fixed |
 
 [promise-verdicts.md](promise-verdicts.md) has the counts of evidence from `b6ab516`.
+
+## With the third rules
+
+Each run was made once, with a release build and the clusters' disks on a tmpfs, by someone who wrote none of the code. No rule saw a wrong result or lost data.
+
+| Commit | Seed | Load | Result | Why |
+|---|---|---|---|---|
+| `349367e3` | 113038 | 450 to 570 | **Abandoned** after five minutes, and not judged | It ran beside the next one, and both starved. `secure` had already stuck behind its proxy |
+| `349367e3` | 667785 | Up to 570 | **65 passed, 19 failed** | Eight of the 20 clusters stopped early, as below |
+| `93b02cb8` | 14571 | 140 to 460 | **81 passed, 3 failed**, in 839 s | `shape`: a node that had got SIGTERM gave four 202s before the time limit, which is an open bug. `recovers` and `large-floods`: a restarted node of `bereft` lacked ten batches of history after two minutes. They came within three seconds more |
+
+| Cluster, with seed 667785 | Why it stopped |
+|---|---|
+| `roomy`, `secure`, `meddled`, `besieged`, `beset` | Nodes did not meet after restarts, while probes through the check's proxies took up to 28 to 79 s. That fits [starved nodes](bugs/k54-starved-nodes-do-not-meet.md) |
+| `spread` | A wiped node was still fetching its history after two minutes, steadily |
+| `hard` | Only 108 of 250 costly notices had come after two minutes, steadily and in order |
+| `mixed` | A mistake of the check: it waited for a node's other replicas to serve, and a move had left it none |
+
+Their waits failed `recovers`, `moves`, `upgrades`, `commands-once`, `rollbacks`, `dead-machines`, `bad-disks`, `costly-floods` and `halts`. `events` and `judge` lacked their later records.
+`store`, `tokens`, `pauses`, `key-rules`, `tidewater`, `http`, `outages` and `true-status` were never exercised. So `349367e3` has had no run in which every cluster reached its end.
 
 ## The run on 3a9ff9e5
 

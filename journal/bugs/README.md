@@ -611,6 +611,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k86-deployment-files-never-run](k86-deployment-files-never-run.md): The files for Docker, Kubernetes, systemd and Grafana had never been run. **Fixed in part.**
 - [k87-early-builds-accept-each-other](k87-early-builds-accept-each-other.md): Early builds of format 6 with other peer messages accept each other. **No bug.**
 - [k88-too-few-answers-pile-up](k88-too-few-answers-pile-up.md): The test of the bound on unread answers failed now and then.
+- [k89-final-checks](k89-final-checks.md): No full check had passed on the last commit. **Fixed in part.**
 - [k9-store-rots-unseen](k9-store-rots-unseen.md): Rot in the shared store went unnoticed until an audit.
 - [k90-no-seed-reaches-a-loss-in-memory](k90-no-seed-reaches-a-loss-in-memory.md): No seed reached a loss that only a running replica knows of, nor the inquiry.
 - [k91-test-of-a-gap-failed](k91-test-of-a-gap-failed.md): The test of an upgrade with a gap failed once. **No bug.**
