@@ -11,9 +11,11 @@
 | 1,640 seeds of repairs | `8b0109ea` | None failed. Ten of them had before [an undo of a lost change](lost-credit-is-taken-back.md) was refused |
 | The planted bugs | `93b02cb8` | 33 of 36 were tried, and 32 found. The other [no longer planted its bug](../replaced-tests.md) |
 | Each fuzz target, for one minute | `e560cbc1` | One [found a panic](forged-seam-panics-replay.md), which is mended |
+| Each fuzz target, for five minutes | `836da8c9` | None found anything |
+| `cargo xtask demo` in a fresh clone | `836da8c9` | It passed |
 | The whole of `checks/promises` | `93b02cb8` and `349367e3` | [It failed](../promise-check-results.md), mostly since starved clusters stopped early. No result was wrong, and nothing was lost |
 | An independent check of the clients' record, on ten fresh seeds | `349367e3` | All passed |
 | Upgrades from `c45a34cd` and `96095e44`, each killed under load | `349367e3` | Both passed |
 | The 121 reproductions of bugs that were fixed by `96095e44` | `349367e3` | None showed. Two need a port, and one found the machine too slow |
 
-Thirty minutes of chaos, the newer reproductions, and second runs of the seeds, the planted bugs and the fuzzers had not ended when this was written.
+Thirty minutes of chaos, the newer reproductions, and second runs of the seeds and the planted bugs had not ended when this was written.

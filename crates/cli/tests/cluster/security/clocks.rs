@@ -105,7 +105,8 @@ fn a_node_that_wakes_from_a_suspend_asks_what_was_revoked_before_it_judges_a_tok
     cluster.kill(&[1, 2, 3]).unwrap();
     let asked = |cluster: &Cluster| {
         let log = cluster.log(4).unwrap();
-        let running = log.split("stopping: handing over").next().unwrap();
+        let latest_start = log.rsplit("serves clients at").next().unwrap();
+        let running = latest_start.split("stopping: handing over").next().unwrap();
         running.matches("what was revoked lately").count()
     };
     let before = asked(&cluster);
