@@ -102,6 +102,8 @@ pub enum Progress<'a> {
     PartyOverflow(#[serde(borrow)] Address<'a>, &'a str),
     /// This party does not exist.
     PartyAbsent(#[serde(borrow)] Address<'a>),
+    /// This party had not answered by the deadline, so nothing was moved.
+    Late(#[serde(borrow)] Address<'a>),
 }
 
 /// What the running part of an actor knows of the whole.

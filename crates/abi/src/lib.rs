@@ -30,7 +30,9 @@ mod placement;
 mod version;
 pub mod words;
 
-pub use ask::{Ask, CallId, Envelope, FIRST_LATER_ASK, HAS, LogLevel, PROBE, Rows, TimerId};
+pub use ask::{
+    Ask, CallId, Called, Envelope, FIRST_LATER_ASK, HAS, LogLevel, OwnState, PROBE, Rows, TimerId,
+};
 pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_branch_id};
 pub use entry::{
     AMBIGUOUS_ROOT, AMBIGUOUS_SCALARS, Address, Caller, Cause, Conversion, Direction, Entry, Scene,
@@ -41,7 +43,7 @@ pub use escrow::{
 };
 pub use failure::{Failure, FailureKind};
 pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
-pub use manifest::{Access, ActorType, Manifest, Map, Method, MethodKind, Migration};
+pub use manifest::{Access, ActorType, FUEL_FACTOR_MAX, Manifest, Map, Method, MethodKind, Migration};
 pub use placement::{SLOTS, Slot, VatId, VatRule, Vats, prefix_of};
 pub use version::{VERSION, VERSION_MARK, split_version};
 

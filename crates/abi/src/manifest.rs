@@ -92,10 +92,28 @@ pub struct Method {
 /// Whether a method may have effects.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MethodKind {
-    /// It runs as a crank, in the kernel's order.
+    /// It runs as a crank, in the kernel's order. If it never waits, it is a transaction. Modules from before
+    /// transactions list their workflows so too.
     Update,
     /// It only reads, so clients can run it without a batch.
     View,
+    /// It happens wholly or not at all, together with all that it [calls](crate::Ask::CallNow). It never waits.
+    Transaction {
+        /// How many times the usual fuel it may spend if it begins the transaction, from 1 to [`FUEL_FACTOR_MAX`].
+        fuel_factor: u8,
+    },
+    /// It may wait, and each of its cranks commits by itself. No transaction can call it.
+    Workflow,
+}
+
+/// The most fuel that a transaction can ask for, in multiples of the usual.
+pub const FUEL_FACTOR_MAX: u8 = 64;
+
+impl MethodKind {
+    /// Whether it only reads.
+    pub fn is_view(self) -> bool {
+        self == Self::View
+    }
 }
 
 /// Who may call a method.

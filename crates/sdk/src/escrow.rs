@@ -285,9 +285,10 @@ impl Stage {
             Progress::Short(asset) => Self::Refused(Refusal::Short(asset.into())),
             Progress::Overflow(asset) => Self::Refused(Refusal::Overflow(asset.into())),
             Progress::Objection(why) => host::fail(FailureKind::Error, why),
-            Progress::PartyShort(..) | Progress::PartyOverflow(..) | Progress::PartyAbsent(_) => {
-                unreachable!("only a transfer has parties")
-            }
+            Progress::PartyShort(..)
+            | Progress::PartyOverflow(..)
+            | Progress::PartyAbsent(_)
+            | Progress::Late(_) => unreachable!("only a transfer has parties"),
         }
     }
 

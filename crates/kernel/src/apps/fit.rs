@@ -113,7 +113,7 @@ pub(super) fn stands_in(method: &Method, wanted: &Method, notes: bool) -> bool {
         (access, _) => !matches!(access, Access::Only(_)),
     };
     let agree = |old, new, demand| compare(old, new, demand, notes).next().is_none();
-    method.kind == wanted.kind
+    method.kind.is_view() == wanted.kind.is_view()
         && admits
         && wanted.grants.iter().all(|app| method.grants.contains(app))
         && agree(&wanted.argument_schema, &method.argument_schema, Demand::NoNarrower)
@@ -188,7 +188,7 @@ fn compare_interface(
             found.extend(gone("method", name));
             continue;
         };
-        if old.kind != new.kind {
+        if old.kind.is_view() != new.kind.is_view() {
             found.push(format!("{of}.{name} was a {:?}, and is now a {:?}", old.kind, new.kind));
         }
         let argument =

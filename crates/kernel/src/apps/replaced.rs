@@ -70,7 +70,7 @@ impl Apps {
                 compare(old, new, demand, true).next().is_none()
             }
         };
-        own.kind == wanted.kind
+        own.kind.is_view() == wanted.kind.is_view()
             && (program.has_escrow(to.actor_type) || !addressee.has_escrow(to.actor_type))
             && caller.is_none_or(|caller| self.check_access(caller, app, to, own).is_ok())
             && (!matches!(start.manner, Manner::Call(_))

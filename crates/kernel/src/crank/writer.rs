@@ -189,6 +189,9 @@ impl Answers for Writer<'_, '_> {
             Ask::BeginCondition => return self.begin_condition().map(|()| 0),
             Ask::EndCondition { until_ms } => append(answer, &self.end_condition(until_ms)?),
             Ask::UndoByHand => return Ok(self.promise_undo()),
+            Ask::CallNow(_) | Ask::CallAllNow(_) | Ask::RollBack(_) => {
+                return Err(malformed_question());
+            }
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
                 self.spend_handle(question)?;

@@ -60,9 +60,7 @@ fn add(document: &mut Value, actor_type: &str, method: &Method) {
             let args = parameters.iter_mut().find(|parameter| parameter["name"] == "args");
             args.expect("a read has it")["content"]["application/json"]["schema"] = argument
         }
-        MethodKind::Update => {
-            operation["requestBody"]["content"]["application/json"]["schema"] = argument
-        }
+        _ => operation["requestBody"]["content"]["application/json"]["schema"] = argument,
     }
     let answer = &mut operation["responses"]["200"]["content"]["application/json"]["schema"];
     *answer = json!({"allOf": [answer.take(), {"required": ["result"], "properties": {"result": result}}]});

@@ -179,10 +179,10 @@ impl State {
         if let Some(detail) = refuse_branch(actor) {
             return Err(Problem::new(Code::Forbidden, detail));
         }
-        if target.kind != kind {
-            let advice = match target.kind {
-                MethodKind::Update => "a method: call it instead of reading it",
-                MethodKind::View => "a view: read it instead of calling it",
+        if target.kind.is_view() != kind.is_view() {
+            let advice = match target.kind.is_view() {
+                false => "a method: call it instead of reading it",
+                true => "a view: read it instead of calling it",
             };
             let detail = format!("`{}.{name}` is {advice}", actor.actor_type);
             return Err(Problem::new(Code::UnknownMethod, detail));
