@@ -43,7 +43,9 @@ pub use escrow::{
 };
 pub use failure::{Failure, FailureKind};
 pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
-pub use manifest::{Access, ActorType, FUEL_FACTOR_MAX, Manifest, Map, Method, MethodKind, Migration};
+pub use manifest::{
+    Access, ActorType, FUEL_FACTOR_MAX, Manifest, Map, Method, MethodKind, Migration,
+};
 pub use placement::{SLOTS, Slot, VatId, VatRule, Vats, prefix_of};
 pub use version::{VERSION, VERSION_MARK, split_version};
 

@@ -85,7 +85,7 @@ pub use signatures::Signed;
 pub use snapshot::{SnapshotCut, SnapshotReader, SnapshotRows};
 pub use tables::Tabulated;
 pub use trace::{Branch, EarlierAttempt, Pending, Subject, Trace};
-pub use verdict::{End, Finding, Replayed, Streams, Unproved, Verdict};
+pub use verdict::{End, Finding, Replayed, Streams, Verdict};
 pub use view::{
     AlarmView, CallView, Change, DeliveryView, EventView, FetchView, Json, LogView, MessageView,
     OutcomeView, SentView, WriteView,

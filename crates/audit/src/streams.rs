@@ -8,22 +8,17 @@
 //!
 //! There is a sum for each block of numbers, dropped once it is settled. One that is left over says
 //! which few batches to run again to find the message.
-//!
-//! Batches that an operator gave up excuse only what they can explain. A receiver's loss leaves messages
-//! that it never took in. A sender's leaves messages that were taken in from an earlier era, and that it
-//! had not seen acknowledged when it was reopened. All else that was taken in must be what was sent.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
 use crank_kernel::{
-    Answer, BatchIndex, Command, Era, Input, KernelId, Observer, Outputs, Packet, Query, Recovery,
-    StreamPosition,
+    Answer, BatchIndex, KernelId, Observer, Outputs, Packet, Query, StreamPosition,
 };
 
 use crate::cursor::Cursor;
-use crate::{Auditor, Finding, Streams, Unproved};
+use crate::{Auditor, Finding, Streams};
 
 const BLOCK_MESSAGES: u64 = 1024;
 
@@ -37,22 +32,12 @@ pub(crate) struct Ledger {
     /// Where the history of the earlier format ended, if there is one.
     beginnings: Mutex<BTreeMap<KernelId, Ending>>,
     endings: Mutex<BTreeMap<KernelId, Ending>>,
-    reopenings: Mutex<Vec<Reopening>>,
-}
-
-/// Where a kernel's streams stood when it began an era.
-struct Reopening {
-    kernel: KernelId,
-    era: Era,
-    positions: Vec<StreamPosition>,
 }
 
 /// One message, as one end of its stream has it.
 #[derive(Clone, Copy)]
 struct Entry {
     batch: BatchIndex,
-    /// That of its packet.
-    era: Era,
     mark: u128,
 }
 
@@ -74,8 +59,6 @@ struct Block {
 #[derive(Default)]
 struct Side {
     count: u64,
-    /// The latest among its packets.
-    era: Era,
     batches: Option<RangeInclusive<BatchIndex>>,
 }
 
@@ -85,13 +68,12 @@ struct Ending {
     positions: Vec<StreamPosition>,
     /// What it had sent and was not acknowledged: to whom, the number and the mark.
     unacknowledged: Vec<(KernelId, u64, u128)>,
-    recoveries: Vec<Recovery>,
 }
 
 impl Ledger {
     pub fn new() -> Self {
-        let (blocks, beginnings, endings, reopenings) = Default::default();
-        Self { key: rand::random(), blocks, beginnings, endings, reopenings }
+        let (blocks, beginnings, endings) = Default::default();
+        Self { key: rand::random(), blocks, beginnings, endings }
     }
 
     pub fn page(&self) -> Page<'_> {
@@ -122,10 +104,7 @@ impl Ledger {
             let marks = packets.iter().flat_map(|packet| self.marks(packet, 0));
             unacknowledged.extend(marks.map(|(number, mark)| (peer, number, mark)));
         }
-        let Answer::Recoveries(recoveries) = ask(Query::Recoveries)? else {
-            unreachable!("a query gets its own kind of answer")
-        };
-        Ok(Ending { batch: cursor.batch(), positions, unacknowledged, recoveries })
+        Ok(Ending { batch: cursor.batch(), positions, unacknowledged })
     }
 
     /// Once every kernel has ended: what was proved, and the first fault of each stream that has one.
@@ -133,7 +112,6 @@ impl Ledger {
         let mut blocks = std::mem::take(&mut *self.blocks.lock().expect("nothing panics under it"));
         let endings = &*self.endings.lock().expect("nothing panics under it");
         let (mut streams, mut findings) = (Streams::default(), BTreeMap::new());
-        let lost_batches = |(from, to): Stream| endings[&from].lost(to) || endings[&to].lost(from);
 
         // What was on its way at an upgrade counts as sent then.
         let beginnings = &*self.beginnings.lock().expect("nothing panics under it");
@@ -156,8 +134,7 @@ impl Ledger {
             for &StreamPosition { peer: to, acked, received, .. } in &ending.positions {
                 streams.messages += received;
                 let taken = endings[&to].position(from).received;
-                // A receiver that has lost batches skips those messages once it has the sender's tally.
-                if acked > taken && !endings[&to].awaits(from) {
+                if acked > taken {
                     let words = format!(
                         "kernel {to} is said to have acknowledged message {acked}, \
                          but it took in only {taken}"
@@ -166,45 +143,29 @@ impl Ledger {
                 }
             }
         }
-        for ((stream @ (from, to), index), block) in blocks.iter().filter(|(_, it)| it.sum != 0) {
+        for ((stream, index), block) in blocks.iter().filter(|(_, it)| it.sum != 0) {
             let first = (index * BLOCK_MESSAGES).max(1);
             let last = (index + 1) * BLOCK_MESSAGES - 1;
             if findings.contains_key(stream) {
                 continue;
             }
-            match self.explain(auditor, (*stream, lost_batches(*stream)), first..=last, block) {
-                Ok(()) => {
-                    let last = last.min(endings[from].position(*to).sent);
-                    streams.unproved.push(Unproved { from: *from, to: *to, first, last });
-                }
-                Err(finding) => drop(findings.insert(*stream, finding)),
-            }
+            let (Ok(finding) | Err(finding)) = self.explain(auditor, *stream, first..=last, block);
+            findings.insert(*stream, finding);
         }
         (streams, findings.into_values().collect())
     }
 
-    /// Whether a message that was taken in from this era may have come from a batch that was given up.
-    fn may_be_orphan(&self, (from, to): Stream, number: u64, era: Era) -> bool {
-        let reopenings = self.reopenings.lock().expect("nothing panics under it");
-        let mut later = reopenings.iter().filter(|it| it.kernel == from && it.era > era);
-        later.any(|it| it.positions.iter().all(|at| at.peer != to || at.acked < number))
-    }
-
-    /// Fails unless lost batches explain why a block's sides differ. It then names the first message that does.
+    /// Names the first message in which a block's sides differ.
     fn explain(
         &self,
         auditor: &Auditor<'_>,
-        (stream @ (from, to), lost_batches): (Stream, bool),
+        stream @ (from, to): Stream,
         numbers: RangeInclusive<u64>,
         block: &Block,
-    ) -> Result<(), Finding> {
-        let is_excused = |number, era| lost_batches && self.may_be_orphan(stream, number, era);
-        if is_excused(*numbers.start(), block.taken.era) || lost_batches && block.taken.count == 0 {
-            return Ok(());
-        }
+    ) -> Result<Finding, Finding> {
         let sent = self.list(auditor, from, stream, &numbers, &block.sent)?;
         let taken = self.list(auditor, to, stream, &numbers, &block.taken)?;
-        let mut due = taken.iter().filter(|(number, it)| !is_excused(**number, it.era));
+        let mut due = taken.iter();
         let differing =
             due.find_map(|(number, &Entry { batch, mark, .. })| match sent.get(number) {
                 None => {
@@ -216,15 +177,12 @@ impl Ledger {
                 )),
                 Some(_) => None,
             });
-        if differing.is_none() && lost_batches {
-            return Ok(());
-        }
         let (batch, words) = differing.unwrap_or_else(|| {
             let words = format!("messages {numbers:?} from kernel {from} did not all arrive");
             (block.taken.batches.as_ref().map(|it| *it.start()).unwrap_or_default(), words)
         });
         let file = auditor.history.outline(to)?.span(batch).map(|span| span.name());
-        Err(Finding::in_file(to, batch, &file.unwrap_or_default(), words))
+        Ok(Finding::in_file(to, batch, &file.unwrap_or_default(), words))
     }
 
     /// Some messages, as one end of their stream has them.
@@ -246,8 +204,8 @@ impl Ledger {
             let packets = intake.0.drain(..).chain(outputs.packets.into_iter().map(|it| (it, 0)));
             for (packet, after) in packets.filter(|(it, _)| (it.from, it.to) == stream) {
                 let marks = self.marks(&packet, after).filter(|(at, _)| numbers.contains(at));
-                let (batch, era) = (outputs.batch, packet.era);
-                found.extend(marks.map(|(number, mark)| (number, Entry { batch, era, mark })));
+                let batch = outputs.batch;
+                found.extend(marks.map(|(number, mark)| (number, Entry { batch, mark })));
             }
         }
         Ok(found)
@@ -268,17 +226,7 @@ impl Page<'_> {
     /// Runs a cursor's next batch, and notes what it took in and sent.
     pub fn step(&mut self, cursor: &mut Cursor<'_>) -> Result<Option<Outputs>, Finding> {
         self.batch = cursor.batch().next();
-        let inputs = cursor.peek()?.into_iter().flat_map(|batch| &batch.inputs);
-        let eras = inputs.filter_map(|input| match input {
-            Input::Command(Command::Reopen { era }) => Some(*era),
-            _ => None,
-        });
-        let (era, outputs) = (eras.max(), cursor.step(Some(self))?);
-        if let Some(era) = era {
-            let reopening =
-                Reopening { kernel: cursor.id, era, positions: cursor.kernel.streams() };
-            self.ledger.reopenings.lock().expect("nothing panics under it").push(reopening);
-        }
+        let outputs = cursor.step(Some(self))?;
         for packet in outputs.iter().flat_map(|outputs| &outputs.packets) {
             self.note(packet, 0, |block, mark| {
                 block.sum = block.sum.wrapping_add(mark);
@@ -308,7 +256,7 @@ impl Page<'_> {
         for (number, mark) in self.ledger.marks(packet, after) {
             let name = ((packet.from, packet.to), number / BLOCK_MESSAGES);
             let side = enter(self.blocks.entry(name).or_default(), mark);
-            side.add(Side { count: 1, era: packet.era, batches: Some(self.batch..=self.batch) });
+            side.add(Side { count: 1, batches: Some(self.batch..=self.batch) });
         }
     }
 }
@@ -339,7 +287,6 @@ impl Observer for Intake {
 impl Side {
     fn add(&mut self, other: Self) {
         self.count += other.count;
-        self.era = self.era.max(other.era);
         self.batches = match (self.batches.take(), other.batches) {
             (Some(a), Some(b)) => Some(*a.start().min(b.start())..=*a.end().max(b.end())),
             (a, b) => a.or(b),
@@ -351,16 +298,5 @@ impl Ending {
     fn position(&self, peer: KernelId) -> StreamPosition {
         let used = self.positions.iter().find(|position| position.peer == peer).copied();
         used.unwrap_or(StreamPosition { peer, sent: 0, acked: 0, received: 0 })
-    }
-
-    /// Whether an operator gave up batches of this kernel that a peer had seen, or may have.
-    fn lost(&self, peer: KernelId) -> bool {
-        let mut gaps = self.recoveries.iter().flat_map(|recovery| &recovery.gaps);
-        self.awaits(peer) || gaps.any(|gap| gap.peer == peer)
-    }
-
-    /// Whether it was reopened, and has yet to compare accounts with a peer.
-    fn awaits(&self, peer: KernelId) -> bool {
-        self.recoveries.iter().any(|recovery| recovery.awaited.contains(&peer))
     }
 }

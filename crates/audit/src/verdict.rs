@@ -45,18 +45,6 @@ pub struct Streams {
     pub messages: u64,
     /// How many more had been sent when the history ended.
     pub in_flight: u64,
-    /// The exceptions: where the two sides differ, and an operator has given up batches of one of them.
-    pub unproved: Vec<Unproved>,
-}
-
-/// Some of the messages from one kernel to another, by their numbers.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the usual meanings")]
-pub struct Unproved {
-    pub from: KernelId,
-    pub to: KernelId,
-    pub first: u64,
-    pub last: u64,
 }
 
 /// Where one kernel's exported history ends.

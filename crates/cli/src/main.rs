@@ -29,7 +29,6 @@ mod test;
 mod token;
 mod tuning;
 mod upgrade;
-mod vouch;
 
 use std::process::ExitCode;
 
@@ -116,8 +115,6 @@ enum Command {
     Audit(audit::Audit),
     /// Rebuild a halted replica from its peers
     Repair(intervene::Replica),
-    /// Reopen a kernel that has lost too many disks, giving up what only they held
-    Vouch(vouch::Options),
     /// Inject a fault, on nodes that run with --allow-faults
     #[command(subcommand)]
     Fault(Fault),
@@ -209,7 +206,6 @@ impl Command {
             Self::History(History::Earlier(unpack)) => unpack.run(report),
             Self::Audit(audit) => audit.run(report),
             Self::Repair(replica) => block_on(replica.repair(report)),
-            Self::Vouch(vouch) => block_on(vouch.run(report)),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Crank::command(), "crank", &mut script);

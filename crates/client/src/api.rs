@@ -162,9 +162,6 @@ pub struct Replica {
     /// If it leads, and refuses requests for load: how many and why, in words.
     #[serde(default)]
     pub overload: Option<String>,
-    /// While its kernel has no leader: the nodes that `crank vouch` last showed as those that it goes on from.
-    #[serde(default)]
-    pub listed: Vec<u64>,
 }
 
 /// Messages that wait for another kernel.

@@ -52,7 +52,7 @@ pub fn run(choices: &mut Unstructured<'_>) -> Result<()> {
                     at = home.0 as usize;
                     Input::Request(request)
                 }
-                3 => Input::Command(Command::Reopen { era: Era(choices.int_in_range(0..=3)?) }),
+                3 => Input::Command(Command::Restored { mark: choices.int_in_range(0..=3)? }),
                 4 if !requests.is_empty() => {
                     let request = *choices.choose(&requests)?;
                     at = request.kernel.0 as usize;

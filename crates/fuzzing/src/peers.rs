@@ -78,11 +78,8 @@ pub fn talk(choices: &mut Unstructured<'_>) -> Result<()> {
                 let (back, in_hash) = (choices.int_in_range(0..=3)?, choices.arbitrary()?);
                 let all = [
                     Intervention::Repair,
-                    Intervention::Vouch,
                     Intervention::Diverge,
                     Intervention::Flip(Flip { back, in_hash, bit: choices.arbitrary()? }),
-                    Intervention::List(1, NODES[..choices.int_in_range(0..=3)?].to_vec()),
-                    Intervention::VouchAsListed(1),
                 ];
                 world.handle(node, Event::Intervene(kernel, choices.choose(&all)?.clone()));
             }

@@ -194,14 +194,10 @@ impl Kernel {
             Query::DeadLetters { after } => {
                 Answer::DeadLetters(state.incidents.dead_letters(*after))
             }
-            Query::LostMessages(request) => {
-                Answer::Stalled(state.incidents.lost_messages(*request))
-            }
             Query::Stalled { after } => Answer::Stalled(state.incidents.stalled(*after)),
-            Query::Recoveries => Answer::Recoveries(state.eras.recoveries.clone()),
             Query::Registry { after } => Answer::Registry {
                 version: state.registry.version(),
-                era: state.eras.own,
+                era: state.restores.era,
                 news: state.registry.since(*after),
             },
             Query::Parked => Answer::Parked(state.mail.parked()),
@@ -214,7 +210,7 @@ impl Kernel {
             Query::Standing => Answer::Standing(state.mail.standing(state.head.version())),
             Query::Events(since) => state
                 .feed
-                .page(*since, state.eras.own)?
+                .page(*since, state.restores.era)?
                 .map_or_else(Answer::Refused, Answer::Events),
             Query::Fetches => Answer::Fetches(state.fetches.all()?),
             Query::Logbook => Answer::Logbook(state.logbook.entries()),

@@ -112,8 +112,8 @@ impl Kernel {
 
     /// Where it stands.
     pub fn mark(&self) -> Mark {
-        let State { head, feed, eras, .. } = &self.state;
-        let era = feed.shifted(eras.own);
+        let State { head, feed, restores, .. } = &self.state;
+        let era = feed.shifted(restores.era);
         Mark { batch: head.batch, time: head.time, hash: head.hash, era }
     }
 

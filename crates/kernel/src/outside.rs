@@ -2,4 +2,6 @@
 
 pub mod feed;
 pub mod fetch;
+pub mod restores;
 mod servers;
+pub mod withheld_calls;

@@ -11,7 +11,7 @@
 //! ```
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Delta, Hash, Kernel, KernelId, Search, Transcript};
+use crank_kernel::{BatchIndex, Delta, Hash, Kernel, Transcript};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -39,8 +39,6 @@ pub enum Order {
     Keep(BatchIndex),
     /// Say if this disk has kept a checkpoint later than the given batch, unless a halt stands here.
     LookBeyond(BatchIndex),
-    /// Begin this search of the history or go on with it, given the batches since the kept checkpoint. It is repeated until it is answered.
-    Search(Box<Search>, Vec<Recorded>),
     /// Answer every `Load` with this, even after a restart, until `Repair` or `Erase`.
     Halt(Halt),
     /// The halt is over.
@@ -92,8 +90,6 @@ pub enum Report {
     Kept(BatchIndex),
     /// The answer to `LookBeyond`, if there is such a checkpoint: its batch.
     Beyond(BatchIndex),
-    /// The answer to `Search`, once there is one: who has asked, and the finding.
-    Searched(KernelId, Bytes),
     /// The answer to `Erase`.
     Erased,
     /// The history, here or in the shared store, has no gap from the first batch to this one. Reported when it
@@ -149,8 +145,6 @@ pub struct Halt {
     pub diverged_at: Option<BatchIndex>,
     /// The last batch that passed its gate.
     pub released: (BatchIndex, Hash),
-    /// Its disk is of a past that its group has given up, so it takes no part in anything.
-    pub left_out: bool,
 }
 
 /// What a replica that was outvoted had computed. A repair leaves it where it is.
@@ -169,7 +163,6 @@ impl std::fmt::Debug for Order {
             Self::Seal { delta, .. } => write!(formatter, "Seal({})", delta.batch()),
             Self::Keep(batch) => write!(formatter, "Keep({batch})"),
             Self::LookBeyond(batch) => write!(formatter, "LookBeyond({batch})"),
-            Self::Search(search, _) => write!(formatter, "Search({})", search.asker()),
             Self::Halt(halt) => write!(formatter, "Halt({})", halt.reason),
             Self::Repair => write!(formatter, "Repair"),
             Self::Preserve(evidence) => write!(formatter, "Preserve({})", evidence.batch),
@@ -191,7 +184,6 @@ impl std::fmt::Debug for Report {
             Self::Sealed(checkpoint) => write!(formatter, "Sealed({checkpoint:?})"),
             Self::Kept(batch) => write!(formatter, "Kept({batch})"),
             Self::Beyond(batch) => write!(formatter, "Beyond({batch})"),
-            Self::Searched(asker, _) => write!(formatter, "Searched({asker})"),
             Self::Halted(halt) => write!(formatter, "Halted({})", halt.reason),
             Self::Stranded => write!(formatter, "Stranded"),
             Self::Fetching => write!(formatter, "Fetching"),

@@ -28,8 +28,6 @@ pub struct Context {
     pub kernel_times: KernelTimes,
     pub revocations: Revocations,
     pub rules: ClusterRules,
-    /// The nodes that had been removed from the cluster when an operator last vouched.
-    pub removed: BTreeSet<NodeId>,
     pub disk_full: bool,
     pub memory: Memory,
     pub draining: bool,
@@ -58,7 +56,6 @@ impl Context {
             config,
             now,
             woke_at: None,
-            removed: BTreeSet::new(),
             disk_full: false,
             memory: Memory::Enough,
             draining: false,

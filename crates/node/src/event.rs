@@ -66,8 +66,6 @@ pub enum Event {
     Reopened(KernelId, (Era, BatchIndex)),
     /// An operator acts on this node's replica of a kernel.
     Intervene(KernelId, Intervention),
-    /// These nodes have been removed from the cluster, and never vote again. It must come before a vouch.
-    Removed(Vec<NodeId>),
     /// A kernel's replicas are wanted somewhere else, or under another leader. Every shard is to hear it.
     Place(KernelId, Wanted),
     /// The node is about to stop: hand over every leadership, and take none.
@@ -92,19 +90,12 @@ pub enum Stop {
 pub enum Intervention {
     /// Rebuild it, if it has halted.
     Repair,
-    /// Trust its disk without the witnesses that it is waiting for.
-    Vouch,
     /// As a drill, silently alter its next state write.
     Diverge,
     /// As a drill, panic in its kernel's next run.
     Panic,
     /// As a drill, flip a bit in its memory of the log.
     Flip(Flip),
-    /// Note that the operator is being shown these nodes' replicas as those that a vouch goes on from.
-    /// Until the kernel next has a leader, no vouch gives one of them up. The number names this list.
-    List(u64, Vec<NodeId>),
-    /// Vouch, unless it has had a leader, a restart or another list since the list of this number. So a late or repeated one does nothing.
-    VouchAsListed(u64),
 }
 
 /// Which bit a drill flips.

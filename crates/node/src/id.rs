@@ -70,23 +70,6 @@ pub(crate) fn era_of(term: u64) -> Era {
     Era(u32::try_from(term >> ELECTION_BITS).unwrap_or(u32::MAX))
 }
 
-/// The era that a forced recovery begins when the clock shows so many seconds.
-///
-/// A kernel skips task numbers in proportion to the step. A clock that shows a time before the known era says nothing of
-/// how long that has lasted, so the step is then as wide as the clocks disagree, up to one that outlasts years of lost work.
-pub(crate) fn era_after(known: Era, seconds: u32) -> Era {
-    let step = known.0.saturating_sub(seconds).clamp(1, 1024);
-    Era(seconds.max(known.0.saturating_add(step)))
-}
-
 pub(crate) fn first_term_of(era: Era) -> u64 {
     u64::from(era.0) << ELECTION_BITS
-}
-
-#[test]
-fn a_clock_that_is_days_behind_still_leaps_past_the_task_numbers_of_years() {
-    let (known, day) = (Era(1_800_000_000), 86_400);
-    assert_eq!(era_after(known, known.0 + day), Era(known.0 + day));
-    assert_eq!(era_after(known, known.0), Era(known.0 + 1));
-    assert_eq!(era_after(known, known.0 - day), Era(known.0 + 1024));
 }

@@ -109,7 +109,6 @@ impl Node {
                 self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
             }
             Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
-            Event::Removed(nodes) => self.cx.removed.extend(nodes),
             Event::DiskFull(full) => self.cx.disk_full = full,
             Event::Rules(version) => self.cx.rules = ClusterRules::new(version, now.steady),
             Event::Memory(memory) => self.cx.memory = memory,

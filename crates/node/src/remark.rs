@@ -15,8 +15,6 @@ pub enum Remark {
     Joined,
     #[error("stays shut: {0}")]
     Shut(String),
-    #[error("was vouched for, and gives up whatever its group no longer holds")]
-    Vouched,
     #[error("its log is damaged, and will be rebuilt from its peers")]
     LogDamaged,
     #[error("withheld a vote from node {0}, whose log may lack entries that this replica forgot")]
@@ -120,7 +118,7 @@ impl Remark {
         use Remark::*;
         match self {
             Shut(_) | Halted(_) | StillHalted(_) | MemoryDamaged(_) => Level::ERROR,
-            Vouched | LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
+            LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
             | HandoverFailed | TooSlow | Stuck(_) | ArchiveBroken(_) => Level::WARN,
             Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,
             Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {

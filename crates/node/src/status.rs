@@ -18,16 +18,12 @@ pub struct ReplicaStatus {
     pub answers: bool,
     /// If it halted because it was outvoted: the first batch that differs.
     pub diverged_at: Option<BatchIndex>,
-    /// It halted because its kernel was reopened without it, and no repair helps.
-    pub left_out: bool,
     /// Confirmed requests may exist only on lost disks, so it waits for one of those or for an operator.
     pub shut: bool,
     /// Its group, as of the last batch that it knows to be committed.
     pub members: Members,
     /// The voters that the end of its log names. In a joint step some are listed twice.
     pub voters: Vec<NodeId>,
-    /// The nodes that an operator was last shown as those that a vouch goes on from, since it had a leader.
-    pub listed: Vec<NodeId>,
     /// The leader that it knows of.
     pub leader: Option<NodeId>,
     /// Its Raft term.

@@ -58,7 +58,7 @@ pub enum Fault {
     DamagedLog,
     /// A checkpoint or a piece of history rots on disk.
     Rot,
-    /// More than a minority of a group's disks are wiped. Its kernel must stay shut until an operator vouches.
+    /// More than a minority of a group's disks are wiped. Its kernel must stay shut until an operator recovers it.
     MajorityWipe,
     /// Syncs take a long time.
     SlowDisk,
@@ -88,8 +88,8 @@ pub enum Fault {
     Oversized,
     /// A bit flips in a replica's memory of a batch or of its hash, before or after the batch has run.
     Flip,
-    /// An operator vouches for a kernel that needs no vouch, and reaches only one of its replicas.
-    StrayVouch,
+    /// Nothing happens. It is drawn so that every seed keeps its meaning.
+    Nothing,
     /// An empty machine replaces one that was only out of reach, and both run as one node for a while.
     TwoMachines,
     /// A whole group comes back on old copies, or most of one loses what only a running replica has been told of. Its kernel must stay shut.

@@ -53,9 +53,6 @@ struct Arguments {
     transfers: bool,
     // Off because it takes the place of the trades. Turn it on after a change to forced recovery. No gain
     // was measured. See journal/simulator.md.
-    /// Lose batches under transfers, cancels and outside calls, and mend them as the manual says.
-    #[arg(long, conflicts_with_all = ["sagas", "transfers"])]
-    repairs: bool,
     /// Stop after so many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
@@ -112,7 +109,6 @@ impl Arguments {
                 Simulator::new(sagas::app(optimize), sagas::cancelled_workloads)
             }
             true => Simulator::new(sagas::app(optimize), sagas::workloads),
-            false if self.repairs => sagas::repairs(optimize),
             false if self.transfers => Simulator::new(sagas::app(optimize), sagas::transfers),
             false => Simulator::new(tidewater::app(optimize), tidewater::workloads),
         };
@@ -143,9 +139,6 @@ impl Arguments {
         }
         if let Some(failure) = failure {
             let mut again = format!("cargo xtask sim --seed {seed} --trace");
-            if self.repairs {
-                again += " --repairs";
-            }
             if self.sagas {
                 again += if self.cancels { " --sagas --cancels" } else { " --sagas" };
             }

@@ -32,32 +32,20 @@ pub(crate) struct Operator {
     pause_odds: f64,
     has_commanded: bool,
     is_restoring: bool,
-    /// Whether a module was installed again after a vouch, and whether nothing else is to be put back.
-    pub has_reinstalled: bool,
     resumes_only_held: bool,
-    ends_withholding: bool,
-    /// Whether it never accepts that anything may be repeated.
-    is_wary: bool,
-    /// The incidents that it has tried to repair without consent.
-    tried: BTreeSet<(KernelId, u64)>,
-    /// Whether it goes by the records of the server outside, and [mends](crate::Workload::mend) the rest in the end.
-    pub mends: bool,
-    /// For each payment, the withheld call that it has let go.
-    released: BTreeMap<String, (KernelId, u64)>,
 }
 
 enum Plan {
     Send(KernelId, Operation),
     Repeat(KernelId, Operation),
     Review,
-    ReviewWithheld,
 }
 
 impl Operator {
-    pub fn new(chance: Chance, faults: Faults, mends: bool) -> Self {
+    pub fn new(chance: Chance, faults: Faults) -> Self {
         let (span, pause_odds, has_commanded, is_restoring) = Default::default();
         let agenda = Agenda::new();
-        let (has_reinstalled, resumes_only_held) = (false, false);
+        let resumes_only_held = false;
         Self {
             chance,
             faults,
@@ -66,13 +54,7 @@ impl Operator {
             pause_odds,
             has_commanded,
             is_restoring,
-            has_reinstalled,
             resumes_only_held,
-            ends_withholding: false,
-            is_wary: false,
-            tried: BTreeSet::new(),
-            mends,
-            released: BTreeMap::new(),
         }
     }
 
@@ -116,7 +98,7 @@ impl Operator {
     /// Drops all plans, and leaves the kernels as they are.
     pub fn stop(&mut self) {
         (self.agenda, self.pause_odds, self.is_restoring) = (Agenda::new(), 0.0, false);
-        (self.resumes_only_held, self.ends_withholding) = (false, false);
+        self.resumes_only_held = false;
     }
 
     /// From now on, puts back all that was changed, but for `runaway_backlog`: parked vats must go on by themselves.
@@ -124,23 +106,9 @@ impl Operator {
         self.stop();
         self.is_restoring = true;
         self.resumes_only_held = !self.has_commanded;
-        if self.has_commanded || self.has_reinstalled {
+        if self.has_commanded {
             self.agenda.add(world.now(), Plan::Review);
         }
-    }
-
-    /// Decides whether to consent to repeats after a loss. Without that, the world outside must see none.
-    pub fn face_loss(&mut self, world: &mut World) {
-        self.is_wary = self.chance.one_in(2) && world.shape.rules == crank_kernel::RULES;
-        if !self.is_wary && !self.mends {
-            world.accept_repeats();
-        }
-    }
-
-    /// From now on, decides on the calls to the outside that a reopening has had withheld.
-    pub fn end_withholding(&mut self, world: &World) {
-        self.ends_withholding = true;
-        self.agenda.add(world.now(), Plan::ReviewWithheld);
     }
 
     pub fn due(&self) -> Duration {
@@ -162,12 +130,6 @@ impl Operator {
                     return Some((kernel, operation));
                 }
                 Plan::Repeat(..) => {}
-                Plan::ReviewWithheld => {
-                    for kernel in world.shape.placement.kernels() {
-                        self.read(world.now(), kernel, Query::Stalled { after: 0 });
-                    }
-                    self.agenda.add(world.now() + REVIEW_INTERVAL, Plan::ReviewWithheld);
-                }
                 Plan::Review => {
                     for kernel in world.shape.placement.kernels() {
                         self.read(world.now(), kernel, Query::Standing);
@@ -181,35 +143,6 @@ impl Operator {
     /// Acts on what a kernel has answered.
     pub fn hear(&mut self, world: &World, kernel: KernelId, answer: Answer) {
         let commands = match answer {
-            Answer::Stalled(incidents) if self.ends_withholding => {
-                if let Some(last) = incidents.last() {
-                    self.read(world.now(), kernel, Query::Stalled { after: last.number });
-                }
-                if self.mends {
-                    return incidents.iter().for_each(|it| self.look_up(world, kernel, it));
-                }
-                let asking =
-                    incidents.iter().filter(|it| it.failure.message.contains("--accept-repeat"));
-                let decide = |it: &Incident| Command::Resolve {
-                    incident: it.number,
-                    key: 0,
-                    remedy: if self.is_wary { Remedy::Discard } else { Remedy::Retry },
-                    accept_repeat: !self.is_wary,
-                };
-                // The manual's repair of a lost message, which must be refused without consent.
-                let repair = |it: &Incident| {
-                    let is_lost = self.is_wary && it.failure.message.contains("there is gone");
-                    let remedy = Remedy::Call(it.invocation.clone().filter(|_| is_lost)?);
-                    let is_first = self.tried.insert((kernel, it.number));
-                    is_first.then_some(Command::Resolve {
-                        incident: it.number,
-                        key: 0,
-                        remedy,
-                        accept_repeat: false,
-                    })
-                };
-                asking.map(decide).chain(incidents.iter().filter_map(repair)).collect()
-            }
             Answer::DeadLetters(incidents) | Answer::Stalled(incidents) => {
                 let some = incidents.iter().take(self.chance.scale(1..=20) as usize);
                 some.map(|incident| self.resolve(incident)).collect()
@@ -231,25 +164,6 @@ impl Operator {
             _ => Vec::new(),
         };
         commands.into_iter().for_each(|command| self.command(world.now(), kernel, command));
-    }
-
-    /// Has a withheld call sent if the server never had it, and otherwise gives it the server's response.
-    fn look_up(&mut self, world: &World, kernel: KernelId, incident: &Incident) {
-        let (words, incident) = (&incident.failure.message, incident.number);
-        let shown = words.split_once("/once/").filter(|_| words.starts_with("this waits"));
-        let Some(name) = shown.and_then(|(_, rest)| rest.split_whitespace().next()) else { return };
-        let remedy = if world.was_paid(name) {
-            let response = json!({"status": 200, "headers": [], "body": "paid"});
-            Remedy::Decide(Outcome::Returned(encode(&response)))
-        } else if *self.released.entry(name.into()).or_insert((kernel, incident))
-            == (kernel, incident)
-        {
-            Remedy::Retry
-        } else {
-            return;
-        };
-        let command = Command::Resolve { incident, key: 0, remedy, accept_repeat: true };
-        self.command(world.now(), kernel, command);
     }
 
     fn times(&mut self, fault: Fault, most: u64) -> u64 {
@@ -278,7 +192,7 @@ impl Operator {
             _ => Remedy::Retry,
         };
         let key = self.chance.between(0..=u64::MAX);
-        Command::Resolve { incident: incident.number, key, remedy, accept_repeat: !self.is_wary }
+        Command::Resolve { incident: incident.number, key, remedy, accept_repeat: true }
     }
 
     fn command(&mut self, time: Duration, kernel: KernelId, command: Command) {

@@ -16,12 +16,6 @@ const TOO_SLOW_TO_REACH: &str = "stuck";
 
 /// Only the workloads that cancel reach these.
 const OF_CANCELS: [&str; 2] = ["simulator.request_cancelled", "simulator.cancel_too_late"];
-/// And these only with `--repairs`.
-const OF_REPAIRS: [&str; 3] = [
-    "simulator.lost_call_repeated",
-    "simulator.finished_by_hand",
-    "simulator.refused_without_consent",
-];
 
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
 #[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]
@@ -42,17 +36,11 @@ pub(crate) enum Probe {
     HaltedAcrossRestart,
     WoundHealed,
     KernelStayedShut,
-    KernelReopened,
-    SurvivorsJudged,
     MajorityWipedAfterMove,
     RestoredFromBeforeChange,
     LossKnownOnlyInMemory,
     OldMajorityRestored,
     InquiryAnswered,
-    LostCallRepeated,
-    FinishedByHand,
-    StormAfterVouch,
-    LeftOutClearedAway,
     RefusedWithoutMajority,
     RefusedOverloaded,
     RefusedKeyConflict,
@@ -77,7 +65,6 @@ pub(crate) enum Probe {
     SpoiledAfterChange,
     RefusedPaused,
     RefusedTooLarge,
-    RefusedWithoutConsent,
     VatParked,
     IncidentResolved,
     ExpiredKeyAdmitted,
@@ -129,9 +116,7 @@ impl Probes {
     /// The probes that were never reached.
     pub fn unreached(&self) -> Vec<String> {
         let unreached = self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name);
-        unreached
-            .filter(|name| ![&OF_CANCELS[..], &OF_REPAIRS].concat().contains(&&**name))
-            .collect()
+        unreached.filter(|name| !OF_CANCELS.contains(&&**name)).collect()
     }
 
     /// Counts one more for each probe that a seed reached, however often it did.

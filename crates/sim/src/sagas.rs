@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use crank_kernel::Outcome;
 use serde_json::{Value, json};
 
-use crate::repairs::Orders;
 use crate::transfers::Transfers;
 use crate::{Action, Aftermath, App, Call, Chance, Ended, Fault, Optimize, Simulator, Workload};
 
@@ -32,15 +31,6 @@ pub fn transfers(chance: &mut Chance) -> Vec<Box<dyn Workload>> {
     } else {
         Box::new(Transfers)
     }]
-}
-
-/// Orders on a cluster that loses batches, and whose operator touches incidents only as the manual says.
-pub fn repairs(optimize: Optimize) -> Simulator {
-    let app = App::new(crank_forge::app("sagas"), optimize);
-    let mut simulator = Simulator::new(app, |_| vec![Box::new(Orders::default())]);
-    simulator.allowed.remove(&Fault::Remedy);
-    simulator.forced.insert(Fault::MajorityWipe);
-    simulator
 }
 
 /// The same with handlers that wait for each other, and with clients that cancel half of all calls.

@@ -1,13 +1,10 @@
 //! The course of one seed: set up, storm, heal, siege, rest, surge, audit.
 
-mod console;
-
 use std::time::Duration;
 
 use crank_kernel::Hash;
 use crank_node::Reply;
 
-pub use self::console::Console;
 use crate::clients::Clients;
 use crate::failure::catch;
 use crate::judge::Replay;
@@ -101,9 +98,6 @@ impl Simulator {
         let app = if chance.one_in(50) { self.app.clone() } else { self.app.abridged() };
         let (of_world, of_nemesis) = (chance.fork(), chance.fork());
         let clients = Clients::new(chance.fork(), (self.workloads)(&mut chance.fork()), &faults);
-        if clients.operator.mends {
-            shape.remember_all();
-        }
         let mut world = World::new(app, shape.clone(), of_world, self.tracing);
         world.known_batches = faults.contains(&Fault::OldMajority).then(Default::default);
         let nemesis = Nemesis::new(of_nemesis, faults.clone(), &world);
@@ -149,7 +143,8 @@ impl Run {
         self.nemesis.relent(&mut self.world);
         if !self.nemesis.shut.is_empty() {
             self.stay_shut();
-            return self.reopen(storm);
+            self.world.judge.adjourned = true;
+            return self.clients.abandon();
         }
         self.clients.operator.restore(&self.world);
         self.clients.plan(&self.world, 4, ms(500));
@@ -233,99 +228,10 @@ impl Run {
         }
     }
 
-    /// The operator accepts the loss. The books must follow from what survives, and the kernels must work again,
-    /// unless a survivor lacks the checkpoint that its log goes on from, and says so.
-    fn reopen(&mut self, span: Duration) {
-        self.world.judge.adjourned = true;
-        self.clients.abandon();
-        self.clients.operator.face_loss(&mut self.world);
-        self.world.judge.replicas.may_be_left_out = self.world.has_moved();
-        let mut held = self.world.committed_within_reach();
-        self.nemesis.vouch(&mut self.world);
-        // A vouch does not outlast a restart, so the operator may have to give it again.
-        if self.rage_again(span / 2) {
-            // The storm may have put any replica out of reach.
-            held.clear();
-            self.pass(Duration::from_secs(5), |_| false);
-            self.nemesis.vouch(&mut self.world);
-        }
-        self.clients.deploy(&self.world, 0);
-        let has_reopened = |run: &Self| run.clients.are_done() && run.world.agrees();
-        if !self.pass(PATIENCE, has_reopened) && self.nemesis.has_cleared_away {
-            // That restart has ended the vouch for the node's other kernels.
-            self.nemesis.vouch(&mut self.world);
-            self.pass(PATIENCE, has_reopened);
-        }
-        if !has_reopened(self)
-            && self.nemesis.shut.keys().any(|&kernel| self.world.is_stranded(kernel))
-        {
-            return;
-        }
-        // One that is on its way out of the group is no excuse: the remedy that the operator is told must work.
-        if !has_reopened(self) && self.nemesis.give_up_stranded(&mut self.world) {
-            self.pass(PATIENCE, |run| run.world.shape.node_ids().all(|it| run.world.is_up(it)));
-            self.nemesis.vouch(&mut self.world);
-            self.pass(PATIENCE, has_reopened);
-        }
-        assert!(has_reopened(self), "the cluster does not reopen{}", self.world.describe());
-        self.world.probes.reach(Probe::KernelReopened);
-
-        self.clients.deploy(&self.world, 1);
-        self.demand("activate the app again", |run| run.clients.are_done());
-        self.clients.install_next(&self.world);
-        // Its actors may have been lost, or never opened.
-        self.clients.set_up(&self.world);
-        self.clients.repeat_all(&self.world, span);
-        self.clients.plan(&self.world, self.chance.scale(24..=200), span);
-        self.clients.operator.plan(&self.world, span);
-        if !self.rage_again(span) {
-            self.pass(span, |_| false);
-        }
-        self.clients.operator.restore(&self.world);
-        self.clients.operator.end_withholding(&self.world);
-        self.demand("work after it was reopened", |run| run.clients.are_done());
-        self.demand("come to rest after it was reopened", |run| {
-            run.world.now() >= run.world.last_write + QUIET && run.world.agrees()
-        });
-        held.into_iter().for_each(|(kernel, batch)| self.world.assert_kept(kernel, batch));
-        let workloads = self.clients.take_workloads();
-        if let Some(survivors) = self.world.survivors() {
-            let mut read = |view| self.perform(Action::Read(view));
-            workloads.iter().for_each(|workload| workload.check_survivors(&survivors, &mut read));
-            self.world.probes.reach(Probe::SurvivorsJudged);
-        }
-        for workload in workloads {
-            workload.mend(&mut Console(self));
-            workload.check_after_loss(&mut |action| self.perform(action));
-        }
-        self.world.assert_histories_replay();
-    }
-
-    /// Does one thing after a reopening, and gives its result unless it failed.
-    fn perform(&mut self, action: Action) -> Option<serde_json::Value> {
-        self.clients.begin_check(&self.world, action);
-        self.demand("do new work after it was reopened", |run| run.clients.are_done());
-        self.clients.checked.take()
-    }
-
-    /// In half of all cases lets another storm run its course, after a vouch. True if it has.
-    fn rage_again(&mut self, span: Duration) -> bool {
-        let rages = self.chance.one_in(2);
-        if rages {
-            self.world.judge.replicas.may_be_left_out = true;
-            self.world.probes.reach(Probe::StormAfterVouch);
-            self.nemesis.rage(&mut self.world);
-            self.pass(span, |_| false);
-            self.nemesis.relent(&mut self.world);
-        }
-        rages
-    }
-
     /// The checks that need a cluster at rest.
     fn conclude(&self, replays: &[Replay]) {
         if self.nemesis.shut.is_empty() {
             self.world.assert_histories(replays);
-            self.world.assert_none_reopened();
             replays.iter().for_each(Replay::assert_finished);
             assert_one_version(replays);
             self.clients.check(&self.world, replays);

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use crank_kernel::{ActorId, Answer, BranchRead, BranchResults, Outcome, Query};
 use serde_json::Value;
 
+use crate::Chance;
 use crate::app::App;
-use crate::judge::{Replay, Survivors};
-use crate::{Chance, Console};
+use crate::judge::Replay;
 
 /// A stream of calls and reads, with the app's own idea of what is right.
 ///
@@ -35,25 +35,8 @@ pub trait Workload {
         false
     }
 
-    /// Whether an operator [mends](Self::mend) it after a loss. Its cluster then forgets no key and keeps its app, its clients repeat
-    /// all calls and cancels after the loss, and withheld calls are decided by the records of the server outside.
-    fn is_mended(&self) -> bool {
-        false
-    }
-
-    /// Follows the manual's repair, and panics unless the books end exact.
-    fn mend(&self, _: &mut Console<'_>) {}
-
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);
-
-    /// Panics unless the answers and the state follow from the batches that survive, after others were given up and the
-    /// cluster has come to rest. `read` gives a view's result, unless it failed.
-    fn check_survivors(&self, _: &Survivors, _read: &mut dyn FnMut(Call) -> Option<Value>) {}
-
-    /// Panics unless new work has its effect, after batches were given up and the cluster has come to rest.
-    /// `perform` does one thing and gives its result, unless it failed.
-    fn check_after_loss(&self, _perform: &mut dyn FnMut(Action) -> Option<Value>) {}
 }
 
 /// A method or view of an actor, with its argument.

@@ -66,13 +66,6 @@ fn assert_pass_and_reach(simulator: &Simulator, seeds: std::ops::Range<u64>, pro
 }
 
 #[test]
-fn the_manual_s_repair_makes_no_effect_twice_and_leaves_the_books_exact() {
-    let probes =
-        ["lost_call_repeated", "finished_by_hand", "refused_without_consent", "request_cancelled"];
-    assert_pass_and_reach(&sagas::repairs(Optimize::None), 0..60, &probes);
-}
-
-#[test]
 fn a_loss_that_no_disk_of_its_group_shows_keeps_the_kernel_shut() {
     let simulator = Simulator { forced: [Fault::OldMajority].into(), ..SIMULATOR.clone() };
     assert_pass_and_reach(&simulator, 0..60, &["inquiry_answered", "old_majority_restored"]);
@@ -101,13 +94,4 @@ fn a_seed_gives_the_same_run_every_time_and_in_any_process() {
     for digest in digests {
         assert!(printed.contains(&digest), "another process does not get {digest}:\n{printed}");
     }
-}
-
-/// A wiped replica is still replaying batches of the old era when it cuts its log into the new one.
-#[test]
-fn a_replica_that_cuts_its_log_while_it_catches_up_after_a_forced_recovery_does_not_halt() {
-    let forced = [Fault::MajorityWipe].into_iter().collect();
-    let simulator = Simulator { forced, allowed: Default::default(), ..SIMULATOR.clone() };
-    let failures = [899, 2607, 7942].map(|seed| simulator.run(seed).failure);
-    assert!(failures.iter().all(Option::is_none), "{failures:?}");
 }

@@ -49,7 +49,6 @@ impl Summary {
                     let heard = self.heard.entry(packet.from).or_default();
                     *heard = (*heard).max((packet.era, packet.batch));
                 }
-                Input::Command(Command::Reopen { era }) => self.era = self.era.max(*era),
                 _ => {}
             }
         }

@@ -198,26 +198,6 @@ fn a_trace_has_the_repair_of_a_retry_that_stalled() {
     }
 }
 
-/// Has `a` call `b`, which calls `c`, and loses the batches of `b`. Their numbers go to so many other requests.
-fn call_that_ran_twice(others: usize) -> (Cluster, String) {
-    let (mut cluster, [a, b, c]) = stage(Weather::Calm, 0);
-    let survives = cluster.members[1].log.len();
-    cluster.network.cut_off = Some(KernelId(0));
-    let ticket = cluster.begin(&a, &[Call(b.clone(), vec![Call(c.clone(), vec![Add(5)])])]);
-    (0..60).for_each(|_| cluster.step());
-    cluster.forget_after(1, survives);
-    for _ in 0..others {
-        cluster.begin(&b, &[Add(1)]);
-        cluster.step();
-    }
-    cluster.submit_to(1, Input::Command(Command::Reopen { era: crank_kernel::Era(1) }));
-    cluster.network.cut_off = None;
-    cluster.wait(ticket).bytes();
-    cluster.drain();
-    assert_eq!(cluster.count(&c), 5);
-    (cluster, format!("puppet/{c}"))
-}
-
 #[test]
 fn a_trace_has_the_first_run_of_a_call_that_lost_batches_had_sent() {
     let (cluster, callee) = call_that_ran_twice(0);
@@ -241,32 +221,6 @@ fn what_lost_batches_sent_is_not_put_down_to_the_request_that_has_their_numbers(
         }
     }
     assert!(was_reused);
-}
-
-#[test]
-fn the_repair_of_what_lost_batches_sent_is_in_its_own_trace() {
-    let (mut cluster, [_, b, c]) = stage(Weather::Calm, 0);
-    let survives = cluster.members[1].log.len();
-    cluster.perform(&b, &[Call(c.clone(), vec![Add(5)])]);
-    cluster.drain();
-    cluster.forget_after(1, survives);
-    cluster.submit_to(1, Input::Command(Command::Reopen { era: crank_kernel::Era(1) }));
-    cluster.drain();
-    let Answer::Stalled(open) = cluster.query(2, &Query::Stalled { after: 0 }) else {
-        panic!("not incidents")
-    };
-    let remedy = Remedy::Call(open[0].invocation.clone().unwrap());
-    let repair = Command::Resolve { incident: open[0].number, key: 0, remedy, accept_repeat: true };
-    let ticket = cluster.submit_to(2, Input::Command(repair));
-    assert_eq!(cluster.wait(ticket), Fate::Done);
-    cluster.drain();
-    assert_eq!(cluster.count(&c), 10);
-
-    let record = Record::of(&cluster);
-    for delivery in record.deliveries.iter().filter(|it| it.handler.is_some()) {
-        let trace = record.auditor(1).trace(Subject::Delivery(delivery.id), 100).unwrap();
-        assert!(trace.deliveries.iter().any(|it| it.delivery.id == delivery.id), "{trace:#?}");
-    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! `crank replay`: runs an exported history again, offline, and checks every hash.
 
 use anyhow::{Result, bail};
-use crank_audit::{Export, Receipt, Replayed, Streams, Unproved, Verdict};
+use crank_audit::{Export, Receipt, Replayed, Streams, Verdict};
 use crank_kernel::{BatchIndex, KernelId};
 
 use super::earlier::EarlierVerdict;
@@ -108,9 +108,6 @@ impl Options {
                 _ => {}
             }
         }
-        if let Some((own, before)) = verdict.streams.as_mut().zip(earlier.streams.as_ref()) {
-            own.unproved.splice(..0, before.unproved.iter().cloned());
-        }
     }
 }
 
@@ -141,16 +138,9 @@ fn table(verdict: &Verdict) -> String {
     table
 }
 
-fn streams(Streams { messages, in_flight, unproved }: &Streams) -> String {
-    let mut words = format!(
+fn streams(Streams { messages, in_flight }: &Streams) -> String {
+    format!(
         "{messages} messages passed between kernels, each as it was sent and in order. \
          {in_flight} more were on their way.\n"
-    );
-    for Unproved { from, to, first, last } in unproved {
-        words += &format!(
-            "EXCEPT among messages {first} to {last} from kernel {from} to kernel {to}, \
-             where an operator gave up batches.\n"
-        );
-    }
-    words
+    )
 }

@@ -278,7 +278,8 @@ fn resolve(
         return Err(format!("{path}: the types of actor are {types:?}"));
     }
     let methods = types().filter(|it| it.name == type_name).flat_map(|it| &it.methods);
-    let usable = methods.filter(|it| it.kind.is_view() == kind.is_view() && it.access == Access::Public);
+    let usable =
+        methods.filter(|it| it.kind.is_view() == kind.is_view() && it.access == Access::Public);
     let names = distinct(usable.map(|it| &*it.name));
     if !names.contains(&name) {
         let kind = if kind == MethodKind::View { "views" } else { "public methods" };

@@ -1,11 +1,10 @@
 //! Failures that an operator must be able to find: dead letters and stalled tasks.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_abi::{Failure, FailureKind, VatId};
+use crank_abi::{Failure, VatId};
 use crank_json::{Argument, write_lossy_json};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,17 +14,16 @@ use crate::admission::keys::Owner;
 use crate::admission::limits::Culprits;
 use crate::admission::usage::Usage;
 use crate::api::id::ModuleTag;
-use crate::api::origin::{Account, Origin};
+use crate::api::origin::Origin;
 use crate::api::rules::INCIDENT_ENTRY_BYTES;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{Stamp, Waiter};
+use crate::messages::message::Stamp;
 use crate::tasks::undo_order::UndoQueue;
 use crate::{
-    ActorId, Attempt, DeliveryId, Fault, Hash, Invocation, KernelId, Outcome, RequestId, Source,
-    Time,
+    ActorId, Attempt, DeliveryId, Fault, Hash, Invocation, Outcome, RequestId, Source, Time,
 };
 
 /// How many incidents one answer lists. It takes no further one once it has so many bytes.
@@ -63,11 +61,6 @@ pub struct Incident {
     /// If this entry stands for many failed calls whose callers had ended, how many. None of those has a message to retry.
     pub dropped: u64,
     pub(crate) origin: Origin,
-    /// What came of it, if it is a message from a peer's lost batches.
-    pub(crate) first_run: Option<FirstRun>,
-    /// The lineage of `invocation`, if lost batches may have run it. The first repair that makes that call again has
-    /// the same, so that what they passed on is recognised.
-    pub(crate) lost_run: Option<Lineage>,
     /// Whether `delivery` is a crank that ran. A forced recovery opens incidents without one.
     pub(crate) has_delivery: bool,
     pub(crate) has_changed_escrow: bool,
@@ -87,24 +80,7 @@ pub struct Incident {
     pub(crate) old_undos: Vec<usize>,
 }
 
-/// What the incidents of one request have in common, on every kernel.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestTag(Account);
-
-/// How the incident of a lost call begins, if its receiver has forgotten it.
-pub(crate) const MAY_STAND: &str = "this may stand";
-
 impl Incident {
-    /// Names the request that has led to it.
-    pub fn request_tag(&self) -> RequestTag {
-        RequestTag(self.origin.account)
-    }
-
-    /// Whether the kernel itself has opened it with these words. An app's failure has another kind, whatever it says.
-    pub(crate) fn is_notice(&self, first_words: &str) -> bool {
-        self.failure.kind == FailureKind::Stalled && self.failure.message.starts_with(first_words)
-    }
-
     /// Nobody knows what lost batches have done.
     pub(crate) fn may_have_changed_escrow(&self) -> bool {
         self.has_changed_escrow || !self.holds.is_empty() || !self.has_delivery
@@ -120,14 +96,8 @@ impl Incident {
             Outcome::Failed(why) | Outcome::Stalled(why) => Some(why.message.len()),
         });
         let holds = self.holds.iter().map(|hold| hold.row.len());
-        let result = self.first_run.iter().flat_map(|run| &run.result).map(Bytes::len);
-        let parts =
-            calls.chain(outcomes).chain(holds).chain(result).chain([self.failure.message.len()]);
+        let parts = calls.chain(outcomes).chain(holds).chain([self.failure.message.len()]);
         parts.map(|bytes| INCIDENT_ENTRY_BYTES + bytes as u64).sum()
-    }
-
-    fn first_run_key(&self) -> Option<FirstRunKey> {
-        Some((self.origin.account, self.vat, self.first_run.as_ref()?.lineage, self.number))
     }
 
     /// What a message is put down to that a remedy sends, so that a request's trace has its repairs.
@@ -143,8 +113,7 @@ impl Incident {
 
     /// The lineage of an attempt at that call, counted from 1.
     pub(crate) fn lineage_of(&self, name: u64, nth: u64) -> Lineage {
-        let lost_run = self.lost_run.filter(|_| (name, nth) == (0, 1));
-        lost_run.unwrap_or(self.lineage.repair(name).repair(nth))
+        self.lineage.repair(name).repair(nth)
     }
 
     /// The call of its own that an operator has copied from the list, or else the given one. JSON does not keep a call's bytes.
@@ -210,9 +179,6 @@ pub(crate) enum Kind {
     Stalled,
 }
 
-/// The request, the receiver and the lineage of a message from lost batches, and the number of its incident.
-type FirstRunKey = (Account, VatId, Option<Lineage>, u64);
-
 pub(crate) struct Incidents {
     dead_letters: DeadLetters,
     /// Each marks books that do not balance, so only an operator removes one.
@@ -221,8 +187,6 @@ pub(crate) struct Incidents {
     retries: Table<u64, Retry>,
     /// Of the stalled tasks.
     usage: Usage,
-    /// It follows from them too.
-    first_runs: BTreeSet<FirstRunKey>,
 }
 
 impl Incidents {
@@ -230,9 +194,8 @@ impl Incidents {
         let stalled = Table::<u64, Arc<Incident>>::restore(Section::Stalled, saved)?;
         let mut usage = Usage::new();
         stalled.range(..).for_each(|(_, task)| usage.add(task.origin, task.weight()));
-        let first_runs = stalled.range(..).filter_map(|(_, task)| task.first_run_key()).collect();
         let retries = Table::restore(Section::Retries, saved)?;
-        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, retries, usage, first_runs })
+        Ok(Self { dead_letters: DeadLetters::restore(saved)?, stalled, retries, usage })
     }
 
     pub fn usage(&self) -> &Usage {
@@ -246,16 +209,6 @@ impl Incidents {
 
     pub fn culprits(&self) -> [Culprits; 2] {
         self.dead_letters.culprits()
-    }
-
-    /// Drops the arguments of some dead letters, which can then no longer be retried.
-    pub fn drop_arguments(&mut self, is_chosen: impl Fn(&Invocation) -> bool) {
-        let letters = self.dead_letters.range(..).map(|(_, letter)| letter);
-        let chosen = letters.filter(|letter| letter.invocation.as_ref().is_some_and(&is_chosen));
-        for mut letter in chosen.map(|letter| Incident::clone(letter)).collect::<Vec<_>>() {
-            letter.invocation.iter_mut().for_each(|call| call.argument = Bytes::new());
-            self.dead_letters.set(letter.number, Some(letter));
-        }
     }
 
     pub fn add_stalled(&mut self, incident: Incident) {
@@ -272,42 +225,6 @@ impl Incidents {
         self.dead_letters.get(&number).map(|letter| &**letter)
     }
 
-    pub fn has_first_runs(&self) -> bool {
-        !self.first_runs.is_empty()
-    }
-
-    /// The incidents of the messages that lost batches have sent to a vat for one request.
-    pub fn first_runs(
-        &self,
-        Origin { account, .. }: Origin,
-        vat: VatId,
-        lineages: RangeInclusive<Option<Lineage>>,
-    ) -> impl Iterator<Item = &Incident> {
-        let keys = (account, vat, *lineages.start(), 0)..=(account, vat, *lineages.end(), u64::MAX);
-        self.first_runs.range(keys).filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
-    }
-
-    /// Those incidents for all vats.
-    pub fn first_runs_of_request(&self, account: Account) -> impl Iterator<Item = &Incident> {
-        let keys = self.first_runs.range((account, VatId(0), None, 0)..);
-        let keys = keys.take_while(move |key| key.0 == account);
-        keys.filter_map(|(.., number)| Some(&**self.stalled.get(number)?))
-    }
-
-    /// The first page of them, and of those that only the sender's kernel lists.
-    pub fn lost_messages(&self, RequestTag(account): RequestTag) -> Vec<Incident> {
-        let is_forgotten = |it: &&Incident| it.origin.account == account && it.is_notice(MAY_STAND);
-        page(self.first_runs_of_request(account).chain(self.all_stalled().filter(is_forgotten)))
-    }
-
-    /// The repairs that wait for their outcome, each with the vat that is to hear of it.
-    pub fn open_repairs(&self) -> impl Iterator<Item = (Waiter, VatId)> {
-        self.dead_letters.range(..).chain(self.stalled.range(..)).flat_map(|(&number, incident)| {
-            let open = (0..).zip(&incident.repairs).filter(|(_, repair)| repair.outcome.is_none());
-            open.map(move |(place, it)| (Waiter::Repair(number, place, it.stamp), incident.vat))
-        })
-    }
-
     pub fn take_retry(&mut self, number: u64) -> Option<Retry> {
         self.retries.remove(&number)
     }
@@ -322,12 +239,9 @@ impl Incidents {
             return self.dead_letters.set(number, incident);
         }
         incident.iter().for_each(|new| self.usage.add(new.origin, new.weight()));
-        let key = incident.as_ref().and_then(Incident::first_run_key);
         if let Some(old) = self.stalled.set(&number, incident.map(Arc::new)) {
             self.usage.remove(old.origin, old.weight());
-            old.first_run_key().inspect(|key| _ = self.first_runs.remove(key));
         }
-        self.first_runs.extend(key);
     }
 
     pub fn dead_letters(&self, after: u64) -> Vec<Incident> {
@@ -371,28 +285,12 @@ impl Part for Incidents {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { dead_letters, stalled, retries, usage, first_runs } = self;
-        listing.unsaved("Incidents::first_runs", || first_runs);
+        let Self { dead_letters, stalled, retries, usage } = self;
         listing.unsaved("Incidents::usage", || usage.describe());
         dead_letters.list(listing);
         stalled.list(listing);
         retries.list(listing);
     }
-}
-
-/// What the incident of a message from lost batches keeps, should that message come again.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FirstRun {
-    /// The kernel that sent it.
-    pub kernel: KernelId,
-    /// Nothing for the escrow's calls, which depend on how their actor was split.
-    pub lineage: Option<Lineage>,
-    /// What it returned, if that holds for a second run too.
-    pub result: Option<Bytes>,
-    /// Whether it has yet to be delivered.
-    pub waits: bool,
-    /// The lost crank that sent it, and the last number in its stream that was not lost. A trace finds it by these.
-    pub sent: (Source, u64),
 }
 
 /// A hold whose task is gone.

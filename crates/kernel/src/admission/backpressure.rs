@@ -9,8 +9,6 @@
 //! which then refuses requests like it. At first, to be alike is to have the same principal, actor, method and argument. If
 //! ever new requests of a method arrive all the same, the argument no longer counts, and at last neither does the actor.
 
-use std::collections::BTreeSet;
-
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
@@ -122,18 +120,6 @@ impl Backpressure {
     #[inline]
     pub fn has_heard(&self, teller: KernelId, queue: Queue) -> bool {
         self.heard.contains(&(None, teller, queue))
-    }
-
-    /// The queues that a kernel has last called full.
-    pub fn heard_from(&self, teller: KernelId) -> BTreeSet<Queue> {
-        let all = self.heard.range(..).map(|(key, ())| *key);
-        all.filter(|(_, by, _)| *by == teller).map(|(.., queue)| queue).collect()
-    }
-
-    /// Reports to a peer may have been lost. Returns the queues to tell it of again. Requests are blamed again as they come.
-    pub fn retell(&mut self, peer: KernelId) -> Vec<Queue> {
-        self.blamed.remove_if(|_| true);
-        self.full().into_iter().filter(|queue| self.told.contains(&(*queue, peer))).collect()
     }
 
     /// What the messages of a request that comes in at this kernel are to carry.

@@ -253,11 +253,6 @@ impl Keys {
         self.running.get(&digest).map(|running| running.admitted)
     }
 
-    /// The keys of the requests that have not ended.
-    pub fn running(&self) -> impl Iterator<Item = KeyDigest> {
-        self.running.sorted().map(|(digest, _)| *digest)
-    }
-
     pub fn admit(
         &mut self,
         claim: Claim,

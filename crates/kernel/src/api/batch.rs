@@ -12,8 +12,8 @@ use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy,
-    RequestId, Revision, Storer, Time, Vat,
+    ActorId, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy, RequestId,
+    Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -134,11 +134,6 @@ pub enum Command {
     AdoptRules {
         /// Their version. One that is not above the kernel's changes nothing.
         rules: u8,
-    },
-    /// Batches after the last may have been committed and lost: compare accounts with every peer.
-    Reopen {
-        /// The era that begins.
-        era: Era,
     },
     /// Write to the registry, if it is still at the version that this starts from.
     Revise(Revision),

@@ -15,8 +15,7 @@ pub(crate) struct Origin {
     pub is_undo: bool,
     /// It has one only if its kernel knew of a [full queue](crate::admission::backpressure) when it came in.
     pub trail: Option<Trail>,
-    /// The mark of the last restore, if the request is known to be younger than that, and not in doubt at both ends of a message.
-    /// [A few other values](crate::streams::era::Mark) say more.
+    /// The mark of the last restore, if the request is known to be younger than that.
     pub mark: u32,
 }
 

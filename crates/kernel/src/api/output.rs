@@ -71,10 +71,6 @@ pub struct Pressure {
     pub rules: u8,
     /// The number of its last cut.
     pub cut: u64,
-    /// It was reopened, and runs nothing until every peer has answered.
-    pub reconciling: bool,
-    /// They have all answered once, and it waits for some to read their histories.
-    pub awaits_histories: bool,
     /// For how long a repeat of a key is safe.
     pub key_window_ms: u64,
 }

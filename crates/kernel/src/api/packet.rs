@@ -33,26 +33,7 @@ pub struct Packet {
     pub probe: bool,
     /// The sender has missed messages, and asks for all after `ack` again. The kernel sets this when
     /// it sees a gap; it is the receiver's node that acts on it, with [`Query::Resend`](crate::Query).
-    /// In a tally it has [another meaning](Self::is_search).
     pub resend: bool,
-}
-
-impl Packet {
-    /// Whether it is no part of a stream, but asks for or gives an account of one, after a kernel
-    /// was reopened. The kernel that asks repeats its question itself.
-    pub fn is_tally(&self) -> bool {
-        self.first == 0
-    }
-
-    /// Whether it is one of those that ask for a [`Search`](crate::Search), or answer one.
-    pub fn is_search(&self) -> bool {
-        self.is_tally() && self.resend
-    }
-
-    /// Makes the answer to a [`Search`](crate::Search) of any packet from that kernel to the asker.
-    pub fn with_finding(self, finding: Bytes) -> Self {
-        Self { first: 0, count: 0, messages: finding, probe: false, resend: true, ..self }
-    }
 }
 
 /// Where the two streams between this kernel and another stand.

@@ -229,10 +229,6 @@ pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
-/// How much a kernel keeps of its [recent](crate::streams::recent) messages, in equal shares for all its streams, and what a parcel
-/// of them weighs besides its bytes.
-pub(crate) const RECENT_BYTES_MAX: u64 = 4 << 20;
-pub(crate) const RECENT_ENTRY_BYTES: u64 = 64;
 /// The room for [dead letters](crate::admin::dead_letters): what calls may fill before they are refused, and what those that were
 /// admitted may before they are stopped. The calls of one method of one actor count for at most the third.
 pub(crate) const ADMITTED_LETTER_BYTES_MAX: u64 = 128 << 20;

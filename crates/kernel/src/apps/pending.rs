@@ -23,12 +23,6 @@ impl Apps {
         }
     }
 
-    /// Those whose module is here.
-    pub fn ready_releases(&self) -> Vec<Release> {
-        let pending = self.pending.range(..).map(|(_, release)| *release);
-        pending.filter(|release| self.find(release.module).is_ok()).collect()
-    }
-
     /// One that a message between these actors may depend on. A type that is unknown here may be any app's.
     pub fn pending_for(&self, actors: [Address<'_>; 2]) -> Option<(&String, &Release)> {
         (self.pending.len() > 0).then_some(())?;

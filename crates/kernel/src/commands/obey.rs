@@ -129,11 +129,10 @@ impl State {
                 self.footprints.restrain(storers, time);
                 return Ok(());
             }
-            Command::Reopen { era } => return Ok(self.reopen(*era, attempt, work)?),
             Command::Cut { .. } => return Ok(()),
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
-                (self.eras.mark, self.eras.restored_by) = (*mark, crate::Time(u64::MAX));
+                (self.restores.mark, self.restores.restored_by) = (*mark, crate::Time(u64::MAX));
                 self.begin_withholding();
                 return Ok(());
             }
@@ -146,12 +145,6 @@ impl State {
             // An operator's order, which its note names.
             Command::Revise(revision) => self.registry.revise(revision)?,
             Command::Activate { module } => self.activate(*module)?,
-            // The streams have yet to be numbered anew, so the branches cannot be told.
-            Command::Pause(vat) | Command::Resume(vat)
-                if self.eras.is_reconciling() && self.has_split_actor(self.own(vat)?)? =>
-            {
-                self.eras.obstacle().map_or(Ok(()), Err)?
-            }
             Command::Pause(vat) => {
                 let (principal, note) = (Some(principal.to_owned()), note.to_owned());
                 self.pause(Pause {
@@ -182,11 +175,7 @@ impl State {
                 self.apps.adopt(Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?);
                 self.prepare_imbalance_for(*rules)?;
                 self.prepare_lives_for(*rules)?;
-                let asked_consent = self.repeats_need_consent();
                 self.head.adopted = *rules;
-                if !asked_consent {
-                    self.withhold_for_earlier_losses();
-                }
                 self.announce_pauses()?;
             }
         }

@@ -46,8 +46,8 @@ impl State {
         Pause { vat, principal, is_inherited, .. }: &Pause,
     ) -> Result<(), Fault> {
         let is_branch = *is_inherited || home_id(&vat.name) != vat.name;
-        // No frame may be sent until the streams are reconciled. Pauses are then repeated.
-        let may_tell = self.head.rules()?.announces_pauses && !self.eras.is_reconciling();
+
+        let may_tell = self.head.rules()?.announces_pauses;
         if !may_tell || principal.is_none() || is_branch {
             return Ok(());
         }
@@ -72,35 +72,6 @@ impl State {
         }
         self.mail.resume(vat.id);
         Ok(())
-    }
-
-    /// Tells all branches again whether their homes are paused, since a pause or a resume may have been lost at either end.
-    pub fn repeat_pauses(&mut self) -> Result<(), Fault> {
-        let mut parts = self.actors.with_row(status_row());
-        parts.sort();
-        for name in parts {
-            if let Some(home) = name.address()
-                && let Some(vat) = self.apps.vat_of(home).filter(|it| self.is_home_in(home, *it))
-                && !self.mail.is_paused(vat)
-                && Rows::new(&self.actors, &name).status()?.is_some_and(|it| it.has_split())
-            {
-                for kernel in (0..self.mail.slots.kernels).map(KernelId) {
-                    let vat = self.branch_vat(&ActorId::new(home.actor_type, home.id), kernel).id;
-                    match kernel == self.id {
-                        true => self.mail.end_inherited_pause(vat),
-                        false => self.mail.streams.send(kernel, Frame::NotPaused(vat)),
-                    }
-                }
-            }
-        }
-        self.announce_pauses()?;
-        let paused = self.mail.standing(self.head.version()).paused;
-        paused.into_iter().filter(|(it, _)| it.branches > 0).try_for_each(|(it, _)| self.pause(it))
-    }
-
-    /// Whether a pause or a resume of this vat concerns other kernels.
-    pub fn has_split_actor(&self, vat: &Vat) -> Result<bool, Fault> {
-        Ok(self.homes_in(vat)?.iter().any(|(_, status)| status.has_split()))
     }
 
     /// The actors of a vat that have an escrow.

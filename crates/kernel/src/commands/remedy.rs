@@ -1,24 +1,21 @@
 //! What an operator can do about a dead letter or a stalled task.
 //!
-//! Nothing here writes an actor's state, unless it [mends a lost change](super::lost_changes), and a stalled handler is never run again: part of it has
+//! Nothing here writes an actor's state, and a stalled handler is never run again: part of it has
 //! happened. Books are mended the way that they are kept, by calling methods. A *repair* is such a call,
 //! made in the name of the actor that failed to make it, and its outcome is noted on the incident. When
 //! the books balance, the operator closes the incident, and may tell its client how things ended.
 
-use crank_abi::{Caller, FailureKind};
+use crank_abi::Caller;
 
 use crate::admin::incident::{Kind, Retry};
 use crate::admin::logbook::Decision;
 use crate::api::objection::{Objection, require};
 use crate::collections::encoding::encode;
-use crate::commands::lost_changes::MAY_BE_THE_SAME;
 use crate::commands::repair::Mandate;
 use crate::crank::work::Work;
 use crate::messages::message::{Handle, Manner, Start, Waiter};
 use crate::parts::ESCROW;
-use crate::recovery::doubt::GOES_ON;
 use crate::state::State;
-use crate::streams::era::Mark;
 use crate::tasks::undo_order::UndoQueue;
 use crate::{
     ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
@@ -37,7 +34,6 @@ impl State {
         principal: &str,
         work: &mut Work,
     ) -> Result<Option<Decision>, Objection> {
-        self.eras.obstacle().map_or(Ok(()), Err)?;
         let too_large = format!("a remedy may have at most {REMEDY_BYTES_MAX} bytes");
         require(remedy.payload_bytes() <= REMEDY_BYTES_MAX, Code::TooLarge, too_large)?;
         let (kind, mut incident) = self.incidents.find(number).ok_or_else(|| {
@@ -82,28 +78,11 @@ impl State {
         let commands = incident.repairs.chunk_by(|one, other| one.command == other.command).count();
         let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
         require(commands < REPAIRS_MAX, Code::Conflict, advice)?;
-        let goes_on = match self.repeats_need_consent() {
-            true => incident.is_notice(GOES_ON),
-            false => incident.failure.message.starts_with(GOES_ON),
-        };
-        // Such an incident stands apart from its request, so no peer would know the repeat.
-        let is_again =
-            matches!(remedy, Remedy::Call(it) if Some(it) == incident.invocation.as_ref());
-        let advice = "that call was not given up here; if its effects are gone, another incident of its request says so";
-        require(!(goes_on && is_again && self.repeats_need_consent()), Code::Conflict, advice)?;
-        let (sender, mut calls) = match remedy {
-            Remedy::Call(call) if call.method == ESCROW => {
-                let is_cut_short = self.repeats_need_consent()
-                    && kind == Kind::Stalled
-                    && incident.failure.kind == FailureKind::Stalled
-                    && incident.holds.is_empty()
-                    && self.repair_may_repeat(kind, &incident);
-                let advice = "only the escrow may send that; to end a stalled task's holds, close its incident";
-                require(is_cut_short, Code::Forbidden, advice)?;
-                (call.actor.clone(), vec![incident.change_for(call)?])
-            }
-            _ => calls_for((kind, goes_on), &incident, remedy)?,
-        };
+        let is_escrows = matches!(remedy, Remedy::Call(call) if call.method == ESCROW);
+        let advice =
+            "only the escrow may send that; to end a stalled task's holds, close its incident";
+        require(!is_escrows, Code::Forbidden, advice)?;
+        let (sender, mut calls) = calls_for(kind, &incident, remedy)?;
         // An undo is a call from an actor to itself, whoever has sent it.
         let is_undo = |call: &Invocation| kind == Kind::Stalled && incident.is_receivers_undo(call);
         let senders = calls.iter().map(|it| if is_undo(it) { &it.actor } else { &sender });
@@ -119,22 +98,15 @@ impl State {
             target.map(|target| target.vat).map_err(Problem::unresolved)
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
-        let is_cautious = self.repeats_need_consent();
-        let may_repeat = match is_cautious {
-            true => self.repair_may_repeat(kind, &incident),
-            false => calls.iter().any(|call| self.may_repeat(kind, &incident, call)),
-        };
-        let warning = match remedy {
-            Remedy::Call(call) if call.method == ESCROW => MAY_BE_THE_SAME,
-            _ => "this repair may do a second time what lost batches have done, such as a payment",
-        };
+        let may_repeat = self.repair_may_repeat(&incident);
+        let warning =
+            "this repair may do a second time what lost batches have done, such as a payment";
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
 
         let (is_retry, source) = (*remedy == Remedy::Retry, incident.source(attempt));
         if calls.len() > 1 && self.head.rules()?.undoes_in_turn {
             let names = calls.iter().rev().map(|it| incident.name_of(kind, it));
-            let (queue, losses) =
-                (UndoQueue::new(names.collect()), self.eras.mark_for(Mark::Accepted));
+            let (queue, losses) = (UndoQueue::new(names.collect()), self.restores.mark);
             self.incidents.put_retry(number, Retry { queue, losses });
             calls.truncate(1);
         }
@@ -147,24 +119,6 @@ impl State {
         }
         self.incidents.set(kind, number, Some(incident));
         Ok(None)
-    }
-
-    /// Before version 3 of the rules: whether a repair's call may repeat work of lost batches, without that being recognised.
-    fn may_repeat(&self, kind: Kind, incident: &Incident, call: &Invocation) -> bool {
-        let recovery = self.eras.recoveries.last();
-        // The lost batches may have held any number of repairs of an incident that was already open.
-        let was_open = recovery
-            .is_some_and(|it| incident.delivery.batch < it.batch && incident.time <= it.time);
-        // Whatever a loss cuts short ends as stalled.
-        let has_stalled = |it: &Repair| matches!(it.outcome, Some(Outcome::Stalled(_)));
-        let may_be_cut_short = (recovery.is_some() || !self.eras.peers.is_empty())
-            && (incident.failure.kind == FailureKind::Stalled
-                || incident.repairs.iter().any(has_stalled));
-        // What a run passes on is recognised only if that run has the lineage of the lost one.
-        let name = incident.name_of(kind, call);
-        let nth = incident.attempts.get(&name).map_or(1, |count| count + 1);
-        let is_recognised = incident.lost_run == Some(incident.lineage_of(name, nth));
-        was_open || (may_be_cut_short && !is_recognised)
     }
 
     /// The caller whose access to a message's method must be checked. A timer has none, and nor has its retry.
@@ -203,7 +157,7 @@ impl State {
 
 /// The calls that a remedy makes, and in whose name.
 fn calls_for(
-    (kind, goes_on): (Kind, bool),
+    kind: Kind,
     incident: &Incident,
     remedy: &Remedy,
 ) -> Result<(ActorId, Vec<Invocation>), Problem> {
@@ -231,10 +185,6 @@ fn calls_for(
         (Kind::Stalled, _) if !incident.failed_undos.is_empty() => {
             Ok((failed.actor, incident.failed_undos.clone()))
         }
-        (Kind::Stalled, _) if goes_on => Err(conflict(
-            "its request has gone on by itself, and owes no call; \
-             discard it once you have looked for what lost batches did",
-        )),
         (Kind::Stalled, _) => Err(conflict(
             "it has no failed undo call to make again, and its handler cannot be run twice; \
              make the calls that it owes, one by one",

@@ -9,10 +9,7 @@ use crate::messages::message::{
     Body, Handle, Lane, Letter, Manner, Message, Sender, Stamp, Start, Verdict, Waiter,
 };
 use crate::parts::ESCROW;
-use crate::recovery::lost_work::{NEVER_LEFT, NOT_DELIVERED};
 use crate::state::State;
-use crate::streams::era::Mark;
-use crate::streams::evidence::Sign;
 use crate::tasks::joint_undo::JointUndo;
 use crate::{
     ActorId, Fault, Hash, Incident, Invocation, Outcome, REMEDY_BYTES_MAX, Repair, Source,
@@ -38,7 +35,6 @@ impl State {
         work: &mut Work,
     ) -> Message {
         let (number, stamp) = (incident.number, Stamp::of_batch(work.seed));
-        let is_cautious = self.repeats_need_consent();
         let waiter = Waiter::Repair(number, incident.repairs.len() as u32, stamp);
         let manner = Manner::Call(Handle { vat: incident.vat, waiter });
         let argument = &invocation.sent_argument();
@@ -54,22 +50,8 @@ impl State {
         let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
         let lineage = incident.lineage_of(name, nth);
         let mut origin = incident.origin.undoing();
-        if incident.lost_run.is_some()
-            || self.eras.recoveries.last().is_some_and(|it| it.time >= incident.time)
-        {
-            // Lost batches may have made this call, and its calls to the outside.
-            origin.mark = !self.eras.mark;
-        }
-        if is_cautious && may_repeat {
-            // The first exact repair never overrides what a peer lists, unless that very listing kept its message back.
-            let is_retraced = incident.lost_run == Some(lineage)
-                || ((kind, name, nth) == (Kind::Stalled, 0, 1)
-                    && !incident.is_notice(NOT_DELIVERED));
-            origin.mark =
-                self.eras.mark_for(if is_retraced { Mark::Retraced } else { Mark::Accepted });
-        }
-        if is_cautious && name == 0 && incident.is_notice(NEVER_LEFT) {
-            self.traces.note([Sign::of_message(incident.lineage)], self.head.time);
+        if may_repeat {
+            origin.mark = self.restores.consent();
         }
         let body = Body::Start(Start { lineage, origin, written_for, ..start });
         let letter = Letter { source, body };
@@ -137,7 +119,7 @@ impl Crank<'_> {
         let state = &mut *self.state;
         let Some(ended) = state.note_outcome(number, repair, verdict) else { return Ok(()) };
         // After a further loss the rest may have been made already, so it needs a new command.
-        let losses = state.eras.mark_for(Mark::Accepted);
+        let losses = state.restores.mark;
         let retry = state.incidents.take_retry(number).filter(|it| it.losses == losses);
         let Some(mut retry) = retry else { return Ok(()) };
         let has_failed = matches!(ended.outcome, Some(Outcome::Failed(_)));
@@ -163,7 +145,7 @@ impl Crank<'_> {
             command: ended.command,
             source: Source::Delivery(self.id),
             is_retry: true,
-            may_repeat: state.repair_may_repeat(kind, &incident),
+            may_repeat: state.repair_may_repeat(&incident),
         };
         let message =
             state.open_repair((kind, &mut incident), (&sender, to, undo), mandate, self.work);

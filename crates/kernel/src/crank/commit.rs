@@ -421,9 +421,6 @@ impl Crank<'_> {
                 task.undos.mark();
             }
         }
-        if self.state.eras.has_doubts() && (task.undos.has_effects() || is_forward) {
-            self.list_answer_in_doubt(task)?;
-        }
         let handle = task.handle.take();
         // A one-way message that fails becomes a dead letter, whose retry would not repeat what its forwarder did.
         let has_heir = handle.is_some_and(|it| is_forward || matches!(it.waiter, Waiter::Task(..)));

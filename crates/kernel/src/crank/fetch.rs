@@ -23,9 +23,7 @@ impl Crank<'_> {
         waiter: Waiter,
         task: &Task,
     ) -> Result<(), Fault> {
-        self.list_call_in_doubt(task)?;
-        fetch.may_be_repeat = task.origin.mark != self.state.eras.mark
-            || self.state.eras.doubts.contains_key(&task.origin.account);
+        fetch.may_be_repeat = task.origin.mark != self.state.restores.mark;
         fetch.key = self.state.fetches.unused(fetch.key);
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));

@@ -39,7 +39,6 @@ impl State {
             }
         }
         claims.iter().for_each(|claim| self.keys.prefetch(claim.digest));
-        self.mail.streams.recent.prefetch(packets.clone().map(|packet| packet.from));
         self.mail.streams.prefetch_acknowledged(packets);
         self.mail.make_room(messages.min(NEEDS_MAX));
     }

@@ -9,7 +9,7 @@ use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::message::Message;
 use crate::state::State;
-use crate::{Attempt, Cancelled, Content, Delivery, DeliveryId, Fault, Packet, Sent, Source};
+use crate::{Cancelled, Content, Delivery, DeliveryId, Fault, Packet, Sent, Source};
 
 /// Is told what a batch does. It cannot change that.
 ///
@@ -55,21 +55,12 @@ impl Glimpse<'_> {
 impl State {
     /// Takes in a packet, and tells the observer how much of it was new.
     #[cold]
-    pub fn take_observed(
-        &mut self,
-        packet: &Packet,
-        at: Attempt,
-        work: &mut Work,
-        observer: &mut dyn Observer,
-    ) -> Result<(), Fault> {
-        let before = self.mail.streams.received(packet.from);
-        self.take_packet(packet, at, work)?;
-        // A tally moves the number too, but past frames that were lost.
-        let has_moved = self.mail.streams.received(packet.from) > before && !packet.is_tally();
-        if let Some(before) = before.filter(|_| has_moved) {
+    pub fn take_observed(&mut self, packet: &Packet, work: &mut Work, observer: &mut dyn Observer) {
+        let before = self.mail.streams.position_with(packet.from).received;
+        self.take_packet(packet, work);
+        if self.mail.streams.position_with(packet.from).received > before {
             observer.taken(packet, before);
         }
-        Ok(())
     }
 }
 

@@ -21,14 +21,7 @@ impl Crank<'_> {
             return Ok(());
         }
         let step = |crank: &mut Self, task: &mut Task, place: usize| {
-            // If it is put off or held back, it must again be in as much doubt as it was.
             let woken = task.calls[place];
-            if crank.state.eras.may_have_marked_calls()
-                && task.may_have_had_a_reply_instead(place)
-                && crank.stop_or_list(task)?
-            {
-                return Ok(());
-            }
             if woken.wait == Wait::Sleep {
                 task.calls.remove(place);
                 woken

@@ -8,7 +8,7 @@
 
 use std::mem;
 
-use crank_abi::{CallId, Caller, Failure, FailureKind};
+use crank_abi::{CallId, Caller, Failure};
 
 use crate::admin::incident::Kind;
 use crate::api::rules::{EFFECT_FUEL, Rules};
@@ -248,8 +248,6 @@ impl Crank<'_> {
             let has_changed_escrow = open_start(&task.start)?.handover.has_changed_escrow;
             self.bind_dead_letter(task, incident.number)?;
             self.state.incidents.add_dead_letter(Incident { has_changed_escrow, ..incident });
-        } else if task.undos.has_effects() {
-            self.list_answer_in_doubt(task)?;
         }
         let is_repair = matches!(task.handle, Some(Handle { waiter: Waiter::Repair(..), .. }));
         if is_repair && task.offspring == Default::default() && task.undos.list().is_empty() {
@@ -273,9 +271,6 @@ impl Crank<'_> {
             }
             _ => None,
         };
-        let is_lost = failure == written_off()
-            || (self.state.repeats_need_consent() && failure == orphaned());
-        let unrun = task.filter(|task| matches!(task.phase, Phase::New) && is_lost);
         let number = self.state.head.next_number();
         self.observe(|trace| trace.incidents.push(number));
         let at = Attempt { batch: self.id.batch, position: u32::MAX };
@@ -303,8 +298,6 @@ impl Crank<'_> {
             lineage: task.map(|task| task.lineage).unwrap_or_default().or(fresh),
             holds: task.map(|task| self.state.holds_left_by(task)).transpose()?.unwrap_or_default(),
             dropped: 0,
-            first_run: None,
-            lost_run: unrun.map(|task| task.lineage),
             origin: task.map(|task| task.origin).unwrap_or_default(),
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
             vat: self.vat,
@@ -334,15 +327,4 @@ fn premises_of_failed_undos(
         }
     }
     Ok(premises)
-}
-
-pub(crate) fn written_off() -> Failure {
-    let words = "given up, since batches that are lost may have carried it out already";
-    Failure::new(FailureKind::Stalled, words)
-}
-
-/// The failure of a message that is given up as it comes to be delivered.
-pub(crate) fn orphaned() -> Failure {
-    let words = "batches that are lost may have sent it or taken it in, and what they did is gone";
-    Failure::new(FailureKind::Stalled, words)
 }

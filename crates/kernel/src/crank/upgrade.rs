@@ -35,7 +35,6 @@ impl State {
 
     /// Takes a release that some kernel has made, and says whether it was news.
     pub fn follow(&mut self, release: Release) -> Result<bool, Problem> {
-        self.eras.obstacle().map_or(Ok(()), Err)?;
         let is_news = self.apps.release(release, self.head.time)?;
         if is_news {
             self.announce(release);
@@ -48,13 +47,6 @@ impl State {
     pub fn hear_of_release(&mut self, app: String, release: Release) {
         if self.follow(release).is_err() {
             self.apps.add_pending(app, release);
-        }
-    }
-
-    /// Takes the releases that it heard of while it was reconciling.
-    pub fn follow_pending(&mut self) {
-        for release in self.apps.ready_releases() {
-            self.follow(release).expect("its module is here, and the kernel has reconciled");
         }
     }
 

@@ -478,7 +478,7 @@ impl<'a> Writer<'a, '_> {
         if let Some(advice) = refuse_branch(actor) {
             return Err(Halt::violation(advice));
         }
-        let (location, vat) = self.crank.state.nearest((self.program, self.task.origin), actor);
+        let (location, vat) = self.crank.state.nearest(self.program, actor);
         self.crank.work.effects.located.extend(vat);
         let slots = self.crank.state.mail.slots;
         self.crank.observe(|trace| trace.located.extend(vat.map(|vat| slots.owner(vat))));

@@ -97,11 +97,6 @@ impl Account {
         self.owned
     }
 
-    /// The same account, had it lent, borrowed and set aside nothing.
-    pub(super) fn only_owning(self) -> Self {
-        Self { owned: self.owned, has_line: self.has_line, ..Self::default() }
-    }
-
     /// The rights that are free here, at a part that began with these.
     #[inline]
     pub(super) fn rights(&self, first: Rights) -> Rights {

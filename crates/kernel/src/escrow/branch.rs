@@ -4,7 +4,6 @@ use smallvec::SmallVec;
 
 use super::account::{Account, Balance, Rights};
 use super::message::{Action, Change, Message};
-use super::recovery;
 use super::status::{Stage, Status, branch_net_max};
 use super::store::{Heard, Store};
 use super::sums::Page;
@@ -94,17 +93,6 @@ impl<'a, S: Store> Branch<'a, S> {
     /// Acts on a one-way message from the home.
     pub fn receive(mut self, message: Message) {
         match message {
-            Message::Lost => recovery::stop(self.store),
-            // Only lost batches can have an open branch opened again.
-            Message::Open { .. } | Message::OpenAsInFormat5 { .. } if self.status.is_some() => {
-                recovery::stop(self.store)
-            }
-            Message::Surrender { recovery, ended } => {
-                recovery::surrender(self.store, self.number, recovery, ended)
-            }
-            Message::Rebuild { recovery, step, from } => {
-                recovery::rebuild_branch(self.store, self.number, recovery, step, &from)
-            }
             Message::Open { generation, shares, room, is_wide, recovery, ended } => {
                 let status = Status { generation, recovery, ended, ..Status::default() };
                 self.open(Status { branch_room: room, is_wide, ..status });
@@ -251,7 +239,7 @@ impl<'a, S: Store> Branch<'a, S> {
 
     /// Holds that are still open go to the home with the accounts, so this waits for nothing.
     fn close(self) {
-        let Some(status) = self.status.filter(|it| !it.is_recovering()) else { return };
+        let Some(status) = self.status else { return };
         let (mut accounts, is_last) = self.first_page();
         for (asset, balance) in &accounts {
             hand_over(self.store, status.ended, asset, balance.owned);

@@ -6,7 +6,7 @@
 use crank_format_5::escrow as old;
 
 use super::account::{Account, Rights};
-use super::message::{Action, Message, Step};
+use super::message::{Action, Message};
 use super::status::{Stage, Status};
 
 impl Status {
@@ -28,7 +28,7 @@ impl Status {
             old::Stage::Steady => Stage::Steady,
             old::Stage::Merging => Stage::Merging,
             old::Stage::Moving => Stage::Moving,
-            old::Stage::Recovering => Stage::Recovering,
+            old::Stage::Recovering => Stage::Steady,
         };
         let awaited_counts = if branches > 0 { old.awaited_counts } else { 0 };
         Self {
@@ -100,15 +100,6 @@ impl Message {
                     .map(|(asset, it)| (asset, Account::from_old(it, None).balance()));
                 Self::Absorb { accounts: accounts.collect(), holds }
             }
-            Old::Rebuild { recovery, step, from } => {
-                let step = match step {
-                    old::Step::Accounts => Step::Accounts,
-                    old::Step::Moved => Step::Moved,
-                    old::Step::Holds => Step::Holds,
-                    old::Step::Amounts => Step::Amounts,
-                };
-                Self::Rebuild { recovery, step, from }
-            }
             Old::Revert { changes, recovery } => Self::Revert { changes, recovery },
             Old::EndHold { changes, commits, recovery } => {
                 Self::EndHold { changes, commits, recovery }
@@ -121,12 +112,7 @@ impl Message {
             Old::Close => Self::Close,
             Old::Absorbed { page } => Self::Absorbed { page },
             Old::Destroyed { ended } => Self::Destroyed { ended },
-            Old::Lost => Self::Lost,
-            Old::Recover => Self::Recover,
-            Old::Surrender { recovery, ended } => Self::Surrender { recovery, ended },
-            Old::Report { recovery, moved, holds } => Self::Report { recovery, moved, holds },
-            Old::Surrendered { recovery } => Self::Surrendered { recovery },
-            Old::Corrected { words } => Self::Corrected { words },
+            _ => Self::Unused1,
         })
     }
 }

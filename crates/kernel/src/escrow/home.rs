@@ -7,7 +7,6 @@ use super::ending::is_predecessors;
 use super::lifecycle::{Lifecycle, share_of};
 use super::line::Line;
 use super::message::{Action, Change, Message, Refusal};
-use super::recovery;
 use super::status::{Stage, Status};
 use super::store::Store;
 
@@ -62,9 +61,6 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// Applies or holds all of the changes, or none.
     pub fn attempt<'r>(mut self, request: Request<'_, 'r>) -> Decision<'r> {
-        if self.status.is_recovering() {
-            return Decision::Wait(None);
-        }
         let Request { action, changes, wants, .. } = request;
         let mut accounts: SmallVec<[_; 2]> = changes.iter().map(|it| self.account(it.0)).collect();
         let mut pairs = changes.iter().zip(&accounts);
@@ -89,9 +85,6 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// Decides one change as [`Self::attempt`] would, but does not make it.
     pub(super) fn probe<'r>(self, change: Change<'r>, waited_ms: u64) -> Decision<'r> {
-        if self.status.is_recovering() {
-            return Decision::Wait(None);
-        }
         let account = self.account(change.0);
         if account.home_rights(&self.status).allow(change.1) {
             return Decision::Done;
@@ -118,9 +111,6 @@ impl<'a, S: Store> Home<'a, S> {
         if is_counted {
             self.status.holds -= 1;
             self.store.set_status(Some(&self.status));
-        } else if commits && !self.status.is_recovering() {
-            // Nothing was set aside for this change, so only a recovery can put the rights in order.
-            recovery::begin(self.store, self.status);
         }
     }
 
@@ -129,11 +119,7 @@ impl<'a, S: Store> Home<'a, S> {
         let mut accounts = std::collections::BTreeMap::new();
         for &(asset, amount) in amounts {
             let account = accounts.entry(asset).or_insert_with(|| self.account(asset));
-            let fits = match self.status.stage {
-                // Its rights mean nothing until the account is corrected.
-                Stage::Recovering => account.owned().checked_add(amount).is_some(),
-                _ => account.home_rights(&self.status).allow(amount),
-            };
+            let fits = account.home_rights(&self.status).allow(amount);
             if amount < 0 || !fits {
                 return Err(asset);
             }
@@ -146,12 +132,6 @@ impl<'a, S: Store> Home<'a, S> {
     /// Acts on a one-way message from a branch or a timer.
     pub fn receive(mut self, message: Message) {
         match message {
-            // A recovery takes back all rights, and the branch will report what these accounts owned.
-            Message::Return { .. } | Message::Absorb { .. } if self.status.is_recovering() => {}
-            // It was asked for in lost batches.
-            Message::Absorb { .. } if self.status.stage == Stage::Steady => {
-                recovery::begin(self.store, self.status)
-            }
             Message::Return { generation, asset, rights } => {
                 let mut account = self.account(&asset);
                 account.take_back(generation, rights);
@@ -170,15 +150,6 @@ impl<'a, S: Store> Home<'a, S> {
                 }
                 self.lifecycle().absorbed(count, holds)
             }
-            Message::Lost => recovery::hear_of_loss(self.store, self.status),
-            Message::Recover => recovery::begin(self.store, self.status),
-            Message::Report { recovery, moved, holds } => {
-                recovery::reported(self.store, recovery, moved, holds)
-            }
-            Message::Surrendered { recovery } => recovery::surrendered(self.store, recovery),
-            Message::Rebuild { recovery, step, from } => {
-                recovery::rebuild_home(self.store, recovery, step, &from)
-            }
             Message::Hot { hot_ms, pings } => self.lifecycle().prepare(hot_ms, pings),
             Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
             Message::MergeNext { generation } => self.lifecycle().merge_next(generation),
@@ -194,10 +165,10 @@ impl<'a, S: Store> Home<'a, S> {
         Lifecycle::new(self.store, self.status, self.split_above)
     }
 
-    /// How much is free of an asset that has a line. During a recovery that is not known.
+    /// How much is free of an asset that has a line.
     pub(super) fn free_for_line(&self, asset: &str) -> Option<i64> {
         let (account, status) = (self.account(asset), &self.status);
-        (account.has_line() && !status.is_recovering()).then(|| account.home_rights(status).spend)
+        account.has_line().then(|| account.home_rights(status).spend)
     }
 
     /// Follows any change to an asset's line.

@@ -81,20 +81,43 @@ pub(crate) enum Message {
     },
     /// To the home: make these changes, which take back those of a request that has failed. A refusal is an error.
     /// Those were made under this recovery, so nothing is left to take back if that actor was destroyed.
-    Revert { changes: Changes, recovery: u64 },
+    Revert {
+        changes: Changes,
+        recovery: u64,
+    },
     /// To the home: end a hold that a branch may not.
-    EndHold { changes: Changes, commits: bool, recovery: u64 },
+    EndHold {
+        changes: Changes,
+        commits: bool,
+        recovery: u64,
+    },
     /// To the home: commit such a hold, and register its undo.
-    CommitUndoable { changes: Changes, recovery: u64 },
+    CommitUndoable {
+        changes: Changes,
+        recovery: u64,
+    },
     /// To any part, from its kernel: an operator has closed the incident of this hold's task.
-    Abandon { name: String, commits: bool },
+    Abandon {
+        name: String,
+        commits: bool,
+    },
 
     /// To the home, from itself and then from its timer: it was found hot at that time. It splits
     /// once the kernels in `pings` have been heard from.
-    Hot { hot_ms: u64, pings: Option<Vec<(u32, u64)>> },
+    Hot {
+        hot_ms: u64,
+        pings: Option<Vec<(u32, u64)>>,
+    },
     /// To a branch: begin with these shares, and with so much room for each. Unless the actor is wide, it has that room for
     /// any other asset too.
-    Open { generation: u64, shares: Shares, room: i64, is_wide: bool, recovery: u64, ended: u64 },
+    Open {
+        generation: u64,
+        shares: Shares,
+        room: i64,
+        is_wide: bool,
+        recovery: u64,
+        ended: u64,
+    },
     /// The same from a home that [was converted](super::format_5). That has no table, and has these rights in its accounts.
     OpenAsInFormat5 {
         generation: u64,
@@ -105,71 +128,79 @@ pub(crate) enum Message {
         ended: u64,
     },
     /// To a branch: take these rights.
-    Grant { shares: Vec<(String, Rights)> },
+    Grant {
+        shares: Vec<(String, Rights)>,
+    },
     /// To a branch: return all rights to this asset, and gain none until the next grant.
-    Recall { generation: u64, asset: String },
+    Recall {
+        generation: u64,
+        asset: String,
+    },
     /// To the home: the answer to that.
-    Return { generation: u64, asset: String, rights: Rights },
+    Return {
+        generation: u64,
+        asset: String,
+        rights: Rights,
+    },
 
     /// To the home, from its timer: find out whether the actor has cooled.
-    CheckLoad { generation: u64 },
+    CheckLoad {
+        generation: u64,
+    },
     /// To a branch: say how many changes it has made since it was last asked.
-    Count { generation: u64 },
+    Count {
+        generation: u64,
+    },
     /// To the home: the answer to that.
-    Counted { generation: u64, changes: u64 },
+    Counted {
+        generation: u64,
+        changes: u64,
+    },
 
     /// To the home, from its timer: go on with the merge of an actor that has cooled.
-    MergeNext { generation: u64 },
+    MergeNext {
+        generation: u64,
+    },
     /// To a branch: send the next of its accounts to the home.
     Close,
     /// To the home: take over these accounts. With the last come the branch's holds, and it is gone.
-    Absorb { accounts: Vec<(String, Balance)>, holds: Option<i64> },
+    Absorb {
+        accounts: Vec<(String, Balance)>,
+        holds: Option<i64>,
+    },
     /// To a branch: the home has this page, so drop its copy.
-    Absorbed { page: u32 },
+    Absorbed {
+        page: u32,
+    },
 
     /// To a former branch: the actor is gone, so drop its timers and rows.
-    Destroyed { ended: u64 },
+    Destroyed {
+        ended: u64,
+    },
 
-    /// To any part, from its kernel: some kernel has given up batches.
-    Lost,
-    /// To the home: a branch has heard that.
-    Recover,
-    /// To a branch, open or not: report to the home, and be gone.
-    Surrender { recovery: u64, ended: u64 },
-    /// To the home: a branch has moved so much to it in all, and its tasks have these holds.
-    Report { recovery: u64, moved: Changes, holds: Vec<Changes> },
-    /// To the home: that branch has no more to report.
-    Surrendered { recovery: u64 },
-    /// To any part, from itself: go on with a recovery, from this row.
-    Rebuild { recovery: u64, step: Step, from: String },
-    /// To the home, from its timer: fail with these words, so that an operator finds them.
-    Corrected { words: String },
+    /// Never sent. These keep the stored numbers of the messages below.
+    Unused1,
+    Unused2,
+    Unused3,
+    Unused4,
+    Unused5,
+    Unused6,
+    Unused7,
 
     /// To any actor, from itself: coordinate this.
     Transfer(Box<Transfer>),
     /// To a home, from a coordinator.
     Side(Box<Proposal>),
     /// To a coordinator, from the side with this number.
-    Vote { birth: Birth, side: u32, vote: Vote },
+    Vote {
+        birth: Birth,
+        side: u32,
+        vote: Vote,
+    },
     /// To a coordinator: its caller has failed.
-    Withdraw { birth: Birth },
-
-    /// To the home, from an operator: make these changes, unless they are the last that were made under this name.
-    Mend { changes: Changes, name: u64 },
-}
-
-/// Which rows a recovery is going through. They come in this order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Step {
-    /// The home takes back all rights. A branch counts all that it owns as moved.
-    Accounts,
-    /// The home takes out what was moved. A branch reports it.
-    Moved,
-    /// The home sets aside what its own holds need. A branch reports its holds.
-    Holds,
-    /// Once all branches have reported, the home brings its amounts into range.
-    Amounts,
+    Withdraw {
+        birth: Birth,
+    },
 }
 
 impl<Name: std::fmt::Display> std::fmt::Display for Refusal<Name> {

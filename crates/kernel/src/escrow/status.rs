@@ -73,8 +73,6 @@ pub(super) enum Stage {
     Merging,
     /// That branch has sent some of its accounts, and not all. A branch that closes is in this stage too.
     Moving,
-    /// Batches were lost, so the home works out its accounts anew. A branch that has heard of that is in this stage too.
-    Recovering,
 }
 
 impl Status {
@@ -94,16 +92,8 @@ impl Status {
         self.ended
     }
 
-    pub fn is_recovering(&self) -> bool {
-        self.stage == Stage::Recovering
-    }
-
     pub fn has_split(&self) -> bool {
         self.branches > 0 || self.generation > 0
-    }
-
-    pub fn is_about_to_split(&self) -> bool {
-        self.hot_ms.is_some()
     }
 
     pub fn split(&self) -> Split {
@@ -160,7 +150,7 @@ impl Status {
         if row.is_empty() {
             return Some(short);
         }
-        let stages = [Stage::Steady, Stage::Merging, Stage::Moving, Stage::Recovering];
+        let stages = [Stage::Steady, Stage::Merging, Stage::Moving];
         Some(Self {
             generation: u64::from_le_bytes(take(&mut row)?),
             recovery: u64::from_le_bytes(take(&mut row)?),
@@ -196,7 +186,7 @@ fn a_status_is_read_as_it_was_written() {
         awaited_counts: 7,
         ..short
     };
-    let lost = Status { stage: Stage::Recovering, recovery: 8, branch_room: 10, ended: 9, ..split };
+    let lost = Status { recovery: 8, branch_room: 10, ended: 9, ..split };
     for status in [
         short,
         split,

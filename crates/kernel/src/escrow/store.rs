@@ -56,8 +56,6 @@ pub(crate) trait Store {
     fn share(&self, asset: &str) -> Share;
     /// Writes or removes that table.
     fn set_shares(&mut self, shares: Option<&Shares>);
-    /// The copies that a branch keeps of the pages that it has sent.
-    fn pages(&self) -> impl Iterator<Item = Page>;
     /// Writes or removes one.
     fn set_page(&mut self, number: u32, page: Option<&Page>);
     /// All that merges have ever moved of an asset: from this branch, or to this home. Each actor of this name has its own
@@ -65,8 +63,6 @@ pub(crate) trait Store {
     fn moved(&self, ended: u64, asset: &str) -> i64;
     /// Writes that.
     fn set_moved(&mut self, ended: u64, asset: &str, amount: i64);
-    /// Those sums, in the order of the assets' names, from this name on.
-    fn moved_from(&self, ended: u64, first: &str) -> impl Iterator<Item = (String, i64)>;
     /// At a branch: the most that the assets which it owns, or has moved, take in the result of a read.
     fn name_bytes(&self, ended: u64) -> u32;
     /// Writes that.
@@ -75,10 +71,6 @@ pub(crate) trait Store {
     fn heard(&self) -> Heard;
     /// Writes that.
     fn set_heard(&mut self, heard: Heard);
-    /// The open holds of its tasks and incidents, in the order of their names, from this name on. Only a recovery asks.
-    fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)>;
-    /// Has one of them count under another recovery or, with none, drops it.
-    fn renew_hold(&mut self, name: &str, recovery: Option<u64>);
 
     /// The smallest of the changes that wait to add to an asset, or of those that wait to take from it.
     fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)>;

@@ -4,9 +4,9 @@ use crank_abi::Address;
 use crank_format_5::state::{ActorName as OldName, Place as OldPlace};
 use crank_format_5::{self as old, section};
 
+use super::Obstacles;
 use super::message::MessageConverter;
 use super::records::{OldRecords, damaged};
-use super::{Obstacle, Obstacles};
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::id::Due;
@@ -14,13 +14,13 @@ use crate::collections::encoding::encode;
 use crate::crank::parts::old_rows;
 use crate::parts::rows::is_escrows;
 use crate::state::State;
-use crate::{ActorId, Fault, Time};
+use crate::{Fault, Time};
 
 pub(super) fn import(
     state: &mut State,
     records: &OldRecords,
     messages: &MessageConverter,
-    obstacles: &mut Obstacles,
+    _: &mut Obstacles,
 ) -> Result<(), Fault> {
     // What an account means depends on its actor's status, so those go first.
     for is_first_pass in [true, false] {
@@ -41,12 +41,6 @@ pub(super) fn import(
                     if old::escrow::MAPS.contains(&map) && messages.had_escrow(actor) =>
                 {
                     old_rows::write(&mut state.actors, &name, actor, row, Some(value))?;
-                    if is_first_pass
-                        && state.escrow_status(actor)?.is_some_and(|it| it.is_recovering())
-                    {
-                        let actor = ActorId::new(actor.actor_type, crank_abi::home_id(actor.id));
-                        obstacles.insert(Obstacle::ActorIsRecovering { actor });
-                    }
                 }
                 (Some((map, _)), _) if is_escrows(map) => {
                     return Err(damaged("a map's name begins with `/`"));

@@ -1,7 +1,5 @@
 //! Incidents, what operators have set, the logbook, the cluster map, and what is remembered of forced recoveries.
 
-use std::mem;
-
 use bytes::Bytes;
 use crank_abi::{Address, Envelope, VatId};
 use crank_format_5::{self as format_5, admin as old, section};
@@ -15,8 +13,8 @@ use crate::admin::incident::Kind;
 use crate::admin::logbook::Decision;
 use crate::api::id::ModuleTag;
 use crate::messages::lineage::Lineage;
+use crate::outside::restores::{Restores, Withholding};
 use crate::state::State;
-use crate::streams::era::Withholding;
 use crate::{
     BatchIndex, Command, Fault, Finished, Hash, Incident, Invocation, LogbookEntry, OpenHold,
     Quotas, Repair, Revision, Time, Versioned,
@@ -87,8 +85,6 @@ fn incident(
         holds: old.holds.into_iter().map(|(name, row)| OpenHold { name, row }).collect(),
         dropped: old.dropped,
         origin: origin(old.origin)?,
-        first_run: unchanged(&old.first_run)?,
-        lost_run: old.lost_run.map(Lineage::from_bytes),
         has_delivery: old.has_delivery,
         is_timer: old.is_timer,
         lineage: Lineage::from_bytes(old.lineage),
@@ -191,15 +187,17 @@ fn import_eras(
         obstacles.insert(Obstacle::RecoveryUnderWay);
         return Ok(());
     }
-    let doubts = mem::take(&mut eras.doubts);
     let has_lost_batches = eras.mark != 0 || !eras.recoveries.is_empty() || !eras.peers.is_empty();
     let withholding = if has_lost_batches { Withholding::On } else { Withholding::Off };
     // Nothing marks a request that a vouch has lost and that is sent again, so its calls could not be withheld.
     let vouched = eras.recoveries.last().map_or(0, |recovery| recovery.time);
     eras.keys_lost_until = eras.keys_lost_until.max(vouched);
-    *state.eras = unchanged(&(eras, withholding))?;
-    for (account, doubt) in doubts {
-        state.eras.doubts.insert(account.into(), unchanged(&doubt)?);
-    }
+    *state.restores = Restores {
+        era: unchanged(&eras.own)?,
+        keys_lost_until: crate::Time(eras.keys_lost_until),
+        mark: eras.mark,
+        restored_by: crate::Time(eras.restored_by),
+        withholding,
+    };
     Ok(())
 }

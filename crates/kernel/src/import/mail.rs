@@ -7,14 +7,13 @@ use crank_format_5::{self as old, section};
 use super::apps::check_route;
 use super::message::MessageConverter;
 use super::records::{OldRecords, damaged, decode_all};
-use super::values::{save, unchanged};
+use super::values::save;
 use super::{Obstacle, Obstacles};
 use crate::apps::Apps;
 use crate::checkpoint::{Saved, Section};
 use crate::messages::message::{Body, Message};
 use crate::state::State;
 use crate::streams::parcel::{Frame, Parcel};
-use crate::streams::recent::Way;
 use crate::streams::stream::Streams;
 use crate::{Fault, Hash, KernelId, Release, Time};
 
@@ -59,17 +58,6 @@ pub(super) fn import(
             &old::message::Position { unacknowledged_bytes, ..position },
         );
     }
-    let way = |is_inward| if is_inward { Way::In } else { Way::Out };
-    for ((peer, is_inward), marks) in
-        records.sorted::<(u32, bool), old::recovery::Marks>(section::RECENT_MARKS)?
-    {
-        save(saved, Section::RecentMarks, &(KernelId(peer), way(is_inward)), &marks);
-    }
-    for ((peer, is_inward, _), old) in records.sorted::<(u32, bool, u64), _>(section::RECENT)? {
-        for parcel in parcels(KernelId(peer), &old, messages)? {
-            save(saved, Section::Recent, &(KernelId(peer), way(is_inward), parcel.last), &parcel);
-        }
-    }
     state.mail.streams = Streams::restore(state.id, state.mail.slots, saved)?;
     Ok(())
 }
@@ -97,15 +85,18 @@ fn frame(frame: old::message::Frame<'_>, messages: &MessageConverter) -> Result<
     use old::message::Frame as Old;
     Ok(match frame {
         Old::Message(message) => messages.message(message)?.map_or(Frame::Ping, Frame::Message),
-        Old::Loss(loss) => Frame::Loss(unchanged(&loss)?),
         Old::Release(app, it) => {
             Frame::Release(app, Release { module: Hash(it.module), number: it.number })
         }
         Old::Pause(pause) => Frame::Pause(Box::new(pause.into())),
         Old::Resume(vat) => Frame::Resume(vat),
-        Old::NotPaused(vat) => Frame::NotPaused(vat),
-        Old::Taken(progress) => Frame::Taken(unchanged(&progress)?),
-        Old::Load(..) | Old::Limits(_) | Old::Jam(..) | Old::Roll(_) => Frame::Ping,
+        Old::Loss(_)
+        | Old::Taken(_)
+        | Old::NotPaused(_)
+        | Old::Load(..)
+        | Old::Limits(_)
+        | Old::Jam(..)
+        | Old::Roll(_) => Frame::Ping,
     })
 }
 

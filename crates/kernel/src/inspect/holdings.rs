@@ -12,7 +12,6 @@ use crate::{ActorId, Fault, Kernel};
 pub struct Holdings {
     split: Split,
     part: Part,
-    is_recovering: bool,
 }
 
 impl Holdings {
@@ -22,14 +21,14 @@ impl Holdings {
     }
 
     /// What the actor owns together with those branches, amounts on their way from one part to another included.
-    /// Nothing while it recovers from lost batches, or if the parts are not of one cut.
+    /// Nothing  if the parts are not of one cut.
     pub fn total(&self, branches: &BTreeMap<u32, Self>) -> Option<BTreeMap<String, u64>> {
         let (mut sums, unopened) = (Sums::default(), Self::default());
         for number in 0..self.branches() {
             sums.add_branch(self.split, number, &branches.get(&number).unwrap_or(&unopened).part)?;
         }
         sums.add(self.part.holds, &self.part.owned);
-        (sums.is_possible() && !self.is_recovering).then(|| {
+        sums.is_possible().then(|| {
             let owned = sums.amounts.into_iter().filter(|(_, amount)| *amount != 0);
             owned.map(|(asset, amount)| (asset, amount.cast_unsigned())).collect()
         })
@@ -42,9 +41,7 @@ impl Kernel {
         let (state, address) = (&self.state, part.address());
         let read = || {
             let mut books = Books::open(state, address, u64::MAX)?;
-            let is_recovering =
-                books.status().is_recovering() || state.has_yet_to_hear_of_loss(address)?;
-            Ok(Holdings { split: books.status().split(), part: books.owned(None)?, is_recovering })
+            Ok(Holdings { split: books.status().split(), part: books.owned(None)? })
         };
         state.has_escrow(address).then(read).transpose().map_err(|halt: Halt| {
             halt.into_failure().map_or_else(|fault| fault, |why| Fault::Damaged(why.message))

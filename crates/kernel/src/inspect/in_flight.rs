@@ -13,11 +13,11 @@ use crate::api::id::{Due, InVat};
 use crate::api::in_flight::{InFlight, InFlightKind};
 use crate::crank::parts::holds::abandoned_task;
 use crate::messages::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
-use crate::parts::{ESCROW, wire};
+use crate::outside::restores::Withholding;
+use crate::parts::ESCROW;
 use crate::state::State;
-use crate::streams::era::Withholding;
 use crate::tasks::task::{Task, open_start};
-use crate::{Attempt, Fault, Incident, KernelId, RequestId, Source, Time, escrow};
+use crate::{Fault, Incident, KernelId, RequestId, Source, Time};
 
 /// How many of the open trades that lie on one kernel a cut names, and how many of the suspects.
 pub(super) const NAMED_MAX: usize = 16;
@@ -44,13 +44,6 @@ impl State {
         // The tables of a snapshot under earlier rules must come out as they did then.
         let minds_losses = is_counted || wanted == Wanted::ForClose;
         let is_wanted = |is_open_trade| is_open_trade || is_counted || wanted == Wanted::All;
-        if minds_losses && (self.eras.is_reconciling() || self.eras.roll_call.is_some()) {
-            // Its incidents are yet to be listed.
-            let source = Source::Request(Attempt { batch: self.head.batch, position: 0 });
-            let (invocation, request, time, sent) = Default::default();
-            let kind = InFlightKind::Stalled;
-            visit(InFlight { kind, invocation, source, request, time, sent, is_open_trade: true });
-        }
         let mut tasks = Vec::from_iter(
             self.tasks.values().filter(|it| is_trading(it) || wanted == Wanted::All),
         );
@@ -73,7 +66,9 @@ impl State {
             .incidents
             .all_stalled()
             // That notice stands for no work. Each call that is withheld has an incident of its own.
-            .filter(|it| !is_counted || self.eras.withholding != Withholding::Noticed(it.number))
+            .filter(|it| {
+                !is_counted || self.restores.withholding != Withholding::Noticed(it.number)
+            })
             .map(|it| (InFlightKind::Stalled, it, it.may_have_changed_escrow()));
         let dead_letters = self
             .incidents
@@ -94,7 +89,7 @@ impl State {
             }
         }
         let mut show = |message: &Message, time, sent| {
-            let work = self.describe_message(message, (is_counted, minds_losses), is_wanted)?;
+            let work = self.describe_message(message, is_counted, is_wanted)?;
             work.into_iter().for_each(|work| visit(InFlight { time, sent, ..work }));
             Ok::<_, Fault>(())
         };
@@ -137,15 +132,12 @@ impl State {
     fn describe_message(
         &self,
         message: &Message,
-        (is_counted, minds_losses): (bool, bool),
+        is_counted: bool,
         is_wanted: impl Fn(bool) -> bool,
     ) -> Result<Option<InFlight>, Fault> {
         let letter = message.open()?;
         let (kind, envelope, is_open_trade) = match letter.body {
             Body::Wake(..) | Body::Cancel(_) => return Ok(None),
-            Body::Start(start) if minds_losses && is_of_a_recovery(&start) => {
-                (InFlightKind::Message, Some(start.envelope), true)
-            }
             Body::Start(start) if start.is_between_parts() && abandoned_task(start).is_none() => {
                 return Ok(None);
             }
@@ -204,21 +196,4 @@ fn is_apps(message: &Message) -> bool {
 fn is_of_a_loss(incident: &Incident) -> bool {
     incident.failure.kind == FailureKind::Stalled
         || incident.invocation.as_ref().is_some_and(|it| it.method == ESCROW)
-}
-
-/// Whether an actor is working out its books anew, after a loss.
-fn is_of_a_recovery(start: &Start<'_>) -> bool {
-    use escrow::Message::{Corrected, Lost, Rebuild, Recover, Report, Surrender, Surrendered};
-    start.is_escrows()
-        && matches!(
-            wire::read(start.envelope.argument),
-            Some(
-                Lost | Recover
-                    | Surrender { .. }
-                    | Report { .. }
-                    | Surrendered { .. }
-                    | Rebuild { .. }
-                    | Corrected { .. }
-            )
-        )
 }

@@ -11,8 +11,8 @@ use crate::apps::App;
 use crate::{
     ActorFilter, ActorId, BranchRead, BranchResults, Callee, CutEnd, Era, FeedPage, Fetch,
     Finished, Framing, Imbalance, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry,
-    Packet, Portrait, Problem, Recovery, RequestId, RequestTag, Revision, Since, Standing, Storer,
-    StreamPosition, TaskFilter, TaskName, Traffic, Version,
+    Packet, Portrait, Problem, RequestId, Revision, Since, Standing, Storer, StreamPosition,
+    TaskFilter, TaskName, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -59,8 +59,6 @@ pub enum Query {
     },
     /// Which vats are parked?
     Parked,
-    /// What did each reopening find?
-    Recoveries,
     /// Where does the fuel go, and what waits?
     Traffic {
         /// How many vats, lanes and streams to name, of each.
@@ -105,8 +103,6 @@ pub enum Query {
     },
     /// Nothing. A linearizable read of it proves that the leader still leads.
     Ping,
-    /// Which messages that lost batches sent for a request have left effects here? The answer is [`Answer::Stalled`].
-    LostMessages(RequestTag),
     /// Which cut was the last, and where did the kernel stand at it?
     Cut,
     /// Which actors of a type are there?
@@ -144,8 +140,6 @@ pub enum Answer {
     Stalled(Vec<Incident>),
     /// The parked vats.
     Parked(Vec<ParkedVat>),
-    /// The reopenings, oldest first.
-    Recoveries(Vec<Recovery>),
     /// The registry's news.
     Registry {
         /// The version that it is at, which a reopening may have set back.

@@ -11,7 +11,7 @@ use crate::crank::admit::door::{check_sizes, finished};
 use crate::crank::lens::Lens;
 use crate::crank::parts::books::Books;
 use crate::crank::parts::branches::{BranchRead, BranchResults, Branches};
-use crate::crank::parts::totals::{MADE, OWNED};
+use crate::crank::parts::totals::OWNED;
 use crate::guest::check_size;
 use crate::state::State;
 use crate::{
@@ -37,10 +37,6 @@ impl State {
         };
         let branches = Branches::new(given);
         let answer = self.run_view(&target, caller, envelope, &branches, fuel)?;
-        if branches.was_asked() && self.eras.is_reconciling() {
-            let detail = "this kernel was reopened, and the actor has yet to recover; retry later";
-            return Ok(Answer::Refused(Problem::new(Code::Unavailable, detail)));
-        }
         Ok(branches.into_wanted().map_or(answer, Answer::NeedsBranches))
     }
 
@@ -126,17 +122,13 @@ impl State {
             let problem = Problem::new(Code::UnknownMethod, "that actor has no branches");
             return Ok(Answer::Refused(problem));
         }
-        let ended = home.method.strip_prefix(MADE).and_then(|ended| ended.parse().ok());
-        if home.method != OWNED && ended.is_none() {
+        if home.method != OWNED {
             let problem = Problem::new(Code::UnknownMethod, "a branch has no such view");
             return Ok(Answer::Refused(problem));
         }
         let only = serde_cbor_2::from_slice::<&str>(home.argument).ok();
         let result = Books::open(self, branch, SPLIT_VIEW_FUEL).and_then(|mut books| {
-            let part = match ended {
-                Some(ended) => books.made(ended, only),
-                None => books.owned(only),
-            };
+            let part = books.owned(only);
             *fuel += SPLIT_VIEW_FUEL - books.fuel_left();
             let result = postcard::to_extend(&part?, Vec::new()).expect("a part always encodes");
             check_size("a branch's result", &result, RESULT_BYTES_MAX).map(|()| result)

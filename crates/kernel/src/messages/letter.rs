@@ -288,7 +288,7 @@ mod tests {
             let call = Manner::Call(Handle { vat: VatId(8), waiter });
             for manner in [call, Manner::OneWay, Manner::Timer(TimerId(4), 0)] {
                 let origin = Origin { account, is_undo: true, trail: None, mark: 6 };
-                let (lineage, written_for) = (Lineage::MAX, ModuleTag([2; 8]));
+                let (lineage, written_for) = (Lineage::from_bytes([255; _]), ModuleTag([2; 8]));
                 let start = Start::new(Caller::Actor(actor), envelope, manner);
                 bodies.push(Body::Start(Start { origin, lineage, written_for, handover, ..start }));
                 let start = Start::new(Caller::Client("ada"), envelope, manner);

@@ -31,8 +31,6 @@ enum Kind {
 }
 
 impl Lineage {
-    pub const MAX: Self = Self(u64::MAX);
-
     /// One that no other batch of any cluster gives, for the nth thing that a place in this batch starts.
     pub fn fresh(seed: u64, at: Attempt, nth: u64) -> Self {
         Self::hash(&[seed, at.batch.0, at.position.into(), nth], 0)
@@ -62,11 +60,6 @@ impl Lineage {
     pub fn next_message(self, method: &str, earlier: Offspring, now: &mut Offspring) -> Self {
         let kind = if method == ESCROW { Kind::Escrow } else { Kind::Message };
         self.child(kind, now.count(kind, earlier))
-    }
-
-    /// Of a task's nth message to an escrow, counted from 1.
-    pub fn escrow_message(self, nth: u64) -> Self {
-        self.child(Kind::Escrow, nth)
     }
 
     /// Of the next undo. Those of an app count apart and from 0, as they did in format 5.

@@ -14,7 +14,7 @@ use crate::checkpoint::stored::Stored;
 use crate::messages::cancel::Cancel;
 use crate::messages::lineage::Lineage;
 use crate::parts::{ESCROW, wire};
-use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
+use crate::{Attempt, Fault, KernelId, KeyDigest, Source, Time, escrow};
 
 /// Names the FIFO from one sender to one vat.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,12 +61,6 @@ impl Message {
 
     pub fn open(&self) -> Result<Letter<'_>, Fault> {
         Letter::read(self.letter.read()?).ok_or_else(not_a_letter)
-    }
-
-    /// The batch of the crank that sent it, if that ran on the given kernel.
-    pub fn batch_on(&self, kernel: KernelId) -> Option<BatchIndex> {
-        let Source::Delivery(id) = self.open().ok()?.source else { return None };
-        (id.kernel == kernel).then_some(id.batch)
     }
 
     /// How much backlog it makes: one, and one more for each KiB, so that quotas bound memory.
@@ -264,10 +258,6 @@ pub(crate) enum Verdict<'a> {
 }
 
 impl Verdict<'_> {
-    pub fn is_stall(&self) -> bool {
-        matches!(self, Self::Stalled(_) | Self::StalledWith(..))
-    }
-
     /// Whether the method has succeeded, and may have changed something.
     pub fn tells_of_effects(&self) -> bool {
         matches!(self, Self::Returned { handover, .. } if handover.has_effects)

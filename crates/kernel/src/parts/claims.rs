@@ -111,13 +111,6 @@ impl Claims {
         })
     }
 
-    /// Has a hold count under another recovery or, with none, drops it.
-    pub fn renew(&mut self, id: HoldId, recovery: Option<u64>) {
-        if let (Some(claim), Some(recovery)) = (self.take(|it| it.is_hold(id)), recovery) {
-            self.list.push(Claim { stage: Stage::Held { id, recovery }, ..claim });
-        }
-    }
-
     pub fn len(&self) -> usize {
         self.list.len()
     }

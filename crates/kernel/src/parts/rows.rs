@@ -38,8 +38,6 @@ pub(crate) const WAITERS: &str = "/waiters";
 pub(crate) const LINES: &str = "/lines";
 /// By asset, what those that are due need together.
 pub(crate) const DUE: &str = "/due";
-/// By the name of a lost change, what an operator last had made of it.
-pub(crate) const MENDED: &str = "/mended";
 
 /// Each map's name for people, and the schema of its keys.
 const SHOWN: [(&str, &str, &str); 9] = [

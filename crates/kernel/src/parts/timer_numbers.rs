@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 /// A branch's timer has an odd number, whose next bits name the branch. Every other actor's are even, since its type may come to split.
 const BRANCH_BITS: u32 = SLOTS.ilog2() + 1;
 
-/// How many of them a reopening skips for each era, which is a second.
-const TIMERS_PER_ERA: u64 = 1 << 15;
-
 /// Numbers the timers of a kernel's branches.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BranchTimers {
@@ -21,11 +18,6 @@ pub(crate) struct BranchTimers {
 impl BranchTimers {
     pub fn converted(last: u64, kernels: u32) -> Self {
         Self { count: last >> BRANCH_BITS, converted: Some((last, kernels)) }
-    }
-
-    /// Passes all numbers that lost batches may have given out.
-    pub fn skip(&mut self, eras: u64) {
-        self.count += eras * TIMERS_PER_ERA;
     }
 
     pub fn next(&mut self, branch: u32) -> TimerId {

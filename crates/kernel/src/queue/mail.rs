@@ -170,29 +170,20 @@ impl Mail {
     }
 
     /// Takes in a packet, however full this kernel is. Returns what it says beside its messages.
-    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs, lists: bool) -> News {
+    pub fn receive(&mut self, packet: &Packet, needs: &mut Needs) -> News {
         let (peer, mut news) = (packet.from, News::default());
-        let next = self.streams.received(peer).unwrap_or_default() + 1;
         let Some(frames) = self.streams.receive(packet, needs) else { return news };
-        for (number, frame) in (next..).zip(frames) {
+        for frame in frames {
             match frame {
-                Frame::Loss(loss) => {
-                    news.losses.push((*loss, self.queued_from(peer)));
-                    self.renew_reports(peer);
-                }
-                Frame::Taken(progress) => self.streams.recent.hear_progress(peer, *progress),
-                Frame::Roll(roll) => news.rolls.push(*roll),
                 Frame::Limits(limits) => news.limits = Some(*limits),
                 Frame::Release(app, release) => news.releases.push((app, release)),
                 Frame::Pause(pause) => self.pause(*pause),
                 Frame::Ping => {}
                 Frame::Ceiling(culprits) => news.ceiling = Some(*culprits),
                 Frame::Resume(vat) => self.resume(vat),
-                Frame::NotPaused(vat) => self.end_inherited_pause(vat),
                 Frame::Backpressure(queue, report) => self.hear(peer, queue, report),
                 Frame::Message(message) => {
                     let (vat, weight) = (message.lane.to, message.weight());
-                    news.messages.extend(lists.then(|| (number, message.clone())));
                     self.backlog.count(&message, 1);
                     let backlog = self.run_queue.push(message);
                     self.arrived(vat, peer, weight, backlog);
@@ -202,28 +193,6 @@ impl Mail {
         // What has waited gets the room that the ack made, before this batch's cranks can take it.
         self.fill_window(peer);
         news
-    }
-
-    /// Takes out every message that waits for a crank or for a number.
-    pub fn drain(&mut self) -> Vec<Message> {
-        self.end_all_aside();
-        for queue in self.outboxes.values_mut().chain([&mut self.run_queue]) {
-            queue.suspended().collect::<Vec<_>>().into_iter().for_each(|vat| queue.resume(vat));
-        }
-        self.run_queue.end_all_rests();
-        let mut messages = Vec::new();
-        for outbox in self.outboxes.values_mut() {
-            while outbox.front().is_some() {
-                messages.push(outbox.pop(0).0);
-            }
-        }
-        messages.iter().for_each(|message| self.settle(message));
-        while let Some(message) = self.next() {
-            messages.push(message);
-            self.delivered(0);
-        }
-        self.levers.paused().for_each(|vat| self.run_queue.suspend(vat));
-        messages
     }
 
     /// Begins a turn, and gives its first message. [`Self::delivered`] or [`Self::hold_back`] must follow.
@@ -295,7 +264,7 @@ impl Mail {
         self.outboxes.values_mut().for_each(Queue::adopt_young);
         self.run_queue.adopt_if_long();
         self.run_queue.make_room(0);
-        let packets = self.streams.flush(time)?;
+        let packets = self.streams.flush()?;
         self.review_silence(packets.iter().map(|packet| packet.to), time);
         Ok(packets)
     }
@@ -341,11 +310,6 @@ impl Mail {
     /// Every message that waits for a crank here.
     pub fn queued(&self) -> impl Iterator<Item = &Message> {
         self.aside.messages().chain(self.run_queue.messages())
-    }
-
-    /// Those of them that a peer has sent.
-    pub fn queued_from(&self, peer: KernelId) -> Vec<Message> {
-        self.queued().filter(|it| it.lane.from.kernel(self.slots) == Some(peer)).cloned().collect()
     }
 
     /// Every message that waits for a crank here, or in an outbox.

@@ -85,11 +85,6 @@ impl Queue {
         }
     }
 
-    pub fn end_all_rests(&mut self) {
-        while self.wake_lanes(|_| true) {}
-        self.end_rests(u64::MAX);
-    }
-
     /// Ends the vats' rests that would last until then at most. Each still owes the rounds that it overspent.
     fn end_rests(&mut self, until: u64) {
         while let Some((_, vat)) = self.rests.first_from(0).filter(|(end, _)| *end <= until) {

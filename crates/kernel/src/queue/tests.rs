@@ -116,7 +116,8 @@ fn lanes_keep_their_order_and_a_restored_queue_takes_the_same_turns() {
         }
     }
     (0..5).for_each(|vat| steady.resume(VatId(vat)));
-    steady.end_all_rests();
+    while steady.wake_lanes(|_| true) {}
+    steady.pass_batches(u32::MAX.into());
     let left = std::iter::from_fn(|| deliver(&mut steady, |_| 1)).count();
     assert_eq!(left, model.values().map(VecDeque::len).sum::<usize>());
 }

@@ -8,8 +8,6 @@ use crate::admission::limits::{Culprits, Limits};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
 use crate::messages::message::Message;
-use crate::streams::loss::{Loss, Roll};
-use crate::streams::recent::Progress;
 use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
 
 /// One numbered item of a stream.
@@ -18,22 +16,14 @@ pub(crate) enum Frame {
     Message(Message),
     /// News of one of the sender's queues.
     Backpressure(Queue, Report),
-    /// The sender has lost batches that some kernel had heard from.
-    Loss(Box<Loss>),
     /// Whatever follows may come from this release of the named app.
     Release(String, Release),
     /// An operator has paused the home of this branch, which lives on the receiver.
     Pause(Box<Pause>),
     /// An operator has resumed it.
     Resume(VatId),
-    /// It is not paused, whatever lost batches have said.
-    NotPaused(VatId),
     /// The sender's limits, from now on.
     Limits(Box<Limits>),
-    /// A step of the roll call that follows a loss.
-    Roll(Box<Roll>),
-    /// How far the sender has come. See [`recent`](crate::streams::recent).
-    Taken(Box<Progress>),
     /// It says nothing. Its acknowledgement shows that the receiver is up.
     Ping,
     /// The calls whose messages are at the sender's [ceiling](crate::admission::ceilings), from now on.
@@ -48,17 +38,8 @@ impl Frame {
         }
     }
 
-    pub fn is_loss(&self) -> bool {
-        matches!(self, Self::Loss(_))
-    }
-
     pub fn message(&self) -> Option<&Message> {
         if let Self::Message(message) = self { Some(message) } else { None }
-    }
-
-    /// It is 0 for all but messages.
-    pub fn checksum(&self) -> u64 {
-        self.message().map_or(0, |message| message.letter.checksum())
     }
 }
 

@@ -4,8 +4,6 @@
 //! encoded, once, into a parcel, which is kept until it is acknowledged. The receiver takes only the
 //! next number. Nothing here has a timer: sending again is the node's job.
 
-mod losses;
-
 use std::collections::VecDeque;
 use std::mem;
 
@@ -19,7 +17,6 @@ use crate::api::per_kernel::PerKernel;
 use crate::api::rules::FORMAT;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::{Changes, Register, Tracked};
-use crate::checkpoint::stored::Stored;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::{encode, take};
 use crate::collections::prefetch::prefetch;
@@ -27,8 +24,7 @@ use crate::messages::cancel::Cancel;
 use crate::messages::message::{Body, Letter, Manner, Message, Start, Waiter};
 use crate::messages::needs::Needs;
 use crate::streams::parcel::{Frame, Parcel};
-use crate::streams::recent::{Recent, Way};
-use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
+use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
 
 /// More than a message takes in a packet besides its letter.
 const FRAME_HEAD_BYTES: u64 = 32;
@@ -74,7 +70,6 @@ pub(crate) struct Streams {
     outgoing: Vec<(KernelId, Frame)>,
     /// Derived: the frames that are sent and not acknowledged, on all streams.
     unacknowledged: u64,
-    pub recent: Recent,
 }
 
 impl Stream {
@@ -101,8 +96,7 @@ impl Streams {
         }
         let (parcels, creditors, outgoing) =
             (Changes::new(Section::Unacknowledged), vec![], vec![]);
-        let recent = Recent::restore(slots.kernels, saved)?;
-        Ok(Self { id, slots, streams, parcels, creditors, outgoing, unacknowledged, recent })
+        Ok(Self { id, slots, streams, parcels, creditors, outgoing, unacknowledged })
     }
 
     /// Fetches the streams that these packets came on. A batch of many messages will send on most others.
@@ -158,10 +152,7 @@ impl Streams {
         }
         let mut frames = Frames::new();
         if packet.first <= received + 1 && received < last {
-            let bytes = self.unpack(packet, received + 1 - packet.first, &mut frames, needs)?;
-            let (count, letter_bytes) = (frames.len() as u32, frames.iter().map(Frame::len).sum());
-            let parcel = Parcel { last, count, letter_bytes, frames: Stored::new(bytes) };
-            self.recent.keep(peer, Way::In, parcel, frames.iter().any(Frame::is_loss));
+            self.unpack(packet, received + 1 - packet.first, &mut frames, needs)?;
             self.stream(peer).position.received = last;
         }
         self.acknowledge(peer, packet.ack);
@@ -171,23 +162,12 @@ impl Streams {
         Some(frames)
     }
 
-    /// The number of the last frame taken in from a peer, if there is such a kernel.
-    pub fn received(&self, peer: KernelId) -> Option<u64> {
-        self.streams.is_kernel(peer).then(|| self.position(peer).received)
-    }
-
-    /// Has the batch end with a packet on every stream that was ever used, to say where it stands.
-    pub fn announce(&mut self) {
-        self.positions().into_iter().for_each(|stream| self.owed(stream.peer).ack = true);
-    }
-
     /// The packets that end a batch.
-    pub fn flush(&mut self, time: Time) -> Result<Vec<Packet>, Fault> {
+    pub fn flush(&mut self) -> Result<Vec<Packet>, Fault> {
         let bytes: u64 =
             self.outgoing.iter().map(|(_, frame)| frame.len() + FRAME_HEAD_BYTES).sum();
         let scratch = &mut Vec::with_capacity((bytes as usize).min(PACKET_BYTES_MAX + 1024));
         self.outgoing.sort_by_key(|(peer, _)| *peer);
-        self.tell_taken(time);
         let (mut creditors, outgoing) =
             (mem::take(&mut self.creditors), mem::take(&mut self.outgoing));
         creditors.sort_unstable();
@@ -291,8 +271,7 @@ impl Streams {
         self.unacknowledged -= ack - mem::replace(&mut position.acked, ack);
         while let Some(parcel) = parcels.pop_front_if(|parcel| parcel.last <= ack) {
             position.unacknowledged_bytes -= parcel.letter_bytes;
-            let parcel = self.parcels.remove(&(peer, parcel.last), parcel);
-            self.recent.keep(peer, Way::Out, parcel, false);
+            self.parcels.remove(&(peer, parcel.last), parcel);
         }
     }
 
@@ -331,36 +310,32 @@ impl Streams {
         Ok(self.packet(to, first, count, Bytes::copy_from_slice(scratch)))
     }
 
-    /// Reads and checks all of a packet's frames, and keeps those after the first so many. Returns the bytes of those.
-    fn unpack<'a>(
+    /// Reads and checks all of a packet's frames, and keeps those after the first so many.
+    fn unpack(
         &self,
-        packet: &'a Packet,
+        packet: &Packet,
         repeated: u64,
         frames: &mut Frames,
         needs: &mut Needs,
-    ) -> Option<&'a [u8]> {
+    ) -> Option<()> {
         let (header, mut rest) = take::<(u8, u64)>(&packet.messages)?;
-        let mut kept = rest;
         for number in 0..u64::from(packet.count) {
             let frame;
             (frame, rest) = take(rest)?;
             self.may_come_from(packet.from, &frame, needs).then_some(())?;
             if number >= repeated {
                 frames.push(frame);
-            } else {
-                kept = rest;
             }
         }
-        (header == (FORMAT, self.slots.epoch) && rest.is_empty()).then_some(kept)
+        (header == (FORMAT, self.slots.epoch) && rest.is_empty()).then_some(())
     }
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
-            Frame::Limits(_) | Frame::Loss(_) | Frame::Roll(_) => return true,
+            Frame::Limits(_) => return true,
             Frame::Backpressure(..) | Frame::Ping | Frame::Ceiling(_) => return true,
-            Frame::Taken(progress) => return progress.taken.len() == self.streams.kernels(),
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
-            Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
+            Frame::Resume(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
             Frame::Message(message) => message,
         };
@@ -396,22 +371,12 @@ impl Part for Streams {
             }
         }
         self.parcels.checkpoint(delta);
-        self.recent.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
         // `parcels` is the list of changes. The id and the slots are those of the mail.
-        let Self {
-            id: _,
-            slots: _,
-            streams,
-            parcels: _,
-            creditors,
-            outgoing,
-            unacknowledged,
-            recent,
-        } = self;
-        recent.list(listing);
+        let Self { id: _, slots: _, streams, parcels: _, creditors, outgoing, unacknowledged } =
+            self;
         for (peer, Stream { position, parcels, owed }) in streams.iter() {
             position.list(listing);
             for parcel in parcels {

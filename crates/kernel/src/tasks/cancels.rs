@@ -209,12 +209,6 @@ impl Cancels {
         stands_still
     }
 
-    pub fn kept_back(&self) -> impl Iterator<Item = (InVat<TaskId>, CallId)> {
-        self.tasks
-            .range(..)
-            .flat_map(|(&task, it)| it.kept_back.iter().map(move |&call| (task, call)))
-    }
-
     pub fn drop_call(&mut self, call: Handle) {
         self.dropped_calls.insert(call, ());
     }
@@ -223,14 +217,6 @@ impl Cancels {
     #[inline(always)]
     pub fn take_dropped(&mut self, call: Option<Handle>) -> bool {
         self.dropped_calls.len() > 0 && call.and_then(|it| self.dropped_calls.remove(&it)).is_some()
-    }
-
-    /// Forgets every vote, and gives those who wait for the result.
-    pub fn call_all_off(&mut self) -> Vec<Asker> {
-        let askers = self.requests.range(..).flat_map(|(_, it)| it.askers.clone()).collect();
-        self.requests.remove_if(|_| true);
-        self.tasks.remove_if(|_| true);
-        askers
     }
 }
 

@@ -386,9 +386,4 @@ pub(crate) struct Past {
     pub may_have_timed_out: bool,
 }
 
-impl Past {
-    pub fn add(&mut self, more: Self) {
-        self.may_have_ended |= more.may_have_ended;
-        self.may_have_timed_out |= more.may_have_timed_out;
-    }
-}
+impl Past {}

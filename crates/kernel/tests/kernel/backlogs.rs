@@ -82,19 +82,6 @@ fn senders_wait_while_another_kernel_has_too_many_of_their_messages_and_then_all
 }
 
 #[test]
-fn a_stop_ends_when_the_kernel_that_told_it_has_lost_those_batches() {
-    let mut cluster = cluster(2);
-    let near = cluster.id_on(0, "puppet", "other");
-    let before = cluster.members[1].log.len();
-    let Flood { tickets, .. } = Flood::begin(&mut cluster);
-    cluster.lose(1, before);
-    cluster.drain();
-    cluster.pass_time(DAY_MS);
-    assert_eq!(count_open(&cluster, &tickets), 0);
-    cluster.tell(&near, &[Sleep(1)]);
-}
-
-#[test]
 fn large_replies_after_a_sleep_wait_too_and_no_message_becomes_a_dead_letter() {
     let mut cluster = cluster(1);
     cluster.tell("store", &[Fill(0, 1, MB)]);
@@ -236,17 +223,6 @@ fn senders_wait_for_a_paused_actor_at_the_end_of_a_chain_and_nobody_else_does() 
     tickets.into_iter().for_each(|ticket| _ = cluster.fate(ticket).bytes());
     assert_eq!(cluster.count(&far), 1);
     cluster.assert_no_incidents();
-}
-
-#[test]
-fn a_ceiling_ends_when_the_kernel_that_told_of_it_has_lost_those_batches() {
-    let mut cluster = cluster(3);
-    let before = cluster.members[1].log.len();
-    let (tickets, _) = relay_to_a_paused_actor(&mut cluster, &[0, 1, 2]);
-    cluster.lose(1, before);
-    cluster.drain();
-    cluster.pass_time(DAY_MS);
-    assert_eq!(count_open(&cluster, &tickets), 0);
 }
 
 /// This is what is left of the known issue K62, so the last assertion is expected to fail.

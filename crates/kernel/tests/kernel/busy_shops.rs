@@ -104,22 +104,6 @@ fn an_actor_does_not_split_on_the_word_of_a_kernel_that_has_since_gone_down() {
 }
 
 #[test]
-fn an_actor_splits_though_the_answers_to_its_probe_were_in_lost_batches() {
-    for (mut cluster, away, _) in shops(&stock()) {
-        cluster.network.cut_off = Some(KernelId(away as u32));
-        trade(&mut cluster, 50);
-        let survives = cluster.batch(1 - away);
-        cluster.time.0 += 60_000;
-        cluster.network.cut_off = None;
-        cluster.drain();
-        cluster.lose(1 - away, survives);
-        cluster.drain();
-        trade(&mut cluster, 50);
-        assert!(is_split(&cluster));
-    }
-}
-
-#[test]
 fn changes_that_wait_for_a_kernel_that_is_down_count_as_their_actors_backlog() {
     const LIMIT: usize = 20;
     for mut cluster in shops_on(3, &stock()) {

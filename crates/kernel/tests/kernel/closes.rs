@@ -181,30 +181,6 @@ fn a_payment_of_several_steps_matters_only_beside_unfinished_work_and_until_the_
 }
 
 #[test]
-fn no_cut_is_a_close_from_a_loss_until_its_incidents_are_closed() {
-    for (is_split, steps) in [false, true].into_iter().flat_map(|it| (0..12).map(move |n| (it, n)))
-    {
-        let (mut cluster, [a, b, c]) = Cluster::of_ledgers(Calm, 0);
-        is_split.then(|| cluster.call(&format!("ledger/{b}"), "split", &()));
-        cluster.drain();
-        let survives = cluster.batch(0);
-        cluster.run_ops(&a, &[leg(1, &b, 30), Op::Apply(-30, false)]);
-        // A branch's credit is lost with its kernel, so the recovery must raise what has been spent of it.
-        cluster.run_ops(&b, &[Op::Apply(-130, false), leg(1, &c, 130)]);
-        cluster.lose(0, survives);
-        (0..3 * steps + 3).for_each(|_| cluster.step());
-        let is_open = |cluster: &mut Cluster, number| {
-            CutEnd::open_trades(&cluster.counted_cut(number).0).next().is_some()
-        };
-        assert!(is_open(&mut cluster, 1), "after {steps} steps");
-        cluster.pass_time(1000);
-        assert!(is_open(&mut cluster, 2));
-        cluster.all_incidents().iter().for_each(|it| _ = cluster.resolve(it, Remedy::Discard));
-        assert!(cluster.can_close());
-    }
-}
-
-#[test]
 fn every_close_of_generated_trades_adds_up_and_the_last_succeeds() {
     let (mut closed, mut unbalanced) = (0, 0);
     for seed in 0..8 {

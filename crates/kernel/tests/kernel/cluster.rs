@@ -12,7 +12,7 @@ use crank_abi::{VatId, VatRule, Vats};
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, Command, Event, FIRST_RULES, Finished, Hash, Input, Kernel,
     KernelId, Key, Notice, Optimize, Outputs, Packet, Problem, Query, RULES, Request, RequestId,
-    Sandbox, Search, Settings, StreamPosition, Time,
+    Sandbox, Settings, StreamPosition, Time,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -67,8 +67,6 @@ pub struct Member {
     pub log: Vec<(Batch, Outputs)>,
     /// The last batch before those, if it was converted from an earlier format.
     pub seam: u64,
-    /// Whether a search finds none of those.
-    pub lacks_history: bool,
     inbox: Vec<(Ticket, Input)>,
     /// For each peer, its last ack, and for how many batches it has owed another.
     silence: BTreeMap<KernelId, (u64, u64)>,
@@ -95,23 +93,6 @@ pub struct Cluster {
 }
 
 impl Member {
-    /// Answers a question to its history.
-    fn search(&self, question: Packet) -> Packet {
-        let mut search = Search::asked_by(&question).unwrap();
-        search.read(None, self.log.iter().filter(|_| !self.lacks_history).map(|it| it.0.clone()));
-        let (era, batch) = (self.kernel.pressure().era, self.kernel.batch());
-        Packet {
-            from: question.to,
-            to: question.from,
-            era,
-            batch,
-            cut: self.kernel.pressure().cut,
-            ack: 0,
-            ..question
-        }
-        .with_finding(search.finding())
-    }
-
     /// Fails if the kernel holds anything that its records do not. A large or old one is checked less often.
     fn check_restore(&mut self, id: KernelId, settings: &Settings) {
         if self.unchecked > 0 {
@@ -149,7 +130,6 @@ impl Cluster {
             kernel: Kernel::new(KernelId(id), settings.clone(), SANDBOX.clone()),
             log: Vec::new(),
             seam: 0,
-            lacks_history: false,
             inbox: Vec::new(),
             silence: BTreeMap::new(),
             unchecked: 0,
@@ -345,36 +325,11 @@ impl Cluster {
         self.drain();
     }
 
-    /// Takes a kernel back to an earlier batch, as when the disks that held the rest are lost.
-    pub fn forget_after(&mut self, index: usize, batch: usize) {
-        let (id, kernels) = (KernelId(index as u32), self.members.len() as u32);
-        let member = &mut self.members[index];
-        member.log.truncate(batch);
-        member.inbox.clear();
-        member.kernel = Kernel::new(id, Settings::new(kernels), SANDBOX.clone());
-        member.log.iter().for_each(|(batch, _)| drop(member.kernel.run(batch).unwrap()));
-        self.attempts
-            .retain(|(kernel, attempt), _| *kernel != id || attempt.batch.0 <= batch as u64);
-        // An attempt that only lost batches decided is decided again, with nobody waiting.
-        for (batch, outputs) in &member.log {
-            for position in 0..batch.inputs.len() as u32 {
-                let attempt = (id, Attempt { batch: outputs.batch, position });
-                self.attempts.entry(attempt).or_insert(Ticket(self.fates.len()));
-            }
-        }
-        self.fates.push(Fate::Unheard);
-        self.finished.retain(|request, end| request.kernel != id || end.batch.0 <= batch as u64);
-    }
-
     fn is_idle(&self) -> bool {
         let is_idle = |member: &Member| {
             let pressure = member.kernel.pressure();
             let due = pressure.next_due.is_some_and(|due| due <= self.time);
-            member.inbox.is_empty()
-                && !pressure.runnable
-                && !due
-                && !pressure.reconciling
-                && pressure.unacknowledged == 0
+            member.inbox.is_empty() && !pressure.runnable && !due && pressure.unacknowledged == 0
         };
         self.network.is_empty() && self.members.iter().all(is_idle)
     }
@@ -400,8 +355,7 @@ impl Cluster {
             inputs.push(input);
         }
         let mut packets = self.network.collect(id, self.steps, self.weather, &mut self.random);
-        let searches = Vec::from_iter(packets.extract_if(.., |it| it.is_search() && it.probe));
-        let asked_again = packets.iter().filter(|packet| packet.resend && !packet.is_tally());
+        let asked_again = packets.iter().filter(|packet| packet.resend);
         let mut resends: BTreeMap<_, _> =
             asked_again.map(|packet| (packet.from, packet.ack)).collect();
         inputs.extend(packets.into_iter().map(Input::Packet));
@@ -418,7 +372,6 @@ impl Cluster {
 
         outputs.notices.into_iter().for_each(|notice| self.hear(id, notice));
         outputs.packets.into_iter().for_each(|packet| self.transmit(packet));
-        searches.into_iter().for_each(|it| self.transmit(self.members[index].search(it)));
         resends.extend(self.overdue(index));
         for (to, after) in resends {
             let Answer::Resend(packets) = self.query(index, &Query::Resend { to, after }) else {
@@ -494,5 +447,24 @@ impl Cluster {
             self.waiting.entry(request).or_default().push(ticket);
         }
         self.fates[ticket.0] = fate;
+    }
+}
+
+/// # Incidents
+impl Cluster {
+    pub fn all_incidents(&self) -> Vec<crank_kernel::Incident> {
+        (0..self.members.len()).flat_map(|kernel| self.incidents(kernel)).collect()
+    }
+
+    /// Consents to each call that is withheld once all has come to rest.
+    pub fn send_withheld(&mut self) {
+        self.drain();
+        for incident in self.all_incidents() {
+            if incident.failure.message.contains("that was not sent") {
+                self.resolve_accepting_repeat(&incident, crank_kernel::Remedy::Retry);
+            } else if incident.failure.message.starts_with("this kernel withholds") {
+                self.resolve(&incident, crank_kernel::Remedy::Discard);
+            }
+        }
     }
 }

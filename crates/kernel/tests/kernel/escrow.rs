@@ -282,13 +282,12 @@ fn a_wide_actors_branches_need_no_home_for_any_asset_that_was_plentiful_when_it_
 
 #[test]
 fn answers_are_exact_whatever_comes_between_a_split_and_the_first_use_of_a_symbol() {
-    for (seed, event) in (0..).zip(["sale", "merge", "resplit", "home lost", "branch lost"]) {
+    for (seed, event) in (0..).zip(["sale", "merge", "resplit"]) {
         let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
         let (firm, contract) = wide_firm(&mut cluster);
         let mut expected: Value = cluster.combined(&firm, "balance");
         cluster.call(&firm, "split", &()).bytes();
         cluster.pass_time(25);
-        let survives = [0, 1].map(|kernel| cluster.batch(kernel));
         (0..2).for_each(|_| cluster.pass_time(25));
         match event {
             "sale" => {}
@@ -296,8 +295,7 @@ fn answers_are_exact_whatever_comes_between_a_split_and_the_first_use_of_a_symbo
             "resplit" => ["merge", "split"].into_iter().for_each(|method| {
                 cluster.call(&firm, method, &()).bytes();
             }),
-            "home lost" => cluster.lose(0, survives[0]),
-            _ => cluster.lose(1, survives[1]),
+            _ => unreachable!(),
         }
         cluster.drain();
         // The second sale has the symbol recalled.

@@ -6,51 +6,8 @@ use serde_json::json;
 
 use crate::cluster::{actor, encode};
 use crate::garbled_books::map_of;
-use crate::lost_books::assert_free;
+use crate::shops::assert_free;
 use crate::shops::{SHOP, order, run, seats, shops};
-
-/// The end of a recovery wakes all that wait, the oldest first. So a handler that merges can destroy before a change is tried again.
-#[test]
-fn a_change_that_waits_at_the_home_through_a_destroy_is_not_asked_of_a_successor() {
-    for (step, change) in [("apply", -90), ("apply", 30), ("hold", -90)] {
-        for (mut cluster, away, till) in shops(&[("seats".into(), 100)]) {
-            run(&mut cluster, "split");
-            let near = format!("shop/{}", branch_id("a", 1 - away as u32));
-            let plan = (order("seats", change, 60_000), ["pause", step, "end"]);
-            let sale = cluster.start(&till, "regret", &plan);
-            cluster.drain();
-            let survives = cluster.batch(away);
-            cluster
-                .call(&till, "visit_home", &cluster.id_on(1 - away, "shop", "never-opened"))
-                .failure();
-            cluster.drain();
-            cluster.network.cut_off = Some(KernelId(away as u32));
-            let close = cluster.start(SHOP, "merge_and_close", &());
-            (0..30).for_each(|_| cluster.step());
-            // A loss turns the merge into a recovery, which cannot end without this branch.
-            cluster.pull(&near, Command::Pause);
-            cluster.lose(away, survives);
-            cluster.network.cut_off = None;
-            cluster.drain();
-            cluster.pass_time(60_000);
-            for fate in [sale, close].map(|it| cluster.fate(it)) {
-                assert!(fate.is_open(), "{fate:?}");
-            }
-
-            cluster.pull(&near, Command::Resume);
-            cluster.wait(close).bytes();
-            // The branch goes on without the home, so the refusal cannot be the answer to a second ask.
-            cluster.pause_home_alone(SHOP);
-            cluster.drain();
-            assert_eq!(cluster.fate(sale).failure().message, "the actor was destroyed");
-            cluster.pull(SHOP, Command::Resume);
-            cluster.call(SHOP, "open", &[("seats", 1000)]).bytes();
-            run(&mut cluster, "split");
-            assert_eq!(seats(&cluster), 1000);
-            assert_free(&mut cluster, 1000);
-        }
-    }
-}
 
 /// A branch's result may have 2 MiB. It never comes near that, since it leaves all beyond 1 MiB of names to the home.
 #[test]

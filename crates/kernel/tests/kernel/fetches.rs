@@ -73,72 +73,6 @@ fn keys(cluster: &mut Cluster, count: usize) -> BTreeSet<FetchKey> {
 }
 
 #[test]
-fn what_was_saved_before_a_kernel_went_back_calls_out_under_the_same_keys_again() {
-    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
-    let other = |name: &str| Step::Send(name.into(), vec![post(), post()]);
-    let call = Step::Call("c".into(), vec![other("b"), post()]);
-    let script = [Step::Sleep(1000), post(), other("b"), other("b"), call, post()];
-    cluster.begin("a", &script);
-    cluster.drain();
-    let saved = cluster.batch(0);
-    cluster.pass_time(1000);
-    let first = keys(&mut cluster, 9);
-    cluster.drain();
-
-    cluster.forget_after(0, saved);
-    cluster.tell("d", &[Step::Add(1)]);
-    assert_eq!(keys(&mut cluster, 9), first);
-    cluster.begin("a", &script[1..]);
-    assert!(keys(&mut cluster, 9).is_disjoint(&first));
-}
-
-#[test]
-fn a_retry_that_is_given_again_after_a_kernel_went_back_calls_out_under_the_same_key() {
-    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
-    let script = vec![Step::Add(i64::MAX), Step::Add(-i64::MAX), post()];
-    cluster.tell("a", &[Step::Add(1), Step::Send("a".into(), script)]);
-    cluster.drain();
-    cluster.tell("a", &[Step::Add(-1)]);
-    let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
-    let [first, again] = [1, 2].map(|others| {
-        cluster.forget_after(0, saved);
-        (0..others).for_each(|_| drop(cluster.tell("d", &[Step::Add(1)])));
-        cluster.resolve_accepting_repeat(&letter, crank_kernel::Remedy::Retry);
-        keys(&mut cluster, 1)
-    });
-    assert_eq!(first, again);
-}
-
-#[test]
-fn a_retry_that_failed_at_once_does_not_change_the_key_of_the_next_and_one_that_called_out_does() {
-    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
-    let pay = Step::Post("http://outside/".into(), vec![]);
-    let add = |amount| Step::Undoable(amount, vec![]);
-    let script = vec![add(i64::MAX), add(-i64::MAX), pay, Step::Refuse];
-    cluster.tell("a", &[Step::Add(1), Step::Send("a".into(), script)]);
-    cluster.drain();
-    let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
-    let retry = |cluster: &mut Cluster| {
-        assert_eq!(
-            cluster.resolve_accepting_repeat(&letter, crank_kernel::Remedy::Retry),
-            crate::fate::Fate::Done
-        );
-        cluster.drain();
-    };
-    let [first, again] = [0, 2].map(|too_early| {
-        cluster.forget_after(0, saved);
-        (0..too_early).for_each(|_| retry(&mut cluster));
-        cluster.tell("a", &[Step::Add(-1)]);
-        retry(&mut cluster);
-        keys(&mut cluster, 1)
-    });
-    assert_eq!(first, again);
-    cluster.drain();
-    retry(&mut cluster);
-    assert_ne!(keys(&mut cluster, 1), first);
-}
-
-#[test]
 fn the_undo_of_an_idle_write_does_not_cover_a_call_out() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     let undo = || Step::Undoable(0, vec![]);
@@ -152,23 +86,6 @@ fn the_undo_of_an_idle_write_does_not_cover_a_call_out() {
         });
     let [at_once, later, followed, followed_later] = ends;
     let _ = (at_once.stall(), later.stall(), followed.stall(), followed_later.stall());
-}
-
-#[test]
-fn a_lost_request_calls_out_under_the_same_key_again_if_its_own_key_cannot_be_used_anew() {
-    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
-    let uuid = (u128::from(cluster.time.0) << 80 | 0x7000_8000 << 48).to_be_bytes();
-    for (key, is_same) in [(Key::Uuid(uuid), true), (Key::Text("order".into()), false)] {
-        let request = Request { key, ..cluster.request("puppet/a", "perform", encode(&[post()])) };
-        let saved = cluster.batch(0);
-        let [first, again] = [(); 2].map(|()| {
-            cluster.forget_after(0, saved);
-            cluster.submit(request.clone());
-            keys(&mut cluster, 1)
-        });
-        assert_eq!(first == again, is_same);
-        cluster.drain();
-    }
 }
 
 #[test]
@@ -237,54 +154,6 @@ fn a_call_may_be_a_repeat_if_its_key_was_made_between_the_cut_and_the_restore() 
     let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
     let request = cluster.request("puppet/a", "perform", encode(&[post()]));
     cluster.submit(Request { key, ..request });
-    cluster.send_withheld();
-    cluster.run_until(|cluster| !open(cluster).is_empty());
-    assert!(open(&cluster)[0].may_be_repeat);
-}
-
-#[test]
-fn a_call_may_be_a_repeat_if_its_own_kernel_and_its_callers_have_both_lost_batches() {
-    let (mut cluster, [a, b, _]) = stage(Weather::Calm, 0);
-    cluster.begin(&b, &[Step::Sleep(1000), Step::Sleep(1000), Step::Call(a, vec![post()])]);
-    cluster.drain();
-    let survive = [0, 1].map(|kernel| cluster.batch(kernel));
-    (0..2).for_each(|_| cluster.pass_time(1000));
-    keys(&mut cluster, 1);
-    (0..2).for_each(|kernel| cluster.lose(kernel, survive[kernel]));
-    cluster.drain();
-    cluster.pass_time(1000);
-    cluster.send_withheld();
-    cluster.run_until(|cluster| !open(cluster).is_empty());
-    assert!(open(&cluster)[0].may_be_repeat);
-}
-
-#[test]
-fn a_call_may_be_a_repeat_if_lost_batches_may_have_retried_its_letter() {
-    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
-    let script = vec![Step::Add(i64::MAX), Step::Add(-i64::MAX), post()];
-    cluster.tell("a", &[Step::Add(1), Step::Send("a".into(), script)]);
-    cluster.drain();
-    cluster.tell("a", &[Step::Add(-1)]);
-    let ([letter], saved) = (cluster.incidents(0).try_into().unwrap(), cluster.batch(0));
-    for is_repeat in [false, true] {
-        cluster.resolve_accepting_repeat(&letter, crank_kernel::Remedy::Retry);
-        cluster.run_until(|cluster| !open(cluster).is_empty());
-        assert_eq!(open(&cluster)[0].may_be_repeat, is_repeat);
-        cluster.lose(0, saved);
-        cluster.drain();
-    }
-}
-
-#[test]
-fn a_call_may_be_a_repeat_if_lost_batches_may_have_gone_on_with_its_request() {
-    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
-    cluster.begin("a", &[Step::Sleep(1000), post()]);
-    cluster.drain();
-    let saved = cluster.batch(0);
-    cluster.pass_time(1000);
-    keys(&mut cluster, 1);
-    cluster.forget_after(0, saved);
-    cluster.command(&Command::Reopen { era: crank_kernel::Era(1) }).unwrap();
     cluster.send_withheld();
     cluster.run_until(|cluster| !open(cluster).is_empty());
     assert!(open(&cluster)[0].may_be_repeat);

@@ -125,25 +125,6 @@ fn a_firm_stays_split_and_its_branches_use_their_rights() {
     }
 }
 
-/// The peers' evidence of what the lost batches did includes frames from before the seam.
-#[test]
-fn a_kernel_that_loses_all_batches_since_the_seam_can_be_vouched_for() {
-    let (recording, rebuilt) = (Recording::read("tidewater"), tidewater());
-    let moment = recording.end();
-    for loser in 0..KERNELS {
-        let mut cluster = moment.convert(&rebuilt).unwrap();
-        let books = cluster.books("large");
-        cluster.call("firm/large", "merge", &()).bytes();
-        cluster.drain();
-        cluster.members[loser].kernel = moment.convert_kernel(loser, &rebuilt).unwrap().kernel;
-        cluster.members[loser].log.clear();
-        cluster.submit_to(loser, Input::Command(Command::Reopen { era: Era(1) }));
-        cluster.drain();
-        assert_eq!(cluster.books("large"), books);
-        assert!(!cluster.has_branches("firm/large", "balance"));
-    }
-}
-
 fn order(shop: &str, change: i64) -> Value {
     json!({"shop": shop, "changes": [["stock", change]], "pause_ms": 0, "commits": true, "other": ""})
 }

@@ -104,60 +104,6 @@ fn a_kernel_that_was_cut_off_ends_as_the_last_command_left_the_home() {
 }
 
 #[test]
-fn a_branch_whose_kernel_has_lost_the_pause_is_paused_again() {
-    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
-    let (firm, _) = open(&mut cluster);
-    split(&mut cluster, &firm);
-    let survives = cluster.batch(1);
-    let vat = Vat { id: cluster.vat(&actor(&firm)), name: firm };
-    assert_eq!(cluster.direct(0, Command::Pause(vat)), Fate::Done);
-    cluster.drain();
-    cluster.lose(1, survives);
-    cluster.drain();
-    assert_eq!(paused(&cluster), [2, 1, 1]);
-}
-
-#[test]
-fn no_branch_stays_paused_after_a_loss_unless_its_home_is() {
-    // Either a branch's kernel loses the resume, or the home's loses the pause.
-    for loser in [1, 0] {
-        let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
-        let (firm, buys) = open(&mut cluster);
-        split(&mut cluster, &firm);
-        let mut survives = cluster.batch(loser);
-        cluster.pull(&firm, Command::Pause);
-        cluster.drain();
-        if loser == 1 {
-            survives = cluster.batch(loser);
-            cluster.pull(&firm, Command::Resume);
-            cluster.drain();
-        }
-        cluster.lose(loser, survives);
-        cluster.drain();
-        assert_eq!(paused(&cluster), [0; 3]);
-        assert_eq!(cluster.trade(&buys[1], 1, 1), "settled");
-    }
-}
-
-#[test]
-fn a_branch_whose_kernel_has_lost_the_pause_spends_nothing_before_it_hears_again() {
-    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
-    let (firm, buys) = open(&mut cluster);
-    split(&mut cluster, &firm);
-    let survives = cluster.batch(1);
-    cluster.pull(&firm, Command::Pause);
-    cluster.drain();
-    cluster.lose(1, survives);
-    cluster.step();
-    for _ in 0..20 {
-        cluster.offer(&buys[1], 1, 1);
-        cluster.step();
-    }
-    cluster.drain();
-    assert_eq!(cluster.combined::<serde_json::Value>(&buys[1], "summary")["settled_count"], 0);
-}
-
-#[test]
 fn no_kernel_admits_a_trade_with_a_paused_firm_whether_that_would_go_first_or_second() {
     let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
     let (firm, buys) = open(&mut cluster);

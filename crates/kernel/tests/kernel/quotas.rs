@@ -167,7 +167,6 @@ fn calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some
     let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
     let [buyer, seller] = [0, 1].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
     let contract = cluster.open_contract(0, &buyer, &seller);
-    let before = cluster.members[1].log.len();
     // The requests come in on kernel 1, and their letters pile up on kernel 0.
     let admitted = (0..100).position(|it| {
         let sender = cluster.id_on(0, "puppet", &format!("s{it}-"));
@@ -181,8 +180,6 @@ fn calls_that_leave_too_many_dead_letters_are_refused_on_every_kernel_until_some
     assert_eq!(cluster.trade(&contract, 1, 1), "settled");
     perform_as(&mut cluster, "another", &far, &[Sleep(1)]).bytes();
 
-    cluster.lose(1, before);
-    cluster.drain();
     assert!(cluster.perform(&far, &[Sleep(1)]).is_overloaded());
 
     for letter in &letters[..8] {

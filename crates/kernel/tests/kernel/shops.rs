@@ -5,7 +5,6 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode};
 use crate::fate::Fate;
-use crate::lost_books::assert_free;
 use crate::network::Weather::Calm;
 use crate::typescript::typescript;
 
@@ -244,4 +243,13 @@ fn an_actor_that_is_paused_at_any_moment_of_a_merge_can_be_read() {
             cluster.pass_time(60_000);
         }
     }
+}
+
+/// Requires that exactly so many seats can be taken.
+#[track_caller]
+pub fn assert_free(cluster: &mut Cluster, count: i64) {
+    let stock: Value = cluster.combined(SHOP, "stock");
+    assert_eq!((&stock["amounts"]["seats"], &stock["holds"]), (&json!(count), &json!(0)));
+    cluster.call(SHOP, "change", &order("seats", -count - 1, 0)).failure();
+    cluster.call(SHOP, "change", &order("seats", -count, 0)).bytes();
 }

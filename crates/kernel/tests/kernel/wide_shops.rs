@@ -150,29 +150,6 @@ fn what_a_split_actor_was_asked_for_in_vain_costs_its_view_nothing_before_the_me
 }
 
 #[test]
-fn an_actor_whose_branches_have_handed_over_many_assets_can_be_read_during_a_recovery() {
-    for mut cluster in shops_on(2, &[]) {
-        let till = format!("till/{}", cluster.id_on(1, "till", "t"));
-        for half in [0..600, 600..1200] {
-            for (step, door, change) in [("split", &*till, 1), ("merge", SHOP, -1)] {
-                run(&mut cluster, step);
-                for chunk in Vec::from_iter(half.clone()).chunks(50) {
-                    let mut order = order("", 0, 0);
-                    order["changes"] =
-                        chunk.iter().map(|it| json!([format!("{it:_<1000}"), change])).collect();
-                    cluster.call(door, "change", &order).bytes();
-                    cluster.time.0 += 1_000;
-                }
-            }
-        }
-        cluster.pull(SHOP, Command::Pause);
-        cluster.lose_a_harmless_batch(0);
-        assert_eq!(cluster.combined::<usize>(SHOP, "kinds"), 0);
-        assert!((900_000..=VALUE_BYTES_MAX).contains(&cost_of_branch(&cluster, 1).0));
-    }
-}
-
-#[test]
 fn an_actor_can_be_read_after_an_upgrade_to_typescript_whatever_its_branches_own() {
     let [(mut cluster, _, till), _] = shops(&[]);
     run(&mut cluster, "split");
@@ -205,7 +182,6 @@ fn odd_names_are_read_and_merged_whether_they_are_owned_or_not() {
             run(&mut cluster, "merge");
             assert_eq!(cluster.combined::<Value>(SHOP, "stock")["amounts"], split["amounts"]);
         }
-        cluster.lose_a_harmless_batch(0);
         let stock: Value = cluster.combined(SHOP, "stock");
         assert_eq!(stock["amounts"], json!(BTreeMap::from(names.map(|name| (name, 5)))));
         for name in names {

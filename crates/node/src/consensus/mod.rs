@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era};
+use crank_kernel::BatchIndex;
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 use serde::{Deserialize, Serialize};
@@ -182,11 +182,6 @@ impl Consensus {
 
     pub fn is_plausible(&self, message: &RaftMessage) -> bool {
         message.is_plausible(self.term(), self.last().index)
-    }
-
-    /// Whether a message shows that batches which were committed here have been given up.
-    pub fn is_disowned_by(&self, message: &RaftMessage, checked_era: Era) -> bool {
-        message.disowns(self.last_committed(), checked_era)
     }
 
     /// Whether the log starts after a batch, counting a skip that is yet to be written.

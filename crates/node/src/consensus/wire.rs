@@ -3,14 +3,13 @@
 //! raft-rs speaks protobuf, but its parser must never see bytes from the network, and its one struct
 //! with sixteen fields can say many things that make it panic. These variants say only what we use.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
-use crank_kernel::{Batch, BatchIndex, Era};
+use crank_kernel::{Batch, BatchIndex};
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use crate::id::{BOUND, era_of};
+use crate::id::BOUND;
 use crate::{Entry, Members, NodeId, Position};
 
 /// About what an entry costs to send beyond its batch, so that empty ones count towards size limits.
@@ -167,29 +166,6 @@ impl RaftMessage {
     /// Whether only a leader says this.
     pub fn is_from_leader(&self) -> bool {
         matches!(self.verb, Verb::Append { .. } | Verb::SkipTo(_) | Verb::Heartbeat { .. })
-    }
-
-    /// Whether it comes from a later era, whose log does not or may not hold an entry that is committed.
-    /// The entry is known to be in the log of `checked_era`.
-    pub fn disowns(&self, committed: Position, checked_era: Era) -> bool {
-        let conflicts = |at: &Position| match at.index.cmp(&committed.index) {
-            Ordering::Less => at.term > committed.term,
-            Ordering::Equal => at.term != committed.term,
-            Ordering::Greater => false,
-        };
-        let is_later = |term| era_of(term) > era_of(committed.term);
-        committed.index.0 > 0
-            && is_later(self.term)
-            && match &self.verb {
-                Verb::Append { after, entries, .. } => {
-                    conflicts(after) || entries.iter().any(|entry| conflicts(&entry.position))
-                }
-                // The entries that would tell have been cut.
-                Verb::SkipTo(base) => {
-                    conflicts(base) || (is_later(base.term) && era_of(base.term) > checked_era)
-                }
-                _ => false,
-            }
     }
 
     /// Whether a correct peer could have said this to a replica in `term` whose log ends at `last`.

@@ -1,11 +1,8 @@
 //! What rejoining asks of a replica.
 
-use std::sync::Arc;
-
-use super::Tip;
 #[cfg(doc)]
 use super::{Disk, Rejoin};
-use crate::{Members, NodeId};
+use crate::NodeId;
 
 /// What the replica must do next.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -19,13 +16,6 @@ pub enum Directive {
         /// No lower than the replica's own term.
         term: u64,
     },
-    /// Only after [`Rejoin::vouch`]: no log is left, and these begin the group again.
-    Found(Arc<Members>),
-    /// Only after [`Rejoin::vouch`]: drop the log and go on from this position, as a follower in its
-    /// term that has already voted. Some member holds a checkpoint of that batch.
-    Resume(Tip),
-    /// Only after [`Rejoin::vouch`]: move to this term, and add a batch that names these members to the log.
-    Reseat(u64, Members),
     /// Note on the disk that it is [`Disk::Whole`], behind every write asked for so far, and call
     /// [`Rejoin::marked`] once that is synced. A later such directive takes this one's place.
     MarkWhole,

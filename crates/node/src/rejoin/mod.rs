@@ -11,7 +11,7 @@
 //! 3. Until its log reaches the floor it stores entries as usual, but helps elect no log that is
 //!    behind the floor, its own included. After that it is an ordinary Raft replica, and silent.
 //!
-//! `verdict.rs` says which answers are enough, and `vouch.rs` which are once an operator has accepted a loss.
+//! `verdict.rs` says which answers are enough.
 //! `roster.rs` makes sure that a promise of an earlier
 //! boot, still in flight or in a leader's tally, is not counted after the witnesses have spoken.
 //! `docs/internals/rejoin.md` has the argument, the cost and the limits, and `model/` checks
@@ -36,15 +36,14 @@ mod standing;
 #[cfg(test)]
 mod tests;
 mod verdict;
-mod vouch;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crank_kernel::{BatchIndex, Era};
 use serde::{Deserialize, Serialize};
 
-use crate::{Members, NodeId, Position, Wanted};
+use crate::{Members, NodeId, Position};
 pub use directive::Directive;
 use inquiry::Inquiry;
 use roster::Roster;
@@ -53,20 +52,14 @@ pub use standing::{REMEDY, Standing};
 use verdict::Verdict;
 pub(crate) use verdict::name_nodes;
 pub use verdict::{Disk, Log, Loss, Testimony, Tip};
-use vouch::{Trust, Vouch};
-pub(crate) use vouch::{are_gone, is_source};
 
 /// How many ticks peers get to answer before a replica settles for fewer than all of them. One
 /// that is merely the slowest would otherwise be suspected, and have to be introduced again.
 const PATIENCE_TICKS: u8 = 2;
 
-/// How many ticks peers get to answer after an operator has vouched. It is generous, because a peer
-/// that is overlooked then may hold the only copy of something.
-const VOUCHED_PATIENCE_TICKS: u8 = 20;
-
 /// One replica's side of the protocol, from one start to the next.
 ///
-/// Invariant: `floor` is set once, and afterwards only falls, unless an operator vouches.
+/// Invariant: `floor` is set once, and afterwards only falls.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Rejoin {
     roster: Roster,
@@ -88,9 +81,6 @@ pub struct Rejoin {
     /// Why the last full round of answers left it shut, if it did.
     loss: Option<Loss>,
     patience_ticks: u8,
-    /// What it tells its peers of an operator's word, and that word until it has acted on it.
-    vouched: Option<Era>,
-    vouch: Option<Vouch>,
     /// Bounded by the caller, who empties it after every call.
     directives: VecDeque<Directive>,
 }
@@ -122,8 +112,6 @@ impl Rejoin {
             inquiry: Inquiry::default(),
             loss: None,
             patience_ticks: PATIENCE_TICKS,
-            vouched: None,
-            vouch: None,
             directives: VecDeque::new(),
         }
     }
@@ -191,36 +179,10 @@ impl Rejoin {
     pub fn tick(&mut self, log: &Log) {
         self.turn_to_members(log);
         self.patience_ticks = self.patience_ticks.saturating_sub(1);
-        self.vouch.iter_mut().for_each(Vouch::tick);
         self.judge(log);
         if !self.has_reached_floor() {
             self.roster.ask_all();
         }
-    }
-
-    /// The operator's word that the replicas that can be reached hold all that is worth keeping.
-    /// After a last round of questions this one joins, with the furthest of their logs as its floor,
-    /// or resumes from the furthest of their checkpoints if that is further.
-    /// It does so in a term of `era` or later, and only if a majority of the voters are vouched for.
-    /// It does not go on without the `sources`, which the operator has not given up.
-    pub fn vouch(
-        &mut self,
-        era: Era,
-        wanted: &Wanted,
-        removed: &BTreeSet<NodeId>,
-        sources: BTreeSet<NodeId>,
-    ) {
-        self.vouched = Some(era);
-        if !self.has_reached_floor() {
-            self.vouch = Some(Vouch::new(wanted.clone(), removed.clone(), sources));
-            // Answers from peers that have gone since would set a floor that nobody can reach.
-            self.ask_afresh();
-        }
-    }
-
-    /// The group has a leader, so whatever an operator has said of it is over.
-    pub fn led(&mut self) {
-        (self.vouched, self.vouch) = (None, None);
     }
 
     /// The mark that [`Directive::MarkWhole`] asked for is synced. Only now do peers hear of it.
@@ -242,9 +204,7 @@ impl Rejoin {
     pub fn poll_hello(&mut self, log: &Log) -> Option<(NodeId, Hello)> {
         assert!(self.directives.is_empty(), "directives come first, as they change the testimony");
         let (to, greeting) = self.roster.poll_greeting()?;
-        let summons = log.members.contains(to)
-            || self.latest.contains(to)
-            || self.vouch.iter().flat_map(Vouch::holders).any(|holder| holder == to);
+        let summons = log.members.contains(to) || self.latest.contains(to);
         Some((to, Hello { greeting, testimony: self.testimony(log), summons }))
     }
 
@@ -321,8 +281,7 @@ impl Rejoin {
 
     fn turn_to_members(&mut self, log: &Log) {
         let hints = if self.has_reached_floor() { &[] } else { &self.hints[..] };
-        let for_vouch = self.vouch.iter().flat_map(|it| it.holders().chain(it.sources()));
-        let hints = hints.iter().copied().chain(for_vouch);
+        let hints = hints.iter().copied();
         self.roster.turn_to(log.members.all().chain(self.latest.all()).chain(hints));
     }
 
@@ -332,14 +291,12 @@ impl Rejoin {
             log: Log { committed, ..log.clone() },
             disk: self.disk,
             floor: self.floor.clone(),
-            vouched: self.vouched,
         }
     }
 
     /// Voids every answer so far, and any that is on its way.
     fn ask_afresh(&mut self) {
-        self.patience_ticks =
-            if self.vouch.is_some() { VOUCHED_PATIENCE_TICKS } else { PATIENCE_TICKS };
+        self.patience_ticks = PATIENCE_TICKS;
         let renewed = self.roster.renew_all();
         self.forget(renewed);
     }
@@ -365,26 +322,14 @@ impl Rejoin {
 
         self.latest = verdict::furthest_tip(&heard, Testimony::reach).members;
         self.turn_to_members(log);
-        // It judges as a new start would, or its own floor could never fall. But a vouch's floor must stand.
-        heard.last_mut().expect("it hears itself").1.floor.take_if(|_| self.vouched.is_none());
+        // It judges as a new start would, or its own floor could never fall.
+        heard.last_mut().expect("it hears itself").1.floor = None;
 
-        // A learner that is no longer wanted may still hold the last copy of something.
-        let sources = self.vouch.iter().flat_map(|it| it.holders().chain(self.latest.learners()));
-        let awaited: Vec<_> = sources.chain(self.hints.iter().copied()).collect();
-        let is_patient = !self.unheard(&awaited).is_empty() && self.patience_ticks > 0;
-        let verdict = match self.vouch.as_mut().map(|vouch| vouch.weigh(&heard)) {
+        let is_patient = !self.unheard(&self.hints).is_empty() && self.patience_ticks > 0;
+        let verdict = match self.latest.is_known() {
             _ if is_patient => Verdict::Wait,
-            Some(Trust::Given(verdict)) => self.reopen(verdict),
-            Some(Trust::Reseat(term, members)) => {
-                return self.directives.push_back(Directive::Reseat(term, members));
-            }
-            trust => {
-                self.vouch.take_if(|it| it.is_overdue() && !matches!(trust, Some(Trust::Loading)));
-                match self.latest.is_known() {
-                    true => verdict::on_evidence(&heard),
-                    false => verdict::on_silence(&heard, &self.hints),
-                }
-            }
+            true => verdict::on_evidence(&heard),
+            false => verdict::on_silence(&heard, &self.hints),
         };
         self.loss = None;
         match verdict {
@@ -402,26 +347,10 @@ impl Rejoin {
             Verdict::Join { .. } if is_first && self.inquiry.demand() => {}
             Verdict::Join { term, .. } if self.inquiry.outdates(term) => {}
             Verdict::Join { term, floor } => self.join(term, floor),
-            Verdict::Resume { term, start } => {
-                self.join(term, start.clone());
-                self.directives.push_back(Directive::Resume(start));
-            }
         }
         if self.may_campaign(log.last) {
             self.finish();
         }
-    }
-
-    /// The operator's word holds for those who can be reached now, not after some later cut.
-    fn reopen(&mut self, verdict: Verdict) -> Verdict {
-        // It joins anew, so that it too moves to the new era.
-        (self.vouch, self.floor, self.committed, self.inquiry) = Default::default();
-        if let Verdict::Join { floor, .. } = &verdict
-            && floor.last == Position::default()
-        {
-            self.directives.push_back(Directive::Found(Arc::clone(&floor.members)));
-        }
-        verdict
     }
 
     fn join(&mut self, term: u64, floor: Tip) {
@@ -437,7 +366,7 @@ impl Rejoin {
     fn finish(&mut self) {
         self.floor = Some(Tip::default());
         (self.committed, self.sought, self.latest) = Default::default();
-        (self.loss, self.vouch) = (None, None);
+        self.loss = None;
         self.roster.drop_testimonies();
         // Even a disk that bears the mark is marked again, to learn when its entries are synced.
         self.mark_whole();

@@ -21,7 +21,7 @@ pub enum Standing {
     },
     /// Its disk is blank, and so far so is every other. Either the members have yet to find it, or all is lost.
     Unclaimed,
-    /// Too much is lost. Only [a vouch](super::Rejoin::vouch) helps.
+    /// Too much is lost. Only `crank recover` helps.
     Shut(Loss),
     /// It takes part, but its log may lack entries that it once acknowledged.
     Behind {

@@ -70,18 +70,6 @@ impl Group {
         count
     }
 
-    fn vouch(&mut self, places: std::ops::Range<usize>) {
-        for member in &mut self.members[places] {
-            let members = member.log.members.voters.clone();
-            member.rejoin.vouch(
-                Era(1),
-                &Wanted { members, ..Wanted::default() },
-                &[].into(),
-                [].into(),
-            );
-        }
-    }
-
     fn standing(&self, place: usize) -> String {
         self.members[place].rejoin.standing().to_string()
     }
@@ -155,60 +143,6 @@ fn three_of_four_are_enough_once_the_fourth_has_had_its_chance() {
 }
 
 #[test]
-fn an_operator_vouches_when_a_witness_is_gone_for_good() {
-    let mut group = Group::running(&[9, 7, 5]);
-    group.members[0].is_up = false;
-    group.restart(2, Disk::Whole, 5);
-    group.tick(100);
-    assert!(!group.members[2].rejoin.has_joined());
-
-    group.vouch(1..3);
-    group.tick(VOUCHED_PATIENCE_TICKS);
-    assert_eq!(group.standing(2), "catching up to batch 7 of term 1");
-}
-
-#[test]
-fn a_lost_majority_stays_shut_until_vouched_for_and_then_defers_to_the_survivor() {
-    let mut group = Group::new(&[(Disk::Whole, 7), (Disk::Blank, 0), (Disk::Damaged, 0)]);
-    group.tick(100);
-    let reason = "shut: the disks of nodes 2, 3 are blank or damaged, so committed batches after 7 \
-                  may be lost";
-    assert!((0..3).all(|place| group.standing(place) == reason));
-
-    group.vouch(0..3);
-    group.tick(1);
-    assert_eq!(group.standing(0), "caught up");
-    assert_eq!(group.standing(1), "catching up to batch 7 of term 1");
-
-    // Cut off from the survivor later on, it does not take the operator's word again.
-    group.members[0].is_up = false;
-    group.restart(2, Disk::Damaged, 0);
-    group.tick(100);
-    assert_eq!(group.standing(1), "catching up to batch 7 of term 1");
-}
-
-#[test]
-fn a_group_whose_logs_are_lost_resumes_from_its_furthest_checkpoint() {
-    let mut group = Group::new(&[(Disk::Whole, 7), (Disk::Damaged, 0), (Disk::Damaged, 0)]);
-    group.members[1].log.checkpoint = Some(BatchIndex(10));
-    group.members[2].log.checkpoint = None;
-    group.vouch(0..3);
-    group.tick(100);
-    assert!(group.standing(0).starts_with("shut"), "a checkpoint is still being loaded");
-
-    group.members[2].log.checkpoint = Some(BatchIndex(20));
-    group.tick(2);
-    let (start, term) = (at(20), crate::id::first_term_of(Era(1)) + 1);
-    assert!(group.members.iter().any(|member| member.log.last == start));
-    for Member { rejoin, log, directives, .. } in &group.members {
-        // The position keeps the old logs' term, but whoever takes it up must leave that term.
-        assert_eq!(directives.contains(&Directive::Join { term }), log.last == start);
-        assert!(rejoin.may_vote_for(start));
-        assert!(log.last == start || !rejoin.may_vote_for(at(19)));
-    }
-}
-
-#[test]
 fn a_group_that_has_run_is_never_founded_again() {
     let mut group = Group::new(&[(Disk::Blank, 0); 3]);
     for member in &mut group.members {
@@ -234,27 +168,6 @@ fn what_only_a_learner_holds_sets_no_floor() {
 }
 
 #[test]
-fn after_a_vouch_what_only_a_learner_holds_is_kept() {
-    let mut group =
-        Group::new(&[(Disk::Blank, 0), (Disk::Blank, 0), (Disk::Whole, 7), (Disk::Whole, 9)]);
-    // The learner is not wanted any more, and is the slowest to answer.
-    let voters = [0, 1, 2].map(node);
-    let members = Members::founders(&voters).aim(BatchIndex(5), 1, &[0, 1, 3].map(node));
-    for member in &mut group.members {
-        member.log.members = Arc::new(members.clone());
-        member.rejoin.hint(&voters);
-    }
-    group.vouch(0..4);
-    group.members[3].is_up = false;
-    group.tick(VOUCHED_PATIENCE_TICKS / 2);
-    group.members[3].is_up = true;
-    group.tick(100);
-    for Member { rejoin, .. } in &group.members[..3] {
-        assert!(rejoin.may_vote_for(at(9)) && !rejoin.may_vote_for(at(7)));
-    }
-}
-
-#[test]
 fn a_floor_that_only_a_demoted_member_may_reach_waits_for_it_and_names_the_remedy() {
     let without = Members::founders(&[0, 1, 2].map(node)).demote(BatchIndex(1), node(2));
     let without = Arc::new(without.leave_joint(BatchIndex(2)));
@@ -271,26 +184,6 @@ fn a_floor_that_only_a_demoted_member_may_reach_waits_for_it_and_names_the_remed
     group.restart(2, Disk::Blank, 0);
     group.tick(5);
     assert!((0..2).all(|place| group.standing(place) == "caught up"));
-}
-
-#[test]
-fn a_survivor_that_last_knew_itself_as_demoted_keeps_its_seat_through_a_vouch() {
-    let all = [0, 1, 2].map(node);
-    let mut group = Group::new(&[(Disk::Blank, 0), (Disk::Blank, 0), (Disk::Damaged, 0)]);
-    let without = Members::founders(&all).demote(BatchIndex(1), all[2]).leave_joint(BatchIndex(2));
-    for member in &mut group.members {
-        member.log.members = Arc::default();
-        member.rejoin.hint(&all);
-        let wanted = Wanted { members: all.to_vec(), ..Wanted::default() };
-        member.rejoin.vouch(Era(1), &wanted, &[].into(), [].into());
-    }
-    let survivor = &mut group.members[2].log;
-    (survivor.members, survivor.checkpoint) = (Arc::new(without), Some(BatchIndex(10)));
-    group.tick(VOUCHED_PATIENCE_TICKS);
-    let start = Tip { last: at(10), members: Arc::new(Members::founders(&all)) };
-    assert!(
-        group.members.iter().any(|it| it.directives.contains(&Directive::Resume(start.clone())))
-    );
 }
 
 #[test]
@@ -362,28 +255,4 @@ fn a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped() {
     (group.members[1].is_up, group.members[2].is_up) = (true, false);
     group.tick(5);
     assert!(group.standing(0).contains("has not heard from node 3;"), "{}", group.standing(0));
-}
-
-#[test]
-fn a_vouch_that_reaches_only_a_minority_lapses() {
-    let mut group = Group::running(&[7, 7, 7]);
-    group.members[0].is_up = false;
-    group.restart(2, Disk::Whole, 5);
-    group.vouch(2..3);
-    group.tick(vouch::LAPSE_TICKS + 1);
-    group.vouch(1..2);
-    group.tick(100);
-    assert!(!group.members[2].rejoin.has_joined());
-}
-
-#[test]
-fn a_vouch_that_waits_for_a_checkpoint_does_not_go_on_without_its_replica() {
-    let mut group = Group::new(&[(Disk::Whole, 7), (Disk::Blank, 0), (Disk::Blank, 0)]);
-    group.members[0].log.checkpoint = None;
-    group.vouch(0..3);
-    group.tick(100);
-    group.members[0].is_up = false;
-    (1..3).for_each(|place| group.members[place].rejoin.doubt(node(0)));
-    group.tick(100);
-    assert!(group.members[1..].iter().all(|member| !member.rejoin.has_joined()));
 }

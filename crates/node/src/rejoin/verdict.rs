@@ -18,7 +18,7 @@
 
 use std::sync::Arc;
 
-use crank_kernel::{BatchIndex, Era};
+use crank_kernel::BatchIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Members, NodeId, Position};
@@ -69,8 +69,6 @@ pub struct Testimony {
     pub disk: Disk,
     /// Its floor, if it has joined.
     pub floor: Option<Tip>,
-    /// The era that it would begin, if an operator has vouched for it and it has had no leader since.
-    pub vouched: Option<Era>,
 }
 
 /// Evidence that more than a minority of a group's disks have gone bad.
@@ -126,11 +124,6 @@ pub(super) enum Verdict {
     Join {
         term: u64,
         floor: Tip,
-    },
-    /// A checkpoint lies beyond every log, so each log starts again here.
-    Resume {
-        term: u64,
-        start: Tip,
     },
     Shut(Loss),
 }

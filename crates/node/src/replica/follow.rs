@@ -137,7 +137,7 @@ impl Replica {
     /// For how long it has known no leader with a majority, if that is longer than a late heartbeat explains.
     /// One that has known none since it started says nothing, since its group may be about to open.
     pub fn leaderless_for(&self, cx: &Context) -> Option<Duration> {
-        let is_member = !self.role.is_leader() && !self.is_retired() && !self.is_left_out();
+        let is_member = !self.role.is_leader() && !self.is_retired();
         self.timer.last_leader()?;
         Some(self.timer.vacancy(cx))
             .filter(|it| is_member && *it > cx.config.timing.leaderless_after())
@@ -172,7 +172,7 @@ impl Replica {
                 released > BatchIndex(0) && released.0 + KEEPING_UP >= theirs.0
             }),
         };
-        let is_whole = self.rejoin.is_caught_up() && !self.is_reconciling();
+        let is_whole = self.rejoin.is_caught_up();
         self.executor.has_kernel() && is_whole && keeps_up && self.votes.earlier_build().is_none()
     }
 }

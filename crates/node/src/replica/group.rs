@@ -48,11 +48,8 @@ impl Replica {
                 self.votes.witness(released);
             }
         }
-        if rejoin::is_source(&(from, hello.testimony.clone())) {
-            self.sources.hear(cx, from);
-        }
         self.heed_summons(cx, hello);
-        if self.is_retired() || self.is_left_out() {
+        if self.is_retired() {
             self.rejoin.answer(from, hello);
         } else {
             self.rejoin.handle(from, hello, &self.log_summary());
@@ -93,7 +90,7 @@ impl Replica {
         speech: Speech,
     ) {
         self.attendance.hear(cx, from);
-        if !self.rejoin.accepts(from, stamp) || self.is_left_out() {
+        if !self.rejoin.accepts(from, stamp) {
             return self.obey_rejoin(cx);
         }
         match self.clock.hear(from, reading, cx.now, cx.config.timing) {
@@ -127,7 +124,6 @@ impl Replica {
 
     fn hear_speech(&mut self, cx: &mut Context, from: NodeId, speech: Speech) {
         match speech {
-            _ if self.is_left_out() => {}
             Speech::Raft(message) => self.hear_raft(cx, from, message),
             Speech::ReleaseNotice(notice) => self.hear_notice(cx, from, *notice),
             Speech::StatusReport(report) => {
@@ -162,16 +158,12 @@ impl Replica {
             if self.peers.contains(&peer) {
                 lead.standstill = Standstill::default();
             }
-        } else if self.timer.last_leader() == Some(peer)
-            && !self.is_retired()
-            && !self.is_left_out()
-        {
+        } else if self.timer.last_leader() == Some(peer) && !self.is_retired() {
             self.say(cx, peer, Speech::StillListening { term: self.consensus.term() });
         }
     }
 
     pub fn peer_lost(&mut self, cx: &mut Context, peer: NodeId) {
-        self.sources.lose(peer);
         if let Some(lead) = self.role.lead_mut() {
             lead.streams.node_lost(cx, peer);
         }
@@ -185,15 +177,6 @@ impl Replica {
     fn hear_raft(&mut self, cx: &mut Context, from: NodeId, message: RaftMessage) {
         if !self.consensus.is_plausible(&message) {
             return cx.remark(self.id, Remark::Implausible(from));
-        }
-        if message.is_from_leader() {
-            if self.drop_hollow_log_before(cx, message.term) {
-                return;
-            }
-            self.note_checked_era(message.term);
-        }
-        if self.consensus.is_disowned_by(&message, self.label.checked_era) {
-            return self.leave_out(cx);
         }
         match message.verb {
             Verb::TakeOver if !self.executor.has_kernel() || !self.may_campaign(cx) => return,
@@ -230,8 +213,6 @@ impl Replica {
         } else if from_leader && self.consensus.leader() == Some(from) {
             self.may_be_demoted |= self.has_long_heard_no_leader(cx);
             self.timer.heard(cx, from);
-            self.rejoin.led();
-            self.sources.led();
             if leader != Some(from) || before.term != after.term {
                 self.owes_report = true;
                 self.role.following_mut().into_iter().for_each(|it| it.pace.set(false));
@@ -259,7 +240,7 @@ impl Replica {
     }
 
     fn may_campaign(&self, cx: &Context) -> bool {
-        let is_barred = cx.draining || self.is_left_out() || !self.members.is_known();
+        let is_barred = cx.draining || !self.members.is_known();
         self.rejoin.may_campaign(self.consensus.last())
             && !is_barred
             && self.damage.entry().is_none()
@@ -296,10 +277,6 @@ impl Replica {
 
     pub(super) fn log_summary(&self) -> rejoin::Log {
         let consensus = &self.consensus;
-        if self.is_left_out() {
-            let (term, checkpoint) = (consensus.term(), Some(BatchIndex(0)));
-            return rejoin::Log { term, checkpoint, ..rejoin::Log::default() };
-        }
         rejoin::Log {
             term: consensus.term(),
             last: consensus.last(),
@@ -328,21 +305,6 @@ impl Replica {
                     self.consensus.abstain_through(term + u64::from(is_alone));
                     self.timer.vacant(cx);
                 }
-                Directive::Found(members) => {
-                    self.consensus.found(members);
-                    self.follow_members(cx);
-                }
-                Directive::Resume(start) => {
-                    self.consensus.abstain_through(start.last.term);
-                    self.consensus.skip_to(start.last, start.members);
-                    // No leader has yet confirmed that the group goes on from that checkpoint.
-                    self.label.checked_era = era_of(start.last.term);
-                    self.follow_members(cx);
-                }
-                Directive::Reseat(term, members) => {
-                    self.consensus.reseat(term, members);
-                    self.follow_members(cx);
-                }
                 Directive::MarkWhole => {
                     (self.label.disk, self.label_changed) = (Disk::Whole, true);
                     self.mark = Mark::Due;
@@ -352,10 +314,7 @@ impl Replica {
         cx.effects.extend(self.rejoin.poll_inquiry().then_some(Effect::Inquire(self.id)));
         let log = self.log_summary();
         while let Some((to, hello)) = self.rejoin.poll_hello(&log) {
-            let voter = self
-                .votes
-                .voter(&self.consensus)
-                .filter(|_| !self.label.is_hollow && !self.is_left_out());
+            let voter = self.votes.voter(&self.consensus).filter(|_| !self.label.is_hollow);
             cx.send(to, self.id, Body::Rejoin(Box::new(hello), voter));
         }
     }

@@ -25,8 +25,6 @@ pub struct Label {
     pub is_hollow: bool,
     pub disk: Disk,
     pub halt: Option<Halt>,
-    /// The latest era whose history is known to include all that was committed or kept on this disk.
-    pub checked_era: Era,
     pub votes: SavedVotes,
 }
 

@@ -12,7 +12,7 @@ use crate::context::Context;
 impl Replica {
     /// Whether it can answer as of its last released batch. The wait keeps a reload out of an ordinary failover.
     pub(super) fn can_read_alone(&self, cx: &Context, at_least: BatchIndex) -> bool {
-        let own = (self.executor.has_kernel() && !self.is_reconciling()).then(|| self.released());
+        let own = (self.executor.has_kernel()).then(|| self.released());
         self.consensus.leader().is_none()
             && self.timer.vacancy(cx) > cx.config.timing.out_of_touch_after()
             && self.rejoin.is_caught_up()

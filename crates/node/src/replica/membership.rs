@@ -116,7 +116,7 @@ impl Replica {
         // Until then an earlier leader's change, which this one has never seen, could yet be committed.
         let is_free = self.consensus.committed() >= lead.first.max(members.since);
         // A kernel that is reopened must log that before any checkpoint.
-        let is_able = self.executor.has_kernel() && !self.is_reopening() && !cx.disk_full;
+        let is_able = self.executor.has_kernel() && !cx.disk_full;
         if !(is_free && is_able) || lead.transfer.is_under_way() {
             return;
         }

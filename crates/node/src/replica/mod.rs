@@ -6,9 +6,9 @@
 //! ```
 //!
 //! The parts hold state and know nothing of each other: `intake`, `reads`, `listeners`, `executor`, `gate`, `quorum`,
-//! `fences`, `streams`, `carriers`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`, `sources`, `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
+//! `fences`, `streams`, `carriers`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`,  `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `transfer`, `upkeep`
-//! (towards its archive), `damage`, `late_proof`, `lone_reads`, `membership`, `restart`, `retirement`, `outbound` and `vouch`.
+//! (towards its archive), `damage`, `late_proof`, `lone_reads`, `membership`, `restart`, `retirement` and `outbound`.
 //! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
@@ -37,14 +37,12 @@ mod restart;
 mod retirement;
 mod role;
 mod serve;
-mod sources;
 mod standby;
 mod steps;
 mod stopwatch;
 mod streams;
 mod upkeep;
 mod votes;
-mod vouch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,7 +66,6 @@ use self::leader::transfer::Reluctance;
 pub use self::outbound::Outbound;
 use self::role::Role;
 use self::serve::Register;
-use self::sources::Sources;
 
 use self::steps::Steps;
 use self::votes::Votes;
@@ -159,9 +156,6 @@ pub struct Replica {
 
     /// Whether the operator has been told that the kernel is shut.
     reported_shut: bool,
-    /// Where the log ended when an operator last vouched.
-    vouched_at: Option<Position>,
-    sources: Sources,
 }
 
 impl Replica {
@@ -225,8 +219,6 @@ impl Replica {
             owes_report: false,
 
             reported_shut: false,
-            vouched_at: None,
-            sources: Sources::default(),
         };
         replica.follow_members(cx);
         if !replica.check_log() {
@@ -262,7 +254,6 @@ impl Replica {
         self.cut_batches(cx);
         self.change_members(cx, is_tick);
         self.confirm_reads(cx);
-        self.check_descent(cx);
         self.cut_log(cx);
         let spoken_to = self.flush(cx);
 
@@ -297,7 +288,7 @@ impl Replica {
         if let Some(time) = self.clock.kept(cx.now) {
             self.steps.note(time, cx.now.steady);
         }
-        if self.is_retired() || self.is_left_out() {
+        if self.is_retired() {
             return;
         }
         self.heed_late_proof(cx);
@@ -366,9 +357,6 @@ impl Replica {
 
     pub fn intervene(&mut self, cx: &mut Context, intervention: Intervention) {
         match intervention {
-            Intervention::List(id, nodes) => self.sources.list(id, nodes),
-            Intervention::VouchAsListed(id) if !self.sources.stands(id) => {}
-            Intervention::Vouch | Intervention::VouchAsListed(_) => self.vouch(cx),
             _ if self.is_retired() => {}
             Intervention::Repair => self.repair(cx),
             Intervention::Diverge => self.executor.diverge(cx.random.next_u64()),
@@ -437,8 +425,6 @@ impl Replica {
             diverged_at: self.label.halt.as_ref().and_then(|halt| halt.diverged_at),
             members: Members::clone(self.committed_members()),
             voters: self.members.halves().flatten().copied().collect(),
-            listed: self.sources.listed().to_vec(),
-            left_out: self.is_left_out(),
             shut: self.reported_shut,
             leader: self.leader().map(|(node, _)| node),
             term: self.consensus.term(),
@@ -469,15 +455,12 @@ impl Replica {
             let loading = format!("loading a checkpoint of batch {base} or later{outlook}");
             match self.rejoin.is_caught_up() {
                 true => loading,
-                // Vouching waits for that checkpoint, so the operator must hear of both.
                 false => format!("{}; also {loading}", self.rejoin.standing()),
             }
         } else if !self.rejoin.is_caught_up() {
             self.rejoin.standing().to_string()
         } else if !self.executor.has_kernel() {
             "waiting for its group to take it on".to_owned()
-        } else if self.executor.pressure().reconciling {
-            self.why_reconciling().to_owned()
         } else if self.leader().is_none() {
             self.out_of_touch(cx).unwrap_or_else(|| self.why_leaderless())
         } else {

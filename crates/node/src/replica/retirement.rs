@@ -31,7 +31,7 @@ impl Replica {
     /// Asks the leader whether it is still a member, if no leader speaks to it.
     pub(super) fn ask_if_needed(&mut self, cx: &mut Context) {
         let is_lonely = self.timer.silence(cx) > cx.config.timing.out_of_touch_after();
-        if is_lonely && !self.role.is_leader() && !self.is_left_out() {
+        if is_lonely && !self.role.is_leader() {
             cx.routes.want(self.id, cx.now.steady);
             if let Some(leader) = cx.routes.live_leader(self.id, cx.now.steady) {
                 cx.send(leader.node, self.id, Body::AmINeeded { boot: cx.config.boot });
@@ -61,14 +61,10 @@ impl Replica {
     pub fn hear_dismissal(&mut self, cx: &mut Context, dismissal: Dismissal) {
         let (me, last) = (cx.config.me, self.consensus.last());
         let is_current = dismissal.boot == cx.config.boot && last <= dismissal.as_of;
-        if self.is_retired() || self.is_left_out() || !is_current || !dismissal.is_plausible(me) {
+        if self.is_retired() || !is_current || !dismissal.is_plausible(me) {
             return;
         }
         let Dismissal { as_of, start, members, .. } = dismissal;
-        // The group was reopened since, so this disk may hold the only copy of what it gave up.
-        if self.is_of_era_before(as_of.term) && !self.label.is_hollow {
-            return self.leave_out(cx);
-        }
         cx.remark(self.id, Remark::Retired);
         self.drop_kernel(cx);
         let term = self.consensus.term().max(as_of.term);

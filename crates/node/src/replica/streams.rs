@@ -127,9 +127,6 @@ impl Streams {
         if packet.ack > stream.received {
             (stream.received, stream.queued.1) = (packet.ack, cx.now.steady);
         }
-        if packet.is_tally() {
-            return self.transmit(cx, packet);
-        }
         packet.resend &= stream.queued_through(cx) <= packet.ack;
         if let Some((_, until)) = &mut stream.resent
             && packet.count > 0
@@ -160,8 +157,7 @@ impl Streams {
     /// would believe that this message had arrived.
     pub fn admit(&mut self, packet: Packet) -> Option<Packet> {
         let sent = self.streams.get(&packet.from).map_or(0, |stream| stream.sent);
-        // A tally is there to tell of lost batches, and a kernel takes no ack from it.
-        if packet.ack <= sent || packet.is_tally() {
+        if packet.ack <= sent {
             return Some(packet);
         }
         if let Some(early) = &mut self.early {
@@ -170,16 +166,10 @@ impl Streams {
         None
     }
 
-    /// Answers a peer that has had the history searched.
-    pub fn send_finding(&mut self, cx: &mut Context, peer: KernelId, finding: Bytes) {
-        self.streams.entry(peer).or_default();
-        self.transmit(cx, self.bare_packet(peer).with_finding(finding));
-    }
-
     /// Notes a packet from a peer. Returns the query for what it missed, if it asks for that.
     pub fn hear(&mut self, cx: &mut Context, packet: &Packet) -> Option<Query> {
         let stream = self.streams.entry(packet.from).or_default();
-        if packet.era < stream.era || packet.is_search() {
+        if packet.era < stream.era {
             return None;
         }
         stream.untold_bytes += packet.messages.len();
@@ -207,7 +197,7 @@ impl Streams {
     pub fn sift(&mut self, cx: &Context, mut packet: Packet) -> Option<Packet> {
         let stream = self.streams.entry(packet.from).or_default();
         let mut shows_gap = false;
-        if packet.count > 0 && packet.era == stream.era && !packet.is_tally() {
+        if packet.count > 0 && packet.era == stream.era {
             let (through, next) =
                 (stream.queued_through(cx), packet.first + u64::from(packet.count));
             shows_gap = packet.first > through + 1 && self.early.is_none();
@@ -218,7 +208,7 @@ impl Streams {
                 stream.queued = (through.max(next - 1), since);
             }
         }
-        let asks = packet.probe || packet.resend || packet.is_tally() || shows_gap;
+        let asks = packet.probe || packet.resend || shows_gap;
         let bare = packet.count == 0 && !asks && packet.era == stream.era;
         if bare
             && packet.ack >= stream.sent.max(stream.acked)
@@ -376,10 +366,6 @@ impl Streams {
 
     fn transmit(&mut self, cx: &mut Context, packet: Packet) {
         let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
-        if packet.is_tally() {
-            // No ack is awaited for it, so nothing else would notice that it does not arrive.
-            cx.routes.want(peer, cx.now.steady);
-        }
         match cx.routes.leader(peer) {
             Some(receiver) => {
                 stream.told = stream.told.max(packet.ack);

@@ -1,6 +1,6 @@
 //! Where a replica's kernel comes from and how it ends: loading, checkpoints, halting and repair.
 
-use crank_kernel::{BatchIndex, Delta, Packet, Search};
+use crank_kernel::{BatchIndex, Delta};
 
 use super::Replica;
 use super::gate::Gate;
@@ -21,7 +21,6 @@ impl Replica {
         match report {
             Report::Erased => self.erasing = false,
             _ if self.erasing => {}
-            Report::Send(..) if self.is_left_out() => {}
             Report::Send(to, bytes) => cx.send(to, self.id, Body::Archive(bytes)),
             Report::History(through) => self.keeper.history = through,
             Report::Checking(through) => self.keeper.checked = through,
@@ -58,17 +57,11 @@ impl Replica {
             }
             Report::Stranded => {
                 self.is_stranded = true;
-                self.settle_for_less_if_vouched(cx);
             }
             Report::Fetching => self.is_stranded = false,
             Report::Beyond(_) => self.repair(cx),
             // The rest speak of a kernel that has been dropped since.
             _ if !has_kernel => {}
-            Report::Searched(asker, finding) => {
-                if let Some(lead) = self.role.lead_mut() {
-                    lead.streams.send_finding(cx, asker, finding);
-                }
-            }
             Report::Sealed(checkpoint) => self.keeper.on_sealed(checkpoint),
             Report::Kept(batch) => {
                 self.keeper.on_kept(batch);
@@ -158,16 +151,6 @@ impl Replica {
         }
     }
 
-    /// Passes a reopened peer's question to the archive, once all that earlier leaders took in has been released.
-    pub(super) fn search_history(&self, cx: &mut Context, packet: &Packet) {
-        if self.role.lead().is_some_and(|lead| lead.first <= self.gate.released())
-            && let Some(search) = Search::asked_by(packet)
-            && let Some(tail) = self.tail()
-        {
-            self.order(cx, Order::Search(Box::new(search), tail));
-        }
-    }
-
     /// The log as it is in memory, unchecked.
     pub fn entries(&self) -> Vec<Entry> {
         self.consensus
@@ -201,7 +184,7 @@ impl Replica {
         reason: String,
         diverged_at: Option<BatchIndex>,
     ) {
-        let halt = Halt { reason, diverged_at, released: self.released(), left_out: false };
+        let halt = Halt { reason, diverged_at, released: self.released() };
         self.order(cx, Order::Halt(halt.clone()));
         cx.remark(self.id, Remark::Halted(halt.reason.clone()));
         self.unpreserved = diverged_at.map(|batch| (batch, cx.now.steady));
@@ -247,14 +230,12 @@ impl Replica {
         let Some(halt) = &self.label.halt else { return };
         cx.remark(self.id, Remark::StillHalted(halt.reason.clone()));
         self.order(cx, Order::LookBeyond(halt.released.0.max(self.consensus.last().index)));
-        if !halt.left_out {
-            self.order(cx, Order::Halt(halt.clone()));
-        }
+        self.order(cx, Order::Halt(halt.clone()));
     }
 
-    /// Lets a halted replica start again, from a checkpoint that a majority vouched for.
+    /// Lets a halted replica start again, from a checkpoint that a majority agreed on.
     pub(super) fn repair(&mut self, cx: &mut Context) {
-        if self.label.halt.take_if(|halt| !halt.left_out).is_some() {
+        if self.label.halt.take().is_some() {
             (self.label_changed, self.unpreserved, self.halt_mark) = (true, None, Mark::Due);
             self.order(cx, Order::Repair);
             cx.remark(self.id, Remark::Repairing);

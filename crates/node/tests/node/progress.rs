@@ -115,27 +115,6 @@ fn a_notice_from_before_its_demotion_does_not_make_a_member_say_that_it_serves()
 }
 
 #[test]
-fn a_kernel_shuts_when_word_of_lost_batches_comes_late_and_a_vouch_reopens_it() {
-    let mut group = Group::start();
-    let tell = |group: &mut Group, ahead| {
-        let batch = crank_kernel::BatchIndex(group.status(NODES[0]).committed.0 + ahead);
-        let word = || crank_node::Event::Reached(crate::group::KERNEL, (Default::default(), batch));
-        NODES.into_iter().for_each(|node| group.post(node, word()));
-    };
-    tell(&mut group, 0);
-    group.pass(std::time::Duration::from_secs(5));
-    assert!(group.is_served_by(NODES[0]));
-    tell(&mut group, 10);
-    group.wait_until("it is shut", |group| {
-        let all = NODES.map(|node| group.status(node));
-        all.iter().filter(|it| it.shut).count() > 1 && all.iter().all(|it| it.leader.is_none())
-    });
-    assert!(matches!(group.perform(NODES[2], command()), Reply::Refused(_)));
-    NODES.into_iter().for_each(|node| group.intervene(node, crank_node::Intervention::Vouch));
-    group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
-}
-
-#[test]
 fn a_follower_that_stays_one_batch_behind_answers_but_is_not_level() {
     let (mut group, node) = (Group::start(), NODES[2]);
     group.wait_until("all are level", |group| NODES.iter().all(|&it| group.is_level(it)));
@@ -145,25 +124,4 @@ fn a_follower_that_stays_one_batch_behind_answers_but_is_not_level() {
     assert!(group.status(node).answers && group.is_level(NODES[1]));
     group.slow = None;
     group.wait_until("it is level", |group| group.is_level(node));
-}
-
-#[test]
-fn replicas_that_hear_in_turn_of_a_reopening_elsewhere_do_not_admit_each_other_again() {
-    let ms = std::time::Duration::from_millis;
-    let mut group = Group::start();
-    let reached = (crank_kernel::Era(1_800_003_600), crank_kernel::BatchIndex(2));
-    group.kill(NODES[2]);
-    group.wait_until("it is demoted", |group| group.status(NODES[1]).members.demoted.is_some());
-    group.pass(ms(1_000));
-    for node in [NODES[0], NODES[1]] {
-        group.post(node, crank_node::Event::Reopened(crate::group::KERNEL, reached));
-        group.pass(ms(500));
-        assert_ne!(group.status(node).state, ReplicaState::Serving);
-    }
-    group.boot(NODES[2]);
-    group.pass(ms(10_000));
-    assert!(NODES.iter().all(|&node| group.status(node).shut), "{:#?}", group.status(NODES[0]));
-    assert!(matches!(group.perform(NODES[2], command()), Reply::Refused(_)));
-    NODES.into_iter().for_each(|node| group.intervene(node, crank_node::Intervention::Vouch));
-    group.wait_until("it serves", |group| group.is_served_by(NODES[0]));
 }

@@ -69,8 +69,6 @@ pub enum Response {
     FaultsNotAllowed,
     /// The replica has not halted, so there is nothing to repair.
     NotHalted,
-    /// Its kernel was reopened without it, which no repair mends.
-    LeftOut,
     Relayed(Relayed),
     /// The node does not serve HTTP yet.
     Starting,
@@ -190,13 +188,8 @@ impl Desk {
             Intervention::Repair if replica.is_none_or(|it| it.state != ReplicaState::Halted) => {
                 Response::NotHalted
             }
-            Intervention::Repair if replica.is_some_and(|it| it.left_out) => Response::LeftOut,
             _ => {
                 tracing::warn!(%kernel, "an operator intervenes: {intervention:?}");
-                if matches!(intervention, Intervention::Vouch | Intervention::VouchAsListed(_)) {
-                    let removed = self.control.map().since(Version::default()).removed().collect();
-                    self.inbox.report(kernel, Event::Removed(removed));
-                }
                 // Mail is read in order, so whatever the operator does next comes after this.
                 self.inbox.report(kernel, Event::Intervene(kernel, intervention));
                 Response::Done

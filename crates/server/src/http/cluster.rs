@@ -25,27 +25,6 @@ use crate::cluster::desk::{Permit, Question, Response};
 use crate::cluster::survey::Survey;
 use crate::timeouts::http_cluster::SURVEY_LIMIT_MIN;
 
-/// What `crank vouch` adds to its orders.
-#[derive(Deserialize)]
-struct Details {
-    /// For `list`: numbers, with commas between them.
-    #[serde(default)]
-    nodes: String,
-    /// The number of a list. A `vouch` counts only while that one stands.
-    list: Option<u64>,
-}
-
-impl Details {
-    fn list(&self) -> Result<u64, ApiError> {
-        self.list.ok_or_else(|| {
-            ApiError::bad_request(
-                "a vouch must name its list, so that it cannot count in a later outage: use `crank vouch`, \
-                 or send `list?nodes=1,2&list=N` with a new number, and then `vouch?list=N`",
-            )
-        })
-    }
-}
-
 /// Of the description of a cluster.
 pub fn schema() -> Value {
     let leader = json!({"type": ["integer", "null"]});
@@ -68,7 +47,7 @@ pub fn schema() -> Value {
 pub fn routes() -> Vec<Route> {
     let leader = json!({"type": ["integer", "null"]});
     let home = object(json!({"vat": text(), "kernel": number(), "leader": leader}));
-    let orders = json!({"enum": ["repair", "list", "vouch", "diverge", "panic"]});
+    let orders = json!({"enum": ["repair",  "diverge", "panic"]});
     let replica = object(json!({"node": number(), "kernel": number()}));
     vec![
         Route::get("/v1/cluster", Need::Token, describe)
@@ -137,35 +116,18 @@ async fn intervene(
     State(api): Shared,
     by: Author,
     target: Result<Path<(u64, u32, String)>, PathRejection>,
-    details: Result<Query<Details>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let (Path((node, kernel, intervention)), Query(details)) = (target?, details?);
+    let Path((node, kernel, intervention)) = target?;
     let (node, kernel) = (NodeId(node), KernelId(kernel));
     let intervention = match intervention.as_str() {
         "repair" => Intervention::Repair,
-        "list" => {
-            let nodes = details.nodes.split_terminator(',').map(|it| it.parse().map(NodeId));
-            let malformed =
-                |_| ApiError::bad_request("nodes are numbers, with commas between them");
-            Intervention::List(details.list()?, nodes.collect::<Result<_, _>>().map_err(malformed)?)
-        }
-        "vouch" => Intervention::VouchAsListed(details.list()?),
         "diverge" => Intervention::Diverge,
         "panic" => Intervention::Panic,
         _ => {
-            return Err(ApiError::not_found(
-                "the interventions are repair, list, vouch, diverge and panic",
-            ));
+            return Err(ApiError::not_found("the interventions are repair,  diverge and panic"));
         }
     };
-    // The log that a kernel goes on from may name voters that the map has forgotten.
-    let is_of_vouch =
-        matches!(intervention, Intervention::List(..) | Intervention::VouchAsListed(_));
-    let may_be_former = is_of_vouch && {
-        let map = api.control.map();
-        map.group(kernel).is_some() && map.nodes().any(|(id, _)| id == node)
-    };
-    if !api.holders(kernel).contains(&node) && !may_be_former {
+    if !api.holders(kernel).contains(&node) {
         return Err(no_replica(node, kernel));
     }
     // The order may wait in that node's socket, and must not be carried out once we have given up.
@@ -198,13 +160,6 @@ async fn intervene(
         Some(Response::TooLate) => Err(ApiError::unavailable(format!(
             "the order reached node {node} too late; give it again"
         ))),
-        Some(Response::LeftOut) => {
-            let detail = format!(
-                "kernel {kernel} was reopened without node {node}; stop that node, move its data \
-                 folder away and start it again"
-            );
-            Err(ApiError::refused(StatusCode::CONFLICT, "left_out", detail))
-        }
         _ => {
             let detail = format!("node {node} did not answer; see whether it is up");
             Err(ApiError::unknown(Problem::new(Code::Timeout, detail)))
@@ -263,7 +218,6 @@ fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
         "stored": replica.stored,
         "stuck_streams": replica.stuck_streams,
         "overload": replica.overload,
-        "listed": replica.listed,
     })
 }
 

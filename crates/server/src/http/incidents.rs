@@ -26,8 +26,6 @@ use super::route::{Route, number, object, text};
 use super::{ApiState, Author, Shared};
 use crank_json::{Argument, write_lossy_json};
 
-/// How many standing messages a refused repair names, and how much of each one's argument.
-const STANDING_SHOWN_MAX: usize = 10;
 const ARGUMENT_SHOWN_BYTES_MAX: usize = 200;
 
 /// An object whose members are kept as text. As trees of values, arguments would take thirty times their size.
@@ -96,9 +94,6 @@ pub fn routes() -> Vec<Route> {
         Route::get("/v1/kernels/{kernel}/parked", Need::Watch, parked)
             .named("parked", "Vats that get no cranks, because they have sent far too much")
             .answers("The vats.", listing("parked")),
-        Route::get("/v1/kernels/{kernel}/recoveries", Need::Watch, recoveries)
-            .named("recoveries", "What was found each time that an operator reopened a kernel")
-            .answers("The recoveries, oldest first.", listing("recoveries")),
     ]
 }
 
@@ -112,10 +107,6 @@ async fn stalled(State(api): Shared, kernel: InKernel, page: Paging) -> Listed {
 
 async fn parked(State(api): Shared, kernel: InKernel) -> Listed {
     list(&api, kernel?.0, Query::Parked).await
-}
-
-async fn recoveries(State(api): Shared, kernel: InKernel) -> Listed {
-    list(&api, kernel?.0, Query::Recoveries).await
 }
 
 async fn resolve(
@@ -141,47 +132,14 @@ async fn resolve(
         Ok(batch) => Ok(Json(json!({"kernel": kernel, "batch": batch}))),
         Err(Reply::Refused(Problem { code: Code::MayRepeat, detail })) => {
             let detail = format!(
-                "{detail}. {} Calls to the outside leave no trace here, so compare the outside's \
+                "{detail}. Calls to the outside leave no trace here, so compare the outside's \
                  records. To make the repair all the same, send it again with `accept_repeat` \
                  (`--accept-repeat`)",
-                describe_what_stands(&api, kernel, incident).await?
             );
             Err(Problem::new(Code::MayRepeat, detail).into())
         }
         Err(other) => Err(turned_away(other)),
     }
-}
-
-/// Asks every kernel which messages that lost batches sent for an incident's request have left effects.
-async fn describe_what_stands(
-    api: &ApiState,
-    kernel: KernelId,
-    number: u64,
-) -> Result<String, ApiError> {
-    let request = find_incident(api, kernel, number).await?.request_tag();
-    let kernels = 0..api.settings.kernel.kernels;
-    let ask = |kernel| api.ask(KernelId(kernel), Query::LostMessages(request));
-    let (mut found, mut silent) = (Vec::new(), Vec::new());
-    for (kernel, answer) in kernels.clone().zip(join_all(kernels.map(ask)).await) {
-        match answer {
-            Ok((Answer::Stalled(all), _)) => found.extend(all.iter().filter_map(summarise)),
-            _ => silent.push(kernel.to_string()),
-        }
-    }
-    let mut words = match found.len() {
-        0 => "No open incident lists a message that they sent for this request.".to_owned(),
-        count => {
-            found.truncate(STANDING_SHOWN_MAX);
-            found
-                .extend((count > found.len()).then(|| format!("and {} more", count - found.len())));
-            format!("What they sent for this request still stands: {}.", found.join("; "))
-        }
-    };
-    if !silent.is_empty() {
-        words +=
-            &format!(" These kernels did not answer, and may have more: {}.", silent.join(", "));
-    }
-    Ok(words)
 }
 
 async fn find_incident(
@@ -202,17 +160,6 @@ async fn find_incident(
     Err(Problem::new(Code::UnknownIncident, detail).into())
 }
 
-/// An incident's message and name, in one short line.
-fn summarise(incident: &Incident) -> Option<String> {
-    let Invocation { actor, method, argument } = incident.invocation.as_ref()?;
-    let mut args = as_json(argument).map(|args| args.to_string()).unwrap_or_default();
-    if args.len() > ARGUMENT_SHOWN_BYTES_MAX {
-        args.replace_range(args.floor_char_boundary(ARGUMENT_SHOWN_BYTES_MAX).., "...");
-    }
-    let (kernel, number) = (incident.delivery.kernel, incident.number);
-    Some(format!("{actor} {method} {args} (incident {kernel}:{number})"))
-}
-
 async fn list(api: &ApiState, kernel: u32, query: Query) -> Listed {
     let incidents = |all: Vec<Incident>| raw(Vec::from_iter(all.iter().map(describe_incident)));
     let (answer, batch) = api.ask(api.kernel_numbered(kernel)?, query).await?;
@@ -220,7 +167,6 @@ async fn list(api: &ApiState, kernel: u32, query: Query) -> Listed {
         Answer::DeadLetters(all) => ("dead_letters", incidents(all)),
         Answer::Stalled(all) => ("stalled", incidents(all)),
         Answer::Parked(all) => ("parked", raw(Value::from_iter(all.iter().map(describe_vat)))),
-        Answer::Recoveries(all) => ("recoveries", raw(all)),
         other => unreachable!("the answer to another question: {other:?}"),
     };
     Ok(Json(Members::from([("kernel", raw(kernel)), ("batch", raw(batch)), members])))

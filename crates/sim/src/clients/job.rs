@@ -51,13 +51,6 @@ impl Job {
 }
 
 impl Clients {
-    /// Sends every call and cancel once more under its key, if an operator is to mend what comes of that.
-    pub fn repeat_all(&mut self, world: &World, span: Duration) {
-        for job in std::mem::take(&mut self.repeatable) {
-            self.agenda.add(world.now() + self.chance.within(span), Errand::Send(job));
-        }
-    }
-
     /// Sends an operation until it has a reply, and puts that in `answered`.
     pub fn begin_by_hand(&mut self, world: &World, kernel: KernelId, operation: Operation) {
         let job = Job { purpose: Purpose::ByHand, ..Job::new(kernel, operation) };
@@ -97,11 +90,6 @@ impl Clients {
     }
 
     pub(super) fn send_to(&mut self, world: &mut World, node: NodeId, mut job: Job) {
-        let is_clients = matches!(job.purpose, Purpose::Work | Purpose::Regretted)
-            && matches!(job.operation, Operation::Call(..) | Operation::Directive(_));
-        if self.operator.mends && is_clients && job.attempts == 0 {
-            self.repeatable.push(job.clone());
-        }
         job.attempts += 1;
         let patience = match job.purpose {
             Purpose::Operator => OPERATOR_PATIENCE,

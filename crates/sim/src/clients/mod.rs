@@ -49,8 +49,6 @@ pub(crate) struct Clients {
     pub checked: Option<Value>,
     /// The reply to what was last done [by hand](Self::begin_by_hand).
     pub answered: Option<Reply>,
-    /// The calls and cancels that are sent again after a loss.
-    repeatable: Vec<Job>,
 }
 
 /// A workload, with every call that it has made and every read that was answered.
@@ -68,18 +66,16 @@ enum Errand {
 
 impl Clients {
     pub fn new(mut chance: Chance, workloads: Vec<Box<dyn Workload>>, faults: &Faults) -> Self {
-        let mends = workloads.iter().any(|it| it.is_mended());
         let workloads = workloads
             .into_iter()
             .map(|workload| Activity { workload, calls: Vec::new(), readings: Vec::new() })
             .collect();
         let (sent, keys, rollout) = Default::default();
         Self {
-            operator: Operator::new(chance.fork(), faults.clone(), mends),
+            operator: Operator::new(chance.fork(), faults.clone()),
             oversized_odds: if faults.contains(&Fault::Oversized) { 0.05 } else { 0.0 },
             checked: None,
             answered: None,
-            repeatable: Vec::new(),
             chance,
             workloads,
             agenda: Agenda::new(),
@@ -93,14 +89,6 @@ impl Clients {
     /// Takes one step of the deploy, on every kernel.
     pub fn deploy(&mut self, world: &World, step: usize) {
         self.command_all(world, &world.app.deploy()[step]);
-    }
-
-    /// Installs the app's next version on every kernel. One that has lost it holds back the messages of that code until then.
-    pub fn install_next(&mut self, world: &World) {
-        if let Some([install, _]) = world.app.upgrade() {
-            self.command_all(world, &install);
-            self.operator.has_reinstalled = true;
-        }
     }
 
     fn command_all(&mut self, world: &World, command: &crank_kernel::Command) {

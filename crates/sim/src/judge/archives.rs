@@ -38,7 +38,6 @@ impl Judge {
             | Order::Peer(..)
             | Order::Peers { .. }
             | Order::Erase
-            | Order::Search(..)
             | Order::Tick => {}
         }
     }

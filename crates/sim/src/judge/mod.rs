@@ -24,8 +24,6 @@ mod memory;
 mod outbound;
 mod replay;
 mod replicas;
-mod survivors;
-mod too_old;
 mod twin;
 
 use std::collections::BTreeMap;
@@ -48,7 +46,6 @@ use memory::Memory;
 pub(crate) use replay::Replay;
 use replay::{Claim, Statement};
 use replicas::Replicas;
-pub use survivors::{Course, Survivors};
 
 /// How far ahead of the true time a batch may be. Good clocks differ by 40 ms, and steady clocks
 /// that run fast add to that for as long as a peer's reading is carried forward.

@@ -21,8 +21,6 @@ pub(crate) struct Replicas {
     /// Those whose archives have saved a halt. They may lose their logs, and must still answer nobody.
     stopped: BTreeSet<Replica>,
     reached: BTreeMap<Replica, (BatchIndex, Hash)>,
-    /// A kernel has been reopened, and moves or further faults may keep a replica from taking part in that.
-    pub may_be_left_out: bool,
 }
 
 /// The halts of a machine that stands still, as in [`Replicas`].
@@ -69,7 +67,7 @@ impl Replicas {
         if status.state == ReplicaState::Halted {
             let reason = status.reason.as_ref().expect("a halted replica says why");
             assert!(
-                self.drilled.contains(&replica) || (status.left_out && self.may_be_left_out),
+                self.drilled.contains(&replica),
                 "promise 2: kernel {kernel} halts on n{node}, which nobody made diverge: {reason}"
             );
             // An order to repair may be waiting in its inbox, or its archive may be about to find that

@@ -65,8 +65,6 @@ pub(crate) struct Nemesis {
     pub shut: BTreeMap<KernelId, Option<Duration>>,
     /// The nodes that were wiped together for that.
     wiped: Vec<NodeId>,
-    /// Whether the operator has restarted a node since the last vouch, to clear a replica away.
-    pub has_cleared_away: bool,
     /// What has struck, and when.
     pub strikes: Vec<(Duration, Fault)>,
 }
@@ -90,7 +88,6 @@ impl Nemesis {
             copies: BTreeMap::new(),
             gone: BTreeMap::new(),
             shut: BTreeMap::new(),
-            has_cleared_away: false,
             strikes: Vec::new(),
             arsenal,
             faults,
@@ -221,10 +218,7 @@ impl Nemesis {
             for status in world.machines[&node].statuses() {
                 let delay = if self.raging { 30 } else { 3 };
                 if status.state == ReplicaState::Halted && self.chance.one_in(delay) {
-                    match status.left_out {
-                        true => self.clear_away(world, status.kernel, node),
-                        false => world.intervene(node, status.kernel, Intervention::Repair),
-                    }
+                    world.intervene(node, status.kernel, Intervention::Repair);
                 }
             }
         }
@@ -383,13 +377,7 @@ impl Nemesis {
                 let flip = Flip { back, in_hash, bit: self.chance.scale(1..=100_000) as u32 };
                 world.intervene(node, kernel, Intervention::Flip(flip));
             }
-            // It is always the same node, which is never a majority.
-            Fault::StrayVouch if world.least_replicas() >= 3 && self.shut.is_empty() => {
-                if world.status(self.bad_clock, kernel).is_some_and(|it| it.batch.0 > 0) {
-                    world.intervene(self.bad_clock, kernel, Intervention::Vouch);
-                }
-            }
-            Fault::ClockJump | Fault::Diverge | Fault::StrayVouch => {}
+            Fault::ClockJump | Fault::Diverge | Fault::Nothing => {}
         }
     }
 

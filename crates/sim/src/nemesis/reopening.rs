@@ -113,48 +113,4 @@ impl Nemesis {
         world.swap_disk(node, disk);
         self.wounds.wound(world, kernel, node);
     }
-
-    /// Does what `crank vouch` does, for each kernel that was hurt and has no leader.
-    pub fn vouch(&mut self, world: &mut World) {
-        self.has_cleared_away = false;
-        // A leader may have made voters of learners that were wiped a moment before.
-        for kernel in world.shape.placement.kernels() {
-            let is_hurt =
-                |it: &Members| !it.is_majority_of_seats(|node| !self.wiped.contains(&node));
-            let is_shut = |&node| world.status(node, kernel).is_some_and(|it| it.shut);
-            if world.judge.possible_members(kernel).any(is_hurt) && self.wiped.iter().any(is_shut) {
-                self.shut.entry(kernel).or_default();
-            }
-        }
-        for &kernel in self.shut.keys() {
-            if world.leader(kernel).is_none() {
-                world.vouch(kernel);
-            }
-            // Until a replica has served in the new era, it may be found to have been left out.
-            for node in world.groups[&kernel].concat() {
-                self.wounds.wound(world, kernel, node);
-            }
-        }
-    }
-
-    /// Gives up each replica that `crank vouch` names for lacking its checkpoint. Returns whether there was one.
-    pub fn give_up_stranded(&mut self, world: &mut World) -> bool {
-        let shut = self.shut.keys().filter(|&&kernel| world.leader(kernel).is_none());
-        let stranded: Vec<_> = shut
-            .flat_map(|&kernel| world.stranded(kernel).into_iter().map(move |node| (kernel, node)))
-            .collect();
-        for &(kernel, node) in &stranded {
-            world.tell(format_args!("n{node} k{kernel} is stranded, and is given up"));
-            self.swap_replica(world, (kernel, node), Disk::default());
-        }
-        !stranded.is_empty()
-    }
-
-    /// Moves the data of a replica that was left out away, as it asks.
-    pub(super) fn clear_away(&mut self, world: &mut World, kernel: KernelId, node: NodeId) {
-        world.tell(format_args!("n{node} k{kernel} was left out, and is cleared away"));
-        world.probes.reach(Probe::LeftOutClearedAway);
-        self.has_cleared_away = true;
-        self.swap_replica(world, (kernel, node), Disk::default());
-    }
 }

@@ -120,35 +120,3 @@ fn two_of_three_go_on_after_a_power_cut_from_which_the_third_never_returns() {
     stage.wait(ms(60_000));
     assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
 }
-
-#[test]
-fn a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing() {
-    let mut stage = a_voter_is_removed_during_a_demotion();
-    stage.world.judge.adjourned = true;
-    stage.world.vouch(KERNEL);
-    stage.wait(ms(30_000));
-    stage.assert_has_the_call();
-}
-
-#[test]
-fn with_both_voters_wiped_it_stays_shut_until_a_vouch_goes_on_from_the_demoted_member() {
-    let mut stage = Stage::after_an_absence(&tidewater(), true);
-    stage.wait(ms(2_000));
-    stage.world.stop(AWAY, Death::PowerLoss);
-    stage.wait(ms(5_000));
-    assert!(stage.is_demoted());
-    for &node in &NODES[..2] {
-        stage.world.stop(node, Death::Killed);
-        stage.world.swap_disk(node, Disk::default());
-    }
-    NODES[..2].iter().for_each(|&node| stage.world.start(node));
-    stage.wait(ms(10_000));
-    assert_eq!(stage.world.leader(KERNEL), None);
-    stage.world.start(AWAY);
-    stage.wait(ms(5_000));
-    assert_eq!(stage.status().matches("shut").count(), 3, "{}", stage.status());
-    stage.world.judge.adjourned = true;
-    stage.world.vouch(KERNEL);
-    stage.wait(ms(30_000));
-    stage.assert_has_the_call();
-}

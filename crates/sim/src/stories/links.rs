@@ -293,32 +293,3 @@ fn a_stream_that_is_stuck_is_reported_with_its_cause_until_it_moves() {
         assert_eq!(stuck(&stage), []);
     }
 }
-
-/// Node 1 survives, and remembers node 4 as the peer's leader. Nothing but the tallies has a use for that route.
-#[test]
-fn a_reopened_kernel_finds_a_peer_whose_leader_is_gone_or_cut_off() {
-    let app = tidewater();
-    let cuts = [
-        one_way(&[1], &[4]),
-        one_way(&[4], &[1]),
-        between(&[1], &[4]),
-        between(&[4], &[1, 2, 3, 5, 6]),
-    ];
-    for cut in cuts {
-        let mut stage = Stage::trading(&app, 6, 1);
-        stage.wait(ms(3_000));
-        assert_eq!(stage.leaders(), [1, 4]);
-        for node in [2, 3].map(NodeId) {
-            stage.world.stop(node, Death::Killed);
-            stage.world.swap_disk(node, Disk::default());
-            stage.world.start(node);
-        }
-        stage.world.judge.adjourned = true;
-        stage.world.cut(&cut);
-        stage.wait(ms(8_000));
-        stage.world.vouch(KernelId(0));
-        stage.wait(ms(10_000));
-        assert_eq!(stage.status().matches("Serving").count(), 3, "{cut:?}: {}", stage.status());
-        assert_eq!(stage.trade(5), SETTLED, "{cut:?}");
-    }
-}

@@ -3,17 +3,14 @@
 
 mod delays;
 mod demotions;
-mod forks;
 mod gaps;
 mod keys_on_disk;
 mod links;
 mod outages;
-mod searches;
 mod sleepers;
 mod slow_links;
 mod splits;
 mod surges;
-mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
@@ -67,7 +64,6 @@ enum Command {
     SlowDisk(Node, #[arg(key = "ms")] u64),
     Diverge(Node),
     Repair(Node),
-    Vouch(Vec<Node>),
     /// Wants kernel 0 on these nodes, and tells only those that are up.
     Place(Vec<Node>),
     /// Shows where actors are.
@@ -148,9 +144,6 @@ impl goldenscript::Runner for Stage {
             }
             Command::Diverge(node) => world.intervene(node.0, KernelId(0), Intervention::Diverge),
             Command::Repair(node) => world.intervene(node.0, KernelId(0), Intervention::Repair),
-            Command::Vouch(nodes) => {
-                ids(nodes).for_each(|id| world.intervene(id, KernelId(0), Intervention::Vouch));
-            }
             Command::Place(nodes) => {
                 world.place(KernelId(0), ids(nodes).collect());
                 let up: Vec<_> = world.shape.node_ids().filter(|&id| world.is_up(id)).collect();

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use crank_kernel::{ActorId, Outcome};
 use serde_json::{Value, json};
 
+use super::amount;
 use super::books::{Amounts, Books, CASH, Leg, SHARES, Verdict};
-use super::{amount, losses};
-use crate::{Action, Aftermath, Call, Chance, Ended, Survivors, Workload};
+use crate::{Action, Aftermath, Call, Chance, Ended, Workload};
 
 const SYMBOL: &str = "ACME";
 const NEVER_OPENED: &str = "never-opened";
@@ -202,36 +202,6 @@ impl Workload for Market {
         }
         self.firms.keys().for_each(|firm| self.check_firm(firm, aftermath));
         self.reserve.iter().for_each(|reserve| reserve.check(aftermath));
-    }
-
-    fn check_survivors(&self, survivors: &Survivors, read: &mut dyn FnMut(Call) -> Option<Value>) {
-        losses::check_answers(survivors);
-        losses::check_legs(survivors);
-        losses::check_books(survivors, &mut |firm| read(balance(firm)));
-    }
-
-    /// Each firm sells a share to the next and buys one from it, through contracts on several kernels.
-    fn check_after_loss(&self, perform: &mut dyn FnMut(Action) -> Option<Value>) {
-        let firms: Vec<_> = self.firms.keys().collect();
-        let pairs = firms.windows(2).flat_map(|two| [(two[0], two[1]), (two[1], two[0])]);
-        for (buyer, seller) in pairs {
-            let id = format!("after-loss-{buyer}-{seller}");
-            let terms = json!({"buyer": buyer, "seller": seller, "symbol": SYMBOL});
-            perform(Action::Call(Call::new("contract", &id, "open", terms)));
-            let mut must = |action: Action| {
-                perform(action.clone()).unwrap_or_else(|| panic!("{action:?} fails after a loss"))
-            };
-            let before = [buyer, seller].map(|firm| shown(&must(Action::Read(balance(firm)))));
-            let trade = Call::new("contract", &id, "settle", json!({"qty": 1, "price": 1}));
-            must(Action::Call(trade));
-            let qty = i128::from(amount(&must(Action::Read(summary(&id)))["settled_qty"]));
-            for ((firm, sign), before) in [(buyer, 1), (seller, -1)].into_iter().zip(before) {
-                let expected = [before[CASH] - sign * qty, before[SHARES] + sign * qty];
-                let after = shown(&must(Action::Read(balance(firm))));
-                assert_eq!(after, expected, "firm/{firm} does not show a trade after a loss");
-            }
-        }
-        self.reserve.iter().for_each(|reserve| reserve.check_after_loss(perform));
     }
 }
 

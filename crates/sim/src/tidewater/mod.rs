@@ -5,7 +5,6 @@
 
 mod books;
 mod drills;
-mod losses;
 mod market;
 
 use crank_kernel::NAME_BYTES_MAX;

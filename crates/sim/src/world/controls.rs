@@ -198,11 +198,6 @@ impl World {
         self.post(node, Event::Intervene(kernel, intervention));
     }
 
-    /// Vouches where `crank vouch` does.
-    pub(crate) fn vouch(&mut self, kernel: KernelId) {
-        self.intervene_at_all(kernel, &Intervention::Vouch);
-    }
-
     /// Acts on every replica of a kernel, and on the voters that those name.
     pub(crate) fn intervene_at_all(&mut self, kernel: KernelId, intervention: &Intervention) {
         let mut nodes = BTreeSet::new();

@@ -17,7 +17,7 @@ impl Archive {
         let Some(file) = self.store.get(HALT)? else { return Ok(self.halt.clone()) };
         let saved = envelope::unwrap(KIND, &file).unwrap_or_else(|_| {
             let reason = "it had halted, and the record of why is damaged".to_owned();
-            Some(Halt { reason, diverged_at: None, released: Default::default(), left_out: false })
+            Some(Halt { reason, diverged_at: None, released: Default::default() })
         });
         if saved.is_none() {
             self.store.delete(HALT)?;

@@ -18,7 +18,6 @@
 //! | `rereading` | tries again the segments that the disk could not read |
 //! | `joining` | tells history from the segments of a past that was given up |
 //! | `serving` | answers the peers who do the same |
-//! | `searching` | looks in the history for what another kernel sent in batches that it has lost |
 //! | `attesting` | signs checkpoints, and gathers the peers' signatures |
 //! | `landmarks` | keeps some checkpoints for good |
 //! | `halting` | loads nothing for a replica that has halted |
@@ -40,7 +39,6 @@ mod opening;
 mod pruning;
 mod remark;
 mod rereading;
-mod searching;
 mod serving;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -67,7 +65,6 @@ use loading::Loading;
 use mending::Mending;
 use message::{File, Message};
 use opening::Erasure;
-use searching::Searching;
 use serving::{Lease, Ration};
 
 /// What an archive is told when it starts.
@@ -158,8 +155,6 @@ pub struct Archive {
     landmarks: Landmarks,
     leases: BTreeMap<NodeId, Lease>,
     ration: Ration,
-    /// By the kernel that has asked.
-    searches: BTreeMap<KernelId, Searching>,
     ticks: u64,
     handled: Handled,
 }
@@ -230,7 +225,6 @@ impl Archive {
             landmarks: Landmarks::default(),
             leases: BTreeMap::new(),
             ration: Ration::default(),
-            searches: BTreeMap::new(),
             ticks: 0,
             handled: Handled::default(),
         }
@@ -282,7 +276,6 @@ impl Archive {
                     self.report(Report::Beyond(kept));
                 }
             }
-            Order::Search(search, tail) => self.search(*search, &tail),
             Order::Halt(halt) => {
                 self.halt = Some(halt);
                 self.save_halt()?
@@ -420,7 +413,7 @@ impl Archive {
 }
 
 fn comes_again(order: &Order) -> bool {
-    matches!(order, Order::Tick | Order::Peer(..) | Order::Stored { .. } | Order::Search(..))
+    matches!(order, Order::Tick | Order::Peer(..) | Order::Stored { .. })
 }
 
 impl Handled {

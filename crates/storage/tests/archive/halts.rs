@@ -8,7 +8,7 @@ use crate::is_loaded;
 
 fn halt(group: &mut Group) {
     let reason = "a drill".to_owned();
-    let halt = Halt { reason, diverged_at: None, released: Default::default(), left_out: false };
+    let halt = Halt { reason, diverged_at: None, released: Default::default() };
     group.order(0, Order::Halt(halt));
 }
 

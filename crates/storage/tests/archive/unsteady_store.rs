@@ -329,31 +329,3 @@ fn a_replica_that_has_not_heard_how_much_is_stored_keeps_what_the_store_has_lost
     depot.group.order(1, Order::Erase);
     assert_eq!(depot.group.files(1, "given-up").len(), 1, "the last copy is gone");
 }
-
-#[test]
-fn a_search_of_pruned_history_waits_for_a_store_that_is_away() {
-    let (mut depot, _) = stored_but_not_yet_pruned();
-    let (disk, from, to) = (depot.group.members[0].disk.clone(), KernelId(1), KERNEL);
-    let mut manifest = Manifest::decode(KERNEL, &disk.get(MANIFEST).unwrap().unwrap()).unwrap();
-    manifest.summary.heard.insert(from, Default::default());
-    disk.put(MANIFEST, manifest.encode()).unwrap();
-    depot.group.files(0, "history").iter().for_each(|name| disk.delete(name).unwrap());
-    depot.group.boot(0);
-
-    // It asks about the frames 1 to 5.
-    let (messages, probe, resend) = (Bytes::from_static(&[0, 0, 5, 0, 0, 0, 0]), true, true);
-    let (era, batch, cut, ack, first, count) = Default::default();
-    let question = Packet { from, to, era, batch, cut, ack, first, count, messages, probe, resend };
-    let is_answered = |depot: &mut Depot| {
-        for _ in 0..300 {
-            let search = Box::new(Search::asked_by(&question).unwrap());
-            depot.group.order(0, Order::Search(search, Vec::new()));
-            depot.group.order(0, Order::Tick);
-        }
-        depot.group.members[0].remarks.contains("searched")
-    };
-    let id = depot.disk.memory.files().remove("store-id").unwrap();
-    assert!(!is_answered(&mut depot));
-    depot.disk.put("store-id", id).unwrap();
-    assert!(is_answered(&mut depot));
-}

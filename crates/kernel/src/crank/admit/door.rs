@@ -14,8 +14,8 @@ use crate::crank::parts::branches::refuse_branch;
 use crate::crank::work::Work;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
+use crate::outside::restores::Withholding;
 use crate::state::State;
-use crate::streams::era::Withholding;
 use crate::{
     Attempt, BatchIndex, Code, Fault, Finished, Key, KeyDigest, NAME_BYTES_MAX, Notice, Problem,
     Request, RequestId, Source, Time, VALUE_BYTES_MAX,
@@ -30,7 +30,7 @@ impl State {
         claim: Claim,
         work: &mut Work,
     ) -> Result<(), Fault> {
-        if let Some(problem) = self.eras.obstacle().or_else(|| self.refusal_to_read(claim)) {
+        if let Some(problem) = self.refusal_to_read(claim) {
             work.notices.push(Notice::Refused(attempt, problem));
             return Ok(());
         }
@@ -78,10 +78,9 @@ impl State {
         let trail = self.mail.backpressure.trail(self.id, request);
         // An older UUIDv7 may have been sent to the cluster that was lost, and gives the same lineage.
         let is_old = claim.made.is_some_and(|made| self.may_predate_restore(made));
-        let mark = if is_old { 0 } else { self.eras.mark };
-        let mark = if self.may_have_lost_key(claim) { !self.eras.mark } else { mark };
+        let mark = if is_old { 0 } else { self.restores.mark };
+        let mark = if self.may_have_lost_key(claim) { !self.restores.mark } else { mark };
         let account = Account::new(client, envelope, claim.digest);
-        self.refusal_for_lost_key(account, claim).map_or(Ok(()), Err)?;
         let origin = Origin { trail, mark, ..account.into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
@@ -96,8 +95,8 @@ impl State {
 
     /// Where a repeat could pay twice, this allows for a client's clock that is fast.
     fn may_predate_restore(&self, made: Time) -> bool {
-        let restored = self.eras.restored_by;
-        match self.eras.withholding {
+        let restored = self.restores.restored_by;
+        match self.restores.withholding {
             Withholding::Off => made < restored,
             _ => !self.keys.is_too_far_ahead(made, restored),
         }
@@ -151,7 +150,7 @@ impl State {
                 "this UUIDv7 key is older than the window, so it may have been used and forgotten; \
                  read the actor's state before sending the request again under a new key",
             ),
-            (None, Some(made)) if made < self.eras.keys_lost_until => (
+            (None, Some(made)) if made < self.restores.keys_lost_until => (
                 Code::KeyExpired,
                 "this UUIDv7 key was made before its kernel was reopened, so it may have been used \
                  in batches that are lost; read the state of all that the request touches before \

@@ -2,7 +2,6 @@
 
 use crank_abi::VatId;
 
-use crate::admission::limits::{Culprits, Limits};
 use crate::api::origin::{Account, Origin};
 use crate::state::State;
 use crate::streams::parcel::Frame;
@@ -29,18 +28,6 @@ impl State {
                     self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
                 }
             }
-        }
-    }
-
-    /// Forgets a peer's limits and tells it ours, since batches are lost in which either may have been told.
-    pub fn renew_limits(&mut self, peer: KernelId) {
-        self.limits.hear(peer, Limits::default());
-        if *self.limits.own() != Limits::default() {
-            self.mail.streams.send(peer, Frame::Limits(Box::new(self.limits.own().clone())));
-        }
-        self.ceilings.note(peer, &Culprits::default());
-        if let Some(culprits) = self.ceilings.of(self.id) {
-            self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
         }
     }
 

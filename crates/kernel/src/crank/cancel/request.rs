@@ -28,7 +28,6 @@ impl State {
         (attempt, given): (Attempt, Option<&Directive>),
         work: &mut Work,
     ) -> Result<(), Problem> {
-        self.eras.obstacle().map_or(Ok(()), Err)?;
         let vat = self.mail.slots.vat_on(self.id);
         if request.kernel != self.id || self.mail.slots.owner(vat) != self.id {
             return Err(unknown_request());
@@ -50,19 +49,6 @@ impl State {
         let lane = Lane { to: vat, from: Sender::Client(xxh3_64(principal.as_bytes())) };
         self.mail.post(Message::new(lane, &letter, &mut work.scratch));
         Ok(())
-    }
-
-    /// Lets every task go on, since lost batches may have taken any vote or release with them.
-    pub fn call_cancels_off(&mut self, at: Attempt, work: &mut Work) {
-        for (task, call) in self.cancels.kept_back() {
-            let letter = Letter { source: Source::Request(at), body: Body::Wake(task.0, call) };
-            let lane = Lane { to: task.1, from: Sender::Clock };
-            self.mail.post(Message::new(lane, &letter, &mut work.scratch));
-        }
-        self.mail.end_all_aside();
-        let problem = Problem::new(Code::Unavailable, "a kernel has lost batches; cancel it again");
-        let refuse = |asker: Asker| Notice::Refused(asker.attempt, problem.clone());
-        work.notices.extend(self.cancels.call_all_off().into_iter().map(refuse));
     }
 }
 

@@ -6,23 +6,20 @@
 //! The protocol bounds what is read here. An account that owns nothing is in another map, and a branch changes only as many
 //! assets as a read can carry.
 
-use crank_abi::{Address, Failure, FailureKind, home_id};
+use crank_abi::{Address, Failure, FailureKind};
 
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
-use crate::escrow::{Page, Part, Split, Status, Sums, is_predecessors};
+use crate::escrow::{Page, Part, Split, Status};
 use crate::guest::Halt;
-use crate::parts::rows::{
-    ACCOUNTS, Key, MOVED, PAGES, Rows, key_of, read_account, read_value, text_of,
-};
+use crate::parts::rows::{ACCOUNTS, Key, PAGES, Rows, key_of, read_account, read_value, text_of};
 use crate::state::State;
 
 /// The rows of one part, and the fuel that may yet be spent on them.
 pub(crate) struct Books<'a> {
     state: &'a State,
     name: ActorName,
-    is_home: bool,
     status: Status,
     fuel: u64,
 }
@@ -32,8 +29,7 @@ impl<'a> Books<'a> {
         let vat =
             state.apps.vat_of(part).ok_or_else(|| Halt::violation("there is no such type"))?;
         let status = state.escrow_status(part)?.unwrap_or_default();
-        let is_home = home_id(part.id) == part.id;
-        Ok(Self { state, name: ActorName::new(vat, part), is_home, status, fuel })
+        Ok(Self { state, name: ActorName::new(vat, part), status, fuel })
     }
 
     pub fn status(&self) -> Status {
@@ -58,26 +54,6 @@ impl<'a> Books<'a> {
         })?;
         let (Split { generation, pages, .. }, holds) = (self.status.split(), self.status.holds());
         Ok(Part { generation, pages, sent, holds, owned: self.accounts(only)? })
-    }
-
-    /// What the changes that were made here add up to, and the holds of its own tasks. They are those of the actor that
-    /// came after the `destroy` with this number.
-    pub fn made(&mut self, ended: u64, only: Option<&str>) -> Result<Part, Halt> {
-        let mut sums = Sums::default();
-        if self.status.ended() == ended {
-            sums.add(0, &self.accounts(only)?);
-        }
-        let sign = if self.is_home { -1 } else { 1 };
-        let moved = self.scan(MOVED, &prefix_of(&ended.to_be_bytes(), only), |key, row| {
-            Ok((text_of(&key[size_of::<u64>()..])?, read_value::<i64>(row)?.wrapping_mul(sign)))
-        })?;
-        sums.add(0, &moved);
-        if only.is_none() {
-            let holds = self.state.holds_at(&self.name)?.into_values();
-            sums.holds += holds.filter(|it| !is_predecessors(it.recovery, ended)).count() as i64;
-        }
-        let owned = sums.amounts.into_iter().filter(|(_, amount)| *amount != 0).collect();
-        Ok(Part { holds: sums.holds, owned, ..Part::default() })
     }
 
     fn accounts(&mut self, only: Option<&str>) -> Result<Vec<(String, i64)>, Halt> {

@@ -60,7 +60,7 @@ impl Crank<'_> {
             return Ok(false);
         }
         let status = self.state.escrow_status(actor)?;
-        Ok(status.is_none_or(|status| status.split().generation != split || status.is_recovering()))
+        Ok(status.is_none_or(|status| status.split().generation != split))
     }
 
     pub fn pass_timer_home(&mut self, start: Start<'_>, split: u64) -> Result<(), Fault> {

@@ -15,7 +15,6 @@ use crank_abi::{Address, Caller, Envelope, Location, Standing, VatId, branch_id,
 use serde::{Deserialize, Serialize};
 
 use crate::actors::ActorName;
-use crate::api::origin::Origin;
 use crate::api::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
 use crate::apps::Program;
 use crate::crank::parts::books::Books;
@@ -27,7 +26,7 @@ use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Star
 use crate::parts::rows::Rows;
 use crate::parts::{ESCROW, wire};
 use crate::state::State;
-use crate::{Attempt, Fault, Source};
+use crate::{Fault, Source};
 
 /// CBOR's null, the argument whose results serve for any other.
 pub(crate) const EVERYTHING: &[u8] = &[0xf6];
@@ -117,11 +116,6 @@ impl<'a> Branches<'a> {
         Ok(result.ok_or_else(|| Halt::violation("that branch was not read"))?)
     }
 
-    /// Whether the view has used the actor's totals.
-    pub fn was_asked(&self) -> bool {
-        self.was_asked.get()
-    }
-
     /// What the run was ended for, if it was.
     pub fn into_wanted(self) -> Option<BranchRead> {
         self.wanted.into_inner()
@@ -129,13 +123,9 @@ impl<'a> Branches<'a> {
 }
 
 impl State {
-    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status, until it is to recover.
-    /// It is not there for a sender whose messages are written for code without an escrow, or that may repeat lost work.
-    pub fn nearest(
-        &self,
-        (sender, origin): (&Program, Origin),
-        actor: Address<'_>,
-    ) -> (Location, Option<VatId>) {
+    /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status.
+    /// It is not there for a sender whose messages are written for code without an escrow.
+    pub fn nearest(&self, sender: &Program, actor: Address<'_>) -> (Location, Option<VatId>) {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
         };
@@ -145,10 +135,7 @@ impl State {
         {
             let branch = branch_id(actor.id, self.id.0);
             let vat = rule.vat_of(&branch);
-            if Rows::new(&self.actors, &name(vat, &branch)).has_status()
-                && !self.is_to_recover(Address { id: &branch, ..actor })
-                && !self.may_repeat_lost_sends(origin)
-            {
+            if Rows::new(&self.actors, &name(vat, &branch)).has_status() {
                 return (Location::Branch(self.id.0), Some(vat));
             }
         }
@@ -159,14 +146,6 @@ impl State {
             true => Location::Absent,
         };
         (location, Some(vat))
-    }
-
-    /// Whether a branch may be open only because this kernel has lost its merge. Its actor may have been destroyed since,
-    /// and the timers that it would set for a successor would be dropped.
-    fn is_to_recover(&self, branch: Address<'_>) -> bool {
-        let has_heard = || matches!(self.escrow_status(branch), Ok(Some(it)) if it.is_recovering());
-        !self.eras.recoveries.is_empty()
-            && (has_heard() || matches!(self.has_yet_to_hear_of_loss(branch), Ok(true)))
     }
 
     /// The status of a part on this kernel, if it has one.
@@ -190,20 +169,6 @@ impl State {
             ));
         }
         Ok(())
-    }
-
-    /// Sends a message to a part on this kernel, in that part's own name, ahead of all that waits for its vat.
-    pub fn tell_part(
-        &mut self,
-        to: Address<'_>,
-        news: &escrow::Message,
-        at: Attempt,
-        work: &mut Work,
-    ) {
-        if let Some(message) = self.message_to_part(to, news, Source::Request(at), work) {
-            self.mail
-                .post(Message { lane: Lane { from: Sender::Kernel, ..message.lane }, ..message });
-        }
     }
 
     /// Such a message, unless the type has no escrow.

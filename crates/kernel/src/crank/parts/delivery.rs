@@ -17,7 +17,7 @@ use crate::escrow::{
 };
 use crate::guest::Halt;
 use crate::messages::message::Start;
-use crate::parts::rows::{LEFT_HOLDS, MENDED, Rows, key_of};
+use crate::parts::rows::{LEFT_HOLDS, Rows, key_of};
 use crate::parts::wire;
 use crate::tasks::task::{Phase, Purpose, Task, open_start};
 use crate::{Fault, Time};
@@ -136,7 +136,6 @@ impl Part<'_, '_, '_> {
                     this,
                 );
             }
-            (Message::Mend { changes, name }, None) => return self.mend(changes, name, this),
             (Message::EndHold { changes, commits, recovery }, None) => {
                 self.end_hold(&borrow_all(&changes), end_of(commits), recovery)?;
             }
@@ -144,7 +143,6 @@ impl Part<'_, '_, '_> {
                 self.end_hold(&borrow_all(&changes), HoldEnd::CommitUndoable, recovery)?;
             }
             (Message::Side(proposal), None) => return self.take_side(&proposal, this),
-            (Message::Corrected { words }, None) => return Err(error(words)),
             (message, None) => self.home().receive(message),
         }
         Ok(Some(Ruling::Done))
@@ -159,9 +157,7 @@ impl Part<'_, '_, '_> {
     ) -> Result<Option<Ruling>, Halt> {
         let (status, destroyed) =
             (self.store().status().unwrap_or_default(), "the actor was destroyed");
-        // In a recovery the branch may have lost the news, and be running a handler of the successor.
-        if this.first.is_none() && !status.is_recovering() && is_predecessors(split, status.ended())
-        {
+        if this.first.is_none() && is_predecessors(split, status.ended()) {
             return Err(error(destroyed));
         }
         let ruling = match status.recovery() == recovery {
@@ -196,28 +192,6 @@ impl Part<'_, '_, '_> {
             None => return Ok(None),
         }
         Ok(Some(Ruling::Done))
-    }
-
-    /// Makes a lost change or takes it back, once. That is noted in the same crank, so a loss takes both or neither.
-    fn mend(
-        &mut self,
-        changes: Vec<(String, i64)>,
-        name: u64,
-        this: Try<'_>,
-    ) -> Result<Option<Ruling>, Halt> {
-        let (key, writer) = (name.to_be_bytes(), self.store().writer());
-        let last = Rows::new(&writer.crank.state.actors, writer.name).value(MENDED, &key)?;
-        if last.as_ref() == Some(&changes) {
-            return Err(error("an earlier repair has made this very change, and that stands"));
-        }
-        let (action, borrowed) = (Action::Apply, &borrow_all(&changes));
-        let request = Request { action, changes: borrowed, wants: None, waited_ms: 0 };
-        // Like any call that an operator has written, it is for whoever has the actor's name now.
-        let ruling = self.revert(request, u64::MAX, this)?;
-        if ruling.is_some() {
-            self.store().put_value(MENDED, &key, Some(&changes));
-        }
-        Ok(ruling)
     }
 
     fn decide(&mut self, request: Request<'_, '_>, this: Try<'_>) -> Result<Option<Ruling>, Halt> {

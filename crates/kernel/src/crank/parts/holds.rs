@@ -3,25 +3,22 @@
 //! A hold is one of its task's [claims](crate::parts::claims). A task that ends with one is listed as stalled. The hold then
 //! becomes a row of its actor, under a name that begins with the task's number, and to close the incident ends it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use bytes::Bytes;
 use crank_abi::{Envelope, HoldId};
 
 use crate::actors::ActorName;
 use crate::admin::incident::OpenHold;
-use crate::api::id::{InVat, TaskId};
+use crate::api::id::TaskId;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::encode;
 use crate::crank::work::Work;
 use crate::escrow::{Held, Message};
 use crate::messages::message::Start;
 use crate::parts::claims::Claims;
-use crate::parts::rows::{LEFT_HOLDS, Rows, key_of, read_value, text_of};
+use crate::parts::rows::{LEFT_HOLDS, Rows, key_of, text_of};
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::state::State;
-use crate::tasks::task::{Phase, Task, open_start};
+use crate::tasks::task::{Task, open_start};
 use crate::tasks::undo::{Status, Undo};
 use crate::{Attempt, Fault, Incident};
 
@@ -69,46 +66,6 @@ impl State {
         let read =
             |(key, row)| Ok(OpenHold { name: text_of(key)?, row: Bytes::copy_from_slice(row) });
         rows.map(|row| row.and_then(read)).collect()
-    }
-
-    /// All open holds of a part's tasks and incidents, by name. It takes a look at every task.
-    pub(super) fn holds_at(&self, part: &ActorName) -> Result<BTreeMap<String, Held>, Fault> {
-        let mut holds = BTreeMap::new();
-        for row in Rows::new(&self.actors, part).scan(LEFT_HOLDS, &[], 0) {
-            let (key, row) = row?;
-            holds.insert(text_of(key)?, read_value(row)?);
-        }
-        for task in self.tasks.values().filter(|task| task.claims.has_holds()) {
-            let is_its = match &task.phase {
-                Phase::Waiting { actor, .. } => actor == part,
-                _ => part_of(task)? == *part,
-            };
-            for hold in task.claims.holds().filter(|_| is_its) {
-                let (id, held) = hold?;
-                holds.insert(name_of(task.id, id), held);
-            }
-        }
-        Ok(holds)
-    }
-
-    /// Has one of them count under another recovery or, with none, drops it. Only a crank with no guest does this, and
-    /// none of those is taken back.
-    pub(super) fn renew_hold(
-        &mut self,
-        part: &ActorName,
-        name: &str,
-        recovery: Option<u64>,
-    ) -> Result<(), Fault> {
-        let row = Rows::new(&self.actors, part).value::<Held>(LEFT_HOLDS, &key_of(&[], name))?;
-        if let Some(held) = row {
-            self.put_hold(part, name, recovery.map(|recovery| Held { recovery, ..held }));
-        } else if let Some((task, hold)) = parse_name(name)
-            && let Some(mut task) = self.tasks.remove(&InVat(task, part.vat()))
-        {
-            Arc::make_mut(&mut task).claims.renew(hold, recovery);
-            self.tasks.insert(task);
-        }
-        Ok(())
     }
 
     /// Has the holds of an incident that is being closed committed, or released.

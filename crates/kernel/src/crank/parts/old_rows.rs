@@ -142,9 +142,7 @@ pub(crate) fn put(
 
 fn whole_status(writer: &Writer<'_, '_>) -> Result<Status, Halt> {
     let status = Rows::new(&writer.crank.state.actors, writer.name).status()?.unwrap_or_default();
-    let is_whole = home_id(writer.actor.id) == writer.actor.id
-        && status.branches() == 0
-        && !status.is_recovering();
+    let is_whole = home_id(writer.actor.id) == writer.actor.id && status.branches() == 0;
     if is_whole { Ok(status) } else { Err(needs_whole_actor()) }
 }
 

@@ -11,8 +11,8 @@ use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Account, Birth, Change, Heard, Held, Message, Page, Share, Shares, Status, Store, Subtotal,
-    Ticket, Turn,
+    Account, Birth, Change, Heard, Message, Page, Share, Shares, Status, Store, Subtotal, Ticket,
+    Turn,
 };
 use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::parts::rows::{
@@ -205,10 +205,6 @@ impl Store for PartStore<'_, '_, '_> {
         self.put(SHARES, ONLY_KEY, table);
     }
 
-    fn pages(&self) -> impl Iterator<Item = Page> {
-        self.scan((PAGES, &[], 0), |_, row| read_value(row))
-    }
-
     fn set_page(&mut self, number: u32, page: Option<&Page>) {
         self.put_value(PAGES, &number.to_be_bytes(), page);
     }
@@ -221,13 +217,6 @@ impl Store for PartStore<'_, '_, '_> {
     fn set_moved(&mut self, ended: u64, asset: &str, amount: i64) {
         let key = key_of(&ended.to_be_bytes(), asset);
         self.put_value(MOVED, &key, Some(&amount).filter(|it| **it != 0));
-    }
-
-    fn moved_from(&self, ended: u64, first: &str) -> impl Iterator<Item = (String, i64)> {
-        let (first, prefix_bytes) = (key_of(&ended.to_be_bytes(), first), size_of::<u64>());
-        self.scan((MOVED, &first, prefix_bytes), move |key, row| {
-            Ok((text_of(&key[prefix_bytes..])?, read_value(row)?))
-        })
     }
 
     fn name_bytes(&self, ended: u64) -> u32 {
@@ -244,18 +233,6 @@ impl Store for PartStore<'_, '_, '_> {
 
     fn set_heard(&mut self, heard: Heard) {
         self.put_value(HEARD, ONLY_KEY, Some(&heard));
-    }
-
-    fn holds_from(&self, first: &str) -> impl Iterator<Item = (String, Held)> {
-        let state = &*self.writer.crank.state;
-        let mut holds = self.checked(state.holds_at(self.writer.name)).unwrap_or_default();
-        self.charge(ASK_FUEL * holds.len() as u64);
-        holds.split_off(first).into_iter()
-    }
-
-    fn renew_hold(&mut self, name: &str, recovery: Option<u64>) {
-        let renewed = self.writer.crank.state.renew_hold(self.writer.name, name, recovery);
-        self.checked(renewed);
     }
 
     fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)> {

@@ -10,20 +10,17 @@ use crank_abi::Address;
 use crate::api::rules::{ASK_FUEL, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::crank::parts::books::Books;
 use crate::crank::parts::branches::{Branches, EVERYTHING};
-use crate::escrow::{Part, Split, Sums, in_range};
+use crate::escrow::{Part, Sums};
 use crate::guest::{Halt, check_size};
 use crate::parts::to_cbor;
 use crate::state::State;
 
-/// The views of a branch, which the kernel answers itself. The second is for a recount, and the number of the actor's last
-/// `destroy` follows it. The argument of each is one asset, or null for all.
+/// The view of a branch that the kernel answers itself. Its argument is one asset, or null for all.
 pub(crate) const OWNED: &str = "#owned";
-pub(crate) const MADE: &str = "#made-";
 
 /// What one run of a view has added up. It does that only once, however often it asks.
 #[derive(Default)]
 pub(crate) struct Totals {
-    is_loss_unheard: OnceCell<bool>,
     branches: OnceCell<Sums>,
     /// The holds, and the amounts that are not zero.
     all: OnceCell<(u64, Vec<(String, u64)>)>,
@@ -76,19 +73,10 @@ impl<'a> Adder<'a> {
     }
 
     fn add_parts(&mut self, books: &mut Books<'_>, only: Option<&str>) -> Result<Sums, Halt> {
-        let is_unheard = &self.branches.totals.is_loss_unheard;
-        if is_unheard.get().is_none() {
-            _ = is_unheard.set(self.state.has_yet_to_hear_of_loss(self.actor)?);
-        }
-        let recounts = books.status().is_recovering() || is_unheard.get() == Some(&true);
-        let (ended, branches) = (books.status().ended(), self.state.mail.slots.kernels);
-        let (view, split) = match recounts {
-            true => (format!("{MADE}{ended}"), Split { branches, ..Split::default() }),
-            false => (OWNED.into(), books.status().split()),
-        };
+        let (view, split) = (OWNED, books.status().split());
         let argument = only.map_or_else(|| EVERYTHING.to_vec(), |it| to_cbor(&it));
-        self.branches.read(split.branches, &view, &argument, false)?;
-        let again = || self.branches.read_again(split.branches, &view, &argument);
+        self.branches.read(split.branches, view, &argument, false)?;
+        let again = || self.branches.read_again(split.branches, view, &argument);
 
         let theirs = &self.branches.totals.branches;
         if theirs.get().is_none() {
@@ -105,11 +93,8 @@ impl<'a> Adder<'a> {
         let mut sums = if only.is_none() { theirs.clone() } else { Sums::default() };
         sums.amounts.extend(only.and_then(|it| Some((it.into(), *theirs.amounts.get(it)?))));
 
-        let own = if recounts { books.made(ended, only)? } else { books.owned(only)? };
+        let own = books.owned(only)?;
         sums.add(own.holds, &own.owned);
-        for sum in sums.amounts.values_mut().filter(|_| recounts) {
-            *sum = in_range(*sum);
-        }
         if sums.is_possible() { Ok(sums) } else { Err(again()) }
     }
 }

@@ -5,6 +5,7 @@
 
 use crank_abi::{Address, Ask, CallId, Envelope, Failure, FailureKind};
 
+use super::failure::out_of_step;
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::api::id::{InVat, TaskId};
@@ -14,7 +15,6 @@ use crate::apps::unknown_type;
 use crate::collections::encoding::encode;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
-use crate::crank::unwind::written_off;
 use crate::crank::writer::Writer;
 use crate::escrow::{Aim, Birth, Fate, Message, Party, Proposal, Ruling, Transfer, Vote};
 use crate::guest::Halt;
@@ -96,7 +96,7 @@ impl Crank<'_> {
         match self.with_coordinator(birth, |it| it.hear(vote, handle))? || handle.is_none() {
             true => Ok(()),
             // A coordinator waits for all its sides, so lost batches have taken this one.
-            false => self.reply(handle, Verdict::Stalled(written_off())),
+            false => self.reply(handle, Verdict::Stalled(out_of_step())),
         }
     }
 
@@ -125,12 +125,6 @@ impl Crank<'_> {
             None => {}
         }
         let end = end.map(wire::read_ruling);
-        if let (Ok(Some(Ruling::Made(_))), Phase::Coordinating(coordination)) = (&end, &task.phase)
-            && !coordination.has_committed()
-        {
-            // Lost batches have decided it.
-            return self.give_up(task);
-        }
         self.step_coordinator(task, |it| it.end_side(side, end))
     }
 

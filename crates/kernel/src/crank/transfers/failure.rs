@@ -1,16 +1,15 @@
-//! What a task that fails, or is given up after lost batches, owes to the transfers that it has a part in.
+//! What a task that fails owes to the transfers that it has a part in.
 
-use crank_abi::{Address, Caller, ChangeKind, Envelope, home_id};
+use crank_abi::{Address, Caller, ChangeKind, Envelope};
 
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::parts::asks::Part;
-use crate::crank::unwind::written_off;
 use crate::crank::writer::Writer;
-use crate::escrow::{Aim, Message, borrow_all};
-use crate::messages::message::{Manner, Start, Verdict};
+use crate::escrow::{Message, borrow_all};
+use crate::messages::message::{Manner, Start};
 use crate::parts::{ESCROW, wire};
 use crate::tasks::task::{Phase, Task, open_start};
 
@@ -32,24 +31,6 @@ impl Crank<'_> {
             self.tell(task, open_start(&task.start)?.envelope.to, &Message::Withdraw { birth })?;
         }
         if matches!(task.phase, Phase::Deciding { .. }) { self.leave_lines(task) } else { Ok(()) }
-    }
-
-    /// The same after lost batches. Nobody knows what a coordinator has decided in them, so its sides stall with their holds.
-    pub fn give_up_transfers(&mut self, task: &mut Task) -> Result<(), Fault> {
-        self.withdraw_from_transfers(task)?;
-        let mut awaits_hold = task.claims.transfers().any(|it| it.1 == ChangeKind::Hold);
-        if let Phase::Coordinating(coordination) = &task.phase {
-            awaits_hold = coordination.aim() == Aim::Hold;
-            for handle in coordination.handles() {
-                self.reply(Some(handle), Verdict::Stalled(written_off()))?;
-            }
-        }
-        if awaits_hold {
-            // That may be on its way here. No task or incident would have it, so the actor's recovery frees it.
-            let actor = open_start(&task.start)?.envelope.to;
-            self.tell(task, Address { id: home_id(actor.id), ..actor }, &Message::Recover)?;
-        }
-        Ok(())
     }
 
     fn leave_lines(&mut self, task: &mut Task) -> Result<(), Fault> {
@@ -75,4 +56,12 @@ impl Crank<'_> {
         let message = self.address(Start { origin: task.origin, ..start });
         self.post(message)
     }
+}
+
+/// What a part of a transfer answers to a step that the protocol rules out.
+pub(super) fn out_of_step() -> crank_abi::Failure {
+    crank_abi::Failure::new(
+        crank_abi::FailureKind::Stalled,
+        "the parts of this transfer disagree on how far it has got",
+    )
 }

@@ -2,10 +2,10 @@
 
 use crank_abi::{Address, Caller, Envelope, Failure, FailureKind, home_id, write_amount};
 
+use super::failure::out_of_step;
 use crate::apps::Program;
 use crate::crank::parts::asks::Part;
 use crate::crank::parts::delivery::Try;
-use crate::crank::unwind::written_off;
 use crate::crank::writer::Writer;
 use crate::escrow::{
     Aim, Birth, Change, Decision, Message, Order, Proposal, Refusal, Ruling, Store, Vote,
@@ -59,7 +59,7 @@ impl Part<'_, '_, '_> {
                 if !commits {
                     return Ok(Some(Ruling::Done));
                 }
-                let recovery = hold.ok_or_else(|| Halt::Failure(written_off()))?;
+                let recovery = hold.ok_or_else(|| Halt::Failure(out_of_step()))?;
                 self.store().writer().crank.work.effects.undos.note_escrow_change(true, None);
                 Ok(Some(Ruling::Made(recovery)))
             }

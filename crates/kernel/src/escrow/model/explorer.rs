@@ -19,7 +19,6 @@ use crate::escrow::message::{Action, Changes, Message, Refusal, borrow_all};
 use crate::escrow::shares::{Share, Shares};
 use crate::escrow::side::Side;
 use crate::escrow::status::{Stage, Status};
-use crate::escrow::store::Store;
 use crate::escrow::sums::{Part, Sums};
 
 /// Long enough for any timer to be due, and for any recall to be allowed to end.
@@ -214,7 +213,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             }
             Step::Acknowledge(kernel) => world.pings[kernel] = false,
             // While it prepares a split the clock moves less, or that would be given up.
-            Step::Tick if world.parts[HOME].status.is_some_and(|it| it.is_about_to_split()) => {
+            Step::Tick if world.parts[HOME].status.is_some_and(|it| it.hot_ms.is_some()) => {
                 world.now_ms += TICK_MS / 4;
             }
             Step::Tick => world.now_ms += TICK_MS,

@@ -8,7 +8,7 @@ use crate::escrow::line::{Birth, Subtotal, Turn};
 use crate::escrow::message::Message;
 use crate::escrow::shares::{Share, Shares};
 use crate::escrow::status::Status;
-use crate::escrow::store::{Heard, Held, Store, Ticket};
+use crate::escrow::store::{Heard, Store, Ticket};
 use crate::escrow::sums::Page;
 
 /// The parts are the branches, by their numbers, and then the home.
@@ -101,15 +101,6 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
         self.rows.shares = shares.map(unpack);
     }
 
-    fn pages(&self) -> impl Iterator<Item = Page> {
-        (0..).zip(self.rows.pages).filter_map(|(number, page)| {
-            let (generation, holds, amounts) = page?;
-            let owned = ASSETS.into_iter().zip(amounts).filter(|(_, amount)| *amount != 0);
-            let owned = owned.map(|(asset, amount)| (asset.into(), amount)).collect();
-            Some(Page { generation: generation.into(), number, holds: holds.into(), owned })
-        })
-    }
-
     fn set_page(&mut self, number: u32, page: Option<&Page>) {
         self.rows.pages[number as usize] = page.map(|page| {
             let mut amounts = [0; 2];
@@ -136,16 +127,6 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     }
 
     fn set_heard(&mut self, _: Heard) {}
-
-    fn moved_from(&self, _: u64, _: &str) -> impl Iterator<Item = (String, i64)> {
-        std::iter::from_fn(|| panic!("no batch is lost here, yet the actor recovers"))
-    }
-
-    fn holds_from(&self, _: &str) -> impl Iterator<Item = (String, Held)> {
-        std::iter::empty()
-    }
-
-    fn renew_hold(&mut self, _: &str, _: Option<u64>) {}
 
     fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)> {
         let is_its =
@@ -230,5 +211,17 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
 
     fn kernels(&self) -> u32 {
         BRANCHES as u32
+    }
+}
+
+impl<const PAGE_BYTES: usize> Memory<PAGE_BYTES> {
+    /// The pages that a closing branch has sent.
+    pub fn pages(&self) -> impl Iterator<Item = Page> {
+        (0..).zip(self.rows.pages).filter_map(|(number, page)| {
+            let (generation, holds, amounts) = page?;
+            let owned = ASSETS.into_iter().zip(amounts).filter(|(_, amount)| *amount != 0);
+            let owned = owned.map(|(asset, amount)| (asset.into(), amount)).collect();
+            Some(Page { generation: generation.into(), number, holds: holds.into(), owned })
+        })
     }
 }

@@ -201,16 +201,6 @@ impl Mail {
         }
     }
 
-    /// Forgets a peer's reports and repeats ours, since batches are lost in which either may have been made.
-    pub fn renew_reports(&mut self, peer: KernelId) {
-        for queue in self.backpressure.heard_from(peer) {
-            self.hear(peer, queue, Report::Drained);
-        }
-        for queue in self.backpressure.retell(peer) {
-            self.report(peer, queue, Report::Full);
-        }
-    }
-
     fn tell_full(&mut self, queue: Queue, kernel: KernelId) {
         if self.backpressure.tell(queue, kernel) {
             self.report(kernel, queue, Report::Full);

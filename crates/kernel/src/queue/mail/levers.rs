@@ -52,10 +52,6 @@ impl Levers {
     pub fn is_paused(&self, vat: VatId) -> bool {
         self.pauses.contains(&vat)
     }
-
-    pub fn paused(&self) -> impl Iterator<Item = VatId> {
-        self.pauses.range(..).map(|(vat, _)| *vat)
-    }
 }
 
 impl Mail {
@@ -69,13 +65,6 @@ impl Mail {
         self.levers.pauses.remove(&vat);
         self.run_queue.resume(vat);
         self.end_aside(vat);
-    }
-
-    /// Ends a branch's pause, unless it was given to that branch itself.
-    pub fn end_inherited_pause(&mut self, vat: VatId) {
-        if self.levers.pauses.get(&vat).is_some_and(|pause| pause.is_inherited) {
-            self.resume(vat);
-        }
     }
 
     pub fn is_paused(&self, vat: VatId) -> bool {

@@ -64,8 +64,8 @@ fn exchange([a, b]: &mut [Mail; 2]) {
         if packets.iter().all(Vec::is_empty) {
             return;
         }
-        packets[0].iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default(), false));
-        packets[1].iter().for_each(|packet| _ = a.receive(packet, &mut Needs::default(), false));
+        packets[0].iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default()));
+        packets[1].iter().for_each(|packet| _ = a.receive(packet, &mut Needs::default()));
     }
 }
 
@@ -87,7 +87,7 @@ fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restore
         let arrived = |packet: &mut Packet| packet.to != peer && random.random_bool(0.5);
         for packet in network.extract_if(.., arrived).collect::<Vec<_>>() {
             (0..random.random_range(0..3))
-                .for_each(|_| _ = mine.receive(&packet, &mut Needs::default(), false));
+                .for_each(|_| _ = mine.receive(&packet, &mut Needs::default()));
         }
         // Slow at first, so that the vats grow busy and full.
         for got in (0..step / 1500).map_while(|_| deliver(mine)) {
@@ -113,15 +113,15 @@ fn messages_arrive_once_and_in_order_through_loss_repeats_reordering_and_restore
 fn an_ack_is_not_acked_but_a_probe_and_a_gap_are_answered() {
     let [mut a, mut b] = pair();
     a.post(message(0, 1, 0));
-    b.receive(&a.flush(Time(0)).unwrap()[0], &mut Needs::default(), false);
+    b.receive(&a.flush(Time(0)).unwrap()[0], &mut Needs::default());
     let ack = b.flush(Time(0)).unwrap().remove(0);
     assert_eq!((ack.ack, ack.count, ack.resend), (1, 0, false));
-    a.receive(&ack, &mut Needs::default(), false);
+    a.receive(&ack, &mut Needs::default());
     assert_eq!((a.flush(Time(0)).unwrap(), a.streams.unacknowledged()), (vec![], 0));
 
-    a.receive(&Packet { probe: true, ..ack.clone() }, &mut Needs::default(), false);
+    a.receive(&Packet { probe: true, ..ack.clone() }, &mut Needs::default());
     assert!(matches!(a.flush(Time(0)).unwrap()[..], [Packet { first: 2, resend: false, .. }]));
-    a.receive(&Packet { first: 2, ..ack }, &mut Needs::default(), false);
+    a.receive(&Packet { first: 2, ..ack }, &mut Needs::default());
     assert!(matches!(a.flush(Time(0)).unwrap()[..], [Packet { ack: 0, resend: true, .. }]));
 }
 
@@ -196,7 +196,7 @@ fn a_flood_leaves_room_in_the_window_for_others() {
     let mut packets = a.flush(Time(0)).unwrap();
     a.post(message(2, 3, 0));
     packets.extend(a.flush(Time(0)).unwrap());
-    packets.iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default(), false));
+    packets.iter().for_each(|packet| _ = b.receive(packet, &mut Needs::default()));
     assert_eq!(b.run_queue.backlog(VatId(3)), 1);
 }
 
@@ -337,7 +337,6 @@ fn no_packet_panics_a_kernel() {
             b.receive(
                 &Packet { messages: bytes.into(), ack: number, ..packet },
                 &mut Needs::default(),
-                false,
             );
         }
         while let Some(message) = deliver(&mut b) {

@@ -52,28 +52,3 @@ fn a_late_announcement_of_a_module_that_is_long_gone_holds_nothing_back() {
     let payment = cluster.start(&a, "pay", &id(&c));
     assert_eq!(cluster.done_by(payment), "111");
 }
-
-#[test]
-fn a_kernel_that_loses_a_release_with_its_batches_runs_no_new_message_on_old_code() {
-    for keeps_module in [true, false] {
-        let (mut cluster, [a, _, c]) = stage(Calm, 0);
-        let before_install = cluster.batch(2);
-        cluster.command(&Command::Install { module: version(2).into() }).unwrap();
-        let survives = if keeps_module { cluster.batch(2) } else { before_install };
-        cluster.release_on(0, 2);
-        cluster.drain();
-        // The announcement has been acknowledged, and the payment is next on the stream.
-        cluster.network.cut_off = Some(KernelId(2));
-        let payment = cluster.start(&a, "pay", &id(&c));
-        (0..6).for_each(|_| cluster.step());
-        cluster.lose(2, survives);
-        cluster.network.cut_off = None;
-        cluster.drain();
-        if !keeps_module {
-            assert!(cluster.fate(payment).is_open(), "a message from new code met old code");
-            cluster.upgrade(2);
-        }
-        assert_eq!(cluster.done_by(payment), "222");
-        cluster.assert_replays(1);
-    }
-}

@@ -258,7 +258,7 @@ impl Scenario {
         !is_due || Healing { up, halted: None, has_caretaker: false }.succeeds(&mut group.clone())
     }
 
-    /// Beyond a minority it may instead stay shut and say so, and must heal once vouched for.
+    /// Beyond a minority it may instead stay shut and say so.
     fn heals(&self, mut group: Group) -> bool {
         let furthest = group.seats().max_by_key(|&seat| end_of(&group.replica(seat).saved.entries));
         let healing = Healing {
@@ -270,15 +270,7 @@ impl Scenario {
             return true;
         }
         let is_shut = |replica: &Replica| matches!(replica.rejoin.standing(), Standing::Shut(_));
-        (self.exceeds_minority || self.spares_one) && group.replicas().any(is_shut) && {
-            // The model's terms are too short for eras, so the one that it vouches for has the same.
-            let wanted = crate::Wanted::default();
-            let vouch = |replica: &mut Replica| {
-                replica.rejoin.vouch(crank_kernel::Era(0), &wanted, &[].into(), [].into())
-            };
-            group.seats().for_each(|seat| group.act(seat, vouch));
-            healing.succeeds(&mut group)
-        }
+        (self.exceeds_minority || self.spares_one) && group.replicas().any(is_shut)
     }
 }
 

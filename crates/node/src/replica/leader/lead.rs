@@ -13,7 +13,6 @@ use super::quorum::{Finding, Follower, HashQuorum};
 use super::transfer::Transfer;
 use crate::beat::Backlog;
 use crate::context::Context;
-use crate::id::era_of;
 use crate::message::{ReleaseNotice, Response, Speech};
 use crate::replica::Replica;
 use crate::replica::executor::Asker;
@@ -115,8 +114,6 @@ impl Replica {
         let (term, first, now) =
             (self.consensus.term(), self.consensus.last().index, cx.now.steady);
         self.register = Register::new(term);
-        self.rejoin.led();
-        self.sources.led();
 
         self.may_be_demoted = false;
         self.role = Role::Leader(Box::new(Lead {
@@ -188,12 +185,6 @@ impl Replica {
     }
 
     pub fn take_packet(&mut self, cx: &mut Context, packet: Packet) {
-        if self.is_reconciling() && !packet.is_tally() {
-            return;
-        }
-        if packet.is_search() && packet.probe {
-            return self.search_history(cx, &packet);
-        }
         let blocked = self.obstacle(cx, true).is_some();
         let Some(lead) = self.role.lead_mut() else { return };
         // Clients are refused at half of this. The sender still has what is dropped, and will ask.
@@ -311,13 +302,9 @@ impl Replica {
         };
 
         let (limits, pressure, now) = (cx.config.limits, self.executor.pressure(), cx.now.steady);
-        let era = era_of(lead.term);
-        let reopens = !std::mem::replace(&mut lead.has_cut, true) && pressure.era < era;
-        if reopens || rules_due.is_some() {
-            lead.logged_rules = rules_due.unwrap_or(lead.logged_rules);
-            let adopt = rules_due.map(|rules| Command::AdoptRules { rules });
-            let commands = adopt.into_iter().chain(reopens.then_some(Command::Reopen { era }));
-            let inputs = commands.map(Input::Command).collect();
+        if let Some(rules) = rules_due {
+            lead.logged_rules = rules;
+            let inputs = vec![Input::Command(Command::AdoptRules { rules })];
             self.consensus.propose(Batch { time, inputs, ..Batch::default() }.encode());
         }
         let (mut too_old, mut refused, mut wake) = (Vec::new(), Vec::new(), None);

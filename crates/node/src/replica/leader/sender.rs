@@ -49,7 +49,6 @@ impl Sender {
             | Query::DeadLetters { .. }
             | Query::Stalled { .. }
             | Query::Parked
-            | Query::Recoveries
             | Query::Traffic { .. }
             | Query::Actor(..)
             | Query::Standing
@@ -58,7 +57,6 @@ impl Sender {
             | Query::Events(_)
             | Query::Fetches
             | Query::Ping
-            | Query::LostMessages(_)
             | Query::Cut
             | Query::Stored
             | Query::Logs(_) => None,

@@ -2,8 +2,7 @@
 //!
 //! Such a call often has the same key again, by its [lineage](crate::messages::lineage), but nothing can promise that. Its request may
 //! hold the time, its handler may meet another state, and a client's key may give another lineage. So the call is withheld, its task
-//! waits, and an incident asks an operator what the outside has seen. Before version 3 of the rules, that was so only across
-//! [the upgrade](crate::import) from format 5.
+//! waits, and an incident asks an operator what the outside has seen.
 //!
 //! A timer can keep a request going for ever, and only an operator knows how far the lost batches got. So one further incident, the
 //! *notice*, lets the operator end the withholding on its kernel.
@@ -11,14 +10,15 @@
 use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest};
 
 use crate::admin::incident::Kind;
+use crate::admission::keys::Claim;
 use crate::api::objection::{Objection, require};
 use crate::api::origin::Origin;
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::crank::work::Work;
+use crate::outside::restores::Withholding;
 use crate::parts::to_cbor;
 use crate::state::State;
-use crate::streams::era::Withholding;
 use crate::tasks::task::Task;
 use crate::{Code, Fault, Fetch, Incident, Outcome, Problem, Remedy};
 
@@ -29,8 +29,8 @@ impl Crank<'_> {
     /// The request of a call, if that must be withheld. One that only reads, or that has a key of its own, is safe to repeat.
     pub fn request_to_withhold(&self, fetch: &Fetch, task: &Task) -> Option<HttpRequest> {
         if !fetch.may_be_repeat
-            || self.state.eras.withholding == Withholding::Off
-            || self.state.has_consent(task.origin.mark)
+            || self.state.restores.withholding == Withholding::Off
+            || task.origin.mark == self.state.restores.consent()
         {
             return None;
         }
@@ -41,6 +41,15 @@ impl Crank<'_> {
         (!only_reads && !has_key).then_some(request)
     }
 
+    /// An incident about a task that goes on, and so keeps its request, holds and undos.
+    fn incident_for_attention(&mut self, task: &Task, words: String) -> Result<Incident, Fault> {
+        let incident = self.incident(Some(task), Failure::new(FailureKind::Stalled, words))?;
+        let (request, holds, undos, failed_undos, undos_written_for) = Default::default();
+        let bare = Incident { request, holds, undos, failed_undos, undos_written_for, ..incident };
+        // It must not take the room that the request has for its tasks.
+        Ok(Incident { origin: task.origin.account.apart().into(), ..bare })
+    }
+
     #[cold]
     pub fn withhold(
         &mut self,
@@ -48,23 +57,20 @@ impl Crank<'_> {
         (fetch, call): (Fetch, Stored),
         HttpRequest { method, url, body, .. }: &HttpRequest,
     ) -> Result<(), Fault> {
-        let has_notice = matches!(self.state.eras.withholding, Withholding::Noticed(number)
+        let has_notice = matches!(self.state.restores.withholding, Withholding::Noticed(number)
             if self.state.incidents.find(number).is_some());
-        let maker = if self.state.repeats_need_consent() { "the cluster" } else { "format 5" };
         if !has_notice {
-            let words = format!(
-                "this kernel withholds each call to the outside that {maker} may have made in batches that are \
+            let words = "this kernel withholds each call to the outside that the cluster may have made in batches that are \
                  lost; once you know that no further call can repeat one of those, retry this with \
-                 --accept-repeat, which sends all that are withheld and withholds no more"
-            );
+                 --accept-repeat, which sends all that are withheld and withholds no more".to_owned();
             let notice = self.incident_for_attention(task, words)?;
-            self.state.eras.withholding = Withholding::Noticed(notice.number);
+            self.state.restores.withholding = Withholding::Noticed(notice.number);
             let (invocation, sender, origin) = (None, None, Origin::default());
             self.state.incidents.add_stalled(Incident { invocation, sender, origin, ..notice });
         }
         let (key, line) = (fetch.key, format!("{method} {url}"));
         let words = format!(
-            "this waits for a call to the outside that was not sent, since {maker} may have made it under \
+            "this waits for a call to the outside that was not sent, since the cluster may have made it under \
              another key than {key}; if the server has not had it, retry this with --accept-repeat, and \
              otherwise have this succeed with the server's response: \
              {line:.SHOWN_CHARACTERS_MAX$} {body:.SHOWN_CHARACTERS_MAX$}"
@@ -78,24 +84,33 @@ impl Crank<'_> {
 }
 
 impl State {
-    /// Batches were lost, here or on a peer whose requests may come here.
+    /// Batches may have been lost.
     pub fn begin_withholding(&mut self) {
-        if self.repeats_need_consent() && self.eras.withholding == Withholding::Off {
-            self.eras.withholding = Withholding::On;
+        if self.restores.withholding == Withholding::Off {
+            self.restores.withholding = Withholding::On;
         }
     }
 
-    /// Makes up for rules that began no withholding, as long as a lost request may be sent again. When a peer lost batches is not kept.
-    pub fn withhold_for_earlier_losses(&mut self) {
-        let is_recent = |loss| self.may_get_keys_from_before(loss);
-        if self.eras.last_own_loss().is_some_and(is_recent) || !self.eras.peers.is_empty() {
-            self.begin_withholding();
-        }
+    /// Whether a request under an unknown key may have called the outside in lost batches, as far as an operator has not ruled that out.
+    pub fn may_have_lost_key(&self, claim: Claim) -> bool {
+        let (restored, window_ms) = (self.restores.restored_by, self.keys.window_ms());
+        // A key without a date may be repeated for a whole window.
+        let is_recent = || {
+            self.head.time.0.saturating_sub(restored.0)
+                <= window_ms.saturating_add(crate::delay_max_ms(window_ms))
+        };
+        self.restores.withholding != Withholding::Off
+            && claim.made.map_or_else(is_recent, |made| !self.keys.is_too_far_ahead(made, restored))
+    }
+
+    /// Whether lost batches may have touched an incident's request, so that any repair may repeat what they did.
+    pub fn repair_may_repeat(&self, incident: &Incident) -> bool {
+        incident.origin.mark != self.restores.mark
     }
 
     /// Whether an incident is the notice, or that of a withheld call.
     pub fn is_about_withholding(&self, incident: u64) -> bool {
-        self.eras.withholding == Withholding::Noticed(incident)
+        self.restores.withholding == Withholding::Noticed(incident)
             || self.fetches.is_withheld(incident)
     }
 
@@ -112,7 +127,7 @@ impl State {
                 "this may send what the outside has had under another key, such as a payment";
             require(accept_repeat, Code::MayRepeat, warning)?;
             if is_notice {
-                self.eras.withholding = Withholding::Off;
+                self.restores.withholding = Withholding::Off;
             }
             for number in if is_notice { self.fetches.withheld() } else { vec![number] } {
                 self.fetches.release_withheld(number);

@@ -1,0 +1,37 @@
+//! What a kernel remembers of the last time that its cluster went on from an earlier point.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Era, Time};
+
+/// The last recovery or restore. It decides which calls to the outside may be repeats.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Restores {
+    /// The kernel's era.
+    pub era: Era,
+    /// A forced recovery of an earlier format may have lost a key from before this time.
+    pub keys_lost_until: Time,
+    /// The mark of the last restore, or 0.
+    pub mark: u32,
+    /// The time of the first batch after that restore's own, or the greatest time until there is one.
+    pub restored_by: Time,
+    pub withholding: Withholding,
+}
+
+/// Whether a kernel [withholds](crate::outside::withheld_calls) the calls to the outside that lost batches may have made.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Withholding {
+    #[default]
+    Off,
+    /// It does, but has had no such call.
+    On,
+    /// It does, and last said so in this incident.
+    Noticed(u64),
+}
+
+impl Restores {
+    /// The mark of work that an operator has allowed to repeat calls to the outside. The next restore ends that consent.
+    pub fn consent(&self) -> u32 {
+        self.mark.wrapping_add(1)
+    }
+}
