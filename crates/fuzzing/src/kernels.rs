@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, Command, Era, Input, Kernel, KernelId, Notice, Packet, Query, RULES, RequestId, Time,
+    Batch, Command, Input, Kernel, KernelId, Notice, Packet, Query, RULES, RequestId, Time,
 };
 
 use crate::bend;

@@ -5,6 +5,7 @@ pub mod batch;
 pub mod event_log;
 pub mod fault;
 pub mod fetch;
+pub mod generation;
 pub mod id;
 pub mod imbalance;
 pub mod in_flight;

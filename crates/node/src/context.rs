@@ -1,6 +1,6 @@
 //! What all parts of a node share: its settings, the time, and the way out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crank_kernel::{KernelId, Memory, Time};

@@ -24,14 +24,7 @@ pub struct Wanted {
     pub leaving: Vec<NodeId>,
 }
 
-impl Wanted {
-    /// Whether the other nodes could be a majority of the voters, which are those that stay and any that join or leave.
-    pub(crate) fn may_serve_without(&self, is_here: impl Fn(NodeId) -> bool) -> bool {
-        let staying = self.members.iter().filter(|node| !self.joining.contains(node));
-        let others = self.members.iter().chain(&self.leaving).filter(|&&node| !is_here(node));
-        others.count() > staying.filter(|&&node| is_here(node)).count()
-    }
-}
+impl Wanted {}
 
 /// Those of a kernel's wanted members that keep its index. The preferred leader is spared, if every majority has another.
 pub fn indexers(members: &[NodeId]) -> &[NodeId] {

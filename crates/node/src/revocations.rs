@@ -35,7 +35,6 @@ fn rests_on_a_token(operation: &Operation) -> bool {
                 | Query::Events(_)
                 | Query::DeadLetters { .. }
                 | Query::Stalled { .. }
-                | Query::LostMessages(_)
         ),
     }
 }

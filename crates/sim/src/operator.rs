@@ -3,7 +3,6 @@
 //! Some commands are sent again under the same key, answered or not, and the rest are left to their fate.
 //! So after the storm the operator keeps reading how each kernel is set, and puts back whatever differs.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_kernel::{
@@ -11,7 +10,7 @@ use crank_kernel::{
     Standing,
 };
 use crank_node::{Freshness, Operation};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::agenda::Agenda;
 use crate::shape::ms;

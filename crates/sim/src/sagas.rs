@@ -9,7 +9,7 @@ use crank_kernel::Outcome;
 use serde_json::{Value, json};
 
 use crate::transfers::Transfers;
-use crate::{Action, Aftermath, App, Call, Chance, Ended, Fault, Optimize, Simulator, Workload};
+use crate::{Action, Aftermath, App, Call, Chance, Ended, Optimize, Workload};
 
 const ACCOUNTS: [&str; 3] = ["a0", "a1", "a2"];
 const POOL_CASH: u64 = 1_000_000;

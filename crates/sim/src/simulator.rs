@@ -12,7 +12,7 @@ use crate::nemesis::Nemesis;
 use crate::probe::Probe;
 use crate::rollout::{Rollout, assert_one_version};
 use crate::shape::ms;
-use crate::{Action, App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
+use crate::{App, Chance, Failure, Fault, Faults, Probes, Shape, Tracing, Workload, World};
 
 /// How long a healed cluster gets for each thing that is demanded of it.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -88,7 +88,7 @@ impl Simulator {
     pub fn run(&self, seed: u64) -> Report {
         let mut chance = Chance::new(seed);
         let drawn = Shape::draw(&mut chance.fork());
-        let mut shape = self.shape.clone().unwrap_or(drawn);
+        let shape = self.shape.clone().unwrap_or(drawn);
         let mut mixer = chance.fork();
         let mut mix = Fault::mix(&mut mixer);
         if NEWER_SEEDS.iter().any(|it| it.contains(&seed)) && mixer.one_in(10) {

@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Batch, BatchIndex, Command, Era, Hash, Input, KernelId, Members};
+use crank_kernel::{Batch, BatchIndex, Era, Hash, Input, KernelId, Members};
 use crank_node::archive::Recorded;
 use serde::{Deserialize, Serialize};
 
-/// How far a kernel has come. A reopening uses batch numbers again, so the era counts first.
+/// How far a kernel has come. A recovery may use batch numbers again, so the era counts first.
 pub type Moment = (Era, BatchIndex);
 
 /// A history from its first batch up to some batch. The default is that of no batches.
@@ -44,12 +44,11 @@ impl Summary {
             self.members = members;
         }
         for input in &batch.inputs {
-            match input {
-                Input::Packet(packet) => {
-                    let heard = self.heard.entry(packet.from).or_default();
-                    *heard = (*heard).max((packet.era, packet.batch));
-                }
-                _ => {}
+            if let Input::Packet(packet) = input {
+                let heard = self.heard.entry(packet.from).or_default();
+                *heard = (*heard).max((packet.era, packet.batch));
+            } else if let Input::Command(crank_kernel::Command::Recovered { era }) = input {
+                self.era = *era;
             }
         }
     }

@@ -199,31 +199,6 @@ fn a_trace_has_the_repair_of_a_retry_that_stalled() {
 }
 
 #[test]
-fn a_trace_has_the_first_run_of_a_call_that_lost_batches_had_sent() {
-    let (cluster, callee) = call_that_ran_twice(0);
-    let trace = trace_first(&cluster);
-    let runs = trace.deliveries.iter().filter_map(|it| it.delivery.handler.as_ref());
-    assert_eq!(runs.filter(|handler| handler.actor == callee).count(), 1, "{trace:#?}");
-    assert!(trace.pending.is_empty(), "{:?}", trace.pending);
-}
-
-#[test]
-fn what_lost_batches_sent_is_not_put_down_to_the_request_that_has_their_numbers() {
-    let mut was_reused = false;
-    for others in 0..3 {
-        let record = Record::of(&call_that_ran_twice(others).0);
-        for delivery in record.deliveries.iter().filter(|it| it.handler.is_some()) {
-            let trace = record.auditor(1).trace(Subject::Delivery(delivery.id), 100).unwrap();
-            assert!(trace.deliveries.iter().any(|it| it.delivery.id == delivery.id), "{trace:#?}");
-            let is_named =
-                record.deliveries.iter().any(|it| Source::Delivery(it.id) == delivery.source);
-            was_reused |= is_named && trace.request.is_none();
-        }
-    }
-    assert!(was_reused);
-}
-
-#[test]
 fn a_trace_has_each_look_at_a_condition_and_the_cancel_that_ends_the_wait() {
     let mut cluster = Cluster::new(1, &["bank"], Weather::Calm, 0);
     let ticket = cluster.start("gate/g", "pass", &("level", 9, 1_000_000));

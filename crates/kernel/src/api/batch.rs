@@ -12,7 +12,7 @@ use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
-    ActorId, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy, RequestId,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy, RequestId,
     Revision, Storer, Time, Vat,
 };
 
@@ -135,7 +135,12 @@ pub enum Command {
         /// Their version. One that is not above the kernel's changes nothing.
         rules: u8,
     },
-    /// Write to the registry, if it is still at the version that this starts from.
+    /// The cluster was recovered, and goes on from a consistent cut here. Requests that wait for their first crank are refused.
+Recovered {
+/// The era that begins. It is later than any kernel's so far.
+era: Era,
+},
+/// Write to the registry, if it is still at the version that this starts from.
     Revise(Revision),
     /// A new cluster goes on from an export here. The old one may have run other batches after the last.
     Restored {

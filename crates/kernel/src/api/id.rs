@@ -232,7 +232,7 @@ impl fmt::Display for ModuleTag {
 /// When a timer, sleep or timeout falls due, and a number that no other of its vat has.
 pub(crate) type Due = (Time, u64);
 
-/// The stretch of a kernel's life between two reopenings. The first is 0.
+/// The stretch of a kernel's life between two recoveries. The first is 0.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

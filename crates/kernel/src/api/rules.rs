@@ -52,10 +52,6 @@ pub(crate) struct Rules {
     /// A delivery that is held back in a pool's vat stops only what must come after it.
     pub sets_deliveries_aside: bool,
 
-    /// What lost batches may have done is done again only with an operator's consent.
-    pub repeats_need_consent: bool,
-    /// A reopened kernel lists the calls of its lost batches that only a peer's history still has.
-    pub lists_forgotten_calls: bool,
     /// The kernel adds up the changes to its escrows, so that a close can tell whether the books balance.
     pub counts_imbalance: bool,
 
@@ -108,8 +104,6 @@ impl Rules {
             compares_keys_and_defaults: version >= 3,
             sets_deliveries_aside: version >= 3,
 
-            repeats_need_consent: version >= 3,
-            lists_forgotten_calls: version >= 3,
             counts_imbalance: version >= 3,
 
             bounds_all_growth: version >= 3,

@@ -1,7 +1,7 @@
 //! A cut is a close only if the books add up, however a trade's legs are arranged, and a reminder does not stand in its way.
 
 use bank_actors::{End, Op, Target};
-use crank_kernel::{Command, CutEnd, Imbalance, Remedy, Settings};
+use crank_kernel::{Command, CutEnd, Imbalance, Settings};
 use rand::RngExt;
 
 use crate::cluster::Cluster;

@@ -354,7 +354,7 @@ impl Cluster {
             self.attempts.insert((id, attempt), ticket);
             inputs.push(input);
         }
-        let mut packets = self.network.collect(id, self.steps, self.weather, &mut self.random);
+        let packets = self.network.collect(id, self.steps, self.weather, &mut self.random);
         let asked_again = packets.iter().filter(|packet| packet.resend);
         let mut resends: BTreeMap<_, _> =
             asked_again.map(|packet| (packet.from, packet.ack)).collect();
@@ -447,24 +447,5 @@ impl Cluster {
             self.waiting.entry(request).or_default().push(ticket);
         }
         self.fates[ticket.0] = fate;
-    }
-}
-
-/// # Incidents
-impl Cluster {
-    pub fn all_incidents(&self) -> Vec<crank_kernel::Incident> {
-        (0..self.members.len()).flat_map(|kernel| self.incidents(kernel)).collect()
-    }
-
-    /// Consents to each call that is withheld once all has come to rest.
-    pub fn send_withheld(&mut self) {
-        self.drain();
-        for incident in self.all_incidents() {
-            if incident.failure.message.contains("that was not sent") {
-                self.resolve_accepting_repeat(&incident, crank_kernel::Remedy::Retry);
-            } else if incident.failure.message.starts_with("this kernel withholds") {
-                self.resolve(&incident, crank_kernel::Remedy::Discard);
-            }
-        }
     }
 }

@@ -1,13 +1,11 @@
 //! Guards of the escrow that ordinary traffic does not reach.
 
-use crank_abi::branch_id;
-use crank_kernel::{Answer, Command, KernelId, Query};
+use crank_kernel::{Answer, Query};
 use serde_json::json;
 
 use crate::cluster::{actor, encode};
 use crate::garbled_books::map_of;
-use crate::shops::assert_free;
-use crate::shops::{SHOP, order, run, seats, shops};
+use crate::shops::{SHOP, run, shops};
 
 /// A branch's result may have 2 MiB. It never comes near that, since it leaves all beyond 1 MiB of names to the home.
 #[test]

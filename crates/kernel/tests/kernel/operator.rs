@@ -140,3 +140,22 @@ impl Cluster {
         }
     }
 }
+
+/// # Incidents
+impl Cluster {
+    pub fn all_incidents(&self) -> Vec<crank_kernel::Incident> {
+        (0..self.members.len()).flat_map(|kernel| self.incidents(kernel)).collect()
+    }
+
+    /// Consents to each call that is withheld once all has come to rest.
+    pub fn send_withheld(&mut self) {
+        self.drain();
+        for incident in self.all_incidents() {
+            if incident.failure.message.contains("that was not sent") {
+                self.resolve_accepting_repeat(&incident, crank_kernel::Remedy::Retry);
+            } else if incident.failure.message.starts_with("this kernel withholds") {
+                self.resolve(&incident, crank_kernel::Remedy::Discard);
+            }
+        }
+    }
+}

@@ -2,9 +2,8 @@
 
 use crank_kernel::{Code, Command, KernelId, Vat};
 
-use crate::cluster::{Cluster, actor};
+use crate::cluster::Cluster;
 use crate::exchange::verdict;
-use crate::fate::Fate;
 use crate::network::Weather::{Calm, Stormy};
 
 /// A firm on kernel 0, and for each kernel a contract in which it buys from a firm there.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{ActorId, Answer, BranchResults, Command, KernelId, Query, VALUE_BYTES_MAX};
+use crank_kernel::{ActorId, Answer, BranchResults, KernelId, Query, VALUE_BYTES_MAX};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode, encode};

@@ -10,8 +10,8 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
 use raft::{Changer, ProgressTracker};
 
 use super::roll::{self, Change, Roll};
-use super::{Consensus, RaftMessage, Verb, wire};
-use crate::{Entry, Members, NodeId, Position};
+use super::{Consensus, RaftMessage, Verb};
+use crate::{Members, NodeId, Position};
 
 /// What a message says of the members, to be heeded as far as Raft takes the message in.
 pub struct Tidings {
@@ -49,17 +49,6 @@ impl Consensus {
         self.roll.follow(vec![(at, Arc::new(members))], |_| true);
         self.track_members();
         assert_eq!(self.propose(batch.encode()), at.index);
-    }
-
-    /// Appends a batch that changes the members without leading, in a term in which nobody leads.
-    pub fn reseat(&mut self, term: u64, members: Members) {
-        assert!(term > self.term() && members.since == self.last().index.next());
-        self.abstain_through(term);
-        let position = Position { term, index: members.since };
-        let batch = Batch { members: Some(members.clone()), ..Batch::default() }.encode();
-        self.raw.raft.raft_log.append(&[wire::to_raft_entry(Entry { position, batch })]);
-        self.roll.follow(vec![(position, Arc::new(members))], |_| true);
-        self.track_members();
     }
 
     pub(super) fn tidings(&self, message: &mut RaftMessage) -> Tidings {

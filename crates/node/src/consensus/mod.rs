@@ -184,11 +184,6 @@ impl Consensus {
         message.is_plausible(self.term(), self.last().index)
     }
 
-    /// Whether the log starts after a batch, counting a skip that is yet to be written.
-    pub fn starts_after(&self, index: BatchIndex) -> bool {
-        index.0 + 1 < self.raw.raft.raft_log.first_index()
-    }
-
     /// The term of an entry, or of the end of the log that is nearest to it.
     pub fn term_near(&self, index: BatchIndex) -> u64 {
         let log = &self.raw.raft.raft_log;
@@ -286,13 +281,6 @@ impl Consensus {
         let raft = &mut self.raw.raft;
         raft.become_follower(term.max(raft.term), INVALID_ID);
         raft.vote = raft.id;
-    }
-
-    /// Drops the log, and goes on from a later batch that is known to be committed.
-    pub fn skip_to(&mut self, base: Position, members: Arc<Members>) {
-        if self.raw.raft.restore(wire::snapshot(base, self.me())) {
-            self.start_with(members);
-        }
     }
 
     /// Forgets all that a peer has acknowledged or voted, for it may have forgotten too.

@@ -99,7 +99,6 @@ impl Member {
             self.directives.push(directive.clone());
             match directive {
                 Directive::MarkWhole if self.syncs => self.rejoin.marked(&self.log),
-                Directive::Resume(start) => self.log.last = start.last,
                 _ => {}
             }
         }

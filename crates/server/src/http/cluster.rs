@@ -6,14 +6,13 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use crank_control::{Group, Map, Member, is_outage};
 use crank_kernel::{ActorId, Code, KernelId, Problem};
 use crank_node::{Intervention, NodeId};
 use crank_trust::Need;
-use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 

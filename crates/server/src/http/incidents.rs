@@ -9,12 +9,11 @@ use axum::extract::{self, Path, State};
 use bytes::Bytes;
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    ActorId, Answer, Code, Command, Hash, Incident, Invocation, KernelId, OpenHold, Outcome,
-    ParkedVat, Problem, Query, Remedy, Repair, Vat,
+    ActorId, Answer, Code, Command, Hash, Incident, Invocation, OpenHold, Outcome, ParkedVat,
+    Problem, Query, Remedy, Repair, Vat,
 };
 use crank_node::Reply;
 use crank_trust::Need;
-use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -25,8 +24,6 @@ use super::error::{ApiError, failure_code};
 use super::route::{Route, number, object, text};
 use super::{ApiState, Author, Shared};
 use crank_json::{Argument, write_lossy_json};
-
-const ARGUMENT_SHOWN_BYTES_MAX: usize = 200;
 
 /// An object whose members are kept as text. As trees of values, arguments would take thirty times their size.
 type Members = BTreeMap<&'static str, Box<RawValue>>;
@@ -140,24 +137,6 @@ async fn resolve(
         }
         Err(other) => Err(turned_away(other)),
     }
-}
-
-async fn find_incident(
-    api: &ApiState,
-    kernel: KernelId,
-    number: u64,
-) -> Result<Incident, ApiError> {
-    let after = number.saturating_sub(1);
-    for query in [Query::Stalled { after }, Query::DeadLetters { after }] {
-        if let (Answer::Stalled(page) | Answer::DeadLetters(page), _) =
-            api.ask(kernel, query).await?
-            && let Some(incident) = page.into_iter().find(|it| it.number == number)
-        {
-            return Ok(incident);
-        }
-    }
-    let detail = format!("kernel {kernel} has no open incident {number}");
-    Err(Problem::new(Code::UnknownIncident, detail).into())
 }
 
 async fn list(api: &ApiState, kernel: u32, query: Query) -> Listed {

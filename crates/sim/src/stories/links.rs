@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{Node, PATIENCE, Stage, call, links, world};
 use crate::shape::ms;
 use crate::workload::encode;
-use crate::{App, Call, Death, Disk, Optimize, Shape};
+use crate::{App, Call, Death, Optimize, Shape};
 
 type Links = BTreeSet<(NodeId, NodeId)>;
 

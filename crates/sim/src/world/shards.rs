@@ -61,7 +61,6 @@ impl Sharded {
             Event::PeerSending(peer) => return to_all(&|| Event::PeerSending(*peer)),
             Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
-            Event::Removed(nodes) => return to_all(&|| Event::Removed(nodes.clone())),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
             Event::Rules(version) => return to_all(&|| Event::Rules(*version)),
             Event::Memory(memory) => return to_all(&|| Event::Memory(*memory)),

@@ -1,6 +1,6 @@
 //! How the cluster stands as a whole, once the faults are over.
 
-use crank_kernel::{BatchIndex, KernelId};
+use crank_kernel::KernelId;
 use crank_node::archive::Recorded;
 use crank_node::{NodeId, ReplicaStatus};
 use crank_storage::Store;

@@ -232,7 +232,6 @@ impl Group {
                 Report::Sealed(checkpoint) => member.sealed = Some(checkpoint),
                 Report::Beyond(_) => _ = member.remarks.insert("beyond"),
                 Report::Stored(_) | Report::Stranded | Report::Fetching => {}
-                Report::Searched(..) => _ = member.remarks.insert("searched"),
                 Report::Checking(through) => member.is_checking = through.is_some(),
                 Report::Preserved(batch) => member.preserved = Some(batch.0),
                 Report::Kept(batch) => member.kept = batch.0,

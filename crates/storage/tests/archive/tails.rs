@@ -51,7 +51,7 @@ fn grow(history: &mut Vec<Recorded>, era: Era, count: usize) {
         let index = history.last().map(|it| it.index).unwrap_or_default().next();
         let mut random = fastrand::Rng::with_seed(index.0);
         let module = (0..500).map(|_| random.u8(..)).collect();
-        let inputs = [Command::Reopen { era }, Command::Install { module }].map(Input::Command);
+        let inputs = [Command::Recovered { era }, Command::Install { module }].map(Input::Command);
         let batch = Batch { inputs: inputs.into(), ..Batch::default() }.encode();
         history.push(Recorded { index, hash: Hash::of(&batch), batch });
     }

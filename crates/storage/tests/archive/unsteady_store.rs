@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, KernelId, Packet, Search};
+use crank_kernel::BatchIndex;
 use crank_node::archive::Order;
-use crank_storage::checkpoint::{MANIFEST, Manifest};
+
 use crank_storage::segment::Segment;
 use crank_storage::{MemoryStore, SharedStore, Store, StoreError, Uploader, UploaderError};
 

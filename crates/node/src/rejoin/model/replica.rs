@@ -278,10 +278,6 @@ impl Replica {
                     self.follow(term as u8);
                     self.saved.vote = Some(self.seat).filter(|_| !self.breaks(Rule::CountAsVoted));
                 }
-                Directive::Resume(_) => unreachable!("there are no checkpoints"),
-                Directive::Reseat(..) => unreachable!("no node is removed"),
-                // Every seat knows the founders.
-                Directive::Found(_) => {}
                 Directive::Forget(peer) => {
                     let met = peer == node(partner);
                     if !self.breaks(if met { Rule::ForgetOnMeeting } else { Rule::ForgetOnHearsay })

@@ -352,12 +352,12 @@ fn an_order_from_a_door_that_has_missed_a_revocation_is_not_carried_out() {
     let order = |map: &Map| {
         let deadline = crate::absence::Deadline::after(100 * A_WHILE);
         let permit = Permit { deadline, revocation: map.last_revocation() };
-        let order = Question::Intervene(KernelId(0), Intervention::Vouch, Some(permit));
+        let order = Question::Intervene(KernelId(0), Intervention::Repair, Some(permit));
         (0..20).find_map(|_| runtime.block_on(peers.ask(NodeId(1), order.clone(), A_WHILE)))
     };
     let _others = [2, 3].map(|node| cluster.start(node, cluster.current.clone()));
     assert!(matches!(order(&cluster.old), Some(Response::TooLate)));
-    assert!(matches!(order(&cluster.current), Some(Response::Done)));
+    assert!(matches!(order(&cluster.current), Some(Response::NotHalted)));
 }
 
 #[test]
