@@ -12,8 +12,8 @@ use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy, RequestId,
-    Revision, Storer, Time, Vat,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy,
+    RequestId, Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -136,11 +136,11 @@ pub enum Command {
         rules: u8,
     },
     /// The cluster was recovered, and goes on from a consistent cut here. Requests that wait for their first crank are refused.
-Recovered {
-/// The era that begins. It is later than any kernel's so far.
-era: Era,
-},
-/// Write to the registry, if it is still at the version that this starts from.
+    Recovered {
+        /// The era that begins. It is later than any kernel's so far.
+        era: Era,
+    },
+    /// Write to the registry, if it is still at the version that this starts from.
     Revise(Revision),
     /// A new cluster goes on from an export here. The old one may have run other batches after the last.
     Restored {

@@ -130,10 +130,10 @@ impl State {
                 return Ok(());
             }
             Command::Cut { .. } => return Ok(()),
-Command::Recovered { era } => {
-(self.restores.era, self.restores.recovered_in) = (*era, attempt.batch);
-return Ok(());
-}
+            Command::Recovered { era } => {
+                (self.restores.era, self.restores.recovered_in) = (*era, attempt.batch);
+                return Ok(());
+            }
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
                 (self.restores.mark, self.restores.restored_by) = (*mark, crate::Time(u64::MAX));

@@ -196,7 +196,9 @@ fn import_eras(
         era: unchanged(&eras.own)?,
         keys_lost_until: crate::Time(eras.keys_lost_until),
         mark: eras.mark,
-        restored_by: crate::Time(eras.restored_by), withholding, ..Restores::default(),
+        restored_by: crate::Time(eras.restored_by),
+        withholding,
+        ..Restores::default()
     };
     Ok(())
 }

@@ -16,8 +16,8 @@ pub(crate) struct Restores {
     /// The time of the first batch after that restore's own, or the greatest time until there is one.
     pub restored_by: Time,
     pub withholding: Withholding,
-/// The first batch after the cut of the last recovery.
-pub recovered_in: BatchIndex,
+    /// The first batch after the cut of the last recovery.
+    pub recovered_in: BatchIndex,
 }
 
 /// Whether a kernel [withholds](crate::outside::withheld_calls) the calls to the outside that lost batches may have made.

@@ -255,3 +255,12 @@ fn a_peer_that_was_superseded_is_forgotten_and_its_testimony_dropped() {
     group.tick(5);
     assert!(group.standing(0).contains("has not heard from node 3;"), "{}", group.standing(0));
 }
+
+#[test]
+fn a_lost_majority_stays_shut() {
+    let mut group = Group::new(&[(Disk::Whole, 7), (Disk::Blank, 0), (Disk::Damaged, 0)]);
+    group.tick(100);
+    let reason = "shut: the disks of nodes 2, 3 are blank or damaged, so committed batches after 7 \
+                  may be lost";
+    assert!((0..3).all(|place| group.standing(place) == reason));
+}

@@ -125,3 +125,22 @@ fn a_follower_that_stays_one_batch_behind_answers_but_is_not_level() {
     group.slow = None;
     group.wait_until("it is level", |group| group.is_level(node));
 }
+
+#[test]
+fn a_kernel_shuts_when_word_of_lost_batches_comes_late() {
+    let mut group = Group::start();
+    let tell = |group: &mut Group, ahead| {
+        let batch = crank_kernel::BatchIndex(group.status(NODES[0]).committed.0 + ahead);
+        let word = || crank_node::Event::Reached(crate::group::KERNEL, (Default::default(), batch));
+        NODES.into_iter().for_each(|node| group.post(node, word()));
+    };
+    tell(&mut group, 0);
+    group.pass(std::time::Duration::from_secs(5));
+    assert!(group.is_served_by(NODES[0]));
+    tell(&mut group, 10);
+    group.wait_until("it is shut", |group| {
+        let all = NODES.map(|node| group.status(node));
+        all.iter().filter(|it| it.shut).count() > 1 && all.iter().all(|it| it.leader.is_none())
+    });
+    assert!(matches!(group.perform(NODES[2], command()), Reply::Refused(_)));
+}

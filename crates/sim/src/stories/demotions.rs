@@ -88,6 +88,27 @@ fn once_a_member_that_was_away_says_that_it_serves_the_group_can_spare_another()
     }
 }
 
+/// The removal was decided while all three served, and took effect only after the demotion.
+fn a_voter_is_removed_during_a_demotion() -> Stage {
+    let mut stage = Stage::after_an_absence(&tidewater(), true);
+    stage.world.stop(NODES[1], Death::Killed);
+    stage.world.place(KERNEL, [1, 3, 4].map(NodeId).to_vec());
+    for node in [1, 3, 4].map(NodeId) {
+        stage.world.inform(node);
+    }
+    stage.wait(ms(5_000));
+    stage
+}
+
+/// See `journal/bugs/k68-forced-removal-shuts-a-kernel.md`.
+#[test]
+#[should_panic(expected = "the kernel waits")]
+fn a_kernel_goes_on_by_itself_though_a_voter_is_removed_during_a_demotion() {
+    let mut stage = a_voter_is_removed_during_a_demotion();
+    stage.wait(ms(60_000));
+    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+}
+
 /// See `journal/bugs/k116-kernel-waits-for-a-dead-node.md`.
 #[test]
 #[should_panic(expected = "the kernel waits")]
@@ -97,4 +118,24 @@ fn two_of_three_go_on_after_a_power_cut_from_which_the_third_never_returns() {
     NODES[..2].iter().for_each(|&node| stage.world.start(node));
     stage.wait(ms(60_000));
     assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+}
+
+#[test]
+fn with_both_voters_wiped_it_stays_shut() {
+    let mut stage = Stage::after_an_absence(&tidewater(), true);
+    stage.wait(ms(2_000));
+    stage.world.stop(AWAY, Death::PowerLoss);
+    stage.wait(ms(5_000));
+    assert!(stage.is_demoted());
+    for &node in &NODES[..2] {
+        stage.world.stop(node, Death::Killed);
+        stage.world.swap_disk(node, Disk::default());
+    }
+    NODES[..2].iter().for_each(|&node| stage.world.start(node));
+    stage.wait(ms(10_000));
+    assert_eq!(stage.world.leader(KERNEL), None);
+    stage.world.start(AWAY);
+    stage.wait(ms(5_000));
+    assert_eq!(stage.status().matches("shut").count(), 3, "{}", stage.status());
+    stage.world.judge.adjourned = true;
 }
