@@ -165,10 +165,6 @@ impl Shape {
         self.settings.key_window_ms < LONG_WINDOW_MS
     }
 
-    /// Has it keep every key, under the latest rules.
-    pub(crate) fn remember_all(&mut self) {
-        (self.settings.key_window_ms, self.rules) = (100 * LONG_WINDOW_MS, crank_kernel::RULES);
-    }
 
     /// How many of a group make a majority.
     pub fn majority(&self) -> usize {

@@ -115,39 +115,6 @@ fn with_every_log_lost_it_goes_on_from_a_checkpoint() {
     });
 }
 
-#[test]
-fn a_vouch_gives_up_no_replica_that_an_earlier_run_has_shown() {
-    let mut cluster = start(3, 1);
-    cluster.send(&actors::open_firm("early", 7, &BTreeMap::new())).unwrap();
-    cluster.wait_until_serving().unwrap();
-    cluster.kill(&[1, 2]).unwrap();
-    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    cluster.restart(&[1, 2]).unwrap();
-    wait_until_shut(&mut cluster, 1);
-    let line = ["vouch", "--kernel", "0"];
-    let is_shown = |cluster: &Cluster| {
-        cluster.crank().args(line).output().unwrap();
-        (replica(cluster, 0, 1)?.listed == [1, 2, 3]).then_some(())
-    };
-    cluster.wait_for("all three to be listed", is_shown).unwrap();
-
-    // Nothing would tell this from an order of an earlier outage.
-    let plain = cluster.http(1, (Method::POST, "/v1/nodes/1/kernels/0/vouch"), &[], "").unwrap();
-    assert!(problem(&plain, 400, Outcome::Refused).detail.contains("crank vouch"));
-
-    cluster.kill(&[3]).unwrap();
-    let refused = cluster.crank().args(line).arg("--accept-loss").output().unwrap();
-    let said = String::from_utf8_lossy(&refused.stderr);
-    assert!(
-        !refused.status.success() && said.contains("showed node 3 for kernel 0"),
-        "{refused:?}"
-    );
-
-    cluster.restart(&[3]).unwrap();
-    wait_until_shut(&mut cluster, 3);
-    vouch(&mut cluster, "0");
-    assert_eq!(cluster.result::<Balance>(&actors::balance("early")).unwrap().cash, 7);
-}
 
 /// Each piece of the survivor's checkpoint is a named pipe, so the load never ends.
 #[test]

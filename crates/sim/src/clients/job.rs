@@ -51,11 +51,6 @@ impl Job {
 }
 
 impl Clients {
-    /// Sends an operation until it has a reply, and puts that in `answered`.
-    pub fn begin_by_hand(&mut self, world: &World, kernel: KernelId, operation: Operation) {
-        let job = Job { purpose: Purpose::ByHand, ..Job::new(kernel, operation) };
-        self.agenda.add(world.now(), Errand::Send(job));
-    }
 
     pub(super) fn hear_by_hand(&mut self, world: &World, job: Job, reply: Reply) {
         match reply {

@@ -145,28 +145,7 @@ impl Clients {
         (0..actions).for_each(|n| self.agenda.add(world.now() + span * n / actions, Errand::Begin));
     }
 
-    /// Takes the workloads away, once nothing more is planned.
-    pub fn take_workloads(&mut self) -> Vec<Box<dyn Workload>> {
-        self.workloads.drain(..).map(|activity| activity.workload).collect()
-    }
 
-    /// Does one thing, and puts its result in `checked`.
-    pub fn begin_check(&mut self, world: &World, action: Action) {
-        let job = match action {
-            Action::Read(view) => Job::new(
-                world.home(&view.actor),
-                Operation::Read(view.view(), Freshness::Linearizable),
-            ),
-            Action::Call(Call { actor, method, argument }) => {
-                let (kernel, key, argument) =
-                    (world.home(&actor), self.text_key(), encode(&argument));
-                let request = Request { principal: String::new(), key, actor, method, argument };
-                Job::new(kernel, Operation::Call(request, Until::Finished))
-            }
-        };
-        self.checked = None;
-        self.agenda.add(world.now(), Errand::Send(Job { purpose: Purpose::Check, ..job }));
-    }
 
     /// Gives up on all that is planned or under way.
     pub fn abandon(&mut self) {

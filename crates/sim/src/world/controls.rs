@@ -198,15 +198,6 @@ impl World {
         self.post(node, Event::Intervene(kernel, intervention));
     }
 
-    /// Acts on every replica of a kernel, and on the voters that those name.
-    pub(crate) fn intervene_at_all(&mut self, kernel: KernelId, intervention: &Intervention) {
-        let mut nodes = BTreeSet::new();
-        for node in self.shape.node_ids() {
-            let Some(status) = self.status(node, kernel) else { continue };
-            nodes.extend(status.voters.into_iter().chain([node]));
-        }
-        nodes.into_iter().for_each(|node| self.intervene(node, kernel, intervention.clone()));
-    }
 
     pub(crate) fn set_room(&mut self, node: NodeId, room: Room) {
         let before = std::mem::replace(&mut self.machine(node).room, room);

@@ -40,13 +40,7 @@ impl World {
         self.outside.server = server;
     }
 
-    pub(crate) fn accept_repeats(&mut self) {
-        self.outside.payments = None;
-    }
 
-    pub(crate) fn was_paid(&self, name: &str) -> bool {
-        self.outside.payments.iter().flatten().any(|url| url.ends_with(name))
-    }
 
     pub(super) fn call_out(&mut self, node: NodeId, call: Outbound) {
         let Outbound { kernel, term, ref fetch, .. } = call;

@@ -36,17 +36,6 @@ impl World {
         self.shape.placement.kernels().all(agrees)
     }
 
-    /// Whether the replicas of each kernel all serve, show the same batch and hash, and have no damaged batch in memory.
-    pub(crate) fn agrees(&self) -> bool {
-        self.shape.placement.kernels().all(|kernel| {
-            let statuses = self.statuses(kernel);
-            let view = |(_, status): &(_, ReplicaStatus)| (status.state, status.batch, status.hash);
-            self.is_placed(kernel)
-                && statuses
-                    .iter()
-                    .all(|it| view(it) == view(&statuses[0]) && self.has_intact_tail(it.0, kernel))
-        })
-    }
 
     /// Whether the true log may be short of work that a kernel has done, since it was reopened.
     pub(crate) fn has_lost_batches(&self) -> bool {
