@@ -5,7 +5,6 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crank_client::Method;
 use crank_client::api::{Outcome, Replica, ReplicaState};
 use crank_harness::Cluster;
 use serde_json::{Value, json};

@@ -37,7 +37,20 @@ impl World {
     }
 
 
-    /// Whether the true log may be short of work that a kernel has done, since it was reopened.
+        /// Whether the replicas of each kernel all serve, show the same batch and hash, and have no damaged batch in memory.
+    #[cfg(test)]
+    pub(crate) fn agrees(&self) -> bool {
+        self.shape.placement.kernels().all(|kernel| {
+            let statuses = self.statuses(kernel);
+            let view = |(_, status): &(_, ReplicaStatus)| (status.state, status.batch, status.hash);
+            self.is_placed(kernel)
+                && statuses
+                    .iter()
+                    .all(|it| view(it) == view(&statuses[0]) && self.has_intact_tail(it.0, kernel))
+        })
+    }
+
+/// Whether the true log may be short of work that a kernel has done, since it was reopened.
     pub(crate) fn has_lost_batches(&self) -> bool {
         self.judge.adjourned
     }
