@@ -165,7 +165,6 @@ impl Shape {
         self.settings.key_window_ms < LONG_WINDOW_MS
     }
 
-
     /// How many of a group make a majority.
     pub fn majority(&self) -> usize {
         self.replicas() / 2 + 1

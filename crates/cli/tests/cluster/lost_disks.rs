@@ -114,7 +114,6 @@ fn with_every_log_lost_it_goes_on_from_a_checkpoint() {
     });
 }
 
-
 /// Each piece of the survivor's checkpoint is a named pipe, so the load never ends.
 #[test]
 fn a_vouch_waits_for_a_checkpoint_that_takes_longer_than_its_timeout_to_load() {

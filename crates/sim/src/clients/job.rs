@@ -51,7 +51,6 @@ impl Job {
 }
 
 impl Clients {
-
     pub(super) fn hear_by_hand(&mut self, world: &World, job: Job, reply: Reply) {
         match reply {
             Reply::Refused(it)

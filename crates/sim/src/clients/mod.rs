@@ -145,8 +145,6 @@ impl Clients {
         (0..actions).for_each(|n| self.agenda.add(world.now() + span * n / actions, Errand::Begin));
     }
 
-
-
     /// Gives up on all that is planned or under way.
     pub fn abandon(&mut self) {
         (self.agenda, self.rollout) = (Agenda::new(), Rollout::default());

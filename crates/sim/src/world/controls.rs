@@ -198,7 +198,6 @@ impl World {
         self.post(node, Event::Intervene(kernel, intervention));
     }
 
-
     pub(crate) fn set_room(&mut self, node: NodeId, room: Room) {
         let before = std::mem::replace(&mut self.machine(node).room, room);
         if before != room {

@@ -40,8 +40,6 @@ impl World {
         self.outside.server = server;
     }
 
-
-
     pub(super) fn call_out(&mut self, node: NodeId, call: Outbound) {
         let Outbound { kernel, term, ref fetch, .. } = call;
         self.tell(format_args!("n{node} k{kernel} calls out as {}", fetch.key));

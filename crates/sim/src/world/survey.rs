@@ -36,8 +36,7 @@ impl World {
         self.shape.placement.kernels().all(agrees)
     }
 
-
-        /// Whether the replicas of each kernel all serve, show the same batch and hash, and have no damaged batch in memory.
+    /// Whether the replicas of each kernel all serve, show the same batch and hash, and have no damaged batch in memory.
     #[cfg(test)]
     pub(crate) fn agrees(&self) -> bool {
         self.shape.placement.kernels().all(|kernel| {
@@ -50,7 +49,7 @@ impl World {
         })
     }
 
-/// Whether the true log may be short of work that a kernel has done, since it was reopened.
+    /// Whether the true log may be short of work that a kernel has done, since it was reopened.
     pub(crate) fn has_lost_batches(&self) -> bool {
         self.judge.adjourned
     }
