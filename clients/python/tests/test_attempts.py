@@ -91,6 +91,7 @@ class Attempts(unittest.TestCase):
         self.assertIsNone(self.got[0][0]["authorization"])
         self.assertEqual(self.outcome(CALL, HANG_UP, problem(422, "failed")), "failed")
         self.assertEqual(self.outcome(CALL, problem(500, "stalled")), "stalled")
+        self.assertEqual(self.outcome(CALL, problem(410, "revoked")), "revoked")
         self.assertEqual(self.outcome(Read("t", "i", "v"), HANG_UP, problem(401)), "refused")
 
     def test_a_refusal_says_nothing_of_another_send(self) -> None:

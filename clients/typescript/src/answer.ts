@@ -2,7 +2,7 @@
 
 import { parse } from "./json.js";
 
-const OUTCOMES = ["refused", "failed", "stalled", "unknown"] as const;
+const OUTCOMES = ["refused", "failed", "stalled", "revoked", "unknown"] as const;
 /** Besides 429 and 503, the refusals that a copy of a request can get just after another was admitted. */
 const REFUSED_NOW = ["wrong_cluster", "token_expired", "token_revoked"];
 

@@ -75,7 +75,7 @@ export class Effort {
     this.#attemptBeganMs = nowMs + pauseMs;
     if (willPass(problem) && nowMs + pauseMs < this.#deadlineMs) return pauseMs;
     if (this.#running) problem = willPass(problem) ? this.#running : { ...problem, request: this.#running.request };
-    if (problem.outcome === "failed" || problem.outcome === "stalled" || CANCEL_REFUSALS.includes(problem.code)) {
+    if (["failed", "stalled", "revoked"].includes(problem.outcome) || CANCEL_REFUSALS.includes(problem.code)) {
       return new CrankError(problem.outcome, problem, key);
     }
     // A refusal speaks only for its own attempt.

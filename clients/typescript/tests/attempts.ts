@@ -57,6 +57,7 @@ test("a call is refused only if every attempt was", async () => {
   }
   await expect("failed", CALL, HANG_UP, problem(422, "failed"));
   await expect("stalled", CALL, problem(500, "stalled"));
+  await expect("revoked", CALL, problem(410, "revoked"));
   await expect("refused", { type: "t", id: "i", view: "v" }, HANG_UP, problem(401));
 });
 

@@ -46,6 +46,8 @@ pub enum FailureKind {
     Conflict,
     /// A client or an operator has cancelled the request.
     Cancelled,
+    /// The request rested on one that was lost, and a recovery has taken its effects away. No actor ever sees this.
+    Revoked,
 }
 
 impl Failure {

@@ -15,6 +15,8 @@ pub enum Outcome {
     Failed,
     /// It was saved, failed midway, and waits for an operator.
     Stalled,
+    /// It was confirmed once, but rested on a request that was lost. It now has no effect.
+    Revoked,
     /// It may be saved: send it again with the same key.
     Unknown,
 }
@@ -320,7 +322,7 @@ impl Problem {
         match self.outcome {
             Outcome::Refused => matches!(self.status, 429 | 503) || self.is_of_the_address(),
             Outcome::Unknown => self.status != 401,
-            Outcome::Failed | Outcome::Stalled => false,
+            Outcome::Failed | Outcome::Stalled | Outcome::Revoked => false,
         }
     }
 }

@@ -34,7 +34,7 @@ impl Attempts {
         match problem.outcome {
             Outcome::Refused => self.refused += 1,
             Outcome::Unknown => self.unknown += 1,
-            Outcome::Failed | Outcome::Stalled => {}
+            Outcome::Failed | Outcome::Stalled | Outcome::Revoked => {}
         }
     }
 

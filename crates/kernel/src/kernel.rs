@@ -122,6 +122,11 @@ impl Kernel {
         self.state.head.deliveries
     }
 
+    /// The keys of the calls to the outside that are open or withheld.
+    pub fn open_calls(&self) -> Result<Vec<crate::FetchKey>, Fault> {
+        self.state.fetches.keys()
+    }
+
     /// What the last batch left to do.
     pub fn pressure(&self) -> Pressure {
         self.state.pressure()

@@ -6,7 +6,7 @@ from typing import Any, Literal, TypedDict, TypeVar, get_args
 
 from ._sends import Sends
 
-Outcome = Literal["refused", "failed", "stalled", "unknown"]
+Outcome = Literal["refused", "failed", "stalled", "revoked", "unknown"]
 T = TypeVar("T")
 # Besides 429 and 503, the refusals that a copy of a request can get just after another was admitted.
 REFUSED_NOW = ("wrong_cluster", "token_expired", "token_revoked")

@@ -96,7 +96,7 @@ class Effort:
         if self._running is not None:
             named = replace(problem, request=self._running.request)
             problem = self._running if problem.will_pass else named
-        if problem.outcome in ("failed", "stalled") or problem.code in CANCEL_REFUSALS:
+        if problem.outcome in ("failed", "stalled", "revoked") or problem.code in CANCEL_REFUSALS:
             raise Error(problem.outcome, problem, self._key) from None
         # A refusal speaks only for its own attempt.
         if self._sends is not None and not self._may_be_saved:

@@ -63,7 +63,8 @@ fn an_export_is_short_if_a_peer_has_heard_of_a_forced_recovery_that_the_store_la
     let tail = Segment::decode(to, &folder.get("tail").unwrap().unwrap()).unwrap();
     let (mut batches, era) = (tail.batches().unwrap(), Era(1));
     let (batch, cut, ack, first, count, messages, probe, resend) = Default::default();
-    let question = Packet { from, to, era, batch, cut, ack, first, count, messages, probe, resend };
+    let question =
+        Packet { from, to, era, batch, hash: 0, cut, ack, first, count, messages, probe, resend };
     let time = Batch::decode(&batches.last().unwrap().batch).unwrap().time;
     let batch = Batch { time, inputs: vec![Input::Packet(question)], ..Batch::default() }.encode();
     batches.push(Recorded { index: tail.span().last.next(), batch, hash: Hash::default() });

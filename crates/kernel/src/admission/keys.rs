@@ -265,6 +265,15 @@ impl Keys {
         assert!(earlier.is_none(), "a key is admitted only if it is not known");
     }
 
+    /// Has a key that was admitted in this batch count as admitted in an earlier one. Says whether there is such a key.
+    pub fn backdate(&mut self, digest: KeyDigest, admitted: BatchIndex) -> bool {
+        if let Some(running) = self.running.remove(&digest) {
+            self.running.insert(&digest, Running { admitted, ..running });
+            return true;
+        }
+        self.ended.get_mut(&digest).map(|(running, ..)| running.admitted = admitted).is_some()
+    }
+
     /// Gives a running key its outcome, and returns the batch that admitted it.
     pub fn end(
         &mut self,

@@ -12,8 +12,8 @@ use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet, Remedy,
-    RequestId, Revision, Storer, Time, Vat,
+    ActorId, Attempt, BatchIndex, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory,
+    Outcome, Packet, Remedy, RequestId, Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -55,6 +55,21 @@ pub enum Input {
     Directive(Box<Directive>),
     /// From a server outside.
     Fetched(Box<Fetched>),
+    /// From a recovery.
+    Redo(Box<Redo>),
+}
+
+/// A request that was first admitted beyond the cut of a recovery.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redo {
+    /// As its client sent it.
+    pub request: Request,
+    /// The batch that first admitted it, so that it keeps its id.
+    pub admitted: BatchIndex,
+    /// Where it first came in, and that batch's seed, so that its calls to the outside keep their keys.
+    pub first: (Attempt, u64),
+    /// The answer that its key is to keep, if it must not run.
+    pub outcome: Option<Outcome>,
 }
 
 /// A client's call.
@@ -265,7 +280,7 @@ impl Input {
         match self {
             Self::Command(command) => Some(command),
             Self::Directive(directive) => Some(&directive.command),
-            Self::Request(_) | Self::Packet(_) | Self::Fetched(_) => None,
+            Self::Request(_) | Self::Packet(_) | Self::Fetched(_) | Self::Redo(_) => None,
         }
     }
 }

@@ -118,6 +118,11 @@ impl BatchIndex {
 }
 
 impl Hash {
+    /// Its first eight bytes.
+    pub fn short(self) -> u64 {
+        u64::from_le_bytes(*self.0.first_chunk().expect("a hash is longer"))
+    }
+
     /// The hash of some bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes())

@@ -19,6 +19,9 @@ pub struct Packet {
     pub era: Era,
     /// The sender's last batch when this left. A history that holds this packet must hold that batch.
     pub batch: BatchIndex,
+    /// The [start](crate::Hash::short) of that batch's hash, since a deposed leader's log uses numbers again.
+    #[serde(with = "crank_abi::words")]
+    pub hash: u64,
     /// The number of the sender's last [cut](crate::Command::Cut) by then.
     pub cut: u64,
     /// The sender has taken in the receiver's messages up to this number.

@@ -57,7 +57,17 @@ impl Crank<'_> {
 impl State {
     /// Sends an answer on to its task, unless another came first.
     pub fn take_fetched(&mut self, fetched: &Fetched, work: &mut Work) -> Result<(), Fault> {
-        let Some(call) = self.fetches.close(fetched.key)? else { return Ok(()) };
+        let call = match self.fetches.close(fetched.key)? {
+            Some(call) => call,
+            // A recovery gives the answer that the first run has had.
+            None => {
+                let Some(incident) = self.fetches.withheld_under(fetched.key)? else {
+                    return Ok(());
+                };
+                self.incidents.set(crate::admin::incident::Kind::Stalled, incident, None);
+                self.fetches.close_withheld(incident)?
+            }
+        };
         self.answer_fetch(call, (&fetched.answer, fetched.effects), work);
         self.fetches.open_waiting(self.head.batch, &mut work.fetches)
     }

@@ -141,6 +141,23 @@ impl Fetches {
         self.waiting.range(Turn::withheld(0)..).map(|(turn, _)| turn.number).collect()
     }
 
+    /// The keys of those that are open or withheld.
+    pub fn keys(&self) -> Result<Vec<FetchKey>, Fault> {
+        let withheld = self.waiting.range(Turn::withheld(0)..);
+        let withheld = withheld.map(|(_, (_, call))| Ok(decode_own::<Open>(call.read()?)?.0.key));
+        self.open.range(..).map(|(key, _)| Ok(*key)).chain(withheld).collect()
+    }
+
+    /// The incident of the withheld call that has this key, if there is one.
+    pub fn withheld_under(&self, key: FetchKey) -> Result<Option<u64>, Fault> {
+        for (turn, (_, call)) in self.waiting.range(Turn::withheld(0)..) {
+            if decode_own::<Open>(call.read()?)?.0.key == key {
+                return Ok(Some(turn.number));
+            }
+        }
+        Ok(None)
+    }
+
     /// Has a withheld call wait only for room.
     pub fn release_withheld(&mut self, incident: u64) {
         let call = self.leave_line(Turn::withheld(incident));

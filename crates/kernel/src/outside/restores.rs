@@ -1,8 +1,10 @@
 //! What a kernel remembers of the last time that its cluster went on from an earlier point.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Era, Time};
+use crate::{BatchIndex, Era, KeyDigest, Time};
 
 /// The last recovery or restore. It decides which calls to the outside may be repeats.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub(crate) struct Restores {
     pub withholding: Withholding,
     /// The first batch after the cut of the last recovery.
     pub recovered_in: BatchIndex,
+    /// The batch that first admitted each request that is being redone, until that is admitted again.
+    pub first_batches: BTreeMap<KeyDigest, BatchIndex>,
 }
 
 /// Whether a kernel [withholds](crate::outside::withheld_calls) the calls to the outside that lost batches may have made.

@@ -275,7 +275,7 @@ impl Streams {
         }
     }
 
-    /// Its era, batch and cut are filled in as it leaves the kernel.
+    /// Its era, batch, hash and cut are filled in as it leaves the kernel.
     pub fn packet(&self, to: KernelId, first: u64, count: u32, messages: Bytes) -> Packet {
         let (from, ack) = (self.id, self.position(to).received);
         let (era, batch, cut) = <(Era, _, _)>::default();
@@ -284,6 +284,7 @@ impl Streams {
             to,
             era,
             batch,
+            hash: 0,
             cut,
             ack,
             first,

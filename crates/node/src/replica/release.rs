@@ -93,7 +93,8 @@ impl Replica {
                     Answer::Cut(number, _) => lead.streams.hear_of_cut(number),
                     Answer::CountedCut(end, _) => lead.streams.hear_of_cut(end.number),
                     Answer::Streams(positions) => {
-                        for packet in lead.streams.take_over(cx, positions, batch) {
+                        let hash = self.gate.hash(batch).map_or(0, crank_kernel::Hash::short);
+                        for packet in lead.streams.take_over(cx, positions, (batch, hash)) {
                             self.take_packet(cx, packet);
                         }
                     }

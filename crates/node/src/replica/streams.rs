@@ -41,6 +41,8 @@ pub struct Streams {
     term: u64,
     /// The last batch that anything here was learned from.
     batch: BatchIndex,
+    /// The start of its hash.
+    hash: u64,
     /// The number of the kernel's last cut, as of that batch.
     cut: u64,
     streams: FxHashMap<KernelId, Stream>,
@@ -85,9 +87,9 @@ struct Stream {
 
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
-        let (batch, cut, streams, carriers, acks_due, idle_acks) = Default::default();
+        let (batch, hash, cut, streams, carriers, acks_due, idle_acks) = Default::default();
         let early = Some(BTreeMap::new());
-        Self { me, term, batch, cut, streams, carriers, acks_due, idle_acks, early }
+        Self { me, term, batch, hash, cut, streams, carriers, acks_due, idle_acks, early }
     }
 
     /// Learns the number of the last cut, which must come before [`take_over`](Self::take_over) and be of the same batch.
@@ -102,9 +104,9 @@ impl Streams {
         &mut self,
         cx: &mut Context,
         positions: Vec<StreamPosition>,
-        batch: BatchIndex,
+        (batch, hash): (BatchIndex, u64),
     ) -> Vec<Packet> {
-        self.batch = self.batch.max(batch);
+        (self.batch, self.hash) = (self.batch, self.hash).max((batch, hash));
         for StreamPosition { peer, sent, acked, received } in positions {
             let stream = self.streams.entry(peer).or_default();
             stream.sent = stream.sent.max(sent);
@@ -122,7 +124,8 @@ impl Streams {
     }
 
     pub fn send(&mut self, cx: &mut Context, mut packet: Packet) {
-        (self.batch, self.cut) = (self.batch.max(packet.batch), self.cut.max(packet.cut));
+        (self.batch, self.hash) = (self.batch, self.hash).max((packet.batch, packet.hash));
+        self.cut = self.cut.max(packet.cut);
         let stream = self.streams.entry(packet.to).or_default();
         if packet.ack > stream.received {
             (stream.received, stream.queued.1) = (packet.ack, cx.now.steady);
@@ -354,6 +357,7 @@ impl Streams {
             to,
             era: era_of(self.term),
             batch: self.batch,
+            hash: self.hash,
             cut: self.cut,
             ack: received,
             first,
@@ -432,7 +436,20 @@ mod tests {
     fn acking(from: u32, ack: u64) -> Packet {
         let (era, batch, messages) = Default::default();
         let (from, to, probe, resend) = (KernelId(from), KernelId(0), false, false);
-        Packet { from, to, era, batch, cut: 0, ack, first: 1, count: 0, messages, probe, resend }
+        Packet {
+            from,
+            to,
+            era,
+            batch,
+            hash: 0,
+            cut: 0,
+            ack,
+            first: 1,
+            count: 0,
+            messages,
+            probe,
+            resend,
+        }
     }
 
     #[test]

@@ -76,6 +76,9 @@ impl ApiError {
 
     /// It ran, and left no effect.
     pub fn failed(failure: Failure, receipt: Receipt) -> Self {
+        if failure.kind == FailureKind::Revoked {
+            return Self::ran(StatusCode::GONE, "revoked", failure, receipt);
+        }
         Self::ran(StatusCode::UNPROCESSABLE_ENTITY, "failed", failure, receipt)
     }
 
@@ -226,6 +229,7 @@ pub fn failure_code(kind: FailureKind) -> &'static str {
         FailureKind::Stalled => "callee_stalled",
         FailureKind::Unsent => "call_unsent",
         FailureKind::Conflict => "write_conflict",
+        FailureKind::Revoked => "revoked",
         FailureKind::Cancelled => "cancelled",
         FailureKind::Migration => "migration_failed",
     }

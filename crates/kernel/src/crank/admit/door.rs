@@ -35,7 +35,7 @@ impl State {
             return Ok(());
         }
         if self.check_key(attempt, claim, &mut work.notices)?
-            && let Err(problem) = self.queue_request(attempt, claim, request, work)
+            && let Err(problem) = self.queue_request((attempt, None), claim, request, work)
         {
             work.notices.push(Notice::Refused(attempt, problem));
         }
@@ -49,9 +49,10 @@ impl State {
         is_refused.then(|| Problem::new(Code::Overloaded, detail))
     }
 
-    fn queue_request(
+    /// A request that is redone names where it first came in, and the seed there.
+    pub(super) fn queue_request(
         &mut self,
-        attempt: Attempt,
+        (attempt, first): (Attempt, Option<(Attempt, u64)>),
         claim: Claim,
         request: &Request,
         work: &mut Work,
@@ -73,13 +74,18 @@ impl State {
         }
         let envelope = Envelope { to, method, argument };
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
-        let lineage = Lineage::of_request(claim, work.seed, attempt);
+        let (place, seed) = first.unwrap_or((attempt, work.seed));
+        let lineage = Lineage::of_request(claim, seed, place);
         let client = xxh3_64(principal.as_bytes());
         let trail = self.mail.backpressure.trail(self.id, request);
         // An older UUIDv7 may have been sent to the cluster that was lost, and gives the same lineage.
         let is_old = claim.made.is_some_and(|made| self.may_predate_restore(made));
         let mark = if is_old { 0 } else { self.restores.mark };
-        let mark = if self.may_have_lost_key(claim) { !self.restores.mark } else { mark };
+        let mark = if first.is_some() || self.may_have_lost_key(claim) {
+            !self.restores.mark
+        } else {
+            mark
+        };
         let account = Account::new(client, envelope, claim.digest);
         let origin = Origin { trail, mark, ..account.into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
