@@ -96,9 +96,6 @@ impl Stage {
             let reason = "what it names lay beyond the cut".to_owned();
             self.dropped_commands.push(DroppedCommand { kernel, command, reason });
         }
-        if script.end == Time::default() {
-            return Ok(());
-        }
         self.finish_deploys()?;
         self.send_again()?;
         // Work that was under way must not end before it hears of its cancel.

@@ -473,7 +473,7 @@ mod tests {
         }
 
         let at = |peer| StreamPosition { peer: KernelId(peer), sent: 5, acked: 0, received: 0 };
-        let kept = streams.take_over(cx, vec![at(1), at(2)], BatchIndex(9));
+        let kept = streams.take_over(cx, vec![at(1), at(2)], (BatchIndex(9), 0));
         assert_eq!(kept, [acking(1, 5), acking(2, 6)]);
         let admitted = Vec::from_iter(kept.into_iter().filter_map(|it| streams.admit(it)));
         assert_eq!(admitted, [acking(1, 5)]);
