@@ -333,6 +333,7 @@ impl fmt::Display for Outcome {
             Self::Refused => "refused",
             Self::Failed => "failed",
             Self::Stalled => "stalled",
+            Self::Revoked => "revoked",
             Self::Unknown => "unknown",
         })
     }
