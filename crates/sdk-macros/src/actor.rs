@@ -12,9 +12,9 @@ use syn::punctuated::Punctuated;
 use syn::spanned::Spanned;
 use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type};
 
+use crate::kind::Kind;
 use crate::method::{self, Access, Method, State};
 use crate::plain::codec;
-use crate::{kept_closures, kept_fields, overlap};
 
 /// How many changes a second split an actor, unless its type says otherwise.
 const SPLIT_ABOVE: u64 = 1_000;
@@ -77,26 +77,20 @@ fn listed<T: Parse>(option: &ParseNestedMeta<'_>) -> Result<Punctuated<T, Token!
 pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
     let mut methods = Vec::new();
     let mut errors = TokenStream::new();
-    let has_undos = quote!(#block).to_string().contains("undo_by");
-    let has_isolation = block.items.iter().any(|item| {
-        matches!(item, ImplItem::Fn(it) if it.attrs.iter().any(|it| it.path().is_ident("isolated")))
-    });
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         let markers = method::take_markers(function);
-        let mut checked =
-            overlap::apply(function, !markers.is_empty()).and(kept_fields::check(&function.block));
+        let kind = Kind::take(function, !markers.is_empty(), method::is_view(&markers));
+        let kind = kind.unwrap_or_else(|error| {
+            errors.extend(error.into_compile_error());
+            Kind::Plain
+        });
         if !markers.is_empty() {
-            match Method::parse(function, &markers, &block.self_ty) {
+            match Method::parse(function, &markers, kind, &block.self_ty) {
                 Ok(method) => methods.push(method),
-                Err(error) => checked = Err(error),
+                Err(error) => errors.extend(error.into_compile_error()),
             }
         }
-        if has_isolation {
-            crate::field_uses::declare(function);
-        }
-        kept_closures::clear(function, has_undos);
-        errors.extend(checked.err().map(Error::into_compile_error));
     }
     let generated = generate(options, &block, &methods).unwrap_or_else(Error::into_compile_error);
     quote!(#errors #block #generated)
@@ -236,32 +230,33 @@ fn handler(method: &Method) -> TokenStream {
         State::Untouched => method.returned.make(&result),
         State::Read if method.is_view => quote!(__sdk::view(|__state: &Self| #result).flatten()),
         State::Read => quote!(__sdk::read(|__state: &Self| #result).flatten()),
-        State::Written => {
-            let fields = match &method.used_fields {
-                Some(fields) => quote!(::core::option::Option::Some(&[#(#fields),*])),
-                None => quote!(::core::option::Option::None),
-            };
-            quote!(__sdk::write_using(#fields, |__state: &mut Self| #result).flatten())
-        }
+        State::Written => quote!(__sdk::write(|__state: &mut Self| #result).flatten()),
     };
     let codec = codec(&method.returned.told());
     let answer = match method.returned.is_borrowed() {
         true => quote!(__sdk::answer(#result)),
         false => quote!(__sdk::answer_data(#result, #codec)),
     };
-    if method.is_async {
-        quote!(#decode __sdk::spawn(async move { #answer });)
-    } else if method.is_view {
-        quote!(__sdk::begin_view(); #decode #answer;)
-    } else {
-        quote!(#decode #answer;)
+    match (method.kind, method.is_async) {
+        (Kind::Transaction { .. }, true) => quote! {
+            __sdk::begin_transaction(); #decode __sdk::run_transaction(async move { #answer });
+        },
+        (Kind::Transaction { .. }, false) => quote!(__sdk::begin_transaction(); #decode #answer;),
+        (_, true) => quote!(#decode __sdk::spawn(async move { #answer });),
+        _ if method.is_view => quote!(__sdk::begin_view(); #decode #answer;),
+        _ => quote!(#decode #answer;),
     }
 }
 
 fn description(method: &Method) -> TokenStream {
     let Method { docs, grants, .. } = method;
     let (name, result) = (method.name(), method.returned.told());
-    let kind = if method.is_view { quote!(View) } else { quote!(Update) };
+    let kind = match method.kind {
+        Kind::Plain if method.is_view => quote!(View),
+        Kind::Plain => quote!(Update),
+        Kind::Transaction { fuel_factor } => quote!(Transaction { fuel_factor: #fuel_factor }),
+        Kind::Workflow => quote!(Workflow),
+    };
     let access = match &method.access {
         Access::Public => quote!(Public),
         Access::Internal => quote!(Internal),

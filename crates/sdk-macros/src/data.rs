@@ -7,7 +7,7 @@ use syn::ext::IdentExt;
 use syn::{Attribute, DeriveInput, ItemStruct, Meta, PathArguments, Type, parse_quote};
 
 use crate::plain::codec;
-use crate::{kept_closures, notes, shape};
+use crate::{notes, shape};
 
 pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     let (derives, refusals) = (derives(), shape::refuse_unreadable(&item));
@@ -20,7 +20,6 @@ pub fn expand_data(mut item: DeriveInput) -> TokenStream {
     if item.generics.params.is_empty() {
         notes::note_skipped(&item.attrs, notes::fields_of(&mut item.data));
     }
-    kept_closures::note_shared(notes::fields_of(&mut item.data));
     let mark =
         item.attrs.iter().any(is_checked).then(|| quote!(#[schemars(extend("x-checked" = true))]));
     // The schema of a generic type cannot count on a decoder.
@@ -90,7 +89,6 @@ pub fn expand_state(mut item: ItemStruct) -> TokenStream {
         });
     }
     notes::note_skipped(&item.attrs, &mut item.fields);
-    kept_closures::note_shared(&mut item.fields);
     let (derives, ident) = (derives(), &item.ident);
     let codec = codec(ident);
     let note = (!maps.is_empty())

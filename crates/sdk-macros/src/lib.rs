@@ -2,17 +2,13 @@
 
 mod actor;
 mod data;
-mod field_uses;
-mod kept_closures;
-mod kept_fields;
+mod kind;
 mod layout;
 mod method;
 mod notes;
-mod overlap;
 mod plain;
 mod returned;
 mod shape;
-mod used_fields;
 
 use proc_macro::TokenStream;
 use syn::parse::Nothing;
@@ -41,13 +37,14 @@ use syn::parse_macro_input;
 ///
 /// A method takes, in this order and each only if it wants it: `&self` or `&mut self`, a
 /// `Context<Self>`, and one argument. It returns `T` or `Answer<T>`, bare or in a `Result`.
-/// An `async` method takes no `self`, and reaches the state through `Context::with`. Other deliveries
-/// run while it waits, so it must also have one of these marks:
+/// An `async` method takes no `self`, and reaches the state through `Context::with`.
 ///
-/// | On an `async` method | If another delivery writes the actor after the method has read it |
+/// | On a method | How it runs |
 /// |---|---|
-/// | `#[isolated]` | The method fails with a conflict at its next write, call, send, fetch, hold or apply |
-/// | `#[overlapping]` | The method goes on. It must not rely on what it read before an await |
+/// | nothing, or `#[atomic]` | As a *transaction*: it and all that it calls happen wholly or not at all, as if nothing else ran meanwhile |
+/// | `#[atomic(fuel = 8)]` | The same, with so many times the usual fuel, up to 64 |
+/// | `#[isolated]` | As a *workflow*, which can sleep, wait and fetch, and commits at each await. If another delivery writes the actor after it has read that, it fails with a conflict at its next effect |
+/// | `#[overlapping]` | As a workflow that never meets a conflict. It must not rely on what it read before an await |
 ///
 /// A method that returns `Self` is a constructor, and fails if the actor exists. If a type has one,
 /// methods that take `self` fail until it has been called. A type with none starts as its `Default`.

@@ -1,7 +1,7 @@
 //! Reads one method's declaration, and says what is wrong with it in the author's terms.
 
 use proc_macro2::TokenStream;
-use quote::{ToTokens, quote, quote_spanned};
+use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
 use syn::{
@@ -9,8 +9,8 @@ use syn::{
     PathArguments, ReceiverKind, Result, Signature, Token, Type, parse_quote,
 };
 
+use crate::kind::Kind;
 use crate::returned::Returned;
-use crate::used_fields::used_fields;
 
 const VIEW_WAITS: &str = "a view answers at once, from its own actor's state";
 
@@ -24,7 +24,7 @@ pub struct Method {
     pub is_view: bool,
     pub is_async: bool,
     pub state: State,
-    pub used_fields: Option<Vec<String>>,
+    pub kind: Kind,
     pub takes_context: bool,
     pub argument: Option<(Ident, Type)>,
     pub returned: Returned,
@@ -54,10 +54,14 @@ pub fn take_markers(function: &mut ImplItemFn) -> Vec<Attribute> {
     function.attrs.extract_if(.., is_marker).collect()
 }
 
+pub fn is_view(markers: &[Attribute]) -> bool {
+    markers.iter().any(|marker| marker.path().is_ident("view"))
+}
+
 impl Method {
-    pub fn parse(function: &ImplItemFn, markers: &[Attribute], actor: &Type) -> Result<Self> {
+    pub fn parse(function: &ImplItemFn, markers: &[Attribute], kind: Kind, actor: &Type) -> Result<Self> {
         let signature = &function.sig;
-        let is_view = markers.iter().any(|marker| marker.path().is_ident("view"));
+        let is_view = is_view(markers);
         let mut inputs = (signature.inputs.iter())
             .filter_map(|input| if let FnArg::Typed(input) = input { Some(input) } else { None })
             .peekable();
@@ -86,7 +90,7 @@ impl Method {
             is_view,
             is_async: signature.asyncness.is_some(),
             state,
-            used_fields: used_fields(function.block.to_token_stream()),
+            kind,
             takes_context,
             argument,
             returned: Returned::of(signature, actor),
@@ -133,8 +137,8 @@ impl Method {
         match signature.receiver() {
             Some(receiver) if self.is_async => refuse(
                 receiver,
-                "an `async` method cannot take `self`, because other deliveries change the state \
-                 while it waits: take `ctx: Context<Self>` and use `ctx.with(|state| ..)`",
+                "an `async` method cannot take `self`, because the state can change \
+                 during an await: take `ctx: Context<Self>` and use `ctx.with(|state| ..)`",
             ),
             Some(receiver) if !matches!(receiver.kind, ReceiverKind::Reference(..)) => {
                 refuse(receiver, "take `&self` or `&mut self`; to end an actor, `ctx.destroy()`")
@@ -158,7 +162,7 @@ impl Method {
 
 fn access(markers: &[Attribute]) -> Result<Access> {
     let is = |marker: &Attribute, name| marker.path().is_ident(name);
-    let is_view = markers.iter().any(|marker| is(marker, "view"));
+    let is_view = is_view(markers);
     let mut markers = markers.iter().filter(|marker| !is(marker, "view") && !is(marker, "grant"));
     let Some(marker) = markers.next() else {
         return Ok(if is_view { Access::Public } else { Access::Internal });
@@ -185,7 +189,7 @@ fn grants(markers: &[Attribute]) -> Result<Vec<LitStr>> {
 }
 
 /// Under an alias a context is taken for the argument, which the compiler then refuses.
-fn is_context(input: &Type) -> bool {
+pub fn is_context(input: &Type) -> bool {
     match input {
         Type::Path(path) => path.path.segments.last().is_some_and(|last| {
             last.ident == "Context" && matches!(last.arguments, PathArguments::AngleBracketed(_))

@@ -9,7 +9,7 @@ use crate::draft::FirstRows;
 use crate::encoding::{Data, check_parts, check_sendable};
 use crate::migration::Step;
 use crate::question::{Question, Tag};
-use crate::{Caller, Error, Result, cbor, crank, host};
+use crate::{Caller, Error, Result, cbor, crank, host, transaction};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
 #[diagnostic::on_unimplemented(
@@ -35,7 +35,7 @@ pub trait Actor: Data + State + 'static {
     #[doc(hidden)]
     fn initial() -> Option<Self>;
 
-    /// Runs a method, or spawns it if it is `async`.
+    /// Runs a method, or spawns it if it is a workflow.
     #[doc(hidden)]
     fn start(method: &str, argument: &[u8]);
 
@@ -73,7 +73,7 @@ pub enum Answer<T> {
     Value(T),
     /// Make this call, and let its result go straight to our caller.
     Forward(Call<T>),
-    /// Fail with this error, but keep this crank's changes, with which the handler has itself taken back all
+    /// For a workflow: fail with this error, but keep this crank's changes, with which the handler has itself taken back all
     /// its effects. The caller hears `failed`, and no undo is sent. The kernel takes the handler's word for it.
     Undone(Error),
 }
@@ -138,7 +138,8 @@ fn answer_if<T: Serialize>(
 ) {
     match result {
         Ok(Answer::Value(value)) => {
-            let mut question = Question::new(Tag::Return);
+            let tag = if transaction::is_rolled_back() { Tag::RollBack } else { Tag::Return };
+            let mut question = Question::new(tag);
             question.measured(|bytes| {
                 codec.send_onto(bytes, &value, |value| {
                     // A client is given only the JSON, in which a variant has no name to lose.
@@ -150,6 +151,7 @@ fn answer_if<T: Serialize>(
             question.tell();
         }
         Ok(Answer::Forward(call)) => {
+            assert!(!transaction::is_rolled_back(), "a method that rolls back cannot forward");
             let message = call.into_message();
             crate::isolation::note_call(&message);
             message.tell(Tag::Forward);
@@ -162,6 +164,8 @@ fn answer_if<T: Serialize>(
 #[cold]
 #[inline(never)]
 fn undone(error: &Error) {
+    transaction::require_workflow("answer `Undone`");
+    assert!(!transaction::is_rolled_back(), "a method that rolls back has nothing to undo");
     host::tell(&Ask::Undone(error.message()));
 }
 

@@ -17,7 +17,7 @@ use crate::task::Reply;
 use crate::undo::{self, RemovedUndo};
 use crate::{
     Actor, Call, Data, Escrow, Fetch, Leg, Result, Splits, Transfer, crank, escrow, host,
-    isolation, kept, root,
+    isolation, root, transaction,
 };
 
 /// Everything that a handler of an actor of type `A` can reach. It is free to copy.
@@ -72,8 +72,9 @@ pub fn context<A>() -> Context<A> {
 impl<A: Actor> Context<A> {
     /// Reads and changes the actor's state, which is how an `async` handler reaches it.
     ///
-    /// Other deliveries run while a handler waits, so each `with` may see a different state. In an
-    /// `#[isolated]` method it counts as a write, whatever the closure does, and so can meet a conflict.
+    /// In a transaction, only its own callees change the state between two of these. Other deliveries run while a workflow
+    /// waits, so there each may see a different state. In an `#[isolated]` method it counts as a write, whatever the closure
+    /// does, so it can meet a conflict, and is refused inside a join.
     /// It is an error if the actor has a constructor that has not been called.
     pub fn with<R>(self, change: impl FnOnce(&mut A) -> R) -> Result<R> {
         root::write(change)
@@ -86,7 +87,9 @@ impl<A: Actor> Context<A> {
 
     /// Whether the actor has state: it was constructed, or its type needs no constructor.
     pub fn exists(self) -> bool {
-        isolation::note_read();
+        if !transaction::is_open() {
+            isolation::note_read();
+        }
         root::is_stored()
             || A::initial().is_some()
             || root::is_branch::<A>() && !escrow::standing().is_destroyed
@@ -132,7 +135,7 @@ impl<A: Actor> Context<A> {
         Nearest { location, actor: Handle { actor_type: B::NAME, id: Some(id), branch }.into() }
     }
 
-    /// This actor, to be called in a later crank.
+    /// This actor, to be called.
     pub fn me(self) -> A::Ref<'static> {
         Handle { actor_type: A::NAME, id: None, branch: None }.into()
     }
@@ -151,29 +154,38 @@ impl<A: Actor> Context<A> {
 
 /// # Undoing
 impl<A: Actor> Context<A> {
+    /// Has this transaction answer as usual, but leave nothing: `return Ok(ctx.roll_back(Outcome::Rejected))`.
+    ///
+    /// It gives back the value. When the method returns, all that it and its callees have done is dropped, as after an `Err`.
+    /// Its caller gets the result and goes on. A workflow cannot roll back.
+    #[must_use = "the method goes on until it returns, so return this"]
+    pub fn roll_back<T>(self, value: T) -> T {
+        transaction::roll_back();
+        value
+    }
+
     /// Names the method of this actor that takes back the current step's changes to its fields and rows:
-    /// `ctx.undo_by(ctx.me().refund(amount))`. It is called if this handler fails in a later crank, or one of its callers does.
+    /// `ctx.undo_by(ctx.me().refund(amount))`. It is called if a workflow fails after the step has committed: this
+    /// handler, or one of its callers. A transaction needs none for its own failure.
     ///
     /// A step is a method that has `&mut self`, a constructor, or the closure of [`with`](Self::with). Anywhere else this panics.
-    /// If the step leaves its fields and rows as they were, the undo is dropped.
+    /// The undo is registered exactly if the fields, or the rows written outside [`keep_on_failure`](Self::keep_on_failure),
+    /// differ when the step ends.
     pub fn undo_by<T>(self, undo: Call<T>) {
         undo::register(undo.into_message());
     }
 
-    /// Makes changes that may stay if the request fails, which is then `failed` and not `stalled`:
+    /// Makes changes that may stay if a workflow fails after they have committed, which is then `failed` and not `stalled`:
     /// `ctx.keep_on_failure(|| ctx.emit("tried", &order))`.
     ///
-    /// Fields are stored when their step ends, so to keep those, put a whole [`with`](Self::with) inside.
-    ///
-    /// A step that names an undo and changes its fields panics if this closure may have changed one of them, since nothing could
-    /// tell whether the undo is owed. A closure may always read, and in the actor's own block it may write rows and call methods
-    /// that change no field. Wrap any other in [`AssertUnwindSafe`](std::panic::AssertUnwindSafe) if the undo is for every change to the fields.
+    /// Fields are stored when their step ends, and count as that step's. To keep those, put a whole [`with`](Self::with) inside.
     pub fn keep_on_failure<R>(self, change: impl FnOnce() -> R) -> R {
-        kept::keep(change)
+        undo::waive(change)
     }
 
     /// Drops this handler's undos, also those to come. Should it or a caller fail in a later crank, the request stalls.
     pub fn point_of_no_return(self) {
+        transaction::require_workflow("have a point of no return");
         Question::new(Tag::NoReturn).tell();
     }
 
@@ -181,6 +193,7 @@ impl<A: Actor> Context<A> {
     /// [left no effect](crate::Error::left_no_effect). A cancel may then fail that call, though the handler has made changes with
     /// no undo. In an `#[isolated]` method it does nothing.
     pub fn undo_by_hand(self) {
+        transaction::require_workflow("undo by hand");
         Question::new(Tag::UndoByHand).tell();
     }
 
@@ -195,13 +208,14 @@ impl<A: Actor> Context<A> {
         crank::with(|crank| crank.now_ms)
     }
 
-    /// Ends the crank, and goes on after this much batch time.
+    /// In a workflow, ends the crank, and goes on after this much batch time.
     pub async fn sleep(self, duration: Duration) {
+        transaction::require_workflow("sleep or yield");
         let reply = Reply::to(&Ask::Sleep { duration_ms: milliseconds(duration) });
         reply.await.expect("a sleep cannot fail");
     }
 
-    /// Waits until a condition on this actor's fields and rows holds, and says whether it does. It is false only once the timeout has passed.
+    /// In a workflow, waits until a condition on this actor's fields and rows holds, and says whether it does. It is false only once the timeout has passed.
     ///
     /// The condition is looked at now, whenever what it has read is written, and at the timeout. It may only read. The handler goes on in
     /// the crank of the last look, and in an `#[isolated]` method only that look counts as a read.
@@ -211,6 +225,7 @@ impl<A: Actor> Context<A> {
         timeout: Duration,
         condition: impl Fn(&A) -> bool,
     ) -> Result<bool> {
+        transaction::require_workflow("wait for a condition");
         let deadline_ms = self.now_ms().saturating_add(milliseconds(timeout));
         let look = |actor: &A| {
             host::tell(&Ask::BeginCondition);
@@ -229,7 +244,7 @@ impl<A: Actor> Context<A> {
         }
     }
 
-    /// Ends the crank, and goes on with fresh fuel once others have had a turn.
+    /// In a workflow, ends the crank, and goes on with fresh fuel once others have had a turn.
     pub async fn yield_now(self) {
         self.sleep(Duration::ZERO).await;
     }
@@ -302,8 +317,9 @@ impl<A: Actor> Context<A> {
         question.tell();
     }
 
-    /// Writes an HTTP request to a server that the operator has allowed: `ctx.fetch("GET", url).await?`.
+    /// In a workflow, writes an HTTP request to a server that the operator has allowed: `ctx.fetch("GET", url).await?`.
     pub fn fetch(self, method: &str, url: &str) -> Fetch {
+        transaction::require_workflow("fetch");
         Fetch::new(method, url)
     }
 

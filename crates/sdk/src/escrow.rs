@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::told::Told;
-use crate::{Actor, Error, Result, crank, host};
+use crate::{Actor, Error, Result, crank, host, transaction};
 
 /// The first bytes of the usual questions to the escrow, and of its usual answers.
 const CHANGE: u64 = 0;
@@ -91,7 +91,7 @@ impl Totals {
 impl<A: Splits> Escrow<A> {
     /// Makes the changes: `ctx.escrow().apply([("stock", -1), ("sold", 1)]).await?`.
     ///
-    /// Should the request fail after this crank, it stalls.
+    /// In a transaction they commit with it. Should a workflow fail after they have committed, it stalls.
     pub async fn apply<N: Into<String>>(
         self,
         changes: impl IntoIterator<Item = (N, i64)>,
@@ -109,17 +109,20 @@ impl<A: Splits> Escrow<A> {
         change(ChangeKind::ApplyUndoable, changes).finish().await.map(drop)
     }
 
-    /// Sets aside all that the changes need, so that they can be made later whatever happens meanwhile.
+    /// In a workflow, sets aside all that the changes need, so that they can be made later whatever happens meanwhile.
     pub async fn hold<N: Into<String>>(
         self,
         changes: impl IntoIterator<Item = (N, i64)>,
     ) -> Result<Hold<A>, Refusal> {
+        transaction::require_workflow("hold amounts");
         let id = change(ChangeKind::Hold, changes).finish().await?;
         Ok(Hold { id, actor: PhantomData })
     }
 
     /// Has a change wait for what it lacks, behind older ones that do, until the batch time reaches the deadline:
     /// `ctx.escrow().until(ctx.now_ms() + 5000).apply([("cash", -100)]).await?`. It is then refused as usual.
+    ///
+    /// A transaction that waits drops its changes, and runs again when it is woken.
     pub fn until(self, deadline_ms: u64) -> Until<A> {
         Until { deadline_ms, actor: PhantomData }
     }
@@ -158,6 +161,7 @@ impl<A: Splits> Until<A> {
         self,
         changes: impl IntoIterator<Item = (N, i64)>,
     ) -> Result<Hold<A>, Refusal> {
+        transaction::require_workflow("hold amounts");
         let id = self.change(ChangeKind::Hold, changes).finish().await?;
         Ok(Hold { id, actor: PhantomData })
     }
@@ -210,8 +214,9 @@ impl<A: Splits> Escrow<A> {
         ask_home(EscrowAsk::Split).map(drop)
     }
 
-    /// Merges the branches into the home, and waits until they are gone. If it is still hot it splits again.
+    /// In a workflow, merges the branches into the home, and waits until they are gone. If it is still hot it splits again.
     pub async fn merge(self) -> Result<()> {
+        transaction::require_workflow("wait for a merge");
         Ok(ask_home(EscrowAsk::Merge)?.finish().await.map(drop)?)
     }
 }

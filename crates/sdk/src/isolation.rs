@@ -2,13 +2,19 @@
 //!
 //! The kernel finds conflicts, but there are two things that it cannot see. Every crank is given the root value, so it
 //! does not know whether the handler has read that. And a write that leaves the value as it was is never sent to it.
+//!
+//! To the kernel a task's own writes are no conflict, so two arms of a join could lose each other's updates. An isolated method
+//! therefore cannot write its actor while another of its awaits is open.
+//!
+//! A transaction is isolated by the kernel alone, but it too says when it first reads its root value.
 
 use std::cell::Cell;
 
-use crank_abi::Ask;
+use crank_abi::{Ask, FailureKind};
 
 use crate::call::Message;
-use crate::{crank, host};
+use crate::question::{Question, Tag};
+use crate::{crank, host, task, transaction};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -20,6 +26,24 @@ enum Stage {
 thread_local! {
     static STAGE: Cell<Stage> = const { Cell::new(Stage::Overlapping) };
     static IS_OVERTAKEN: Cell<bool> = const { Cell::new(false) };
+    static OPEN_JOINS: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Counts a workflow's join as an open await until its last arm has ended. So whether an arm may write does not depend on the
+/// order of the replies.
+pub(crate) struct OpenJoin(());
+
+impl OpenJoin {
+    pub fn new() -> Self {
+        OPEN_JOINS.set(OPEN_JOINS.get() + 1);
+        Self(())
+    }
+}
+
+impl Drop for OpenJoin {
+    fn drop(&mut self) {
+        OPEN_JOINS.set(OPEN_JOINS.get() - 1);
+    }
 }
 
 /// Hears from a delivery's entry whether the task is overtaken, under its own watch or its caller's.
@@ -32,8 +56,14 @@ pub(crate) fn begin_crank(entry: &[u8]) {
 /// where another method calls that one as a plain function.
 pub fn isolate() {
     if STAGE.get() == Stage::Overlapping {
-        STAGE.set(Stage::Unread);
+        watch_first_read();
     }
+}
+
+/// Has the kernel told before the handler first reads its actor.
+#[inline(always)]
+pub(crate) fn watch_first_read() {
+    STAGE.set(Stage::Unread);
 }
 
 /// The handler is about to read its actor.
@@ -55,7 +85,7 @@ pub(crate) fn peek<R>(look: impl FnOnce() -> R) -> R {
 /// The handler is about to make a call. One to its own actor is a read, since the reply may tell of the state.
 #[inline(always)]
 pub(crate) fn note_call(message: &Message) {
-    if STAGE.get() == Stage::Unread && is_for_own_actor(message) {
+    if STAGE.get() == Stage::Unread && !transaction::is_open() && is_for_own_actor(message) {
         watch();
     }
 }
@@ -75,16 +105,27 @@ fn is_for_own_actor(message: &Message) -> bool {
     crank::with(|crank| crank.is_running(to))
 }
 
+/// The handler is about to write its fields or rows.
 #[inline(always)]
-pub(crate) fn is_isolated() -> bool {
-    STAGE.get() != Stage::Overlapping
+pub(crate) fn check_no_open_await() {
+    if STAGE.get() != Stage::Overlapping && !transaction::is_open() {
+        refuse_if_await_is_open();
+    }
 }
 
-#[cold]
+#[inline(never)]
+fn refuse_if_await_is_open() {
+    if OPEN_JOINS.get() > 0 || task::expects_reply() {
+        let advice = "an `#[isolated]` method cannot write its actor inside a join, or while another of its awaits is open: \
+                      have the arms return values and write after the join, or remove the mark to make it a transaction";
+        host::fail(FailureKind::Violation, advice);
+    }
+}
+
 #[inline(never)]
 fn watch() {
     STAGE.set(Stage::Watching);
-    host::tell(&Ask::Watch);
+    Question::new(Tag::Watch).tell();
 }
 
 #[cold]

@@ -1,6 +1,9 @@
-//! Waiting for several things side by side.
+//! Waiting for several things.
 //!
-//! Futures are polled in the order given, so their calls are sent in that order, in one crank.
+//! In a transaction they run one after another, in the order given. Bare calls are put to the host together, which may
+//! then make them side by side where that gives the same result.
+//!
+//! In a workflow they run side by side. Futures are polled in the order given, so their calls are sent in that order, in one crank.
 //! Both functions wait for every future, failed or not: nothing is left running behind the handler.
 //!
 //! Where all that is joined are bare calls, no reply but the last can move the handler on. The kernel is
@@ -13,37 +16,54 @@ use std::task::{Context, Poll, Wake, Waker};
 
 use futures_util::future::{FusedFuture, maybe_done};
 
-use crate::arms::ArmState;
+use crate::call::{AnyCall, make_together};
+use crate::isolation::OpenJoin;
 use crate::question::{Question, Tag};
-use crate::{Call, Data};
+use crate::{Call, Data, transaction};
 
 /// What can be joined: a [`Call`], or any future.
 pub trait Branch: IntoFuture {
     /// Whether it makes one call when it is first polled, and does nothing with the reply but keep it.
     #[doc(hidden)]
     const IS_CALL: bool = false;
+
+    /// That call.
+    #[doc(hidden)]
+    fn as_call(&mut self) -> Option<AnyCall<'_>> {
+        None
+    }
 }
 
 impl<F: Future> Branch for F {}
 
 impl<T: Data> Branch for Call<T> {
     const IS_CALL: bool = true;
+
+    fn as_call(&mut self) -> Option<AnyCall<'_>> {
+        Some(self.as_any())
+    }
 }
 
 /// Up to so many branches, it is cheaper to poll them all after each reply than to find out which it was for.
 const FEW: usize = 64;
 
 /// Waits for two calls or futures, and gives both results.
-pub async fn join<A: Branch, B: Branch>(first: A, second: B) -> (A::Output, B::Output) {
+pub async fn join<A: Branch, B: Branch>(mut first: A, mut second: B) -> (A::Output, B::Output) {
+    if transaction::is_open() {
+        if let (Some(one), Some(other)) = (first.as_call(), second.as_call()) {
+            make_together(vec![one, other]);
+        }
+        return (first.await, second.await);
+    }
+    let _open = OpenJoin::new();
     let mut first = pin!(maybe_done(first.into_future()));
     let mut second = pin!(maybe_done(second.into_future()));
     if A::IS_CALL && B::IS_CALL {
         await_together(2);
     }
-    let mut arms = <[ArmState; 2]>::default();
     poll_fn(|context| {
-        let one = arms[0].run(|| first.as_mut().poll(context));
-        let other = arms[1].run(|| second.as_mut().poll(context));
+        let one = first.as_mut().poll(context);
+        let other = second.as_mut().poll(context);
         if one.is_ready() { other } else { Poll::Pending }
     })
     .await;
@@ -54,20 +74,21 @@ pub async fn join<A: Branch, B: Branch>(first: A, second: B) -> (A::Output, B::O
 // The `futures` crate's own turns to a scheduler above 30, which yields by waking itself. Here
 // only a reply ever wakes a task.
 pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B::Output> {
+    if transaction::is_open() {
+        // Boxed, so that a waiting workflow keeps no room for it.
+        return Box::pin(run_in_turn(branches.into_iter().collect())).await;
+    }
     let futures = branches.into_iter().map(B::into_future);
     let mut branches: Vec<_> = futures.map(maybe_done).map(Box::pin).collect();
+    let _open = OpenJoin::new();
     if B::IS_CALL && branches.len() > 1 {
         await_together(branches.len());
     }
-    // A bare call reads nothing, so all of them can share one state.
-    let mut arms = Vec::new();
-    arms.resize_with(if B::IS_CALL { 1 } else { branches.len() }, ArmState::default);
-    let arm_of = |place: usize| if B::IS_CALL { 0 } else { place };
     if branches.len() <= FEW {
         poll_fn(|context| {
             let mut finished = true;
-            for (place, branch) in branches.iter_mut().enumerate() {
-                finished &= arms[arm_of(place)].run(|| Pin::new(branch).poll(context)).is_ready();
+            for branch in &mut branches {
+                finished &= Pin::new(branch).poll(context).is_ready();
             }
             if finished { Poll::Ready(()) } else { Poll::Pending }
         })
@@ -78,7 +99,7 @@ pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B
             woken.poll_each(context, |place, context| {
                 let branch = &mut branches[place];
                 if !branch.is_terminated()
-                    && arms[arm_of(place)].run(|| branch.as_mut().poll(context)).is_ready()
+                    && branch.as_mut().poll(context).is_ready()
                 {
                     open -= 1;
                 }
@@ -88,6 +109,17 @@ pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B
         .await;
     }
     branches.iter_mut().filter_map(|branch| branch.as_mut().take_output()).collect()
+}
+
+async fn run_in_turn<B: Branch>(mut branches: Vec<B>) -> Vec<B::Output> {
+    if B::IS_CALL {
+        make_together(branches.iter_mut().filter_map(B::as_call).collect());
+    }
+    let mut results = Vec::with_capacity(branches.len());
+    for branch in branches {
+        results.push(branch.await);
+    }
+    results
 }
 
 /// Which branches of a large join have been woken, so that a reply does not cost a poll of every one.

@@ -10,7 +10,7 @@ use crate::codec::Codec;
 use crate::draft::{Draft, FirstRows};
 use crate::question::{Question, Tag};
 use crate::schema::{plain_schema, schema};
-use crate::{Data, Key, Scan, WriteKey, arms, key, root};
+use crate::{Data, Key, Scan, WriteKey, key, root};
 
 /// An ordered map, as a field of a [`state`](crate::state) struct: `rows: Map<String, u64>`.
 ///
@@ -57,7 +57,6 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         if let Some(draft) = self.in_memory() {
             return draft.get(key).map(Self::decode);
         }
-        arms::read_row(N::NAME, key);
         Question::of_row(Tag::Get, N::NAME, key).ask(|answer| answer.optional().map(Self::decode))
     }
 
@@ -76,7 +75,6 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         let mut question = Question::of_row(Tag::Put, N::NAME, key);
         question.flag(true);
         question.measured(|bytes| N::codec().store_onto(bytes, value, "row"));
-        arms::write_row(N::NAME, key);
         crate::undo::note_write();
         question.tell();
     }
@@ -95,7 +93,6 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
         }
         let mut question = Question::of_row(Tag::Put, N::NAME, key);
         question.flag(false);
-        arms::write_row(N::NAME, key);
         crate::undo::note_write();
         question.tell();
     }
@@ -129,7 +126,6 @@ impl<K: Key, V: Data, N: MapName> Map<K, V, N> {
     }
 
     fn scan(&self, from: Option<Vec<u8>>, until: Option<Vec<u8>>) -> Scan<'_, K, V> {
-        arms::read_rows(N::NAME);
         Scan::new(N::NAME, self.in_memory(), from, until, Self::decode)
     }
 

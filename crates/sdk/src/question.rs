@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 
-use crank_abi::{Address, Envelope};
+use crank_abi::Address;
 
 use crate::bytes::append;
 use crate::told::Told;
@@ -34,7 +34,6 @@ pub enum Tag {
     Put = 2,
     Send = 5,
     Call = 6,
-    Undo = 8,
     NoReturn = 9,
     Random = 12,
     Return = 15,
@@ -43,11 +42,15 @@ pub enum Tag {
     AttachUndo = 20,
     Locate = 23,
     Escrow = 24,
+    Watch = 25,
     Step = 27,
     Waive = 28,
     EmitTo = 29,
     UndoByHand = 32,
     UndoIfChanged = 33,
+    CallNow = 35,
+    CallAllNow = 36,
+    RollBack = 37,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.
@@ -63,14 +66,6 @@ impl Question {
         bytes.clear();
         bytes.push(tag as u8);
         Self(ManuallyDrop::into_inner(bytes))
-    }
-
-    /// Whether the host knows [the later asks](crank_abi::FIRST_LATER_ASK). That can change between two cranks.
-    pub fn may_be_later() -> bool {
-        let mut question = Self::new(Tag::Step);
-        question.0.clear();
-        question.0.extend(crank_abi::PROBE);
-        question.ask(|answer| !answer.0.is_empty())
     }
 
     /// Makes it another ask that begins with the same fields.
@@ -154,9 +149,14 @@ impl Question {
         self.0.pop();
     }
 
-    /// The message in an ask that begins with one.
-    pub fn envelope(&self) -> Envelope<'_> {
-        host::parse(&self.0[1..])
+    /// Adds fields that are encoded already.
+    pub fn encoded(&mut self, fields: &[u8]) {
+        self.0.extend_from_slice(fields);
+    }
+
+    /// The fields that it has so far.
+    pub fn fields(&self) -> &[u8] {
+        &self.0[1..]
     }
 
     /// Has the host do something that needs no answer.
@@ -215,7 +215,7 @@ pub fn free_spare() {
 
 #[cfg(test)]
 mod tests {
-    use crank_abi::Ask;
+    use crank_abi::{Ask, Envelope};
 
     use super::*;
     use crate::encoding::{encode, encode_onto};
@@ -257,6 +257,11 @@ mod tests {
                 envelope(question);
                 question.flag(false);
             };
+            let two_envelopes = |question: &mut Question| {
+                question.number(2);
+                question.encoded(written(Tag::Call, envelope).fields());
+                envelope(question);
+            };
             let long_key = &key::encode(long)[..];
             let timeout_ms = Some(u64::MAX >> (short / 3));
             for (question, ask) in [
@@ -268,10 +273,13 @@ mod tests {
                 (written(Tag::Send, envelope), Ask::Send(message)),
                 (written(Tag::Call, call), Ask::Call { message, timeout_ms }),
                 (written(Tag::Call, plain_call), Ask::Call { message, timeout_ms: None }),
-                (written(Tag::Undo, envelope), Ask::Undo(message)),
+                (written(Tag::CallNow, envelope), Ask::CallNow(message)),
+                (written(Tag::CallAllNow, two_envelopes), Ask::CallAllNow(vec![message; 2])),
+                (written(Tag::RollBack, |it| it.bytes(value)), Ask::RollBack(value)),
                 (written(Tag::UndoIfChanged, envelope), Ask::UndoIfChanged(message)),
                 (Question::new(Tag::NoReturn), Ask::NoReturn),
                 (Question::new(Tag::Step), Ask::Step),
+                (Question::new(Tag::Watch), Ask::Watch),
                 (written(Tag::Waive, |it| it.flag(true)), Ask::Waive(true)),
                 (Question::new(Tag::Random), Ask::Random),
                 (

@@ -1,4 +1,4 @@
-//! The executor: one future, and the replies that it waits for.
+//! The executor of workflows: one future, and the replies that it waits for.
 //!
 //! Nothing here is saved on purpose. When a handler waits, the host keeps the guest's memory, with
 //! this module's statics in it, and puts it back before the next reply is delivered.
@@ -17,6 +17,7 @@ type Handler = Pin<Box<dyn Future<Output = ()>>>;
 
 thread_local! {
     static HANDLER: Cell<Option<Handler>> = const { Cell::new(None) };
+    static IS_SPAWNED: Cell<bool> = const { Cell::new(false) };
     static SLOTS: RefCell<Slots> = const { RefCell::new(Slots { all: Vec::new(), gaps: 0 }) };
 }
 
@@ -85,9 +86,20 @@ impl Slots {
     }
 }
 
-/// Makes an `async` handler this crank's task.
+/// Makes a workflow's handler this crank's task.
 pub fn spawn(handler: impl Future<Output = ()> + 'static) {
+    IS_SPAWNED.set(true);
     HANDLER.set(Some(Box::pin(handler)));
+}
+
+/// Whether the handler is a workflow.
+pub fn is_spawned() -> bool {
+    IS_SPAWNED.get()
+}
+
+/// Whether some future is still to take its reply.
+pub fn expects_reply() -> bool {
+    SLOTS.with_borrow(|slots| slots.all.len() > slots.gaps)
 }
 
 /// Runs the task as far as it goes, and says whether it waits.

@@ -5,7 +5,7 @@
 
 #![allow(unsafe_code, reason = "checking the host was a tenth of a guest's time")]
 
-use crank_abi::{Address, CallId, Caller, Failure, Location, Scene};
+use crank_abi::{Address, CallId, Caller, Failure, Location, OwnState, Scene};
 
 const MALFORMED: &str = "the host speaks this SDK's version of the interface";
 
@@ -62,13 +62,28 @@ impl<'a> Told<'a> {
 
     #[inline(always)]
     pub fn reply(&mut self) -> (CallId, Result<&'a [u8], Failure>) {
-        let call = self.call();
+        (self.call(), self.result())
+    }
+
+    /// Reads a [`Called`](crank_abi::Called) up to its first [`result`](Self::result).
+    #[inline(always)]
+    pub fn called(&mut self) -> OwnState<'a> {
+        let own_state = match self.byte() {
+            0 => OwnState::Untouched,
+            _ => OwnState::Touched(self.optional()),
+        };
+        let _replies = self.number();
+        own_state
+    }
+
+    #[inline(always)]
+    pub fn result(&mut self) -> Result<&'a [u8], Failure> {
         if self.byte() == 0 {
-            return (call, Ok(self.bytes()));
+            return Ok(self.bytes());
         }
         let failure;
         (failure, self.0) = take_failure(self.0);
-        (call, Err(failure))
+        Err(failure)
     }
 
     #[inline(always)]
@@ -177,7 +192,7 @@ fn take_failure(bytes: &[u8]) -> (Failure, &[u8]) {
 
 #[cfg(test)]
 mod tests {
-    use crank_abi::{Entry, FailureKind};
+    use crank_abi::{Called, Entry, FailureKind};
 
     use super::*;
 
@@ -187,6 +202,21 @@ mod tests {
             [Location::Here, Location::Absent, Location::Elsewhere, Location::Branch(300)]
         {
             assert_eq!(Told(&postcard::to_allocvec(&location).unwrap()).location(), location);
+        }
+    }
+
+    #[test]
+    fn the_replies_in_a_transaction_are_read_as_postcard_wrote_them() {
+        let long = vec![7; 300];
+        let one_of_each = [Err(Failure::new(FailureKind::Trap, "no")), Ok(&long[..])];
+        let replies = Vec::from_iter(one_of_each.into_iter().cycle().take(200));
+        for own_state in [OwnState::Untouched, OwnState::Touched(None), OwnState::Touched(Some(&long))] {
+            let called = Called { own_state, replies: replies.clone() };
+            let bytes = postcard::to_allocvec(&called).unwrap();
+            let mut told = Told(&bytes);
+            let own_state = told.called();
+            let replies = replies.iter().map(|_| told.result()).collect();
+            assert_eq!((Called { own_state, replies }, told.0), (called, &[][..]));
         }
     }
 

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::task::Reply;
-use crate::{Actor, Branch, Refusal, host};
+use crate::{Actor, Branch, host};
 
 /// An amount that goes from one actor's escrow to another's.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -20,8 +20,8 @@ pub struct Leg {
 
 /// Legs that are all made, or none. [`Context::transfer`](crate::Context::transfer) writes one.
 ///
-/// Each escrow needs only the sum of its legs. Should the handler or one of its callers fail afterwards, the opposite
-/// transfer is made. If that is refused, the request stalls.
+/// Each escrow needs only the sum of its legs. In a transaction they commit with it. Should a workflow fail after they have
+/// committed, the opposite transfer is made. If that is refused, the request stalls.
 #[must_use = "a transfer does nothing until it is awaited"]
 pub struct Transfer {
     legs: Vec<u8>,
@@ -36,7 +36,19 @@ pub struct TransferRefusal {
     /// Its id.
     pub id: String,
     /// Why not, or nothing if it does not exist.
-    pub refusal: Option<Refusal>,
+    pub refusal: Option<PartyRefusal>,
+}
+
+/// Why a party to a transfer has not made the sum of its legs.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PartyRefusal {
+    /// It has too little of this asset.
+    Short(String),
+    /// This asset would pass 2^63 - 1.
+    Overflow(String),
+    /// It had not answered by the transfer's deadline.
+    Late,
 }
 
 impl Leg {
@@ -101,8 +113,9 @@ impl std::fmt::Display for TransferRefusal {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{}/{} ", self.actor_type, self.id)?;
         match &self.refusal {
-            Some(Refusal::Short(asset)) => write!(formatter, "has too little {asset}"),
-            Some(Refusal::Overflow(asset)) => write!(formatter, "would have too much {asset}"),
+            Some(PartyRefusal::Short(asset)) => write!(formatter, "has too little {asset}"),
+            Some(PartyRefusal::Overflow(asset)) => write!(formatter, "would have too much {asset}"),
+            Some(PartyRefusal::Late) => formatter.write_str("had not answered by the deadline"),
             None => formatter.write_str("does not exist"),
         }
     }
@@ -116,9 +129,10 @@ fn ask(ask: EscrowAsk<'_>) -> Result<Option<CallId>, TransferRefusal> {
     let (Address { actor_type, id }, refusal) = match host::parse(&answer) {
         Progress::Done => return Ok(None),
         Progress::Wait(call) => return Ok(Some(call)),
-        Progress::PartyShort(party, asset) => (party, Some(Refusal::Short(asset.into()))),
-        Progress::PartyOverflow(party, asset) => (party, Some(Refusal::Overflow(asset.into()))),
+        Progress::PartyShort(party, asset) => (party, Some(PartyRefusal::Short(asset.into()))),
+        Progress::PartyOverflow(party, asset) => (party, Some(PartyRefusal::Overflow(asset.into()))),
         Progress::PartyAbsent(party) => (party, None),
+        Progress::Late(party) => (party, Some(PartyRefusal::Late)),
         _ => unreachable!("a transfer has no other answer"),
     };
     Err(TransferRefusal { actor_type: actor_type.into(), id: id.into(), refusal })

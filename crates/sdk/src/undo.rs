@@ -42,7 +42,8 @@ pub fn begin_step() {
     }
 }
 
-/// Registers the step's undos, if it has written. The kernel drops them if those writes have changed nothing.
+/// Registers the step's undos, if its fields differ or it has written a row. The kernel drops them if only rows were written,
+/// and those outside `keep_on_failure` are as the step found them.
 #[inline(always)]
 pub fn end_step() {
     let named = NAMED.take();
@@ -54,19 +55,8 @@ pub fn end_step() {
 #[inline(never)]
 fn tell_if_used(named: Vec<Message>) {
     if IS_STEP_USED.get() {
-        if !Question::may_be_later() {
-            return named.into_iter().for_each(|undo| undo.tell(Tag::Undo));
-        }
         named.into_iter().for_each(|undo| undo.tell(Tag::UndoIfChanged));
     }
-}
-
-/// Whether the step under way has named an undo.
-pub fn is_named() -> bool {
-    let named = NAMED.take();
-    let is_named = !named.is_empty();
-    NAMED.set(named);
-    is_named
 }
 
 /// The next crank begins with a new step.

@@ -1,6 +1,6 @@
 //! What two firms have agreed to exchange.
 
-use crankworks::{Leg, Refusal, TransferRefusal};
+use crankworks::{Leg, PartyRefusal, TransferRefusal};
 
 use crate::firm::Firm;
 
@@ -41,8 +41,8 @@ impl Trade {
     /// Whether to leave it out would help a transfer that was refused.
     pub fn adds_to(&self, TransferRefusal { id, refusal, .. }: &TransferRefusal) -> bool {
         match refusal {
-            Some(Refusal::Short(asset)) if asset == CASH => self.buyer == *id,
-            Some(Refusal::Short(asset)) => self.seller == *id && self.symbol == *asset,
+            Some(PartyRefusal::Short(asset)) if asset == CASH => self.buyer == *id,
+            Some(PartyRefusal::Short(asset)) => self.seller == *id && self.symbol == *asset,
             _ => self.firms().contains(&id.as_str()),
         }
     }

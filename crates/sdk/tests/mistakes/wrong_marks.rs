@@ -4,12 +4,28 @@ use crankworks::Context;
 #[derive(Default)]
 pub struct Wallet {}
 
-#[crankworks::actor]
+#[crankworks::actor(split)]
 impl Wallet {
     #[public]
     async fn unmarked(ctx: Context<Self>) {
-        ctx.me().unmarked().send();
+        ctx.yield_now().await;
     }
+
+    #[public]
+    #[atomic]
+    async fn holds(ctx: Context<Self>) {
+        if let Ok(hold) = ctx.escrow().hold([("cash", -1)]).await {
+            hold.release().await;
+        }
+    }
+
+    #[public]
+    #[atomic(fuel = 65)]
+    fn greedy() {}
+
+    #[view]
+    #[atomic]
+    fn looks() {}
 
     #[public]
     #[isolated]
