@@ -762,7 +762,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [rolling-restart-ends-quiet-feed](rolling-restart-ends-quiet-feed.md): A follower of a quiet feed gave up during a rolling restart.
 - [rust-client-sends-nan-as-none](rust-client-sends-nan-as-none.md): The Rust client sent `Some(NaN)` as `None`.
 - [rust-feed-stays-at-frozen-node](rust-feed-stays-at-frozen-node.md): A Rust feed whose `next` is one arm of a `select!` never leaves a frozen node.
-- [rust-join-loses-update-again](rust-join-loses-update-again.md): Three more kinds of Rust join lose an update. **Open.**
+- [rust-join-loses-update-again](rust-join-loses-update-again.md): Three more kinds of Rust join lose an update.
 - [rust-sound-join-stalls](rust-sound-join-stalls.md): A Rust join that loses no update stalls half done.
 - [rust-twins](rust-twins.md): Two bugs of old TypeScript code showed in Rust too.
 - [scratch-state-writes-real-rows](scratch-state-writes-real-rows.md): In Rust, a second value of an actor's own type has the actor's real rows.

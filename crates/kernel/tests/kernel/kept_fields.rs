@@ -22,20 +22,9 @@ fn regrets(cluster: &mut Cluster, method: &str, way: Option<&str>) -> [String; 2
 }
 
 #[test]
-fn a_rust_step_with_an_undo_is_refused_if_it_may_have_kept_a_field() {
+fn a_rust_step_is_undone_exactly_if_its_fields_differ_whatever_it_keeps() {
     let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
-    let ways = "push insert row_and_push method nested function cell ref_cell atomic";
-    for way in ways.split(' ') {
-        for message in regrets(&mut cluster, "regret", Some(way)) {
-            assert!(message.contains("cannot keep a field"), "{way}: {message}");
-        }
-    }
-}
-
-#[test]
-fn one_that_keeps_only_events_and_rows_is_undone_exactly() {
-    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
-    for way in ["event", "row", "nested_rows", "row_by_method", "moved", "vouched"] {
+    for way in ["event", "row", "nested_rows", "row_by_method", "field_and_back", "debit"] {
         assert_eq!(regrets(&mut cluster, "regret", Some(way)), [REGRET; 2], "{way}");
     }
     assert_eq!(regrets(&mut cluster, "regret_in_closures", None), [REGRET; 2]);

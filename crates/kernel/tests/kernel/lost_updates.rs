@@ -22,18 +22,20 @@ fn a_forward_to_its_own_actor_stays_isolated_in_the_queue_and_after_it() {
 }
 
 #[test]
-fn two_arms_that_each_read_wait_and_write_conflict_and_others_do_not() {
-    let (mut cluster, _) = stage(Calm, 0);
-    for other in [vec![AddSlowly(10)], vec![Sleep(10), Add(100)], vec![Add(100)]] {
-        let both = Arms(vec![vec![AddSlowly(50)], other]);
-        assert_eq!(cluster.call("puppet/a", "solo", &[both]).stall().kind, FailureKind::Conflict);
+fn an_isolated_rust_method_writes_after_a_join_and_never_beside_an_open_await() {
+    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
+    cluster.call("jug/a", "write_after_a_join", &[20, 10]).bytes();
+    for way in ["field", "row", "cell", "destroy"] {
+        for fate in [
+            cluster.call("jug/a", "write_in_an_arm", &(way, [10, 500])),
+            cluster.call("jug/a", "write_in_an_arm", &(way, [500, 10])),
+            cluster.call("jug/a", "write_beside_a_sleep", &way),
+        ] {
+            assert_eq!(fate.failure().kind, FailureKind::Violation, "{way}");
+            assert!(fate.failure().message.contains("write after the join"), "{way}");
+        }
     }
-
-    let blind = |ms| vec![Sleep(ms), Add(100)];
-    let script =
-        [AddSlowly(10), AddSlowly(10), Count, Arms(vec![blind(20), blind(10), blind(30)]), Add(1)];
-    cluster.call("puppet/b", "solo", &script).bytes();
-    assert_eq!(cluster.count("b"), 501);
+    assert_eq!(cluster.view::<i64>("jug/a", "total", &()), 200);
 }
 
 #[test]
@@ -54,30 +56,17 @@ fn both_hold_in_typescript() {
 
 #[test]
 fn an_arm_conflicts_only_if_it_overwrites_what_another_has_written() {
-    for (module, actor_type, method) in [
-        (crank_forge::app("bank").to_vec(), "jug", "add_after"),
-        (build_project("probe"), "pot", "addAfter"),
-    ] {
-        let mut cluster = Cluster::new(1, &[], Calm, 0);
-        cluster.deploy(&module).unwrap();
-        for in_place @ [first, last] in [[true, true], [false, true], [true, false], [false, false]]
-        {
-            let name = &format!("{actor_type}/{first}-{last}");
-            let fate = cluster.call(name, method, &[(last, [300, 1]), (first, [10, 1])]);
-            if last {
-                fate.bytes();
-                assert_eq!(cluster.view::<f64>(name, "total", &()), 200.0, "{in_place:?}");
-            } else {
-                assert_eq!(fate.stall().kind, FailureKind::Conflict, "{in_place:?}");
-            }
+    let mut cluster = with_project("probe");
+    for in_place @ [first, last] in [[true, true], [false, true], [true, false], [false, false]] {
+        let name = &format!("pot/{first}-{last}");
+        let fate = cluster.call(name, "addAfter", &[(last, [300, 1]), (first, [10, 1])]);
+        if last {
+            fate.bytes();
+            assert_eq!(cluster.view::<f64>(name, "total", &()), 200.0, "{in_place:?}");
+        } else {
+            assert_eq!(fate.stall().kind, FailureKind::Conflict, "{in_place:?}");
         }
     }
-    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
-    cluster.call("jug/rows", "add_to_rows", &[1, 2]).bytes();
-    assert_eq!(
-        cluster.call("jug/rows", "add_to_rows", &[1, 1]).stall().kind,
-        FailureKind::Conflict
-    );
 }
 
 fn with_project(name: &str) -> Cluster {
@@ -119,40 +108,4 @@ fn many_arms_that_read_a_large_field_have_the_fuel() {
 #[should_panic(expected = "expected `stalled`")]
 fn an_arm_that_overwrites_a_member_of_a_field_conflicts() {
     with_project("probe").call("pot/a", "addToEach", &["lid"; 2]).stall();
-}
-
-#[test]
-fn a_join_that_loses_no_update_goes_through() {
-    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
-    let alike = ["own slot", "pour", "push", "flag", "branch", "read anew", "read by a method"];
-    let mut pairs = vec![["left", "right"], ["look at the left", "left"]];
-    pairs.extend(alike.map(|it| [it; 2]));
-    pairs.retain(|ways| {
-        let jug = &format!("jug/{}", ways[0].replace(' ', "-"));
-        cluster.call(jug, "add_by", ways);
-        cluster.view::<i64>(jug, "total", &()) != 200
-    });
-    assert!(pairs.is_empty(), "{pairs:?}");
-}
-
-#[test]
-fn a_helper_that_overwrites_a_changed_member_or_list_conflicts() {
-    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
-    for ways in [["left", "left"], ["left", "both halves"], ["push", "new list"]] {
-        let fate = cluster.call(&format!("jug/{}", ways[1].replace(' ', "-")), "add_by", &ways);
-        assert_eq!(fate.stall().kind, FailureKind::Conflict, "{ways:?}");
-    }
-}
-
-/// What remains of K3, with the next.
-#[test]
-#[should_panic(expected = "expected `stalled`")]
-fn two_arms_that_overwrite_one_item_of_a_list_conflict() {
-    Cluster::new(1, &["bank"], Calm, 0).call("jug/a", "add_by", &["first slot"; 2]).stall();
-}
-
-#[test]
-#[should_panic(expected = "expected `stalled`")]
-fn an_arm_that_looks_again_and_writes_the_older_value_conflicts() {
-    Cluster::new(1, &["bank"], Calm, 0).call("jug/a", "add_after_a_second_look", &()).stall();
 }

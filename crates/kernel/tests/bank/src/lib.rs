@@ -16,7 +16,6 @@ use debtor::Debtor;
 use gate::Gate;
 use jug::Jug;
 pub use ledger::{End, Ledger, Op, Target};
-pub use purse::Label;
 use purse::Purse;
 use shop::Shop;
 use till::Till;

@@ -1,11 +1,5 @@
 //! Steps that name an undo, and use `keep_on_failure` beside it.
 
-#![allow(clippy::disallowed_types, reason = "one case is about an atomic")]
-
-use std::cell::{Cell, RefCell};
-use std::panic::AssertUnwindSafe;
-use std::sync::atomic::{AtomicU32, Ordering};
-
 use crankworks::{Context, Map, Result, bail};
 
 const PRICE: i64 = 100;
@@ -15,40 +9,7 @@ const PRICE: i64 = 100;
 pub struct Purse {
     cash: i64,
     tries: Vec<u64>,
-    count: Cell<u64>,
-    log: RefCell<Vec<u64>>,
-    meter: Option<Meter>,
     notes: Map<u64, i64>,
-}
-
-#[crankworks::data]
-#[derive(Default)]
-pub struct Meter {
-    count: AtomicU32,
-}
-
-/// It has no undo, so a kept closure may return what it has borrowed.
-#[crankworks::state]
-#[derive(Default)]
-pub struct Label {
-    text: String,
-}
-
-#[crankworks::actor]
-impl Label {
-    #[public]
-    fn relabel(&mut self, ctx: Context<Self>) -> String {
-        ctx.keep_on_failure(|| self.extend()).to_owned()
-    }
-
-    fn extend(&mut self) -> &str {
-        self.text.push('x');
-        &self.text
-    }
-}
-
-fn count_elsewhere(purse: &mut Purse, ctx: Context<Purse>) {
-    ctx.keep_on_failure(|| purse.tries.push(1));
 }
 
 #[crankworks::actor]
@@ -69,13 +30,9 @@ impl Purse {
     #[isolated]
     async fn regret_in_closures(ctx: Context<Self>) -> Result<()> {
         ctx.keep_on_failure(|| ctx.with(|me| me.tries.push(1)))?;
-        ctx.with(|me: &mut Self| {
+        ctx.with(|me| {
             ctx.undo_by(ctx.me().deposit(PRICE));
-            assert!(Self::cash(me) > 0 && me.tries.iter().all(|me| *me > 0));
             ctx.keep_on_failure(|| me.note(ctx));
-            for it in &mut me.tries {
-                ctx.keep_on_failure(|| me.notes.insert(it, &me.cash));
-            }
             me.debit();
         })?;
         ctx.yield_now().await;
@@ -84,6 +41,7 @@ impl Purse {
 
     #[internal]
     fn charge(&mut self, ctx: Context<Self>, way: String) {
+        ctx.undo_by(ctx.me().deposit(PRICE));
         match &*way {
             "event" => ctx.keep_on_failure(|| ctx.emit("tried", &(self.cash, &way))),
             "row" => ctx.keep_on_failure(|| self.notes.insert(&0, &self.cash)),
@@ -92,33 +50,15 @@ impl Purse {
                 ctx.keep_on_failure(|| self.notes.remove(&1));
             }),
             "row_by_method" => (0..3).for_each(|_| ctx.keep_on_failure(|| self.note(ctx))),
-            "moved" => {
-                self.debit();
-                ctx.undo_by(ctx.me().deposit(PRICE));
-                return ctx.keep_on_failure(move || ctx.emit("tried", &self.cash));
+            "field_and_back" => {
+                ctx.keep_on_failure(|| self.tries.push(1));
+                self.tries.pop();
             }
-            "vouched" => ctx.keep_on_failure(AssertUnwindSafe(|| self.debit())),
-            "push" => ctx.keep_on_failure(|| self.tries.push(1)),
-            "insert" => ctx.keep_on_failure(|| self.tries.insert(0, 1)),
-            "row_and_push" => ctx.keep_on_failure(|| {
-                self.notes.insert(&0, &0);
-                self.tries.push(1);
-            }),
-            "method" => ctx.keep_on_failure(|| self.deposit(-1)),
-            "nested" => ctx.keep_on_failure(|| ctx.keep_on_failure(|| self.deposit(-1))),
-            "function" => count_elsewhere(self, ctx),
-            "cell" => ctx.keep_on_failure(|| self.count.set(1)),
-            "ref_cell" => ctx.keep_on_failure(|| self.log.borrow_mut().push(1)),
-            "atomic" => {
-                let meter = &*self.meter.get_or_insert_default();
-                ctx.keep_on_failure(|| meter.count.store(1, Ordering::Relaxed));
-            }
+            // A field is its step's, wherever it is changed.
+            "debit" => return ctx.keep_on_failure(|| self.debit()),
             _ => unreachable!(),
         }
-        if way != "vouched" {
-            self.debit();
-        }
-        ctx.undo_by(ctx.me().deposit(PRICE));
+        self.debit();
     }
 
     fn debit(&mut self) {
