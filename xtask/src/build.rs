@@ -29,8 +29,9 @@ pub struct Built {
 impl Options {
     pub fn run(self) -> Result<()> {
         let Built { crank, tidewater, tidewater_wasm } = self.build()?;
+        let five = crank_forge::build_app("tidewater-five", true)?;
         let nine = crank_forge::build_app("tidewater-nine", true)?;
-        for product in [crank, tidewater, tidewater_wasm, nine] {
+        for product in [crank, tidewater, tidewater_wasm, five, nine] {
             println!("{}", product.display());
         }
         Ok(())

@@ -214,7 +214,7 @@ fn a_request_that_never_sleeps_is_cancelled_between_two_calls() {
 #[test]
 fn a_trade_can_be_cancelled_until_its_second_firm_has_been_asked() {
     let typescript = build_project("../../../apps/tidewater/typescript");
-    for wasm in [crank_forge::app("tidewater").to_vec(), typescript] {
+    for wasm in [crank_forge::app("tidewater-five").to_vec(), typescript] {
         let mut cluster = Cluster::new(3, &[], Calm, 0);
         cluster.deploy(&wasm).unwrap();
         let buyer = cluster.open_firm(1, (100, 0), false);
@@ -250,7 +250,7 @@ fn a_trade_can_be_cancelled_until_its_second_firm_has_been_asked() {
 fn cancels_that_race_with_trades_of_split_firms_are_answered_truly() {
     let (mut cancelled, mut too_late) = (0, 0);
     for seed in 0..4 {
-        let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
+        let mut cluster = Cluster::new(3, &["tidewater-five"], Stormy, seed);
         let firms = [1, 2].map(|kernel| cluster.open_firm(kernel, (1000, 1000), seed > 0));
         let contracts = [0, 1].map(|it| cluster.open_contract(0, &firms[it], &firms[1 - it]));
         let mut races = Vec::new();

@@ -108,7 +108,7 @@ fn a_transfer_is_an_open_trade_while_it_is_half_made_but_not_while_it_waits_for_
 fn the_books_balance_at_every_cut_that_names_no_open_trade() {
     let (mut closed, mut unbalanced) = (0, 0);
     for seed in 0..6 {
-        let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
+        let mut cluster = Cluster::new(3, &["tidewater-five"], Stormy, seed);
         let firms = [0, 1, 2].map(|kernel| cluster.open_firm(kernel, (900, 90), kernel == 2));
         let contracts =
             [(0, 0, 1), (2, 1, 0), (1, 2, 0), (0, 1, 2)].map(|(kernel, buyer, seller)| {
@@ -142,7 +142,7 @@ fn the_books_balance_at_every_cut_that_names_no_open_trade() {
 
 #[test]
 fn a_trade_that_waits_is_named_and_a_request_that_moves_no_amount_is_not() {
-    let mut cluster = Cluster::new(3, &["tidewater", "probe"], Calm, 0);
+    let mut cluster = Cluster::new(3, &["tidewater-five", "probe"], Calm, 0);
     cluster.begin("a", &[Add(1), Call("b".into(), vec![Add(1), Sleep(60_000)])]);
     let firms = [0, 1].map(|kernel| cluster.open_firm(kernel, (900, 90), false));
     let contract = cluster.open_contract(0, &firms[0], &firms[1]);

@@ -21,7 +21,7 @@ fn placing(besides: [Option<&str>; 3]) -> Vec<u8> {
 
 #[test]
 fn a_trade_on_one_kernel_is_one_batch_of_five_deliveries_and_no_packet() {
-    let mut cluster = Cluster::new(4, &["tidewater"], Calm, 0);
+    let mut cluster = Cluster::new(4, &["tidewater-five"], Calm, 0);
     let small = cluster.open_firm(1, (100, 100), false);
     let neighbor = cluster.open_firm(1, (100, 100), false);
     let [large, other] = [2, 3].map(|kernel| cluster.open_firm(kernel, (1000, 1000), true));
@@ -44,7 +44,7 @@ fn a_trade_on_one_kernel_is_one_batch_of_five_deliveries_and_no_packet() {
 
 #[test]
 fn the_nearer_firm_goes_first_so_a_trade_crosses_between_kernels_twice() {
-    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let mut cluster = Cluster::new(3, &["tidewater-five"], Calm, 0);
     let [buyer, seller] = [1, 2].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
     for kernel in [1, 2] {
         let contract = cluster.open_contract(kernel, &buyer, &seller);

@@ -38,7 +38,7 @@ fn random_traffic_conserves_cash_and_shares_and_keeps_send_order() {
 
 #[test]
 fn a_settlement_is_five_deliveries_and_is_answered_once_both_firms_have_it() {
-    settle_across_three_kernels("tidewater", 5);
+    settle_across_three_kernels("tidewater-five", 5);
 }
 
 #[test]

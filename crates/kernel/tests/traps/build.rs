@@ -1,14 +1,17 @@
-//! Copies Tidewater's actors and puts traps in them, so that the real ones need none.
+//! Copies the actors of Tidewater's workflow and puts traps in them, so that the real ones need none.
 
 #![allow(clippy::disallowed_methods, reason = "a build script is no part of the kernel")]
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::{env, fs, io};
 
-const ACTORS: &str = "../../../../apps/tidewater/actors/src";
+/// The files of the workflow replace those of the transaction.
+const SOURCES: [&str; 2] =
+    ["../../../../apps/tidewater/actors/src", "../../../../apps/tidewater/five/src"];
 
 /// A file, some of its text, and what replaces that. Each trap is at the end of its delivery, if it can be.
-const EDITS: [(&str, &str, &str); 7] = [
+const EDITS: [(&str, &str, &str); 8] = [
     (
         "contract.rs",
         "exchange.await",
@@ -23,21 +26,27 @@ const EDITS: [(&str, &str, &str); 7] = [
     ("firm.rs", "decide.await", "(decide.await, crate::trap(cash, 3)).0"),
     ("firm.rs", "Ok(answer)", "crate::trap(cash, 4); Ok(answer)"),
     ("lib.rs", "Contract, Drill);", "Contract, Drill, Stock, Booth);"),
+    ("lib.rs", "../../actors/src/", ""),
     // What is included cannot document the crate.
     ("lib.rs", "//!", "//"),
 ];
 
 fn main() -> io::Result<()> {
-    println!("cargo::rerun-if-changed={ACTORS}");
-    let copy = env::var_os("OUT_DIR").expect("Cargo sets it");
-    for entry in fs::read_dir(ACTORS)? {
-        let (name, mut source) =
-            entry.and_then(|it| Ok((it.file_name(), fs::read_to_string(it.path())?)))?;
+    let copy = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
+    let mut files = BTreeMap::new();
+    for folder in SOURCES {
+        println!("cargo::rerun-if-changed={folder}");
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            files.insert(entry.file_name(), fs::read_to_string(entry.path())?);
+        }
+    }
+    for (name, mut source) in files {
         for (file, text, replacement) in EDITS.into_iter().filter(|edit| name == edit.0) {
             assert!(source.contains(text), "{file} no longer has `{text}`: move the trap");
             source = source.replace(text, replacement);
         }
-        fs::write(Path::new(&copy).join(name), source)?;
+        fs::write(copy.join(name), source)?;
     }
     Ok(())
 }
