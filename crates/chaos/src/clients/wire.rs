@@ -262,7 +262,7 @@ fn understand(request: Request, status: u16, body: &[u8]) -> Option<Reply> {
             }
             Problem { outcome: Outcome::Unknown, .. } => Reply::Unknown,
             Problem { outcome: Outcome::Failed, code, .. } => Reply::Ended(receipt()?, Err(code)),
-            Problem { outcome: Outcome::Stalled, .. } => return None,
+            Problem { outcome: Outcome::Stalled | Outcome::Revoked, .. } => return None,
         },
     })
 }
