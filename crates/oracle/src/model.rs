@@ -1,0 +1,283 @@
+//! What programs do when they run one at a time, on one machine. A savepoint is a copy of everything.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+
+use oracle_actors::{Job, Leg, Notes, Op, Program, SCAN_ROWS, Step, is_purse};
+
+use crate::Population;
+
+const AMOUNT_MAX: i128 = i64::MAX as i128;
+
+/// All actors, and the messages and timers that wait for them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Model {
+    cells: BTreeMap<String, Cell>,
+    purses: BTreeMap<String, i128>,
+    /// By sender and receiver. None is empty.
+    lanes: BTreeMap<(String, String), VecDeque<Job>>,
+    /// By path, each with its cell.
+    timers: BTreeMap<String, (String, Job)>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+struct Cell {
+    field: String,
+    rows: BTreeMap<u8, String>,
+    /// The path of the timer that was set last.
+    timer: Option<String>,
+}
+
+/// How a program has ended, with its notes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Ending {
+    Returned(String),
+    Failed(String),
+}
+
+/// One transaction, as it runs on a copy of the model.
+pub(crate) struct Run<'a> {
+    pub model: Model,
+    pub events: Vec<String>,
+    pub refusals: Vec<Refusal>,
+    /// The paths of the messages that its calls have passed in their lanes.
+    pub passed: Vec<String>,
+    before: &'a Model,
+    /// The real run's notes. An escrow's refusal need not be true at the commit, so it is taken from these, and checked later.
+    witness: &'a str,
+}
+
+/// A change that an escrow has refused.
+#[derive(Debug, Clone)]
+pub(crate) struct Refusal {
+    pub path: String,
+    pub purse: String,
+    /// The change, together with those that its transaction had made to this purse before.
+    pub total: i128,
+    pub is_overflow: bool,
+}
+
+enum Stop {
+    Fail,
+    RollBack,
+    Forward(Ending),
+}
+
+impl Model {
+    pub fn new(population: &Population) -> Self {
+        let cell = |id: &String| (id.clone(), Cell { field: id.clone(), ..Cell::default() });
+        let purses = population.purses.iter().map(|(id, amount)| (id.clone(), i128::from(*amount)));
+        Self { cells: population.cells.iter().map(cell).collect(), purses: purses.collect(), ..Self::default() }
+    }
+
+    pub fn purses(&self) -> &BTreeMap<String, i128> {
+        &self.purses
+    }
+
+    /// All values of fields and rows.
+    pub fn values(&self) -> impl Iterator<Item = &String> {
+        self.cells.values().flat_map(|cell| cell.rows.values().chain([&cell.field]))
+    }
+
+    /// The paths of all messages and timers that wait.
+    pub fn waiting(&self) -> impl Iterator<Item = &String> {
+        self.lanes.values().flatten().map(|job| &job.path).chain(self.timers.keys())
+    }
+
+    /// The model without this timer or message, and its cell and job. Nothing, unless it waits and may be delivered next.
+    pub fn deliver(&self, path: &str) -> Option<(Self, String, Job)> {
+        let lane = self.lanes.iter().find(|(_, jobs)| jobs[0].path == path).map(|it| it.0);
+        if lane.is_none() && !self.timers.contains_key(path) {
+            return None;
+        }
+        let mut rest = self.clone();
+        let (cell, job) = match lane {
+            Some(lane) => (lane.1.clone(), rest.lanes.get_mut(lane)?.pop_front()?),
+            None => rest.timers.remove(path)?,
+        };
+        rest.lanes.retain(|_, jobs| !jobs.is_empty());
+        Some((rest, cell, job))
+    }
+}
+
+impl<'a> Run<'a> {
+    pub fn new(before: &'a Model, witness: &'a str) -> Self {
+        let (events, refusals, passed) = Default::default();
+        Self { model: before.clone(), events, refusals, passed, before, witness }
+    }
+
+    /// Runs a method, which leaves nothing if it fails or rolls back.
+    pub fn method(&mut self, actor: &str, job: &Job) -> Ending {
+        let savepoint = (self.model.clone(), self.events.clone());
+        let program: Program = job.program.parse().expect("that is a program");
+        let mut notes = Notes::new(job);
+        let stop = program.steps(&job.path).find_map(|(path, step)| {
+            let runs = !step.is_conditional || notes.is_odd();
+            runs.then(|| self.step(actor, &mut notes, &path, step).err())?
+        });
+        let (ending, is_kept) = match stop {
+            None => (Ending::Returned(notes.text().into()), true),
+            Some(Stop::RollBack) => (Ending::Returned(notes.text().into()), false),
+            Some(Stop::Fail) => (Ending::Failed(notes.text().into()), false),
+            Some(Stop::Forward(ending @ Ending::Returned(_))) => (ending, true),
+            Some(Stop::Forward(ending)) => (ending, false),
+        };
+        if !is_kept {
+            (self.model, self.events) = savepoint;
+        }
+        ending
+    }
+
+    fn step(&mut self, actor: &str, notes: &mut Notes, path: &str, step: &Step) -> Result<(), Stop> {
+        let (value, mut is_good) = (notes.value(path), true);
+        match &step.op {
+            Op::Get => notes.note(path, &self.cell(actor)?.field),
+            Op::Set => notes.note(path, std::mem::replace(&mut self.cell(actor)?.field, value)),
+            Op::Exists => notes.note(path, is_purse(actor) || self.cell(actor).is_ok()),
+            Op::Row(key) => notes.note_option(path, self.cell(actor)?.rows.get(key)),
+            Op::Swap(key) => notes.note_option(path, self.cell(actor)?.rows.insert(*key, value)),
+            Op::Insert(key) => _ = self.cell(actor)?.rows.insert(*key, value),
+            Op::Remove(key) => _ = self.cell(actor)?.rows.remove(key),
+            Op::Scan(key) => {
+                let rows = self.cell(actor)?.rows.range(key..).take(SCAN_ROWS);
+                notes.note_rows(path, rows.map(|(key, value)| (*key, value.clone())));
+            }
+            Op::Emit => self.events.push(value),
+            Op::Carry => notes.carry(),
+            Op::Fail | Op::Panic => return Err(Stop::Fail),
+            Op::RollBack => return Err(Stop::RollBack),
+            Op::Destroy => {
+                self.model.cells.remove(actor).ok_or(Stop::Fail)?;
+                self.model.timers.retain(|_, (cell, _)| cell != actor);
+            }
+            Op::Open(id) => {
+                is_good = self.cell(id).is_err();
+                self.model.cells.entry(id.clone()).or_insert(Cell { field: value, ..Cell::default() });
+                if !is_good {
+                    notes.note(path, "failed");
+                }
+            }
+            Op::Call(..) => {
+                let ending = self.call(actor, step, &notes.job(path, &step.body));
+                is_good = note_reply(notes, path, &ending);
+            }
+            Op::Join | Op::Arms => {
+                for (path, call) in step.body.steps(path) {
+                    let ending = self.call(actor, call, &notes.job(&path, &call.body));
+                    is_good &= note_reply(notes, &path, &ending) || call.is_caught;
+                }
+            }
+            Op::Forward(_) => {
+                let job = Job { notes: notes.text().into(), ..notes.job(path, &step.body) };
+                return Err(Stop::Forward(self.call(actor, step, &job)));
+            }
+            Op::Send(id) => {
+                let lane = self.model.lanes.entry((actor.into(), id.clone())).or_default();
+                lane.push_back(notes.job(path, &step.body));
+            }
+            Op::Timer(_) => {
+                self.cell(actor)?.timer = Some(path.into());
+                self.model.timers.insert(path.into(), (actor.into(), notes.job(path, &step.body)));
+            }
+            Op::Cancel => {
+                let timer = self.cell(actor)?.timer.take();
+                notes.note_option(path, timer.map(|it| self.model.timers.remove(&it).is_some()));
+            }
+            Op::Add(amount, _) => {
+                let refusal = self.change(path, BTreeMap::from([(actor, i128::from(*amount))]), false);
+                is_good = refusal.is_none();
+                notes.note(path, refusal.map_or("done", |(why, _)| why));
+            }
+            Op::Transfer(legs, wait_ms) => {
+                let refusal = self.change(path, net(legs), wait_ms.is_some());
+                is_good = refusal.is_none();
+                notes.note(path, refusal.map_or("done".into(), |(why, id)| format!("{why}:{id}")));
+            }
+            Op::Stage(..) => unreachable!("only a workflow has stages"),
+        }
+        if is_good || step.is_caught { Ok(()) } else { Err(Stop::Fail) }
+    }
+
+    fn call(&mut self, caller: &str, step: &Step, job: &Job) -> Ending {
+        let (Op::Call(_, id) | Op::Forward(id)) = &step.op else { unreachable!("that is no call") };
+        let lane = self.before.lanes.get(&(caller.into(), id.clone()));
+        self.passed.extend(lane.into_iter().flatten().map(|job| job.path.clone()));
+        self.method(id, job)
+    }
+
+    /// Makes all of the changes, or says why not and names the purse.
+    fn change<'p>(
+        &mut self,
+        path: &str,
+        changes: BTreeMap<&'p str, i128>,
+        may_be_late: bool,
+    ) -> Option<(&'static str, &'p str)> {
+        let mut words = self.witness.split(' ');
+        let seen = words.find_map(|word| word.strip_prefix(path)?.strip_prefix('=')).unwrap_or("");
+        let was_refused = |why: &str, purse: &str| seen == why || seen == format!("{why}:{purse}");
+        for (&purse, &change) in &changes {
+            if may_be_late && was_refused("late", purse) {
+                return Some(("late", purse));
+            }
+            let why = reason(change);
+            if change != 0 && was_refused(why, purse) {
+                let total = self.model.purses[purse] - self.before.purses[purse] + change;
+                let (path, is_overflow) = (path.into(), change > 0);
+                self.refusals.push(Refusal { path, purse: purse.into(), total, is_overflow });
+                return Some((why, purse));
+            }
+        }
+        for (&purse, &change) in &changes {
+            if !(0..=AMOUNT_MAX).contains(&(self.model.purses[purse] + change)) {
+                return Some((reason(change), purse));
+            }
+        }
+        for (purse, change) in changes {
+            *self.model.purses.get_mut(purse).expect("the purse was opened") += change;
+        }
+        None
+    }
+
+    fn cell(&mut self, id: &str) -> Result<&mut Cell, Stop> {
+        self.model.cells.get_mut(id).ok_or(Stop::Fail)
+    }
+}
+
+impl Ending {
+    pub fn notes(&self) -> &str {
+        let (Self::Returned(notes) | Self::Failed(notes)) = self;
+        notes
+    }
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Returned(notes) => write!(out, "returned [{notes}]"),
+            Self::Failed(notes) => write!(out, "failed [{notes}]"),
+        }
+    }
+}
+
+/// Each purse's sum of the legs.
+pub(crate) fn net(legs: &[Leg]) -> BTreeMap<&str, i128> {
+    let mut changes = BTreeMap::new();
+    for Leg { from, to, amount } in legs {
+        *changes.entry(&**from).or_default() -= i128::from(*amount);
+        *changes.entry(&**to).or_default() += i128::from(*amount);
+    }
+    changes
+}
+
+fn reason(change: i128) -> &'static str {
+    if change < 0 { "short" } else { "overflow" }
+}
+
+/// Says whether the callee has returned.
+fn note_reply(notes: &mut Notes, path: &str, ending: &Ending) -> bool {
+    notes.append(ending.notes());
+    if let Ending::Failed(_) = ending {
+        notes.note(path, "failed");
+    }
+    matches!(ending, Ending::Returned(_))
+}

@@ -1,0 +1,195 @@
+//! The search for a serial order, depth first, as in Wing and Gong's test of linearizability.
+//!
+//! Every write is of a value of its own, and most read the one before. So a wrong choice shows at once, and the search
+//! seldom goes back.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fmt::Write;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use oracle_actors::Job;
+
+use crate::model::{Ending, Model, Refusal, Run};
+use crate::{Span, Violation};
+
+/// The search gives up after so many states, which counts as a failure.
+const STATES_MAX: usize = 200_000;
+
+/// Something that needs a place in the order.
+#[derive(Debug)]
+pub(crate) struct Transaction {
+    pub path: String,
+    pub work: Work,
+    /// How it has really ended.
+    pub ending: Ending,
+    pub span: Span,
+    /// The index of one that it must follow.
+    pub after: Option<usize>,
+}
+
+/// What a transaction does, and at which actor.
+#[derive(Debug)]
+pub(crate) enum Work {
+    Request(String, Job),
+    /// A step of a workflow.
+    Stage(String, Job),
+    /// A message or a timer, whose job is the one that the model has under its path.
+    Message,
+    /// A read of a purse.
+    Amount(String),
+}
+
+/// A transaction in its place.
+pub(crate) struct Placed<'a> {
+    pub transaction: &'a Transaction,
+    /// The cell and the job, if it is a message.
+    pub message: Option<(String, Job)>,
+    /// The state after it.
+    pub model: Model,
+    pub refusals: Vec<Refusal>,
+    events: Vec<String>,
+}
+
+pub(crate) struct Search<'a> {
+    transactions: &'a [Transaction],
+    events: &'a BTreeSet<String>,
+    /// The indices of the transactions, in the order in which they are tried.
+    by_time: Vec<usize>,
+    /// For each value of a field or a row, who has read it.
+    readers: BTreeMap<&'a str, Vec<usize>>,
+    is_placed: Vec<bool>,
+    order: Vec<Placed<'a>>,
+    visited: HashSet<u64>,
+    /// The length of the longest order that led nowhere, and why it did not.
+    furthest: Option<(usize, String)>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(transactions: &'a [Transaction], events: &'a BTreeSet<String>) -> Self {
+        let mut by_time = Vec::from_iter(0..transactions.len());
+        by_time.sort_by_key(|index| transactions[*index].span.decided);
+        let mut readers = BTreeMap::<_, Vec<_>>::new();
+        for (index, transaction) in transactions.iter().enumerate() {
+            let notes = transaction.ending.notes().split(' ').filter_map(|it| it.split_once('='));
+            for value in notes.flat_map(|(_, values)| values.split(['[', ':', ',', ']'])) {
+                readers.entry(value).or_default().push(index);
+            }
+        }
+        let is_placed = vec![false; transactions.len()];
+        let (order, visited, furthest) = Default::default();
+        Self { transactions, events, by_time, readers, is_placed, order, visited, furthest }
+    }
+
+    pub fn find_order(mut self, start: &Model) -> Result<Vec<Placed<'a>>, Violation> {
+        if self.extend(start) {
+            return Ok(self.order);
+        }
+        let mut detail = self.furthest.map(|it| it.1).unwrap_or_default();
+        if self.visited.len() >= STATES_MAX {
+            detail += "\n  (the search was cut short)";
+        }
+        Err(Violation { rule: "no serial order explains the history", detail })
+    }
+
+    /// Says whether the order so far, which leads to this state, could be completed.
+    fn extend(&mut self, model: &Model) -> bool {
+        let state = BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.is_placed, model));
+        if self.visited.len() >= STATES_MAX || !self.visited.insert(state) {
+            return false;
+        }
+        let open = Vec::from_iter(self.by_time.iter().copied().filter(|it| !self.is_placed[*it]));
+        let Some(first_end) = open.iter().map(|it| self.transactions[*it].span.ended).min() else {
+            return self.is_complete(model);
+        };
+        let mut objections = Vec::new();
+        for index in open {
+            let Transaction { span, after, path, .. } = &self.transactions[index];
+            if span.began > first_end || after.is_some_and(|it| !self.is_placed[it]) {
+                continue;
+            }
+            let placed = match self.place(index, model) {
+                Ok(placed) => placed,
+                Err(objection) => {
+                    objections.push(format!("{path} {objection}"));
+                    continue;
+                }
+            };
+            let next = placed.model.clone();
+            self.is_placed[index] = true;
+            self.order.push(placed);
+            if self.extend(&next) {
+                return true;
+            }
+            self.is_placed[index] = false;
+            self.order.pop();
+            // One that changes nothing stands in nobody's way, so a later place for it is no better.
+            if next == *model {
+                return false;
+            }
+        }
+        self.note_dead_end(&objections);
+        false
+    }
+
+    /// Runs a transaction next, or says why it cannot come next.
+    fn place(&self, index: usize, model: &Model) -> Result<Placed<'a>, String> {
+        let transaction @ Transaction { path, work, ending, span, .. } = &self.transactions[index];
+        let delivered = match work {
+            Work::Message => Some(model.deliver(path).ok_or("is not the next message of any lane")?),
+            _ => None,
+        };
+        let mut run = Run::new(delivered.as_ref().map_or(model, |it| &it.0), ending.notes());
+        let expected = match (work, &delivered) {
+            (Work::Request(actor, job) | Work::Stage(actor, job), _)
+            | (_, Some((_, actor, job))) => run.method(actor, job),
+            (Work::Amount(purse), _) => Ending::Returned(model.purses()[purse].to_string()),
+            (Work::Message, None) => unreachable!("it was delivered"),
+        };
+        if expected != *ending {
+            return Err(format!("has {ending}, but would have {expected}"));
+        }
+        let Run { model: next, events, refusals, passed, .. } = run;
+        if let Some(event) = events.iter().find(|it| !self.events.contains(*it)) {
+            return Err(format!("would emit {event}, which was never published"));
+        }
+        let is_older = |message: &&String| self.sender(message).span.ended < span.began;
+        if let (Work::Request(..), Some(message)) = (work, passed.iter().find(is_older)) {
+            return Err(format!("would pass the message {message}, which was sent before it began"));
+        }
+        let kept = BTreeSet::from_iter(next.values());
+        for value in model.values().filter(|it| !kept.contains(it)) {
+            let mut readers = self.readers.get(&**value).into_iter().flatten();
+            if let Some(reader) = readers.find(|it| **it != index && !self.is_placed[**it]) {
+                return Err(format!("would replace {value}, which {} has read", self.transactions[*reader].path));
+            }
+        }
+        let message = delivered.map(|(_, cell, job)| (cell, job));
+        Ok(Placed { transaction, message, model: next, refusals, events })
+    }
+
+    /// The transaction that has sent a message, which is in the order already.
+    fn sender(&self, message: &str) -> &Transaction {
+        let is_ancestor = |it: &&Transaction| message.strip_prefix(&it.path).is_some_and(|rest| rest.starts_with('.'));
+        self.order.iter().rev().map(|it| it.transaction).find(is_ancestor).expect("it was sent")
+    }
+
+    fn is_complete(&mut self, model: &Model) -> bool {
+        let emitted = BTreeSet::from_iter(self.order.iter().flat_map(|it| &it.events));
+        let strays = self.events.iter().filter(|it| !emitted.contains(it));
+        let strays = strays.map(|event| format!("the event {event} is no transaction's"));
+        let lost = model.waiting().map(|path| format!("the message {path} was never delivered"));
+        let objections = Vec::from_iter(strays.chain(lost));
+        self.note_dead_end(&objections);
+        objections.is_empty()
+    }
+
+    fn note_dead_end(&mut self, objections: &[String]) {
+        if objections.is_empty() || self.furthest.as_ref().is_some_and(|it| it.0 >= self.order.len()) {
+            return;
+        }
+        let paths = Vec::from_iter(self.order.iter().map(|it| &*it.transaction.path));
+        let mut detail = format!("after [{}],", paths.join(" "));
+        objections.iter().for_each(|objection| _ = write!(detail, "\n  {objection}"));
+        self.furthest = Some((self.order.len(), detail));
+    }
+}
