@@ -12,6 +12,9 @@ use serde_json::Value;
 
 use crate::{App, History, Kind, Population, Request, Span, Violation};
 
+/// How often a view may ask for its branches at one moment.
+const READ_PASSES_MAX: usize = 4;
+
 /// What an input is for.
 #[derive(Debug, Clone)]
 pub(crate) enum Purpose {
@@ -186,12 +189,12 @@ fn read(app: &App, kernels: &[&Kernel], request: &Request) -> Option<Result<Valu
     let (actor, view, argument) = (request.actor_id(), request.kind.to_string(), encode(&request.argument()));
     let home = kernels[app.home(&actor, kernels.len())];
     let ask = |kernel: &Kernel, query| kernel.query(&query).expect("a query does not fault");
-    let principal = String::new();
     let mut answer = ask(
         home,
-        Query::View { principal: principal.clone(), actor: actor.clone(), view: view.clone(), argument: argument.clone() },
+        Query::View { principal: String::new(), actor: actor.clone(), view: view.clone(), argument: argument.clone() },
     );
-    if let Answer::NeedsBranches(read) = answer {
+    for _ in 0..READ_PASSES_MAX {
+        let Answer::NeedsBranches(read) = answer else { break };
         let branch = |kernel: &&Kernel| {
             let (actor, view, argument) = (actor.clone(), read.view.clone(), read.argument.clone());
             let Answer::Branch(result) = ask(kernel, Query::Branch { actor, view, argument }) else { return None };
@@ -199,7 +202,8 @@ fn read(app: &App, kernels: &[&Kernel], request: &Request) -> Option<Result<Valu
         };
         let results = kernels[..read.branches as usize].iter().map(branch).collect::<Option<_>>()?;
         let branches = Box::new(BranchResults { read, results });
-        answer = ask(home, Query::Combine { principal, actor, view, argument, branches });
+        let (actor, view, argument) = (actor.clone(), view.clone(), argument.clone());
+        answer = ask(home, Query::Combine { principal: String::new(), actor, view, argument, branches });
     }
     let Answer::View(result) = answer else { return None };
     Some(result.map(|bytes| decode(&bytes)))

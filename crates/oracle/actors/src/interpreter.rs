@@ -1,7 +1,7 @@
 //! Runs a program with the SDK, as an app's author would write each of its steps.
 
 use crankworks::{
-    Actor, Answer, Call, Context, Error, FailureKind, Refusal, Result, TransferRefusal, join_all,
+    Actor, Answer, Call, Context, Error, FailureKind, PartyRefusal, Refusal, Result, TransferRefusal, join_all,
 };
 
 use crate::actors::{Cell, Purse};
@@ -108,7 +108,12 @@ impl<A: Host> Interpreter<A> {
                 match &result {
                     Ok(()) => self.notes.note(path, "done"),
                     Err(TransferRefusal { id, refusal, .. }) => {
-                        let why = refusal.as_ref().map_or("absent", name_of);
+                        let why = match refusal {
+                            Some(PartyRefusal::Short(_)) => "short",
+                            Some(PartyRefusal::Overflow(_)) => "overflow",
+                            Some(PartyRefusal::Late) => "late",
+                            None => "absent",
+                        };
                         self.notes.note(path, format!("{why}:{id}"));
                     }
                 }
