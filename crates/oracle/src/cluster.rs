@@ -11,7 +11,8 @@ use fastrand::Rng;
 
 use crate::generator::WAIT_MS_MAX;
 use crate::network::Network;
-use crate::recorder::{Purpose, Recorder, decode, input};
+use crate::reader::{dead_letters, decode, home, vat};
+use crate::recorder::{Purpose, Recorder, input};
 use crate::request::actor_id;
 use crate::story::Action;
 use crate::{App, Population, Story, Violation};
@@ -46,6 +47,7 @@ struct Member {
     /// Each input with the time from which a batch may take it.
     inbox: Vec<(u64, Purpose, Input)>,
     down_until: u64,
+    last_dead_letter: u64,
     /// For each peer, its last ack, and for how many batches it has owed another.
     silence: BTreeMap<KernelId, (u64, u64)>,
 }
@@ -54,7 +56,7 @@ struct Member {
 pub(crate) fn populate(app: &App, kernels: usize, population: &Population) -> Vec<Kernel> {
     let populated = |index| {
         let mut kernel = app.kernel(index, kernels);
-        let own = population.openings().filter(|(actor, _)| app.home(actor, kernels) == index);
+        let own = population.openings().filter(|(actor, _)| home(actor, kernels) == index);
         let openings = own.map(|(actor, argument)| input("open", actor, "open", &argument));
         for inputs in [App::deploy(0).map(Input::Command).into(), openings.collect()] {
             let batch = Batch { time: START, fuel: AMPLE_FUEL, inputs, ..Batch::default() };
@@ -68,7 +70,7 @@ pub(crate) fn populate(app: &App, kernels: usize, population: &Population) -> Ve
 
 impl<'a> Cluster<'a> {
     pub fn new(app: &'a App, story: &Story, is_traced: bool) -> Self {
-        let member = |kernel| Member { kernel, inbox: Vec::new(), down_until: 0, silence: BTreeMap::new() };
+        let member = |kernel| Member { kernel, inbox: Vec::new(), down_until: 0, last_dead_letter: 0, silence: BTreeMap::new() };
         let mut random = Rng::with_seed(story.network_seed);
         Self {
             app,
@@ -104,12 +106,8 @@ impl<'a> Cluster<'a> {
             }
             self.step(story)?;
         }
-        let open = Vec::from_iter(self.recorder.open());
-        if !open.is_empty() {
-            return Err(Violation { rule: "a request never ends", detail: format!("{open:?} are open at rest") });
-        }
         let kernels = Vec::from_iter(self.members.iter().map(|it| &it.kernel));
-        self.recorder.judge(self.app, &kernels, &story.population, 2 * self.now)
+        self.recorder.judge(&kernels, 2 * self.now)
     }
 
     /// In the history, clients act at even times, and batches run at the odd ones between.
@@ -119,12 +117,12 @@ impl<'a> Cluster<'a> {
         self.last_news = (now, 0);
         match action {
             Action::Request(request) => {
-                let inbox = &mut self.members[self.app.home(&request.actor_id(), kernels)].inbox;
+                let inbox = &mut self.members[home(&request.actor_id(), kernels)].inbox;
                 inbox.extend(self.recorder.send(request, 2 * now).map(|(purpose, input)| (now, purpose, input)));
             }
             Action::Cancel(path) => self.cancels.push(path.clone()),
             Action::Pause(id, steps) => {
-                let (vat, home) = (self.app.vat(&actor_id(id)), self.app.home(&actor_id(id), kernels));
+                let (vat, home) = (vat(&actor_id(id)), home(&actor_id(id), kernels));
                 self.command(home, now, Command::Pause(vat.clone()));
                 self.command(home, now + steps, Command::Resume(vat));
             }
@@ -147,7 +145,7 @@ impl<'a> Cluster<'a> {
 
     fn try_reads(&mut self) {
         let kernels = Vec::from_iter(self.members.iter().map(|it| &it.kernel));
-        for (path, result) in self.recorder.try_reads(self.app, &kernels, 2 * self.now) {
+        for (path, result) in self.recorder.try_reads(&kernels, 2 * self.now) {
             self.trace(|| format!("{path} reads {result:?}"));
         }
     }
@@ -185,7 +183,10 @@ impl<'a> Cluster<'a> {
         let fuel = if story.has_storms { budgets[self.random.usize(..budgets.len())] } else { AMPLE_FUEL };
         let batch = Batch { time: Time(START.0 + now), fuel, seed: now, inputs, ..Batch::default() };
         let outputs = self.run(index, &batch)?;
-        self.recorder.hear(index, &self.members[index].kernel, purposes, &outputs, 2 * now + 1);
+        let member = &mut self.members[index];
+        let dead_letters = dead_letters(&member.kernel, member.last_dead_letter);
+        member.last_dead_letter = dead_letters.last().map_or(member.last_dead_letter, |it| it.number);
+        self.recorder.hear(index, purposes, &outputs, &dead_letters, 2 * now + 1);
         if !outputs.notices.is_empty() || !outputs.events.is_empty() {
             self.last_news = (now, 0);
         }
@@ -215,7 +216,7 @@ impl<'a> Cluster<'a> {
 
     /// Replaces a kernel with one that is restored from its records, which must not differ.
     fn restore(&mut self, index: usize) -> Result<(), Violation> {
-        let restored = self.app.restore(&self.members[index].kernel, index, self.members.len());
+        let restored = self.app.restore(self.members[index].kernel.records(), index, self.members.len());
         let live = &mut self.members[index].kernel;
         if let Some(detail) = live.difference(&restored) {
             return Err(Violation { rule: "a restored kernel differs", detail });

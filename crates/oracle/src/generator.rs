@@ -55,7 +55,7 @@ impl Population {
     }
 
     /// Reads that together show all of its state.
-    pub fn final_reads(&self) -> impl Iterator<Item = Request> {
+    pub(crate) fn final_reads(&self) -> impl Iterator<Item = Request> {
         let scans = (0..KEYS).step_by(SCAN_ROWS).map(Op::Scan);
         let steps = [Op::Exists, Op::Get].into_iter().chain(scans);
         let everything = Program(steps.map(|op| Step::new(op, Program::default())).collect());

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crank_abi::{Failure, FailureKind};
-use crank_kernel::{Event, Incident};
+use crank_kernel::{Event, Incident, Kernel};
 use oracle_actors::{EMITTED, GIVEN_UP, HANDLED, Job, Notes, Op, Program, UNCERTAIN};
 use serde_json::Value;
 
 use crate::model::{Ending, Model};
+use crate::reader::{open_work, read};
 use crate::refusals::{self, Attempt};
 use crate::search::{Search, Transaction, Work};
 use crate::{Kind, Population, Request};
@@ -93,9 +94,9 @@ impl History {
         self.violation.get_or_insert(Violation { rule, detail });
     }
 
-    /// Looks for a serial order. The history must be of a cluster that has been at rest since that time, and must end with the
-    /// [final reads](Population::final_reads).
-    pub fn judge(mut self, rest: u64) -> Result<(), Violation> {
+    /// Looks for a serial order that ends in the state of these kernels, which have been at rest since that time.
+    pub fn judge(mut self, kernels: &[&Kernel], rest: u64) -> Result<(), Violation> {
+        self.add_final_state(kernels, rest + 1);
         let (mut transactions, mut attempts) = (Vec::new(), Vec::new());
         let mut beginnings = BTreeMap::new();
         for (request, mut span, told) in std::mem::take(&mut self.requests) {
@@ -124,6 +125,22 @@ impl History {
         let model = Model::new(&self.population);
         let order = Search::new(&transactions, &self.events).find_order(&model)?;
         refusals::check(&model, &order, attempts)
+    }
+
+    fn add_final_state(&mut self, kernels: &[&Kernel], now: u64) {
+        let mut left = Vec::from_iter(kernels.iter().filter_map(|kernel| open_work(kernel)));
+        for request in self.population.clone().final_reads() {
+            match read(kernels, &request) {
+                Some(Ok(books)) if request.kind == Kind::Books && books[1] != 0 => {
+                    left.push(format!("{} has holds", request.actor));
+                }
+                Some(result) => self.answer(request, Span { began: now, decided: now, ended: now }, result),
+                None => left.push(format!("{} cannot be read", request.actor)),
+            }
+        }
+        if !left.is_empty() {
+            self.violate("something is left at rest", left.join(", "));
+        }
     }
 
     fn handle(&mut self, path: String, ending: Ending, span: Span) {

@@ -53,7 +53,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let has_passed = match &arguments.story {
         Some(file) => {
             let story: Story = std::fs::read_to_string(file)?.parse()?;
-            println!("{}", story.placement(&app));
+            println!("{}", story.placement());
             let verdict = match arguments.explore {
                 true => explore(&app, &story).map(|states| println!("{states} states")),
                 false => story.run(&app, true),
@@ -91,14 +91,14 @@ impl Arguments {
         std::panic::set_hook(usual_hook);
 
         for (seed, (story, violation)) in shown {
-            println!("\n# Seed {seed}, shrunk.\n{}\n{story}", story.placement(app));
+            println!("\n# Seed {seed}, shrunk.\n{}\n{story}", story.placement());
             if self.trace {
                 _ = story.run(app, true);
             }
             println!("{violation}");
         }
         if let Some(story) = self.seed.filter(|_| failed.is_empty() && self.trace).map(draw) {
-            println!("{}\n{story}", story.placement(app));
+            println!("{}\n{story}", story.placement());
             _ = story.run(app, true);
         }
         failed.is_empty()

@@ -17,6 +17,7 @@ use anyhow::{Context, anyhow, bail};
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
+use crate::reader::home;
 use crate::{App, Feature, Features, Generator, Kind, Population, Request, Violation};
 
 /// Kernels, actors, and what happens to them.
@@ -86,8 +87,8 @@ impl Story {
     }
 
     /// A comment that says on which kernel each actor lives.
-    pub fn placement(&self, app: &App) -> String {
-        let homes = self.population.openings().map(|(it, _)| format!("{} on k{}", it.id, app.home(&it, self.kernels)));
+    pub fn placement(&self) -> String {
+        let homes = self.population.openings().map(|(it, _)| format!("{} on k{}", it.id, home(&it, self.kernels)));
         format!("# {}", Vec::from_iter(homes).join(", "))
     }
 
