@@ -1,6 +1,6 @@
 //! What all parts of a node share: its settings, the time, and the way out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crank_kernel::{KernelId, Memory, Time};
@@ -28,8 +28,6 @@ pub struct Context {
     pub kernel_times: KernelTimes,
     pub revocations: Revocations,
     pub rules: ClusterRules,
-    /// The nodes that had been removed from the cluster when an operator last vouched.
-    pub removed: BTreeSet<NodeId>,
     pub disk_full: bool,
     pub memory: Memory,
     pub draining: bool,
@@ -58,7 +56,6 @@ impl Context {
             config,
             now,
             woke_at: None,
-            removed: BTreeSet::new(),
             disk_full: false,
             memory: Memory::Enough,
             draining: false,

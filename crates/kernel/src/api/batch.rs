@@ -135,9 +135,9 @@ pub enum Command {
         /// Their version. One that is not above the kernel's changes nothing.
         rules: u8,
     },
-    /// Batches after the last may have been committed and lost: compare accounts with every peer.
-    Reopen {
-        /// The era that begins.
+    /// The cluster was recovered, and goes on from a consistent cut here. Requests that wait for their first crank are refused.
+    Recovered {
+        /// The era that begins. It is later than any kernel's so far.
         era: Era,
     },
     /// Write to the registry, if it is still at the version that this starts from.

@@ -52,10 +52,6 @@ pub(crate) struct Rules {
     /// A delivery that is held back in a pool's vat stops only what must come after it.
     pub sets_deliveries_aside: bool,
 
-    /// What lost batches may have done is done again only with an operator's consent.
-    pub repeats_need_consent: bool,
-    /// A reopened kernel lists the calls of its lost batches that only a peer's history still has.
-    pub lists_forgotten_calls: bool,
     /// The kernel adds up the changes to its escrows, so that a close can tell whether the books balance.
     pub counts_imbalance: bool,
 
@@ -108,8 +104,6 @@ impl Rules {
             compares_keys_and_defaults: version >= 3,
             sets_deliveries_aside: version >= 3,
 
-            repeats_need_consent: version >= 3,
-            lists_forgotten_calls: version >= 3,
             counts_imbalance: version >= 3,
 
             bounds_all_growth: version >= 3,
@@ -229,10 +223,6 @@ pub(crate) const DESTROY_ROWS_MAX: usize = 100_000;
 pub(crate) const ALARMS_PER_BATCH_MAX: usize = 2048;
 /// A packet takes no further message once it is this large.
 pub const PACKET_BYTES_MAX: usize = 256 << 10;
-/// How much a kernel keeps of its [recent](crate::streams::recent) messages, in equal shares for all its streams, and what a parcel
-/// of them weighs besides its bytes.
-pub(crate) const RECENT_BYTES_MAX: u64 = 4 << 20;
-pub(crate) const RECENT_ENTRY_BYTES: u64 = 64;
 /// The room for [dead letters](crate::admin::dead_letters): what calls may fill before they are refused, and what those that were
 /// admitted may before they are stopped. The calls of one method of one actor count for at most the third.
 pub(crate) const ADMITTED_LETTER_BYTES_MAX: u64 = 128 << 20;
