@@ -47,9 +47,17 @@ struct Explorer<'a> {
     story: &'a Story,
     /// Every batch that was run, by the number of the state before it, and its input.
     batches: HashMap<(usize, Move), Rc<Ran>>,
-    visited: HashSet<(Vec<usize>, Vec<Option<Knowledge>>)>,
-    /// The way to the state that is being visited: each kernel's batch, or else the index of a read.
-    trail: Vec<Result<(usize, Batch), usize>>,
+    visited: HashSet<Name>,
+    /// The way to the state that is being visited.
+    trail: Vec<Made>,
+}
+
+/// A step of an interleaving.
+enum Made {
+    /// This kernel has run this batch.
+    Batch(usize, Batch),
+    /// The action with this index has read.
+    Read(usize),
 }
 
 /// A kernel after a batch.
@@ -65,6 +73,9 @@ struct Ran {
 
 /// What clients could know when an action began, which decides what real time demands of it. For a read, also its answer.
 type Knowledge = Vec<usize>;
+
+/// What tells a state from all others: the number of each kernel's, and the actions that have begun.
+type Name = (Vec<usize>, Vec<Option<Knowledge>>);
 
 #[derive(Clone)]
 struct State {
@@ -168,7 +179,7 @@ impl Explorer<'_> {
                     let answers = state.recorder.try_reads(&Vec::from_iter(&self.restore(&state)), now);
                     knowledge.extend(format!("{answers:?}").bytes().map(usize::from));
                     state.begun[action] = Some(knowledge);
-                    self.trail.push(Err(action));
+                    self.trail.push(Made::Read(action));
                     return Ok(state);
                 }
                 state.begun[action] = Some(knowledge);
@@ -178,7 +189,7 @@ impl Explorer<'_> {
 
         let (purposes, inputs): (Vec<_>, Vec<_>) = input.into_iter().unzip();
         let batch = Batch { time, fuel: AMPLE_FUEL, inputs, ..Batch::default() };
-        self.trail.push(Ok((index, batch.clone())));
+        self.trail.push(Made::Batch(index, batch.clone()));
         let ran = self.run(index, &state.kernels[index], next, &batch)?;
         let news = &ran.dead_letters[state.kernels[index].dead_letters.len()..];
         state.recorder.hear(index, purposes, &ran.outputs, news, now + 1);
@@ -218,8 +229,8 @@ impl Explorer<'_> {
         let mut kernels = populate(self.app, self.story.kernels, &self.story.population);
         for (step, made) in self.trail.iter().enumerate() {
             match made {
-                Ok((index, batch)) => _ = run_traced(&mut kernels[*index], batch, &format!("{step:>5} k{index}")),
-                Err(action) => println!("{step:>5} {}", self.story.actions[*action].1),
+                Made::Batch(index, batch) => _ = run_traced(&mut kernels[*index], batch, &format!("{step:>5} k{index}")),
+                Made::Read(action) => println!("{step:>5} {}", self.story.actions[*action].1),
             }
         }
     }

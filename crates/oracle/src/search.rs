@@ -193,3 +193,6 @@ impl<'a> Search<'a> {
         self.furthest = Some((self.order.len(), detail));
     }
 }
+
+#[cfg(test)]
+mod tests;

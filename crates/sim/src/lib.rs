@@ -29,6 +29,7 @@ mod nemesis;
 mod operator;
 mod oversized;
 mod probe;
+pub mod programs;
 pub mod rehearsal;
 mod rollout;
 pub mod sagas;

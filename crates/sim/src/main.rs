@@ -5,7 +5,7 @@ use std::time::{Instant, SystemTime};
 
 use clap::Parser;
 use crank_sim::{
-    Fault, Faults, Optimize, Report, Shape, Simulator, Sweep, Tracing, sagas, tidewater,
+    Fault, Faults, Optimize, Report, Shape, Simulator, Sweep, Tracing, programs, sagas, tidewater,
 };
 
 /// Runs whole clusters from seeds, through storms of faults, and checks every promise.
@@ -53,6 +53,9 @@ struct Arguments {
     transfers: bool,
     // Off because it takes the place of the trades. Turn it on after a change to forced recovery. No gain
     // was measured. See journal/simulator.md.
+    /// Run random transactions that the oracle judges, and not Tidewater.
+    #[arg(long, conflicts_with_all = ["sagas", "transfers"])]
+    programs: bool,
     /// Stop after so many seeds have failed.
     #[arg(long, default_value_t = 10)]
     failures: usize,
@@ -109,6 +112,7 @@ impl Arguments {
                 Simulator::new(sagas::app(optimize), sagas::cancelled_workloads)
             }
             true => Simulator::new(sagas::app(optimize), sagas::workloads),
+            false if self.programs => programs::simulator(optimize),
             false if self.transfers => Simulator::new(sagas::app(optimize), sagas::transfers),
             false => Simulator::new(tidewater::app(optimize), tidewater::workloads),
         };
@@ -141,6 +145,9 @@ impl Arguments {
             let mut again = format!("cargo xtask sim --seed {seed} --trace");
             if self.sagas {
                 again += if self.cancels { " --sagas --cancels" } else { " --sagas" };
+            }
+            if self.programs {
+                again += " --programs";
             }
             if self.transfers {
                 again += " --transfers";

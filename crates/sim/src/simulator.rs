@@ -44,6 +44,8 @@ pub struct Simulator {
     pub forced: Faults,
     /// The cluster, unless each seed is to draw its own.
     pub shape: Option<Shape>,
+    /// Whether no key ever expires, whatever the cluster.
+    pub keeps_keys: bool,
     /// How much is recorded.
     pub tracing: Tracing,
 }
@@ -81,14 +83,17 @@ impl Simulator {
     /// A simulator that draws everything from its seeds, and traces nothing.
     pub fn new(app: App, workloads: fn(&mut Chance) -> Vec<Box<dyn Workload>>) -> Self {
         let (allowed, forced) = (Fault::all(), Faults::new());
-        Self { app, workloads, allowed, forced, shape: None, tracing: Tracing::Off }
+        Self { app, workloads, allowed, forced, shape: None, keeps_keys: false, tracing: Tracing::Off }
     }
 
     /// Runs one seed on this thread.
     pub fn run(&self, seed: u64) -> Report {
         let mut chance = Chance::new(seed);
         let drawn = Shape::draw(&mut chance.fork());
-        let shape = self.shape.clone().unwrap_or(drawn);
+        let mut shape = self.shape.clone().unwrap_or(drawn);
+        if self.keeps_keys {
+            shape.remember_all();
+        }
         let mut mixer = chance.fork();
         let mut mix = Fault::mix(&mut mixer);
         if NEWER_SEEDS.iter().any(|it| it.contains(&seed)) && mixer.one_in(10) {

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{ActorId, Answer, BranchRead, BranchResults, Outcome, Query};
+use crank_kernel::{ActorId, Answer, BatchIndex, BranchRead, BranchResults, Outcome, Query};
 use serde_json::Value;
 
-use crate::Chance;
-use crate::app::App;
+use crate::{Chance, World};
 use crate::judge::Replay;
 
 /// A stream of calls and reads, with the app's own idea of what is right.
@@ -61,7 +60,7 @@ pub enum Action {
 
 /// What came of one workload.
 pub struct Aftermath<'a> {
-    pub(crate) app: &'a App,
+    pub(crate) world: &'a World,
     pub(crate) replays: &'a [Replay],
     pub(crate) ended: Vec<Ended>,
     pub(crate) readings: &'a [Reading],
@@ -138,9 +137,15 @@ impl Aftermath<'_> {
         })
     }
 
+    /// When something happened that a batch of this kernel has done by itself.
+    pub(crate) fn times_of(&self, replay: &Replay, batch: BatchIndex) -> Times {
+        let confirmed = self.world.judge.clients.first_shown(replay.id(), batch);
+        Times { began: replay.cut_at(batch), ended: replay.cut_at(batch), confirmed }
+    }
+
     /// Reads the final state. Panics if the view fails.
     pub fn read(&self, view: &Call) -> Value {
-        let kernel = self.app.home(&view.actor, self.replays.len() as u32);
+        let kernel = self.world.home(&view.actor);
         let home = &self.replays[kernel.0 as usize];
         let answer = match home.query(&view.view()) {
             Answer::NeedsBranches(read) => {

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::sync::LazyLock;
 
-use crank_sim::{Fault, Optimize, Simulator, Tracing, sagas, tidewater};
+use crank_sim::{Fault, Optimize, Simulator, Tracing, programs, sagas, tidewater};
 
 static SIMULATOR: LazyLock<Simulator> =
     LazyLock::new(|| Simulator::new(tidewater::app(Optimize::None), tidewater::workloads));
@@ -42,6 +42,16 @@ fn cancels_are_answered_truly_and_no_wake_up_is_lost() {
     }
     let of_cancels = Vec::from_iter(sweep.probes.counts().filter(|it| it.0.contains("cancel")));
     assert!(of_cancels.iter().filter(|(_, seeds)| *seeds > 10).count() == 2, "{of_cancels:?}");
+}
+
+#[test]
+#[ignore = "the kernel has no transactions yet"]
+fn random_transactions_have_a_serial_order_whatever_fails() {
+    let sweep = programs::simulator(Optimize::None).sweep(0..60, 2, 1, |_| {});
+    if let Some(report) = sweep.failed.first() {
+        let failure = report.failure.as_ref().expect("it failed");
+        panic!("{failure}\n    cargo xtask sim --programs --seed {} --trace", report.seed);
+    }
 }
 
 #[test]

@@ -328,7 +328,7 @@ impl Clients {
                 }
             }
             let ended = ended.into_values().collect();
-            workload.check(&Aftermath { app: &world.app, replays, ended, readings });
+            workload.check(&Aftermath { world, replays, ended, readings });
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Fetch, Finished, Hash, Input, Kernel,
+    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Event, Fetch, Finished, Hash, Input, Kernel,
     KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, StreamPosition, Time,
 };
 use crank_node::NodeId;
@@ -92,6 +92,7 @@ pub(crate) struct Replay {
     bytes_since_checkpoint: u64,
     finished: BTreeMap<RequestId, Finished>,
     done: Vec<Command>,
+    events: Vec<(BatchIndex, Event)>,
     /// The directives that are in the logbook, in order.
     pub obeyed: Vec<Obeyed>,
     /// The messages sent, by receiver, first number and count.
@@ -121,6 +122,7 @@ impl Replay {
             bytes_since_checkpoint: 0,
             finished: BTreeMap::new(),
             done: Vec::new(),
+            events: Vec::new(),
             obeyed: Vec::new(),
             sent: BTreeMap::new(),
             offered: BTreeMap::new(),
@@ -157,6 +159,7 @@ impl Replay {
             self.sent.insert((to, first, count), messages);
         }
         self.fetches = outputs.fetches;
+        self.events.extend(outputs.events.into_iter().map(|event| (index, event)));
         outputs.notices.into_iter().for_each(|notice| self.note(notice, probes));
     }
 
@@ -301,6 +304,19 @@ impl Replay {
 
     pub fn query(&self, query: &Query) -> Answer {
         self.kernel.query(query).expect("a lone kernel has no faults")
+    }
+
+    pub fn id(&self) -> KernelId {
+        self.id
+    }
+
+    pub fn kernel(&self) -> &Kernel {
+        &self.kernel
+    }
+
+    /// Its feed, with each event's batch.
+    pub fn events(&self) -> &[(BatchIndex, Event)] {
+        &self.events
     }
 
     pub fn batch(&self) -> BatchIndex {

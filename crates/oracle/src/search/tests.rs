@@ -1,0 +1,81 @@
+//! The judge must refuse wrong histories, and accept their right twins.
+
+use super::*;
+use crate::refusals::{self, Attempt};
+use crate::{Population, Violation};
+
+/// When it began and ended, its actor, its program and its notes. With no actor, the program is the path of a message.
+type Line<'a> = (u64, u64, &'a str, &'a str, &'a str);
+
+/// The requests are `r0`, `r1` and so on. There are two cells, and a purse with 1.
+fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
+    let population = Population { cells: vec!["a".into(), "b".into()], purses: [("p".into(), 1)].into() };
+    let (mut transactions, mut attempts) = (Vec::new(), Vec::new());
+    for (number, &(began, ended, actor, program, notes)) in lines.iter().enumerate() {
+        let span = Span { began, decided: ended, ended };
+        let job = Job { path: format!("r{number}"), program: program.into(), ..Job::default() };
+        let (path, work) = if actor.is_empty() {
+            (program.into(), Work::Message)
+        } else {
+            attempts.push(Attempt::new(actor, &job, span));
+            (job.path.clone(), Work::Request(actor.into(), job))
+        };
+        let ending = if program.ends_with("fail") { Ending::Failed } else { Ending::Returned }(notes.into());
+        transactions.push(Transaction { path, work, ending, span, after: None });
+    }
+    let (model, events) = (Model::new(&population), BTreeSet::new());
+    let order = Search::new(&transactions, &events).find_order(&model);
+    order.and_then(|order| refusals::check(&model, &order, attempts)).map_err(|it: Violation| it.rule)
+}
+
+const NO_ORDER: Result<(), &str> = Err("no serial order explains the history");
+
+#[test]
+fn write_skew_has_no_order() {
+    let first = (0, 9, "a", "call b { get } set", "r0.0.0=b r0.1=a");
+    assert_eq!(judge(&[first, (0, 8, "b", "call a { get } set", "r1.0.0=r0.1 r1.1=b")]), Ok(()));
+    assert_eq!(judge(&[first, (0, 8, "b", "call a { get } set", "r1.0.0=a r1.1=b")]), NO_ORDER);
+}
+
+#[test]
+fn a_read_may_be_stale_only_beside_the_write() {
+    let write = (0, 5, "a", "set", "r0.0=a");
+    assert_eq!(judge(&[write, (5, 6, "a", "get", "r1.0=a")]), Ok(()));
+    assert_eq!(judge(&[write, (6, 7, "a", "get", "r1.0=a")]), NO_ORDER);
+}
+
+#[test]
+fn a_failed_callee_leaves_nothing() {
+    let caught = (0, 1, "a", "try call b { set fail }", "r0.0.0=b r0.0=failed");
+    assert_eq!(judge(&[caught, (2, 3, "b", "get", "r1.0=b")]), Ok(()));
+    assert_eq!(judge(&[caught, (2, 3, "b", "get", "r1.0=r0.0.0")]), NO_ORDER);
+}
+
+#[test]
+fn messages_take_effect_once_and_in_order() {
+    let sender = (0, 1, "a", "send b { set } send b { set }", "");
+    let first = (0, 9, "", "r0.0", "r0.0.0=b");
+    assert_eq!(judge(&[sender, first, (0, 9, "", "r0.1", "r0.1.0=r0.0.0")]), Ok(()));
+    assert_eq!(judge(&[sender, first]), NO_ORDER);
+    let swapped = [sender, (0, 9, "", "r0.0", "r0.0.0=r0.1.0"), (0, 9, "", "r0.1", "r0.1.0=b")];
+    assert_eq!(judge(&swapped), NO_ORDER);
+}
+
+#[test]
+fn a_call_follows_a_message_that_was_sent_before_it_began() {
+    let [sender, message] = [(0, 2, "a", "send b { set }", ""), (0, 9, "", "r0.0", "r0.0.0=b")];
+    assert_eq!(judge(&[sender, message, (1, 4, "a", "call b { get }", "r2.0.0=b")]), Ok(()));
+    assert_eq!(judge(&[sender, message, (3, 4, "a", "call b { get }", "r2.0.0=b")]), NO_ORDER);
+}
+
+#[test]
+fn only_a_hold_beside_it_explains_a_refusal() {
+    let holder = (0, 5, "p", "add -1 fail", "r0.0=done");
+    assert_eq!(judge(&[holder, (4, 7, "p", "try add -1", "r1.0=short")]), Ok(()));
+    assert_eq!(judge(&[holder, (6, 7, "p", "try add -1", "r1.0=short")]), Err("a refusal is untrue"));
+}
+
+#[test]
+fn funds_are_spent_once() {
+    assert_eq!(judge(&[(0, 5, "p", "add -1", "r0.0=done"), (0, 5, "p", "add -1", "r1.0=done")]), NO_ORDER);
+}

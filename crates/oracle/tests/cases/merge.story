@@ -1,0 +1,8 @@
+# A purse merges while a transaction has changed one of its branches.
+kernels 3
+cell c1
+cell c3
+purse p0 600
+at 0 r0 split p0
+at 1 r1 run c1 call c3 { near p0 { add -5 } }
+at 1 r2 merge p0

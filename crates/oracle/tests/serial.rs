@@ -1,0 +1,43 @@
+//! The kernels' transactions have a serial order: in the first seeds, and in every interleaving of the written cases.
+
+use std::fs;
+use std::path::Path;
+
+use crank_oracle::{App, Feature, Story, explore, shrink};
+
+fn stories(folder: &str) -> Vec<(String, Story)> {
+    let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(folder)).unwrap();
+    let read = |path: &Path| (path.display().to_string(), fs::read_to_string(path).unwrap().parse().unwrap());
+    Vec::from_iter(files.map(|file| read(&file.unwrap().path())))
+}
+
+#[test]
+#[ignore = "the kernel has no transactions yet"]
+fn the_first_seeds_have_a_serial_order() {
+    let app = App::build();
+    for seed in 0..1_000 {
+        let story = Story::draw(seed, &Feature::all(), None);
+        if let Err(violation) = story.run(&app, false) {
+            let (story, violation) = shrink(&app, story, violation);
+            panic!("seed {seed} shrinks to this story:\n{story}\n{violation}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "the kernel has no transactions yet"]
+fn every_interleaving_of_each_case_has_a_serial_order() {
+    let app = App::build();
+    for (name, story) in stories("cases") {
+        let states = explore(&app, &story).unwrap_or_else(|violation| panic!("{name}: {violation}"));
+        assert!(states > 10, "{name} has only {states} states");
+    }
+}
+
+#[test]
+fn a_story_is_read_as_it_is_written() {
+    for seed in 0..200 {
+        let story = Story::draw(seed, &Feature::all(), None);
+        assert_eq!(story.to_string().parse::<Story>().unwrap(), story);
+    }
+}
