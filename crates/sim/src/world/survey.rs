@@ -37,6 +37,7 @@ impl World {
     }
 
     /// Whether the replicas of each kernel all serve, show the same batch and hash, and have no damaged batch in memory.
+    #[cfg(test)]
     pub(crate) fn agrees(&self) -> bool {
         self.shape.placement.kernels().all(|kernel| {
             let statuses = self.statuses(kernel);
