@@ -77,13 +77,16 @@ type Knowledge = Vec<usize>;
 /// What tells a state from all others: the number of each kernel's, and the actions that have begun.
 type Name = (Vec<usize>, Vec<Option<Knowledge>>);
 
+/// A packet, as the batch that has put it out and its place there.
+type Sent = (Rc<Ran>, usize);
+
 #[derive(Clone)]
 struct State {
     kernels: Vec<Rc<Ran>>,
-    /// By sender and receiver: each packet, as the batch that put it out and its place there.
-    links: BTreeMap<(u32, u32), VecDeque<(Rc<Ran>, usize)>>,
+    /// By sender and receiver.
+    links: BTreeMap<(u32, u32), VecDeque<Sent>>,
     /// Likewise, the latest packet that is only an ack.
-    acks: BTreeMap<(u32, u32), (Rc<Ran>, usize)>,
+    acks: BTreeMap<(u32, u32), Sent>,
     begun: Vec<Option<Knowledge>>,
     recorder: Recorder,
 }
@@ -120,7 +123,7 @@ impl Explorer<'_> {
     }
 
     fn moves(&self, state: &State) -> Vec<Move> {
-        let deliver = |(link, (ran, place)): (&(u32, u32), &(Rc<Ran>, usize))| Move::Deliver(*link, ran.number, *place);
+        let deliver = |(link, (ran, place)): (&(u32, u32), &Sent)| Move::Deliver(*link, ran.number, *place);
         let idle = |horizon: Time| {
             state.kernels.iter().enumerate().filter_map(move |(index, ran)| {
                 let pressure = ran.outputs.pressure;

@@ -165,6 +165,11 @@ impl Shape {
         self.settings.key_window_ms < LONG_WINDOW_MS
     }
 
+    /// Has it keep every key for longer than any seed takes.
+    pub(crate) fn keep_keys(&mut self) {
+        self.settings.key_window_ms = 100 * LONG_WINDOW_MS;
+    }
+
     /// How many of a group make a majority.
     pub fn majority(&self) -> usize {
         self.replicas() / 2 + 1

@@ -92,7 +92,7 @@ impl Simulator {
         let drawn = Shape::draw(&mut chance.fork());
         let mut shape = self.shape.clone().unwrap_or(drawn);
         if self.keeps_keys {
-            shape.remember_all();
+            shape.keep_keys();
         }
         let mut mixer = chance.fork();
         let mut mix = Fault::mix(&mut mixer);
