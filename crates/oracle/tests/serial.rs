@@ -6,8 +6,11 @@ use std::path::Path;
 use crank_oracle::{App, Feature, Story, explore, shrink};
 
 fn stories(folder: &str) -> Vec<(String, Story)> {
-    let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(folder)).unwrap();
-    let read = |path: &Path| (path.display().to_string(), fs::read_to_string(path).unwrap().parse().unwrap());
+    let files =
+        fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(folder)).unwrap();
+    let read = |path: &Path| {
+        (path.display().to_string(), fs::read_to_string(path).unwrap().parse().unwrap())
+    };
     Vec::from_iter(files.map(|file| read(&file.unwrap().path())))
 }
 
@@ -29,7 +32,8 @@ fn the_first_seeds_have_a_serial_order() {
 fn every_interleaving_of_each_case_has_a_serial_order() {
     let app = App::build();
     for (name, story) in stories("cases") {
-        let states = explore(&app, &story).unwrap_or_else(|violation| panic!("{name}: {violation}"));
+        let states =
+            explore(&app, &story).unwrap_or_else(|violation| panic!("{name}: {violation}"));
         assert!(states > 10, "{name} has only {states} states");
     }
 }

@@ -5,7 +5,10 @@ use std::time::Duration;
 use crank_kernel::Outcome;
 use crank_oracle::{Feature, Generator, History, Request, Span, dead_letters};
 
-use crate::{Action, Aftermath, App, Call, Chance, Ended, Fault, Optimize, Reading, Simulator, Times, Workload};
+use crate::{
+    Action, Aftermath, App, Call, Chance, Ended, Fault, Optimize, Reading, Simulator, Times,
+    Workload,
+};
 
 /// A simulator whose seeds run the oracle's programs.
 pub fn simulator(optimize: Optimize) -> Simulator {
@@ -70,7 +73,9 @@ impl Workload for Programs {
             history.answer(request, span(*times), result);
         }
         for Reading { view, result, is_linearizable, sent, answered } in aftermath.readings() {
-            if let (Some(request), Some(result), true) = (self.request(view), result, is_linearizable) {
+            if let (Some(request), Some(result), true) =
+                (self.request(view), result, is_linearizable)
+            {
                 let times = Times { began: *sent, ended: *sent, confirmed: Some(*answered) };
                 history.answer(request, span(times), Ok(result.clone()));
             }
@@ -81,7 +86,8 @@ impl Workload for Programs {
                 history.event(event, decided, ended);
             }
             for incident in dead_letters(replay.kernel(), 0) {
-                let Span { decided, ended, .. } = span(aftermath.times_of(replay, incident.delivery.batch));
+                let Span { decided, ended, .. } =
+                    span(aftermath.times_of(replay, incident.delivery.batch));
                 history.dead_letter(&incident, decided, ended);
             }
         }

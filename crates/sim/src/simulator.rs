@@ -83,7 +83,15 @@ impl Simulator {
     /// A simulator that draws everything from its seeds, and traces nothing.
     pub fn new(app: App, workloads: fn(&mut Chance) -> Vec<Box<dyn Workload>>) -> Self {
         let (allowed, forced) = (Fault::all(), Faults::new());
-        Self { app, workloads, allowed, forced, shape: None, keeps_keys: false, tracing: Tracing::Off }
+        Self {
+            app,
+            workloads,
+            allowed,
+            forced,
+            shape: None,
+            keeps_keys: false,
+            tracing: Tracing::Off,
+        }
     }
 
     /// Runs one seed on this thread.

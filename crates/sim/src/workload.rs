@@ -6,8 +6,8 @@ use bytes::Bytes;
 use crank_kernel::{ActorId, Answer, BatchIndex, BranchRead, BranchResults, Outcome, Query};
 use serde_json::Value;
 
-use crate::{Chance, World};
 use crate::judge::Replay;
+use crate::{Chance, World};
 
 /// A stream of calls and reads, with the app's own idea of what is right.
 ///

@@ -9,7 +9,8 @@ type Line<'a> = (u64, u64, &'a str, &'a str, &'a str);
 
 /// The requests are `r0`, `r1` and so on. There are two cells, and a purse with 1.
 fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
-    let population = Population { cells: vec!["a".into(), "b".into()], purses: [("p".into(), 1)].into() };
+    let population =
+        Population { cells: vec!["a".into(), "b".into()], purses: [("p".into(), 1)].into() };
     let (mut transactions, mut attempts) = (Vec::new(), Vec::new());
     for (number, &(began, ended, actor, program, notes)) in lines.iter().enumerate() {
         let span = Span { began, decided: ended, ended };
@@ -20,12 +21,15 @@ fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
             attempts.push(Attempt::new(actor, &job, span));
             (job.path.clone(), Work::Request(actor.into(), job))
         };
-        let ending = if program.ends_with("fail") { Ending::Failed } else { Ending::Returned }(notes.into());
+        let ending =
+            if program.ends_with("fail") { Ending::Failed } else { Ending::Returned }(notes.into());
         transactions.push(Transaction { path, work, ending, span, after: None });
     }
     let (model, events) = (Model::new(&population), BTreeSet::new());
     let order = Search::new(&transactions, &events).find_order(&model);
-    order.and_then(|order| refusals::check(&model, &order, attempts)).map_err(|it: Violation| it.rule)
+    order
+        .and_then(|order| refusals::check(&model, &order, attempts))
+        .map_err(|it: Violation| it.rule)
 }
 
 const NO_ORDER: Result<(), &str> = Err("no serial order explains the history");
@@ -72,10 +76,16 @@ fn a_call_follows_a_message_that_was_sent_before_it_began() {
 fn only_a_hold_beside_it_explains_a_refusal() {
     let holder = (0, 5, "p", "add -1 fail", "r0.0=done");
     assert_eq!(judge(&[holder, (4, 7, "p", "try add -1", "r1.0=short")]), Ok(()));
-    assert_eq!(judge(&[holder, (6, 7, "p", "try add -1", "r1.0=short")]), Err("a refusal is untrue"));
+    assert_eq!(
+        judge(&[holder, (6, 7, "p", "try add -1", "r1.0=short")]),
+        Err("a refusal is untrue")
+    );
 }
 
 #[test]
 fn funds_are_spent_once() {
-    assert_eq!(judge(&[(0, 5, "p", "add -1", "r0.0=done"), (0, 5, "p", "add -1", "r1.0=done")]), NO_ORDER);
+    assert_eq!(
+        judge(&[(0, 5, "p", "add -1", "r0.0=done"), (0, 5, "p", "add -1", "r1.0=done")]),
+        NO_ORDER
+    );
 }

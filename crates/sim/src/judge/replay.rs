@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Event, Fetch, Finished, Hash, Input, Kernel,
-    KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, StreamPosition, Time,
+    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Event, Fetch, Finished, Hash, Input,
+    Kernel, KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum,
+    StreamPosition, Time,
 };
 use crank_node::NodeId;
 use crank_node::archive::Recorded;
