@@ -1,0 +1,123 @@
+//! Runs [transactions](crate::txn).
+//!
+//! | File | Job |
+//! |---|---|
+//! | [`root`] | A delivery that may begin one, each later run of it, and its end |
+//! | [`part`] | The same on any other kernel |
+//! | [`inbox`] | What each message between parts does |
+//! | [`calls`] | A call: nested on this kernel, or by way of the tape |
+//! | [`asks`] | What a handler may ask, and the locks that this takes |
+//! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
+//! | [`waits`] | Meeting a lock, waiting, and being woken |
+//! | [`write_set`] | Savepoints, and saving or committing what several actors have written |
+
+pub mod amounts;
+pub mod asks;
+pub mod calls;
+pub mod inbox;
+pub mod part;
+pub mod root;
+pub mod transfer;
+pub mod waits;
+pub mod write_set;
+
+use crank_abi::{Failure, FailureKind, VatId};
+
+use crate::api::origin::Account;
+use crate::api::rules::BYTE_FUEL;
+use crate::checkpoint::chain::Link;
+use crate::collections::encoding::append;
+use crate::crank::Crank;
+use crate::guest::Halt;
+use crate::messages::message::{Body, Lane, Letter, Message, Sender};
+use crate::messages::txn::{Setback, TxnMessage, side_vat};
+use crate::state::State;
+use crate::txn::scope::Interrupt;
+use crate::{Fault, KernelId, Sent, Source};
+
+impl State {
+    /// Encodes a message of a transaction, from one of this kernel's vats.
+    fn txn_message(
+        &mut self,
+        (from, to): (VatId, VatId),
+        (source, account): (Source, Account),
+        message: &TxnMessage<'_>,
+    ) -> Message {
+        let (mut bytes, mut scratch) = (Vec::with_capacity(256), Vec::new());
+        append(&mut bytes, message);
+        let (letter, lane) =
+            (Letter { source, body: Body::Txn(account, &bytes) }, Lane { to, from: Sender::Vat(from) });
+        Message::sent_at(lane, &letter, self.txns.tick(self.head.time), &mut scratch)
+    }
+
+    /// Sends a message in the name of an earlier crank, so that it is part of that crank's trace.
+    fn tell_for(&mut self, source: (Source, Account), to: VatId, message: &TxnMessage<'_>) {
+        let from = side_vat(self.mail.slots.vat_on(self.id));
+        let encoded = self.txn_message((from, side_vat(to)), source, message);
+        if message.is_prompt() { self.mail.post_prompt(encoded) } else { self.mail.post(encoded) }
+    }
+}
+
+impl Crank<'_> {
+    /// A message from the running vat to this lane's end.
+    fn txn_message(&mut self, to: VatId, message: &TxnMessage<'_>) -> Message {
+        let source = (Source::Delivery(self.id), self.work.account);
+        let encoded = self.state.txn_message((side_vat(self.vat), to), source, message);
+        self.fuel += BYTE_FUEL * encoded.letter.len() as u64;
+        encoded
+    }
+
+    /// Sends a message for a vat's transactions, whatever becomes of the crank's writes.
+    fn tell(&mut self, to: VatId, message: &TxnMessage<'_>) -> Result<(), Fault> {
+        let encoded = self.txn_message(side_vat(to), message);
+        if !message.is_prompt() {
+            return self.post(encoded);
+        }
+        self.work.chain.add_message(Link::Message, encoded.lane.to, encoded.letter.checksum(), None);
+        if let Some(trace) = &mut self.trace {
+            trace.sends.push(Sent::of(&encoded, self.state.mail.slots)?);
+        }
+        self.state.mail.post_prompt(encoded);
+        Ok(())
+    }
+
+    fn tell_kernel(&mut self, to: KernelId, message: &TxnMessage<'_>) -> Result<(), Fault> {
+        self.tell(self.state.mail.slots.vat_on(to), message)
+    }
+
+    fn kernel_of(&self, vat: VatId) -> KernelId {
+        self.state.mail.slots.owner(vat)
+    }
+
+    /// Stops the run. No handler sees the failure that this gives.
+    #[cold]
+    fn interrupt(&mut self, why: Interrupt) -> Halt {
+        self.work.scope.interrupt(why);
+        interrupted()
+    }
+
+    #[cold]
+    fn set_back(&mut self, why: Setback) -> Halt {
+        self.interrupt(Interrupt::Setback(why))
+    }
+
+    /// Fails the whole transaction, whatever its handlers would catch.
+    #[cold]
+    fn fail_whole(&mut self, kind: FailureKind, words: String) -> Halt {
+        match Halt::Failure(Failure::new(kind, words)).into_failure() {
+            Ok(failure) => self.set_back(Setback::Failed(failure)),
+            Err(fault) => fault.into(),
+        }
+    }
+
+    /// Passes on an interruption that a callee has met.
+    #[inline]
+    fn go_on(&self) -> Result<(), Halt> {
+        if self.work.scope.is_interrupted() { Err(interrupted()) } else { Ok(()) }
+    }
+}
+
+#[cold]
+fn interrupted() -> Halt {
+    Halt::Failure(Failure::new(FailureKind::Conflict, ""))
+}

@@ -1,0 +1,473 @@
+//! A transaction's changes to escrows.
+//!
+//! A root that takes no locks makes them in place, like any write. Any other part [holds](crate::txn::holds) what they need, and makes
+//! them at the commit. A branch that lacks the rights calls its home, in a call with no guest.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use crank_abi::{
+    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, FailureKind, Progress, home_id,
+    parse_branch_id,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Fault;
+use crate::actors::ActorName;
+use crate::api::id::TaskId;
+use crate::api::rules::EFFECT_FUEL;
+use crate::collections::encoding::{append, decode, encode};
+use crate::crank::Crank;
+use crate::crank::parts::asks::{Part, check_asset, read_changes, read_list};
+use crate::crank::parts::store::FOR_TRANSACTION;
+use crate::crank::writer::Writer;
+use crate::escrow::{
+    Action, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Store,
+    is_predecessors, note_undo, objection_to_destroy, own_all,
+};
+use crate::guest::Halt;
+use crate::messages::txn::Setback;
+use crate::parts::ESCROW;
+use crate::parts::rows::Rows;
+use crate::txn::holds::{Holds, Sums};
+use crate::txn::locks::{Item, Mode};
+use crate::txn::record::Wait;
+use crate::txn::scope::Interrupt;
+use crate::txn::tape::Pin;
+
+/// The argument of a call with no guest.
+#[derive(Serialize, Deserialize)]
+pub(super) struct HomeChange<'a> {
+    #[serde(borrow)]
+    pub changes: Vec<Change<'a>>,
+    pub asker: Asker,
+    /// Whether it may take only what is left after the older places in a line.
+    pub minds_lines: bool,
+    pub is_undoable: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Asker {
+    /// A part of the same actor. A branch names the split that it has last heard of, and the places of the assets for which it wants rights.
+    Part { split: Option<u64>, wants: Option<Vec<usize>> },
+    /// Any actor, for one party of a transfer.
+    Transfer,
+}
+
+/// Its result.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Ruling {
+    Done,
+    /// With all that the transaction would have needed of these assets.
+    Refused(Refusal, Vec<(String, i64)>),
+    Absent,
+}
+
+/// What a part makes of some changes.
+enum Tried {
+    Ruled(Ruling),
+    AskHome(Option<Vec<usize>>),
+}
+
+/// Who has asked a home, as far as that matters there.
+#[derive(Clone, Copy, Default)]
+struct Manner<'a> {
+    wants: Option<(u32, &'a [usize])>,
+    birth: Option<Birth>,
+    /// Whether every call that runs beside it goes to a home.
+    is_transfer: bool,
+}
+
+impl Writer<'_, '_> {
+    /// Answers an ask to the escrow in a transaction, and gives its fuel. Gives nothing if it is answered as anywhere else.
+    pub(super) fn change_in_transaction(
+        &mut self,
+        ask: EscrowAsk<'_>,
+        answer: &mut Vec<u8>,
+    ) -> Result<Option<u64>, Halt> {
+        let is_home = parse_branch_id(self.actor.id).is_none();
+        if let EscrowAsk::Transfer(deadline_ms, legs) = ask {
+            return self.transfer_now(legs, deadline_ms, answer).map(Some);
+        }
+        if !self.program.has_escrow(self.actor.actor_type) {
+            return Ok(None);
+        }
+        crate::crank::conflicts::check(self, &Ask::Escrow(ask))?;
+        let ruling = match ask {
+            EscrowAsk::Change(kind, list) => self.change_now(kind, &read_changes(list)?)?,
+            EscrowAsk::ChangeUntil(kind, deadline_ms, list) => {
+                self.change_when_possible(kind, &read_changes(list)?, deadline_ms)?
+            }
+            EscrowAsk::Deposit(list) if is_home => match add_up(&read_list(list)?) {
+                Ok(changes) => self.change_now(ChangeKind::Apply, &changes)?,
+                Err(asset) => Ruling::Refused(Refusal::Overflow(asset.into()), Vec::new()),
+            },
+            EscrowAsk::Split if is_home => return self.split_at_commit(answer).map(Some),
+            _ => return Ok(None),
+        };
+        let progress = match &ruling {
+            Ruling::Done => Progress::Done,
+            Ruling::Refused(Refusal::Short(asset), _) => Progress::Short(asset),
+            Ruling::Refused(Refusal::Overflow(asset), _) => Progress::Overflow(asset),
+            Ruling::Absent => Progress::Objection("the actor was destroyed"),
+        };
+        append(answer, &progress);
+        Ok(Some(EFFECT_FUEL))
+    }
+
+    /// A later change of the same transaction could otherwise wait for branches that are not open yet.
+    fn split_at_commit(&mut self, answer: &mut Vec<u8>) -> Result<u64, Halt> {
+        let mut part = Part::new(self).expect("its program has an escrow");
+        match part.objection_to_split() {
+            Some(why) => append(answer, &Progress::Objection(&why)),
+            None => {
+                part.store().send_home(&Message::Split);
+                part.store().writer().crank.work.effects.undos.note_effect();
+                append(answer, &Progress::Done);
+            }
+        }
+        Ok(part.finish()?)
+    }
+
+    fn change_now(&mut self, kind: ChangeKind, changes: &[Change<'_>]) -> Result<Ruling, Halt> {
+        let is_undoable = kind == ChangeKind::ApplyUndoable;
+        match self.try_changes(changes, Manner::default())? {
+            Tried::Ruled(Ruling::Done) => self.note_changes(changes, is_undoable).map(|()| Ruling::Done),
+            Tried::Ruled(ruling) => Ok(ruling),
+            Tried::AskHome(wants) => self.ask_home_now(changes, wants, (false, is_undoable)),
+        }
+    }
+
+    /// Has the running actor's home decide.
+    pub(super) fn ask_home_now(
+        &mut self,
+        changes: &[Change<'_>],
+        wants: Option<Vec<usize>>,
+        (minds_lines, is_undoable): (bool, bool),
+    ) -> Result<Ruling, Halt> {
+        let to = Address { id: home_id(self.actor.id), ..self.actor };
+        let heard = Rows::new(&self.crank.state.actors, self.name).heard()?;
+        let asker = Asker::Part { split: (to != self.actor).then_some(heard.split), wants };
+        let change = HomeChange { changes: changes.to_vec(), asker, minds_lines, is_undoable };
+        Ok(self.ask_homes(&[(to, change)])?.remove(0))
+    }
+
+    /// Makes calls with no guest. Their undos count only if all are done.
+    pub(super) fn ask_homes(&mut self, asks: &[(Address<'_>, HomeChange<'_>)]) -> Result<Vec<Ruling>, Halt> {
+        let arguments = Vec::from_iter(asks.iter().map(|it| encode(&mut Vec::new(), &it.1).to_vec()));
+        let calls = asks.iter().zip(&arguments).map(|(it, argument)| Envelope { to: it.0, method: ESCROW, argument });
+        let outcomes = self.call_all(&Vec::from_iter(calls))?;
+        let successes = outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::Failure)?;
+        let rulings: Option<Vec<Ruling>> = successes.iter().map(|it| decode(&it.result)).collect();
+        let rulings = rulings.ok_or_else(|| Halt::violation("a home's ruling is malformed"))?;
+        if rulings.iter().all(|it| matches!(it, Ruling::Done)) {
+            successes.iter().for_each(|success| self.take_undos(success));
+            self.crank.work.effects.undos.note_escrow_change(true, None);
+        }
+        Ok(rulings)
+    }
+
+    /// Runs such a call at the home. Its ruling is left as the crank's answer.
+    pub(super) fn change_for(mut self, asker: Address<'_>, argument: &[u8]) -> Result<Result<(), Failure>, Fault> {
+        match self.rule_for(asker, argument) {
+            Ok(ruling) => {
+                self.crank.answer_instead(encode(&mut Vec::new(), &ruling));
+                Ok(Ok(()))
+            }
+            Err(halt) => halt.into_failure().map(Err),
+        }
+    }
+
+    fn rule_for(&mut self, from: Address<'_>, argument: &[u8]) -> Result<Ruling, Halt> {
+        let change = decode(argument).filter(|_| parse_branch_id(self.actor.id).is_none());
+        let HomeChange { changes, asker, minds_lines, is_undoable } =
+            change.ok_or_else(|| Halt::violation("a change is malformed"))?;
+        changes.iter().try_for_each(|it| check_asset(it.0))?;
+        self.enter()?;
+        self.lock(Item::Escrow, Mode::Shared)?;
+        let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
+        let mut manner = Manner { birth: minds_lines.then(|| self.crank.birth()), ..Manner::default() };
+        match &asker {
+            Asker::Part { split: Some(split), .. } if is_predecessors(*split, status.ended()) => {
+                return Ok(Ruling::Absent);
+            }
+            Asker::Part { wants, .. } => {
+                manner.wants = parse_branch_id(from.id).map(|it| it.1).zip(wants.as_deref());
+            }
+            Asker::Transfer => {
+                // The asker's kernel has checked this, but may run an earlier version.
+                let active = self.crank.state.apps.active_for(self.actor.actor_type);
+                crate::crank::transfers::side::check_consent(active.unwrap_or(self.program), from, self.actor)?;
+                if !Part::new(self).expect("its program has an escrow").exists()? {
+                    return Ok(Ruling::Absent);
+                }
+                manner.is_transfer = true;
+            }
+        }
+        let Tried::Ruled(ruling) = self.try_changes(&changes, manner)? else { unreachable!("it is the home") };
+        if matches!(ruling, Ruling::Done) {
+            self.note_changes(&changes, is_undoable)?;
+        }
+        Ok(ruling)
+    }
+
+    /// Notes changes that this part has made, for the workflow that may have called the transaction.
+    fn note_changes(&mut self, changes: &[Change<'_>], is_undoable: bool) -> Result<(), Halt> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let effects = &mut self.crank.work.effects;
+        effects.claims.note_change();
+        effects.undos.note_escrow_change(is_undoable, None);
+        if !is_undoable || !self.crank.work.scope.record.terms.keeps_undos {
+            return Ok(());
+        }
+        if self.holds_amounts() && parse_branch_id(self.actor.id).is_none() {
+            let name = self.name;
+            self.crank.apart(|crank| crank.with_part(name, TaskId(0), |part| note_undo(part.store())))?;
+        }
+        let mut part = Part::new(self).expect("its program has an escrow");
+        let recovery = part.store().status().unwrap_or_default().recovery();
+        let registered = part.register_undo(Action::Apply, changes, recovery);
+        self.crank.fuel += part.finish()?;
+        registered
+    }
+
+    fn holds_amounts(&self) -> bool {
+        let scope = &self.crank.work.scope;
+        scope.holds_amounts() && !scope.record.holds.is_locked(self.name)
+    }
+
+    /// Whether the running handler, or an earlier one of its transaction, has changed this escrow by holds.
+    pub fn has_held_changes(&self) -> bool {
+        let scope = &self.crank.work.scope;
+        scope.record.holds.iter().any(|(actor, _, hold)| actor == self.name && scope.run.sums.of(hold) != 0)
+    }
+
+    /// Tries changes at the running part.
+    fn try_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
+        let (ask, what) = self.next_pin(&changes);
+        let (is_branch, scope) = (parse_branch_id(self.actor.id).is_some(), &self.crank.work.scope);
+        match scope.record.tape.pinned(ask, what) {
+            Some(Pin::AskedHome(wants)) => return Ok(Tried::AskHome(wants.clone())),
+            Some(Pin::Refused(it)) => return Ok(Tried::Ruled(Ruling::Refused(it.0.clone(), it.1.clone()))),
+            _ if is_branch && scope.record.terms.lessons.avoids_branches => return Ok(Tried::AskHome(None)),
+            _ => {}
+        }
+        if self.holds_amounts() && !is_branch && !self.crank.state.actors.exists(self.name) {
+            // A hold would leave a trace of an actor that may never come to be.
+            self.lock_escrow()?;
+        }
+        let tried = match self.holds_amounts() {
+            true => self.hold_changes(changes, manner)?,
+            false => self.make_changes(changes, manner)?,
+        };
+        self.crank.go_on()?;
+        let bit = 1 << (xxh3_64_with_seed(home_id(self.actor.id).as_bytes(), xxh3_64(self.actor.actor_type.as_bytes())) % 64);
+        let pin = match &tried {
+            Tried::Ruled(Ruling::Refused(refusal, need)) => {
+                self.check_own_branches(bit, manner)?;
+                let takes_locks = self.crank.work.scope.record.takes_locks;
+                takes_locks.then(|| Pin::Refused(Box::new((refusal.clone(), need.clone()))))
+            }
+            Tried::Ruled(_) => {
+                self.crank.work.scope.run.thread.path.branches |= if is_branch { bit } else { 0 };
+                None
+            }
+            Tried::AskHome(wants) => Some(Pin::AskedHome(wants.clone())),
+        };
+        pin.into_iter().for_each(|pin| self.crank.work.scope.record.tape.pin(ask, what, pin));
+        Ok(tried)
+    }
+
+    /// A home must not refuse what the transaction itself has put in or held at a branch.
+    fn check_own_branches(&mut self, bit: u64, manner: Manner<'_>) -> Result<(), Halt> {
+        let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
+        let scope = &self.crank.work.scope;
+        if status.branches() == 0 || scope.record.terms.lessons.avoids_branches {
+            Ok(())
+        } else if scope.run.thread.path.branches & bit != 0 {
+            Err(self.crank.set_back(Setback::AtBranch))
+        } else if scope.run.is_leaf && !manner.is_transfer {
+            Err(self.crank.set_back(Setback::NotALeaf))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
+        let mut part = Part::new(self).expect("its program has an escrow");
+        let tried = part.attempt(Action::Apply, changes, manner);
+        self.crank.fuel += part.finish()?;
+        let takes_locks = self.crank.work.scope.record.takes_locks;
+        Ok(match tried {
+            Ok(Decision::Done) => Tried::Ruled(Ruling::Done),
+            Ok(Decision::Refused(refusal)) if manner.birth.is_none() || takes_locks => {
+                Tried::Ruled(Ruling::Refused(refusal.into_owned(), own_all(changes)))
+            }
+            // To wait, it must know what it needs in all, and its recalls must outlast the run.
+            Ok(_) if !takes_locks => return Err(self.crank.begin_locking()),
+            Ok(_) => return Err(Fault::Damaged("a whole actor waits for rights".into()).into()),
+            Err(AskHome { wants }) => {
+                let assets = wants.iter().flatten().map(|place| changes[*place].0.to_owned());
+                let asked = (self.name.clone(), Vec::from_iter(assets));
+                self.crank.work.scope.run.asked.extend(Some(asked).filter(|it| !it.1.is_empty()));
+                Tried::AskHome(wants)
+            }
+        })
+    }
+
+    fn hold_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
+        let (mut sums, mut shortfalls) = (SmallVec::<[_; 2]>::new(), SmallVec::<[_; 2]>::new());
+        for &(asset, change) in changes {
+            self.lock(Item::Asset(asset), Mode::Partial)?;
+            let scope = &mut self.crank.work.scope;
+            let hold = *scope.record.holds.of(self.name, asset);
+            let Some(sum) = scope.run.sums.of(hold).checked_add(change).filter(|it| *it != i64::MIN) else {
+                let refusal = if change < 0 { Refusal::Short } else { Refusal::Overflow };
+                return Ok(Tried::Ruled(Ruling::Refused(refusal(asset.into()), own_all(changes))));
+            };
+            sums.push((asset, sum));
+            // One of zero stays, since a branch names its wants by their places.
+            shortfalls.push((asset, hold.shortfall(sum)));
+        }
+        if shortfalls.iter().any(|it| it.1 != 0) {
+            let (name, ticket) = (self.name, self.crank.state.head.number + 1);
+            let tried = self.crank.apart(|crank| {
+                crank.with_part(name, TaskId(ticket), |part| {
+                    let tried = part.attempt(Action::Reserve, &shortfalls, manner);
+                    if let Ok(Decision::Wait(change)) = tried {
+                        part.store().add_waiter(change, FOR_TRANSACTION);
+                    }
+                    tried
+                })
+            })?;
+            match tried.ok_or_else(|| Halt::violation("this type no longer has an escrow"))? {
+                Ok(Decision::Done) => {}
+                Ok(Decision::Refused(refusal)) => {
+                    return Ok(Tried::Ruled(Ruling::Refused(refusal.into_owned(), own_all(&sums))));
+                }
+                Ok(Decision::Wait(_)) => {
+                    let head = &mut self.crank.state.head;
+                    head.number = head.number.max(ticket);
+                    return Err(self.crank.wait(Wait::Rights { ticket, vat: name.vat() }));
+                }
+                Err(AskHome { wants }) => return Ok(Tried::AskHome(wants)),
+            }
+        }
+        let scope = &mut self.crank.work.scope;
+        for (&(asset, change), (_, sum)) in changes.iter().zip(sums) {
+            let hold = scope.record.holds.of(self.name, asset);
+            hold.reach(sum);
+            scope.run.sums.add(*hold, change);
+        }
+        Ok(Tried::Ruled(Ruling::Done))
+    }
+
+    /// Takes a whole actor's escrow for this transaction alone. From its start on, it then changes that in place.
+    pub(super) fn lock_escrow(&mut self) -> Result<(), Halt> {
+        let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
+        // Its `destroy` fails, and a recall must not wait for that.
+        if objection_to_destroy(&status, false).is_some() {
+            return self.lock(Item::Escrow, Mode::Shared);
+        }
+        self.lock(Item::Escrow, Mode::Exclusive)?;
+        if !self.holds_amounts() {
+            return Ok(());
+        }
+        let holds = self.crank.work.scope.record.holds.lock(self.name);
+        if holds.is_empty() {
+            return Ok(());
+        }
+        self.crank.apart(|crank| crank.end_holds(&holds, &Sums::default()))?;
+        Err(self.crank.interrupt(Interrupt::Again))
+    }
+}
+
+impl Part<'_, '_, '_> {
+    fn attempt<'n>(&mut self, action: Action, changes: &[Change<'n>], manner: Manner<'_>) -> Result<Decision<'n>, AskHome> {
+        if let Some(number) = self.branch() {
+            return Branch::load(self.store(), number).attempt(action, changes).map(|()| Decision::Done);
+        }
+        if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
+            return Ok(Decision::Refused(Refusal::Short(asset)));
+        }
+        let writer = self.store().writer();
+        let (record, now) = (&writer.crank.work.scope.record, writer.crank.state.head.time);
+        let waited_ms = now.0.saturating_sub(record.terms.now.0);
+        Ok(self.home().attempt(Request { action, changes, wants: manner.wants, waited_ms }))
+    }
+}
+
+impl Crank<'_> {
+    /// Has the kernel act on one part of an escrow. Gives nothing if no module has that.
+    pub(super) fn with_part<T>(
+        &mut self,
+        name: &ActorName,
+        id: TaskId,
+        work: impl FnOnce(&mut Part<'_, '_, '_>) -> T,
+    ) -> Result<Option<T>, Fault> {
+        let actor = name.address().ok_or_else(|| Fault::Damaged("a hold has no actor".into()))?;
+        let Some(program) = &self.state.apps.with_escrow(actor.actor_type).cloned() else { return Ok(None) };
+        let mut task = self.callee_task(name.vat(), self.work.scope.record.terms.origin, Default::default());
+        task.id = id;
+        let vat = mem::replace(&mut self.vat, name.vat());
+        let mut writer = Writer { crank: self, task: &task, program, actor, name };
+        let mut part = Part::new(&mut writer).expect("its program has an escrow");
+        let result = work(&mut part);
+        self.fuel += part.finish()?;
+        self.vat = vat;
+        Ok(Some(result))
+    }
+
+    /// Frees the running transaction's holds, and makes the changes of its run.
+    pub(super) fn settle_holds(&mut self) -> Result<(), Fault> {
+        if self.work.scope.record.holds.is_empty() {
+            return Ok(());
+        }
+        let scope = &mut self.work.scope;
+        let (holds, sums) = (mem::take(&mut scope.record.holds), mem::take(&mut scope.run.sums));
+        self.end_holds(&holds, &sums)
+    }
+
+    pub(super) fn end_holds(&mut self, holds: &Holds, sums: &Sums) -> Result<(), Fault> {
+        let held = SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
+        for of_one in held.chunk_by(|a, b| a.0 == b.0) {
+            self.with_part(of_one[0].0, TaskId(0), |part| {
+                for &(_, asset, hold) in of_one {
+                    let (held, change) = ([hold.lowest, hold.highest], sums.of(hold));
+                    match part.branch() {
+                        Some(number) => Branch::load(part.store(), number).settle(asset, held, change),
+                        None => part.home().settle(asset, held, change),
+                    }
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Follows the roll-back of a run in which branches have asked for rights. Each change would otherwise ask anew.
+    pub(super) fn remember_asks_for_rights(&mut self) -> Result<(), Fault> {
+        for (branch, assets) in mem::take(&mut self.work.scope.run.asked) {
+            self.apart(|crank| {
+                crank.with_part(&branch, TaskId(0), |part| {
+                    let number = part.branch().expect("only a branch asks");
+                    Branch::load(part.store(), number).note_asked(&assets);
+                })
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// A deposit's amounts by asset, or an asset for which they are negative or too much.
+fn add_up<'a>(amounts: &[Change<'a>]) -> Result<Vec<Change<'a>>, &'a str> {
+    let mut sums = BTreeMap::<_, i64>::new();
+    for &(asset, amount) in amounts {
+        let sum = sums.entry(asset).or_default();
+        *sum = sum.checked_add(amount).filter(|_| amount > 0).ok_or(asset)?;
+    }
+    Ok(sums.into_iter().collect())
+}

@@ -1,0 +1,197 @@
+//! What a handler may ask in its role, and the locks that each ask takes.
+
+use crank_abi::{Ask, ChangeKind, EscrowAsk, Location, parse_branch_id};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::VALUE_BYTES_MAX;
+use crate::actors::ActorName;
+use crate::api::rules::EFFECT_FUEL;
+use crate::collections::encoding::{append, decode, encode};
+use crate::crank::writer::Writer;
+use crate::guest::{Halt, answered_twice, check_size};
+use crate::messages::message::{Lane, Sender};
+use crate::tasks::task::Phase;
+use crate::txn::locks::{Item, Lock, Mode};
+use crate::txn::scope::Role;
+use crate::txn::tape::Pin;
+
+impl Writer<'_, '_> {
+    /// Whether [`Self::guard`] could do anything for one of the usual asks.
+    #[inline(always)]
+    pub fn needs_guard(&self) -> bool {
+        self.crank.work.scope.run.is_atomic || self.crank.minds_locks()
+    }
+
+    /// Takes the locks with which a handler begins. A transaction's says when it reads its fields.
+    #[inline]
+    pub fn enter(&mut self) -> Result<(), Halt> {
+        self.lock(Item::Existence, Mode::Shared)?;
+        match self.crank.work.scope.run.frame.role {
+            Role::Atomic | Role::Escrow => Ok(()),
+            Role::Alone | Role::Plain | Role::View => self.lock(Item::Fields, Mode::Shared),
+        }
+    }
+
+    #[inline]
+    pub fn lock(&mut self, item: Item<'_>, mode: Mode) -> Result<(), Halt> {
+        self.crank.lock(self.name, item, mode)
+    }
+
+    /// Precedes every ask that may matter to a transaction. Gives its fuel if it has answered it.
+    pub fn guard(
+        &mut self,
+        ask: &Ask<'_>,
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<Option<u64>, Halt> {
+        self.crank.go_on()?;
+        let role = self.crank.work.scope.run.frame.role;
+        self.check_role(role, ask)?;
+        if self.crank.minds_locks() {
+            self.lock_for(ask)?;
+        }
+        let keeps_undos = self.crank.work.scope.record.terms.keeps_undos;
+        Ok(Some(match ask {
+            Ask::RollBack(result) => return Err(self.roll_back_with(result)),
+            _ if role == Role::Alone => return Ok(None),
+            Ask::CallNow(envelope) => self.call_now(&[*envelope], answer, converted)?,
+            Ask::CallAllNow(envelopes) => self.call_now(envelopes, answer, converted)?,
+            Ask::Escrow(ask) => return self.change_in_transaction(*ask, answer),
+            Ask::Locate(actor) => {
+                let (ask, what) = self.next_pin(&(actor.actor_type, actor.id));
+                if let Some(Pin::Location(location)) = self.crank.work.scope.record.tape.pinned(ask, what) {
+                    append(answer, location);
+                    return Ok(Some(EFFECT_FUEL));
+                }
+                let fuel = self.locate(*actor, answer)?;
+                let location = decode(answer).expect("it was just written");
+                if let (Location::Absent, Some(vat)) = (location, self.crank.state.apps.vat_of(*actor)) {
+                    self.crank.lock(&ActorName::new(vat, *actor), Item::Existence, Mode::Shared)?;
+                }
+                self.crank.work.scope.record.tape.pin(ask, what, Pin::Location(location));
+                fuel
+            }
+            Ask::SetTimer { .. } => {
+                let (ask, what) = self.next_pin(&());
+                let timer = match self.crank.work.scope.record.tape.pinned(ask, what) {
+                    Some(&Pin::Timer(timer)) => timer,
+                    _ => self.crank.new_timer(self.actor),
+                };
+                self.crank.work.scope.record.tape.pin(ask, what, Pin::Timer(timer));
+                self.crank.work.scope.run.timer = Some(timer);
+                return Ok(None);
+            }
+            Ask::Random => {
+                let effects = &mut self.crank.work.effects;
+                effects.draws += 1;
+                let draw = (self.crank.work.scope.record.terms.seed, self.task.lineage, effects.draws);
+                answer.extend_from_slice(blake3::hash(encode(&mut self.crank.work.scratch, &draw)).as_bytes());
+                EFFECT_FUEL
+            }
+            // It has no await in which another could overtake it.
+            Ask::Watch => 0,
+            Ask::Undo(_) | Ask::UndoIfChanged(_) | Ask::UndoInDoubt(_) if !keeps_undos => 0,
+            _ => return Ok(None),
+        }))
+    }
+
+    /// The number of an ask whose answer may be pinned, and a hash of what it is about.
+    pub(super) fn next_pin(&mut self, what: &impl serde::Serialize) -> (u32, u64) {
+        let run = &mut self.crank.work.scope.run;
+        run.asks = run.asks.saturating_add(1);
+        (run.asks, xxh3_64_with_seed(encode(&mut self.crank.work.scratch, what), xxh3_64(self.name.bytes())))
+    }
+
+    fn check_role(&self, role: Role, ask: &Ask<'_>) -> Result<(), Halt> {
+        let what = match ask {
+            Ask::CallNow(_) | Ask::CallAllNow(_) if role != Role::Atomic => {
+                return Err(Halt::violation("only a transaction can call within its crank"));
+            }
+            Ask::RollBack(_) if !matches!(self.task.phase, Phase::New) => {
+                return Err(Halt::violation("a workflow cannot roll back what earlier cranks have committed"));
+            }
+            _ if role == Role::Alone => return Ok(()),
+            Ask::Escrow(EscrowAsk::Standing | EscrowAsk::Total(_) | EscrowAsk::Totals(_))
+            | Ask::Get { .. }
+            | Ask::Range { .. }
+            | Ask::Log { .. }
+            | Ask::Fail(_)
+            | Ask::Return(_) => return Ok(()),
+            _ if role == Role::View => {
+                return Err(Halt::violation(
+                    "a view may only read: to write, send or draw randomness, make it a method",
+                ));
+            }
+            Ask::Call { .. } | Ask::Together(_) => "wait for a reply",
+            Ask::Sleep { .. } => "sleep",
+            Ask::Fetch(_) | Ask::AttachUndo(_) => "call the outside",
+            Ask::BeginCondition | Ask::EndCondition { .. } => "wait for a condition",
+            Ask::NoReturn => "pass a point of no return",
+            Ask::UndoByHand | Ask::Undone(_) => "undo by hand",
+            Ask::Escrow(EscrowAsk::Merge | EscrowAsk::Resume(_)) => "wait for a merge",
+            Ask::Escrow(
+                EscrowAsk::Change(ChangeKind::Hold, _)
+                | EscrowAsk::ChangeUntil(ChangeKind::Hold, ..)
+                | EscrowAsk::EndHold(..),
+            ) => "hold amounts",
+            _ => return Ok(()),
+        };
+        Err(Halt::violation(format!(
+            "a handler of {}/{} is part of a transaction, and so cannot {what}; only a workflow can, and no transaction may call one",
+            self.actor.actor_type, self.actor.id
+        )))
+    }
+
+    fn lock_for(&mut self, ask: &Ask<'_>) -> Result<(), Halt> {
+        match *ask {
+            Ask::Watch => self.lock(Item::Fields, Mode::Shared),
+            Ask::Get { map, key } => self.lock(Item::Row(map, key), Mode::Shared),
+            Ask::Range { map, .. } => self.lock(Item::Map(map), Mode::Shared),
+            Ask::SetRoot(_) => {
+                if self.crank.state.actors.root(self.name)?.is_none() {
+                    self.lock(Item::Existence, Mode::Exclusive)?;
+                }
+                self.lock(Item::Fields, Mode::Exclusive)?;
+                self.lock(Item::State, Mode::Partial)
+            }
+            Ask::Put { map, key, .. } => {
+                self.lock(Item::Row(map, key), Mode::Exclusive)?;
+                self.lock(Item::Map(map), Mode::Partial)?;
+                self.lock(Item::State, Mode::Partial)
+            }
+            Ask::Destroy => {
+                self.lock(Item::Existence, Mode::Exclusive)?;
+                self.lock(Item::State, Mode::Partial)?;
+                let has_escrow = self.crank.state.has_escrow(self.actor);
+                if has_escrow && parse_branch_id(self.actor.id).is_none() { self.lock_escrow() } else { Ok(()) }
+            }
+            Ask::CancelTimer(timer) => self.lock(Item::Timer(timer), Mode::Exclusive),
+            Ask::Escrow(EscrowAsk::Transfer(..)) => Ok(()),
+            Ask::Escrow(_) => self.lock(Item::Escrow, Mode::Shared),
+            Ask::Send(message) | Ask::Call { message, .. } | Ask::Forward(message) => {
+                let Some(to) = self.crank.state.apps.vat_of(message.to) else { return Ok(()) };
+                let lane = Lane { to, from: Sender::Vat(self.name.vat()) };
+                match ask {
+                    // It is a call, which has its own rule.
+                    Ask::Forward(_) if self.crank.work.scope.run.is_atomic => Ok(()),
+                    _ => self.crank.take_lock(Lock::of_lane(lane), Mode::Exclusive, self.name.vat()),
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends the handler's run. Whoever has run it then drops its changes.
+    #[cold]
+    fn roll_back_with(&mut self, result: &[u8]) -> Halt {
+        if let Err(halt) = check_size("a result", result, VALUE_BYTES_MAX) {
+            return halt;
+        }
+        if !self.crank.work.effects.answer.is_empty() {
+            return answered_twice();
+        }
+        let run = &mut self.crank.work.scope.run;
+        (run.is_used, run.frame.rolled_back) = (true, Some(result.to_vec()));
+        Halt::violation("")
+    }
+}

@@ -1,0 +1,547 @@
+//! A call inside a transaction. On this kernel the callee runs at once, nested. For any other, control leaves by way of [the tape](crate::txn::tape).
+
+use std::mem;
+
+use crank_abi::{
+    Address, Ask, Called, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
+};
+use smallvec::SmallVec;
+
+use crate::actors::ActorName;
+use crate::api::rules::{
+    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX, TAPE_BYTES_MAX,
+};
+use crate::apps::{Program, unknown_type};
+use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::{append, decode, encode};
+use crate::crank::Crank;
+use crate::crank::conflicts;
+use crate::crank::txn::write_set::Beginning;
+use crate::crank::writer::{Writer, check_envelope};
+use crate::guest::Halt;
+use crate::guest::wire::read_result;
+use crate::messages::message::{Body, Handover, Lane, Manner, Message, Sender, Start};
+use crate::messages::txn::{
+    Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage, side_vat,
+};
+use crate::parts::ESCROW;
+use crate::tasks::undo::Status;
+use crate::txn::prepared::start_of_dropped;
+use crate::txn::record::{Kernels, Wait};
+use crate::txn::scope::{Frame, Interrupt, Role};
+use crate::txn::tape::Entry;
+use crate::{ActorId, Fault, KernelId};
+
+/// What a callee that has succeeded gives its caller.
+pub(super) struct Success {
+    pub result: Vec<u8>,
+    /// Its undos are apart.
+    handover: Handover<'static>,
+    undos: Vec<u8>,
+}
+
+pub(super) type Outcome = Result<Success, Failure>;
+pub(super) type Outcomes = SmallVec<[Outcome; 1]>;
+
+impl Success {
+    fn new(result: Vec<u8>, handover: Handover<'_>) -> Self {
+        Self { result, undos: handover.undos.to_vec(), handover: Handover { undos: &[], ..handover } }
+    }
+
+    fn handover(&self) -> Handover<'_> {
+        Handover { undos: &self.undos, ..self.handover }
+    }
+}
+
+impl Writer<'_, '_> {
+    /// Answers a handler's calls.
+    pub(super) fn call_now(
+        &mut self,
+        envelopes: &[Envelope<'_>],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        for &message in envelopes {
+            check_envelope(message)?;
+            conflicts::check(self, &Ask::Call { message, timeout_ms: None })?;
+        }
+        let (outcomes, is_touched) = self.call_guests(envelopes)?;
+        let lens = self.lens();
+        let root = if is_touched { lens.state.actors.root(self.name)? } else { None };
+        let root = root.map(|stored| lens.show(None, stored, converted)).transpose()?;
+        let own_state = if is_touched { OwnState::Touched(root.as_deref()) } else { OwnState::Untouched };
+        let reply = |outcome| Outcome::as_ref(outcome).map(|it| &it.result[..]).map_err(Failure::clone);
+        append(answer, &Called { own_state, replies: outcomes.iter().map(reply).collect() });
+        Ok(CALL_FUEL * envelopes.len() as u64)
+    }
+
+    /// Makes calls that may come back to this actor, and says whether any has. For the rules of undos and of old code, that is like an await.
+    fn call_guests(&mut self, envelopes: &[Envelope<'_>]) -> Result<(Outcomes, bool), Halt> {
+        self.end_stretch()?;
+        self.crank.work.scope.run.callers.push((self.name.clone(), false));
+        let outcomes = self.call_all(envelopes)?;
+        let (_, is_touched) = self.crank.work.scope.run.callers.pop().expect("it was pushed");
+        self.crank.work.effects.life = self.crank.work.scope.life_of(self.name);
+        self.crank.state.actors.begin_stretch();
+        outcomes.iter().flatten().for_each(|success| self.take_undos(success));
+        Ok((outcomes, is_touched))
+    }
+
+    /// Makes calls, and leaves their undos to the caller of this.
+    pub(super) fn call_all(&mut self, envelopes: &[Envelope<'_>]) -> Result<Outcomes, Halt> {
+        let frame = &mut self.crank.work.scope.run.frame;
+        let (depth, used) = (frame.depth.saturating_add(1), frame.fuel_given - frame.fuel_left);
+        self.crank.count_fuel(used);
+        let calls = SmallVec::<[_; 2]>::from_iter(envelopes.iter().map(|&envelope| {
+            let offspring = &mut self.crank.work.effects.offspring;
+            Call {
+                caller: self.actor,
+                caller_vat: self.name.vat(),
+                envelope,
+                written_for: self.crank.state.apps.written_for(self.program, envelope.to),
+                lineage: self.task.lineage.next_message(envelope.method, self.task.offspring, offspring),
+                depth,
+            }
+        }));
+        let own = (self.crank.work.effects.begin_callee(), mem::take(&mut self.crank.work.scope.run.frame));
+        let outcomes = self.crank.call_all(&calls);
+        self.crank.work.effects.end_callee(own.0);
+        (self.crank.work.scope.run.frame, self.crank.vat) = (own.1, self.name.vat());
+        outcomes
+    }
+
+    pub(super) fn take_undos(&mut self, callee: &Success) {
+        if self.crank.work.scope.record.terms.keeps_undos {
+            self.crank.work.scope.run.frame.undos.receive(callee.handover(), Status::Received);
+        }
+    }
+
+    /// Ends a stretch in which only this handler has written.
+    fn end_stretch(&mut self) -> Result<(), Halt> {
+        self.check_stretch()?;
+        self.leave_life();
+        if self.crank.work.scope.record.terms.keeps_undos {
+            self.crank.collect_undos();
+        }
+        Ok(())
+    }
+
+    fn leave_life(&mut self) {
+        let life = &self.crank.work.effects.life;
+        if *life != Default::default() {
+            self.crank.work.scope.run.lives.push((self.name.clone(), life.clone()));
+        }
+    }
+
+    /// Runs a handler of a transaction to its end. Its result is left as the crank's answer. If it fails, nothing is left.
+    pub(super) fn run_whole(mut self, cause: &Cause<'_>) -> Result<Result<(), Failure>, Fault> {
+        let beginning = self.crank.beginning();
+        self.crank.state.actors.begin_stretch();
+        let given = self.crank.fuel_left().min(crank_sandbox::rules::MAX_FUEL);
+        let frame = &mut self.crank.work.scope.run.frame;
+        (frame.fuel_given, frame.fuel_left) = (given, given);
+        let Self { task, program, actor, name, .. } = self;
+        let end = Writer { crank: &mut *self.crank, task, program, actor, name }.run(cause, None)?;
+        let end = match end {
+            _ if self.crank.work.scope.is_interrupted() => return Ok(end.map(drop)),
+            Ok(None) => self.pass_on_forward(),
+            Ok(Some(_)) => Err(Halt::violation("a transaction cannot wait")),
+            Err(failure) => Err(Halt::Failure(failure)),
+        };
+        match end {
+            Ok(()) => self.leave_life(),
+            Err(halt) => return Ok(self.crank.take_back(beginning, halt.into_failure()?)),
+        }
+        Ok(Ok(()))
+    }
+
+    /// A forward is a last call.
+    fn pass_on_forward(&mut self) -> Result<(), Halt> {
+        if read_result(&self.crank.work.effects.answer).is_some() {
+            return Ok(());
+        }
+        let answer = mem::take(&mut self.crank.work.effects.answer);
+        let Some(Ask::Forward(envelope)) = decode(&answer) else {
+            return Err(Halt::violation("a transaction must return a result or forward"));
+        };
+        let success = self.call_guests(&[envelope])?.0.remove(0).map_err(Halt::Failure)?;
+        self.crank.answer_instead(&success.result);
+        Ok(())
+    }
+}
+
+impl Crank<'_> {
+    /// Drops what a handler has done. If it has asked for that, it succeeds after all.
+    pub(super) fn take_back(&mut self, beginning: Beginning, failure: Failure) -> Result<(), Failure> {
+        if self.work.scope.is_interrupted() {
+            return Err(failure);
+        }
+        self.drop_since(beginning);
+        let run = &mut self.work.scope.run;
+        let result = run.frame.rolled_back.take().ok_or(failure)?;
+        run.frame.undos = Default::default();
+        drop(self.work.effects.begin_callee());
+        self.answer_instead(&result);
+        Ok(())
+    }
+
+    pub(super) fn answer_instead(&mut self, result: &[u8]) {
+        let effects = &mut self.work.effects;
+        encode(&mut effects.answer, &Ask::Return(result));
+        (effects.forwarded_to, effects.sent_before_answer) = (None, effects.messages.len());
+    }
+
+    /// Moves the undos of the running handler's latest steps to its frame.
+    pub(super) fn collect_undos(&mut self) {
+        let mut steps = mem::take(&mut self.work.effects.undos);
+        self.work.scope.run.frame.undos.commit(&mut steps, true);
+    }
+
+    /// What the transaction's handlers may yet spend.
+    fn fuel_left(&self) -> u64 {
+        let scope = &self.work.scope;
+        (CRANK_FUEL * u64::from(scope.record.terms.fuel_factor)).saturating_sub(scope.run.thread.fuel)
+    }
+
+    /// Takes note that the running handler has spent so much in all.
+    pub fn count_fuel(&mut self, used: u64) {
+        let run = &mut self.work.scope.run;
+        let more = used.saturating_sub(run.frame.fuel_counted);
+        (run.thread.fuel, run.frame.fuel_counted) =
+            (run.thread.fuel.saturating_add(more), run.frame.fuel_counted + more);
+    }
+
+    /// Has the result of making the calls one after another.
+    fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
+        // One for an unknown type fails here.
+        let vats = calls.iter().map(|it| self.state.apps.vat_of(it.envelope.to).unwrap_or(it.caller_vat));
+        let vats = SmallVec::<[_; 2]>::from_iter(vats);
+        let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
+        let far = vats.iter().filter(is_far).count();
+        let bytes = || calls.iter().map(|it| it.envelope.argument.len() + 256).sum::<usize>();
+        let scope = &self.work.scope;
+        if far > 0 && scope.run.is_leaf {
+            return Err(self.set_back(Setback::NotALeaf));
+        }
+        if far > 1 && !scope.record.terms.lessons.calls_in_turn && bytes() <= SIDE_BY_SIDE_BYTES_MAX {
+            return self.call_side_by_side(calls, &vats);
+        }
+        let mut outcomes = Outcomes::with_capacity(calls.len());
+        for (call, &vat) in calls.iter().zip(&vats) {
+            match self.kernel_of(vat) == self.state.id {
+                true => outcomes.push(self.call_here(call, None)?),
+                false => outcomes.append(&mut self.call_away(&[(*call, vat)], false)?),
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// Kernels share no state. So as long as no callee calls another kernel, only the order within each matters.
+    fn call_side_by_side(&mut self, calls: &[Call<'_>], vats: &[VatId]) -> Result<Outcomes, Halt> {
+        let (mut near, mut far) = (Vec::new(), Vec::new());
+        self.work.scope.run.is_leaf = true;
+        for (call, &vat) in calls.iter().zip(vats) {
+            match self.kernel_of(vat) == self.state.id {
+                true => near.push(self.call_here(call, None)?),
+                false => far.push((*call, vat)),
+            }
+        }
+        self.work.scope.run.is_leaf = false;
+        let (mut near, mut far) = (near.into_iter(), self.call_away(&far, true)?.into_iter());
+        let next = |vat: &VatId| if self.kernel_of(*vat) == self.state.id { near.next() } else { far.next() };
+        Ok(vats.iter().filter_map(next).collect())
+    }
+
+    /// Runs a callee on this kernel. A call from another has left there at the given time.
+    fn call_here(&mut self, call: &Call<'_>, left: Option<LogicalTime>) -> Result<Outcome, Halt> {
+        let Envelope { to, method, .. } = call.envelope;
+        let named = |words: &str| format!("{}/{}.{method} {words}", to.actor_type, to.id);
+        if call.depth > CALL_DEPTH_MAX {
+            let words = named(&format!("is called inside more than {CALL_DEPTH_MAX} other calls"));
+            return Err(self.fail_whole(FailureKind::Violation, words));
+        }
+        let (program, role, vat) = match self.find_callee(call, left.is_some())? {
+            Ok(found) => found,
+            Err(failure) => return Ok(Err(failure)),
+        };
+        self.work.effects.located.push(vat);
+        if self.state.mail.is_suspended(vat) {
+            return Err(self.stuck_at(Obstacle { vat, code: None }, to));
+        }
+        if self.is_past_tape() {
+            self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, left)?;
+        }
+        let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
+        self.go_on()?;
+        match outcome {
+            Err(Failure { kind: FailureKind::Migration, message }) => {
+                Err(self.fail_whole(FailureKind::Error, named(&format!("cannot run: {message}"))))
+            }
+            _ if self.fuel_left() == 0 || matches!(&outcome, Err(it) if it.kind == FailureKind::OutOfFuel) => {
+                let words = named("has used up its transaction's fuel; the method that begins it can ask for more");
+                Err(self.fail_whole(FailureKind::OutOfFuel, words))
+            }
+            outcome => Ok(outcome),
+        }
+    }
+
+    fn find_callee(
+        &mut self,
+        call: &Call<'_>,
+        is_from_afar: bool,
+    ) -> Result<Result<(std::sync::Arc<Program>, Role, VatId), Failure>, Halt> {
+        let Envelope { to, method, .. } = call.envelope;
+        let start = Start::new(Caller::Actor(call.caller), call.envelope, Manner::OneWay);
+        let start = Start { written_for: call.written_for, ..start };
+        if is_from_afar && self.state.lacks_code(call.caller, &start).is_some() {
+            let code = Some((actor_id(call.caller), actor_id(to), call.written_for));
+            let vat = self.state.apps.vat_of(to).unwrap_or(self.state.mail.slots.vat_on(self.state.id));
+            return Err(self.stuck_at(Obstacle { vat, code }, to));
+        }
+        let found = match method {
+            ESCROW => {
+                let program = self.state.apps.with_escrow(to.actor_type).cloned();
+                let found = program.zip(self.state.apps.vat_of(to));
+                found.map(|(it, vat)| (it, Role::Escrow, vat)).ok_or_else(|| unknown_type(to.actor_type))
+            }
+            _ => self.state.route(&start, &mut self.fuel).and_then(|target| {
+                let role = match target.kind {
+                    MethodKind::Transaction { .. } => Role::Atomic,
+                    MethodKind::View if !target.program.is_old => Role::View,
+                    MethodKind::Update if !target.program.is_old => Role::Plain,
+                    _ => return Err(not_a_transaction(to, method)),
+                };
+                Ok((target.program.clone(), role, target.vat))
+            }),
+        };
+        // The caller's kernel did not know the type as this one does.
+        let is_here = |it: &(_, _, VatId)| self.kernel_of(it.2) == self.state.id;
+        Ok(found.and_then(|it| if is_here(&it) { Ok(it) } else { Err(unknown_type(to.actor_type)) }))
+    }
+
+    fn run_callee(
+        &mut self,
+        call: &Call<'_>,
+        program: &Program,
+        role: Role,
+        name: &ActorName,
+    ) -> Result<Outcome, Fault> {
+        let Envelope { to: actor, method, argument } = call.envelope;
+        let task = &self.callee_task(name.vat(), self.work.scope.record.terms.origin, call.lineage);
+        let run = &mut self.work.scope.run;
+        if !matches!(role, Role::View | Role::Escrow) {
+            run.callers.iter_mut().filter(|it| it.0 == *name).for_each(|it| it.1 = true);
+        }
+        (run.frame, self.vat) = (Frame { role, depth: call.depth, ..Frame::default() }, name.vat());
+        self.work.effects.life = self.work.scope.life_of(name);
+        self.note_callee(call, name)?;
+        let writer = Writer { crank: self, task, program, actor, name };
+        let end = match role {
+            Role::Escrow => writer.change_for(call.caller, argument)?,
+            _ => writer.run_whole(&Cause::Start { caller: Caller::Actor(call.caller), method, argument })?,
+        };
+        let mut buffer = Vec::new();
+        let mut handover = Handover::default();
+        if end.is_ok() && self.work.scope.record.terms.keeps_undos {
+            self.collect_undos();
+            handover = self.work.scope.run.frame.undos.hand_over(Some(&mut buffer), true);
+        }
+        let own = self.work.effects.begin_callee();
+        let result = || read_result(&own.answer).expect("a handler that ends well has returned").to_vec();
+        let outcome = end.map(|()| Success::new(result(), handover));
+        self.note_callee_end(outcome.as_ref().map(|it| &it.result[..]));
+        Ok(outcome)
+    }
+
+    fn is_past_tape(&self) -> bool {
+        self.work.scope.run.cursor == self.work.scope.record.tape.len()
+    }
+
+    /// Lets go of everything, since a callee cannot run for now.
+    #[cold]
+    fn stuck_at(&mut self, obstacle: Obstacle, callee: Address<'_>) -> Halt {
+        let mut deadline = self.work.scope.run.thread.deadline.clone();
+        deadline.iter_mut().for_each(|it| it.party = actor_id(callee));
+        self.set_back(Setback::Stuck(obstacle, deadline))
+    }
+
+    /// Makes calls to other kernels, each with its callee's vat, and takes the replies from the tape.
+    fn call_away(&mut self, calls: &[(Call<'_>, VatId)], are_side_by_side: bool) -> Result<Outcomes, Halt> {
+        let mut kernels = Kernels::new();
+        for &(call, vat) in calls {
+            if self.is_past_tape() {
+                self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, None)?;
+            }
+            self.work.effects.located.push(vat);
+            if !kernels.contains(&self.kernel_of(vat)) {
+                kernels.push(self.kernel_of(vat));
+            }
+        }
+        let path = &mut self.work.scope.run.thread.path;
+        let number = path.calls;
+        path.calls = path.calls.saturating_add(1);
+        let around = self.work.scope.run.awaited.replace((number, kernels.clone()));
+        if self.leave(&(calls, are_side_by_side))? {
+            self.name_transaction();
+            for &kernel in &kernels {
+                let own = calls.iter().filter(|it| self.kernel_of(it.1) == kernel);
+                let vat = own.clone().next().expect("it has a call").1;
+                let (terms, thread) = (self.work.scope.record.terms.clone(), self.work.scope.run.thread.clone());
+                let calls = Calls { terms, thread, number, are_side_by_side, calls: own.map(|it| it.0).collect() };
+                self.vat = calls.calls[0].caller_vat;
+                let message = self.txn_message(side_vat(vat), &TxnMessage::Calls(calls));
+                self.work.scope.run.outgoing.push(message);
+                self.work.scope.record.add_peer(kernel);
+            }
+            return Err(self.await_control());
+        }
+        let mut replies = self.take_replies(kernels.len())?;
+        self.work.scope.run.awaited = around;
+        let next = |it: &(_, VatId)| {
+            let kernel = self.kernel_of(it.1);
+            replies.iter_mut().find(|it| it.0 == kernel)?.1.pop()
+        };
+        let outcomes: Option<_> = calls.iter().map(next).collect();
+        outcomes.ok_or_else(|| self.fail_whole(FailureKind::Violation, "a reply is malformed".into()))
+    }
+
+    /// Notes on the tape that control leaves with this, and says whether that is news. Otherwise it has left just so before.
+    fn leave(&mut self, what: &impl serde::Serialize) -> Result<bool, Halt> {
+        let scope = &mut self.work.scope;
+        let bytes = encode(&mut self.work.scratch, &(&scope.run.thread.path, what));
+        self.fuel += BYTE_FUEL * bytes.len() as u64;
+        scope.run.cursor += 1;
+        match scope.record.tape.get(scope.run.cursor - 1) {
+            Some(Entry::Left(before)) if before.read()?[..] == *bytes => Ok(false),
+            Some(_) => Err(self.set_back(Setback::Diverged)),
+            None if scope.record.tape.bytes() + bytes.len() as u64 > TAPE_BYTES_MAX => {
+                let words = format!(
+                    "a transaction's calls to and from one kernel may have at most {TAPE_BYTES_MAX} bytes together"
+                );
+                Err(self.fail_whole(FailureKind::Violation, words))
+            }
+            None => {
+                scope.record.tape.push(Entry::Left(Stored::new(bytes)));
+                Ok(true)
+            }
+        }
+    }
+
+    fn await_control(&mut self) -> Halt {
+        let run = &mut self.work.scope.run;
+        let wait = run.awaited.take().map(|(number, missing)| Wait::Replies { number, missing });
+        self.wait(wait.unwrap_or(Wait::Decision))
+    }
+
+    /// The next message on the tape.
+    pub(super) fn next_arrival(&mut self) -> Result<Message, Halt> {
+        let scope = &mut self.work.scope;
+        scope.run.cursor += 1;
+        match scope.record.tape.get(scope.run.cursor - 1) {
+            Some(Entry::Arrived(message)) => Ok(message.clone()),
+            _ => Err(self.set_back(Setback::Diverged)),
+        }
+    }
+
+    /// Serves the calls that have come back to this kernel, until so many kernels have replied. Gives each one's outcomes, last first.
+    fn take_replies(&mut self, count: usize) -> Result<SmallVec<[(KernelId, Outcomes); 1]>, Halt> {
+        let (mut all, fuel) = (SmallVec::<[_; 1]>::new(), self.work.scope.run.thread.fuel);
+        while all.len() < count {
+            let message = self.next_arrival()?;
+            let Some(Replies { thread, replies, .. }) = self.serve(&message)? else { continue };
+            match all.is_empty() {
+                true => self.take_control(thread),
+                false => self.work.scope.run.thread.merge(thread, fuel),
+            }
+            let own = |it: Ended<'_>| it.map(|it| Success::new(it.result.to_vec(), it.handover));
+            let sender = message.lane.from.kernel(self.state.mail.slots).unwrap_or(self.state.id);
+            all.push((sender, replies.into_iter().rev().map(own).collect()));
+        }
+        Ok(all)
+    }
+
+    /// Goes on from where control has been, and drops what this part has done for handlers that have failed since.
+    fn take_control(&mut self, thread: Thread) {
+        if let Some(savepoint) = start_of_dropped(&self.work.scope.run.served, &thread.path.dropped) {
+            self.roll_back_to(savepoint);
+        }
+        self.work.scope.run.thread = thread;
+    }
+
+    /// Runs the calls of a message on the tape, and replies. One that has replies itself is given back.
+    pub(super) fn serve<'m>(&mut self, message: &'m Message) -> Result<Option<Replies<'m>>, Halt> {
+        let Body::Txn(_, bytes) = message.open()?.body else { return Err(not_for_a_tape()) };
+        let Calls { thread, number, are_side_by_side, calls, .. } = match TxnMessage::read(bytes) {
+            Some(TxnMessage::Calls(calls)) => calls,
+            Some(TxnMessage::Replies(replies)) => return Ok(Some(replies)),
+            _ => return Err(not_for_a_tape()),
+        };
+        let record = &mut self.work.scope.record;
+        if record.terms.keeps_undos && !record.takes_locks {
+            // The undos that leave with the reply must be those of the run that commits.
+            return Err(self.begin_locking());
+        }
+        let is_root = record.root.is_some();
+        self.take_control(thread);
+        let (savepoint, run) = (self.savepoint(), &mut self.work.scope.run);
+        if !is_root && !run.thread.visited.contains(&self.state.id) {
+            run.thread.visited.push(self.state.id);
+        }
+        run.is_leaf = are_side_by_side;
+        let mut outcomes = Outcomes::with_capacity(calls.len());
+        for call in &calls {
+            outcomes.push(self.call_here(call, Some(message.sent()))?);
+        }
+        let (effects, run) = (&self.work.effects, &mut self.work.scope.run);
+        run.is_leaf = false;
+        run.served.truncate(savepoint.served);
+        run.served.push((number, savepoint));
+        run.thread.has_sent |= effects.messages.len() + effects.alarms.len() > 0;
+
+        let results = Vec::from_iter(outcomes.iter().map(|it| it.as_ref().map(|it| serde_bytes::Bytes::new(&it.result))));
+        let bytes = outcomes.iter().map(|it| it.as_ref().map_or_else(|it| it.message.len(), |it| it.result.len() + it.undos.len()));
+        if are_side_by_side && bytes.sum::<usize>() > SIDE_BY_SIDE_BYTES_MAX {
+            return Err(self.set_back(Setback::NotALeaf));
+        }
+        if !self.leave(&results)? {
+            return Ok(None);
+        }
+        let returned = |it| {
+            let success = Outcome::as_ref(it).map_err(Failure::clone)?;
+            Ok(Returned { result: &success.result, handover: success.handover() })
+        };
+        let (id, thread) = (self.work.scope.record.terms.id, self.work.scope.run.thread.clone());
+        let replies = Replies { id, thread, number, replies: outcomes.iter().map(returned).collect() };
+        let (Sender::Vat(caller), to) = (message.lane.from, message.lane.to) else { return Err(not_for_a_tape()) };
+        self.vat = side_vat(to);
+        let reply = self.txn_message(caller, &TxnMessage::Replies(replies));
+        self.work.scope.run.outgoing.push(reply);
+        Err(self.await_control())
+    }
+
+    /// Has the root run again at once, as a part that takes locks.
+    #[cold]
+    pub(super) fn begin_locking(&mut self) -> Halt {
+        self.name_transaction();
+        self.work.scope.record.takes_locks = true;
+        self.interrupt(Interrupt::Again)
+    }
+}
+
+pub(super) fn actor_id(actor: Address<'_>) -> ActorId {
+    ActorId::new(actor.actor_type, actor.id)
+}
+
+#[cold]
+fn not_for_a_tape() -> Halt {
+    Fault::Damaged("a tape has a message that passes no control".into()).into()
+}
+
+#[cold]
+pub(super) fn not_a_transaction(to: Address<'_>, method: &str) -> Failure {
+    let words = format!(
+        "a transaction cannot call `{}.{method}`, which is a workflow; send it a message, or make the caller a workflow too",
+        to.actor_type
+    );
+    Failure::new(FailureKind::Violation, words)
+}

@@ -1,0 +1,234 @@
+//! What each message between the parts of a transaction does.
+//!
+//! An `Abort` can pass a call that still waits for its turn, so an attempt may go on for a while after it has ended. That needs no
+//! care: whoever finds that nobody expects a message answers `Abort`, and so does a root that is told of an attempt which it has ended.
+
+use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
+
+use crate::collections::encoding::decode;
+use crate::crank::Crank;
+use crate::crank::txn::calls::actor_id;
+use crate::crank::writer::check_envelope;
+use crate::messages::message::{Manner, Message, Start};
+use crate::messages::txn::{
+    AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Thread, TxnId, TxnMessage,
+};
+use crate::parts::ESCROW;
+use crate::txn::record::{Record, Wait};
+use crate::txn::tape::Entry;
+use crate::{BatchIndex, Fault, KernelId};
+
+impl Crank<'_> {
+    /// One that no kernel could have written does nothing.
+    #[inline(never)]
+    pub fn take_txn_message(&mut self, message: &Message, bytes: &[u8]) -> Result<(), Fault> {
+        self.state.txns.see(message.sent());
+        let sender = message.lane.from.kernel(self.state.mail.slots).unwrap_or(self.state.id);
+        let Some(content) = TxnMessage::read(bytes) else { return Ok(()) };
+        match content {
+            TxnMessage::Calls(calls) => self.take_calls(message, sender, calls),
+            TxnMessage::Replies(replies) => self.take_reply_to_part(message, sender, &replies),
+            TxnMessage::Retry(txn) => {
+                self.run_if(txn, |wait| matches!(wait, Wait::Turn | Wait::Lock { is_woken: true, .. }))
+            }
+            TxnMessage::Rights(ticket) => {
+                self.state.txns.awaiting_rights(ticket).map_or(Ok(()), |txn| self.run_if(txn, |_| true))
+            }
+            TxnMessage::Wake(txn) => self.run_if(txn, |wait| matches!(wait, Wait::Wake)),
+            TxnMessage::Probe(txn, obstacle) => self.take_probe(txn, &obstacle),
+            TxnMessage::Commit(commit) => {
+                let has_voted = |it: &Record| it.terms.id == commit.id && it.root.is_none();
+                if self.load(commit.id.txn, has_voted) { self.commit_part(&commit) } else { Ok(()) }
+            }
+            TxnMessage::Abort(id) => self.abort_part(id),
+            TxnMessage::Report(id, why) => match self.load(id.txn, |it| is_open_root(it, id)) {
+                true => self.start_again(why),
+                false => self.abort_at([sender], id),
+            },
+            TxnMessage::Awaited(id) => self.take_awaited(sender, id),
+            TxnMessage::JoinLines(txn, since, need) => self.change_places((txn, since), &need, true),
+            TxnMessage::LeaveLines(txn, since, need) => self.change_places((txn, since), &need, false),
+            TxnMessage::Flush(batch) => self.tell_kernel(sender, &TxnMessage::Flushed(batch)),
+            TxnMessage::Flushed(batch) => {
+                self.take_flush(sender, batch);
+                Ok(())
+            }
+            TxnMessage::Check(txn) => self.check(txn),
+        }
+    }
+
+    /// Takes a record into the scope, if it is there and `is_wanted`.
+    fn load(&mut self, txn: TxnId, is_wanted: impl Fn(&Record) -> bool) -> bool {
+        if !self.state.txns.get(txn).is_some_and(is_wanted) {
+            return false;
+        }
+        let record = self.state.take_record(txn).expect("just found");
+        self.work.account = record.terms.origin.account;
+        self.note_resumed(&record);
+        self.work.scope.record = record;
+        true
+    }
+
+    fn run_if(&mut self, txn: TxnId, is_due: impl Fn(&Wait) -> bool) -> Result<(), Fault> {
+        if self.load(txn, |record| is_due(&record.wait)) { self.run_loaded() } else { Ok(()) }
+    }
+
+    fn run_loaded(&mut self) -> Result<(), Fault> {
+        if self.work.scope.record.root.is_some() { self.deliver_again() } else { self.run_part() }
+    }
+
+    fn take_calls(&mut self, message: &Message, sender: KernelId, calls: Calls<'_>) -> Result<(), Fault> {
+        let Calls { terms, thread, calls, .. } = calls;
+        let (id, own) = (terms.id, self.state.id);
+        if !calls.iter().all(is_valid) || terms.fuel_factor > FUEL_FACTOR_MAX || id.txn.number == 0 {
+            return Ok(());
+        }
+        if let Some(earlier) = id.attempt.checked_sub(1) {
+            self.abort_part(AttemptId { attempt: earlier, ..id })?;
+        }
+        let has_no_control = |it: &Record| {
+            it.terms.id == id && matches!(it.wait, Wait::Replies { .. } | Wait::Decision)
+        };
+        if !self.load(id.txn, has_no_control) {
+            let is_first_visit = self.state.txns.get(id.txn).is_none()
+                && self.kernel_of(id.txn.vat) != own
+                && !thread.visited.contains(&own);
+            if !is_first_visit {
+                return self.abort_at(thread.visited.into_iter().chain([sender]), id);
+            }
+            self.work.scope.record = Record { terms, takes_locks: true, ..Record::default() };
+        }
+        self.note_arrival(message, &thread);
+        self.run_loaded()
+    }
+
+    fn take_reply_to_part(&mut self, message: &Message, sender: KernelId, replies: &Replies<'_>) -> Result<(), Fault> {
+        let Replies { id, thread, number, .. } = replies;
+        let is_awaited = |it: &Record| {
+            matches!(&it.wait, Wait::Replies { number: own, missing } if own == number && missing.contains(&sender))
+                && it.terms.id == *id
+        };
+        if !self.load(id.txn, is_awaited) {
+            return self.abort_at(thread.visited.iter().copied().chain([sender]), *id);
+        }
+        self.note_arrival(message, thread);
+        let Wait::Replies { missing, .. } = &mut self.work.scope.record.wait else { unreachable!("it was checked") };
+        missing.retain(|kernel| *kernel != sender);
+        if missing.is_empty() {
+            return self.run_loaded();
+        }
+        let record = self.work.scope.take_record();
+        self.keep_record(record, true);
+        Ok(())
+    }
+
+    fn note_arrival(&mut self, message: &Message, thread: &Thread) {
+        let record = &mut self.work.scope.record;
+        record.tape.push(Entry::Arrived(message.clone()));
+        if record.root.is_some() {
+            thread.visited.iter().for_each(|kernel| record.add_peer(*kernel));
+        }
+    }
+
+    /// Drops this kernel's part in an attempt, or in an earlier one.
+    fn abort_part(&mut self, id: AttemptId) -> Result<(), Fault> {
+        let has_ended = |it: &Record| it.root.is_none() && it.terms.id.attempt <= id.attempt;
+        if self.load(id.txn, has_ended) { self.drop_part() } else { Ok(()) }
+    }
+
+    fn abort_at(&mut self, kernels: impl IntoIterator<Item = KernelId>, id: AttemptId) -> Result<(), Fault> {
+        let mut kernels = Vec::from_iter(kernels);
+        kernels.sort_unstable();
+        kernels.dedup();
+        kernels.retain(|it| self.state.is_peer(*it) && *it != self.kernel_of(id.txn.vat));
+        kernels.into_iter().try_for_each(|kernel| self.tell_kernel(kernel, &TxnMessage::Abort(id)))
+    }
+
+    /// The root may not know of that part yet. It must, if a kernel between the two is down when it aborts.
+    fn take_awaited(&mut self, sender: KernelId, id: AttemptId) -> Result<(), Fault> {
+        if !self.state.txns.get(id.txn).is_some_and(|it| is_open_root(it, id)) {
+            return self.abort_at([sender], id);
+        }
+        let mut record = self.state.txns.take(id.txn).expect("just found");
+        record.add_peer(sender);
+        self.state.txns.put(record);
+        Ok(())
+    }
+
+    fn take_probe(&mut self, txn: TxnId, obstacle: &Obstacle) -> Result<(), Fault> {
+        if let Some((caller, callee, written_for)) = &obstacle.code {
+            let (caller, to) = (caller.address(), callee.address());
+            let start = Start::new(Caller::Actor(caller), Envelope { to, method: "", argument: &[] }, Manner::OneWay);
+            if let Some(failure) = self.state.lacks_code(caller, &Start { written_for: *written_for, ..start }) {
+                self.hold_back(to, &failure);
+                return Ok(());
+            }
+        }
+        self.tell(txn.vat, &TxnMessage::Wake(txn))
+    }
+
+    fn take_flush(&mut self, sender: KernelId, batch: BatchIndex) {
+        for txn in self.state.txns.awaiting_flush(sender, batch) {
+            let mut record = self.state.txns.take(txn).expect("it waits");
+            let Wait::Flush { kernels, .. } = &mut record.wait else { unreachable!("it waits for that") };
+            kernels.retain(|kernel| *kernel != sender);
+            let is_last = kernels.is_empty();
+            self.state.txns.put(record);
+            if is_last {
+                self.state.wake(txn);
+            }
+        }
+    }
+
+    /// Ends an attempt whose deadline has passed, or whose callee's kernel has long been silent.
+    fn check(&mut self, txn: TxnId) -> Result<(), Fault> {
+        let now = self.state.head.time;
+        if !self.load(txn, |it| it.check_at.is_some_and(|at| at <= now)) {
+            return Ok(());
+        }
+        let record = &mut self.work.scope.record;
+        let missing = if let Wait::Replies { missing, .. } = &record.wait { missing.clone() } else { Default::default() };
+        let (id, mut deadline) = (record.terms.id, record.deadline.clone());
+        let gone = missing.iter().find(|it| self.state.mail.is_gone(**it, now)).copied();
+        let callee = gone.or(missing.first().copied()).and_then(|it| self.callee_on(it));
+        if let (Some(deadline), Some((callee, _))) = (&mut deadline, &callee) {
+            deadline.party = callee.clone();
+        }
+        let why = match (deadline, callee.filter(|_| gone.is_some())) {
+            (Some(deadline), _) if deadline.at < now => Setback::Late(deadline),
+            (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
+            _ => {
+                missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));
+                let record = self.work.scope.take_record();
+                if record.root.is_none() {
+                    self.tell(txn.vat, &TxnMessage::Awaited(id))?;
+                }
+                self.keep_record(record, !missing.is_empty());
+                return Ok(());
+            }
+        };
+        if self.work.scope.record.root.is_some() { self.start_again(why) } else { self.give_up_part(why) }
+    }
+
+    /// An actor on that kernel which the record in the scope has called, with its vat.
+    fn callee_on(&self, kernel: KernelId) -> Option<(crate::ActorId, crank_abi::VatId)> {
+        type Sent<'a> = (Path, (Vec<(Call<'a>, crank_abi::VatId)>, bool));
+        let tape = &self.work.scope.record.tape;
+        let find = |place| {
+            let Entry::Left(bytes) = tape.get(place)? else { return None };
+            let (_, (calls, _)) = decode::<Sent<'_>>(bytes.read().ok()?)?;
+            let (call, vat) = calls.into_iter().find(|it| self.kernel_of(it.1) == kernel)?;
+            Some((actor_id(call.envelope.to), vat))
+        };
+        (0..tape.len()).rev().find_map(find)
+    }
+}
+
+fn is_open_root(record: &Record, id: AttemptId) -> bool {
+    record.root.is_some() && record.terms.id == id
+}
+
+fn is_valid(Call { caller, envelope, .. }: &Call<'_>) -> bool {
+    let method = if envelope.method == ESCROW { "" } else { envelope.method };
+    [envelope.to, *caller].into_iter().all(|to| check_envelope(Envelope { to, method, argument: &[] }).is_ok())
+}

@@ -1,0 +1,101 @@
+//! A part of a transaction on another kernel than its root: its runs, and its commit.
+
+use crank_abi::{Failure, FailureKind};
+
+use crate::Fault;
+use crate::api::rules::PART_BYTES_MAX;
+use crate::crank::Crank;
+use crate::guest::Halt;
+use crate::messages::txn::{Commit, Setback, TxnMessage};
+use crate::txn::record::Wait;
+use crate::txn::scope::Interrupt;
+
+impl Crank<'_> {
+    /// Runs the part whose record is in the scope, through all of its tape, and leaves the scope blank.
+    pub(super) fn run_part(&mut self) -> Result<(), Fault> {
+        self.work.account = self.work.scope.record.terms.origin.account;
+        loop {
+            self.work.scope.run.is_atomic = true;
+            let failure = self.serve_all().into_failure()?;
+            let interrupt = self.work.scope.run.interrupt.take();
+            let interrupt = match interrupt.unwrap_or(Interrupt::Setback(Setback::Failed(failure))) {
+                Interrupt::Wait(wait @ (Wait::Decision | Wait::Replies { .. })) => match self.save_changes()? {
+                    Ok(()) => Interrupt::Wait(wait),
+                    Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
+                },
+                other => other,
+            };
+            self.roll_back();
+            let is_over = !matches!(interrupt, Interrupt::Again);
+            match interrupt {
+                Interrupt::Again => {}
+                Interrupt::Wait(wait) => self.suspend(wait)?,
+                Interrupt::Setback(why) => self.give_up_part(why)?,
+            }
+            self.work.scope.run.clear();
+            if is_over {
+                return Ok(());
+            }
+        }
+    }
+
+    /// It ends only by leaving, or by being interrupted otherwise.
+    fn serve_all(&mut self) -> Halt {
+        loop {
+            match self.next_arrival().and_then(|message| self.serve(&message).map(|it| it.is_none())) {
+                Ok(true) => {}
+                Ok(false) => return self.set_back(Setback::Diverged),
+                Err(halt) => return halt,
+            }
+        }
+    }
+
+    /// Saves what the run has done, unless there is no room for it. This is the last moment at which the part can refuse.
+    fn save_changes(&mut self) -> Result<Result<(), Failure>, Fault> {
+        if self.may_lack_room() {
+            let task = self.callee_task(self.vat, self.work.scope.record.terms.origin, Default::default());
+            if let Some(shortage) = self.shortage(&task, None) {
+                return Ok(Err(shortage.failure));
+            }
+        }
+        self.work.scope.record.prepared = self.prepare()?;
+        if self.work.scope.record.bytes() > PART_BYTES_MAX {
+            let words = format!("a transaction may change at most {PART_BYTES_MAX} bytes on a kernel where it has not begun");
+            return Ok(Err(Failure::new(FailureKind::Violation, words)));
+        }
+        Ok(Ok(()))
+    }
+
+    /// Drops the part in the scope, and tells its root why.
+    pub(super) fn give_up_part(&mut self, why: Setback) -> Result<(), Fault> {
+        self.end_attempt()?;
+        let id = self.work.scope.take_record().terms.id;
+        self.tell(id.txn.vat, &TxnMessage::Report(id, why))
+    }
+
+    /// Applies what the part in the scope has saved.
+    pub(super) fn commit_part(&mut self, Commit { dropped, is_leg, .. }: &Commit) -> Result<(), Fault> {
+        let record = &mut self.work.scope.record;
+        let (mut prepared, origin) = (std::mem::take(&mut record.prepared), record.terms.origin);
+        prepared.drop_calls(dropped);
+        // They have their own commits.
+        record.peers.clear();
+        self.redo(prepared)?;
+        let may_wake = self.settle_callees(None)?;
+        if *is_leg || may_wake {
+            self.add_to_imbalance()?;
+        }
+        let task = self.callee_task(self.vat, origin, Default::default());
+        self.count_footprint(&task)?;
+        self.commit_effects()?;
+        self.drop_part()
+    }
+
+    /// Lets go of all that the part in the scope still has, and leaves the scope blank.
+    pub(super) fn drop_part(&mut self) -> Result<(), Fault> {
+        self.end_attempt()?;
+        self.work.scope.take_record();
+        self.work.scope.run.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,346 @@
+//! The root of a transaction: a delivery that may begin one, each later run of it, and its end.
+//!
+//! Every run is a delivery of the same message. So whatever is true of a request, a call or a timer is true of its transaction.
+
+use std::mem;
+
+use crank_abi::{Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
+use crank_sandbox::Paused;
+
+use crate::api::rules::WAITS_BEFORE_LOCKING;
+use crate::crank::Crank;
+use crate::crank::writer::Writer;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
+use crate::messages::txn::{Commit, Deadline, Obstacle, Setback, TxnId, TxnMessage};
+use crate::tasks::task::Task;
+use crate::tasks::undo::Status;
+use crate::txn::holds::Sums;
+use crate::txn::record::{Root, Told, Wait};
+use crate::txn::scope::{Interrupt, Role};
+use crate::{Attempt, Fault};
+
+impl Crank<'_> {
+    /// Delivers a message for the first time. If it has to wait, or calls another kernel, it leaves a record.
+    #[inline(always)]
+    pub fn deliver_first(&mut self, message: &Message) -> Result<(), Fault> {
+        let (txns, terms) = (&mut self.state.txns, &mut self.work.scope.record.terms);
+        (terms.id.txn.vat, terms.is_from_message) = (self.vat, matches!(message.lane.from, Sender::Vat(_)));
+        terms.began = if terms.is_from_message { message.sent() } else { txns.tick(self.state.head.time) };
+        txns.see(terms.began);
+        self.dispatch(message)?;
+        if self.work.scope.run.is_used { self.end_run(message) } else { Ok(()) }
+    }
+
+    /// Runs the root whose record is in the scope.
+    pub(super) fn deliver_again(&mut self) -> Result<(), Fault> {
+        let record = &self.work.scope.record;
+        let root = record.root.as_ref().expect("it is a root");
+        let (message, vat) = (&root.message.clone(), record.id().vat);
+        (self.vat, self.work.scope.run.is_used) = (vat, true);
+        if root.doom.is_none() && self.state.mail.is_suspended(vat) {
+            let deadline = self.work.scope.record.deadline.clone();
+            self.set_back(Setback::Stuck(Obstacle { vat, code: None }, deadline));
+        } else {
+            self.dispatch(message)?;
+        }
+        self.end_run(message)
+    }
+
+    /// Says what kind of method the crank is about to start.
+    #[inline]
+    pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
+        let MethodKind::Transaction { fuel_factor } = kind else { return };
+        let scope = &mut self.work.scope;
+        (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
+        let terms = &mut scope.record.terms;
+        if scope.record.tape.len() == 0 {
+            (terms.now, terms.seed) = (self.state.head.time, self.work.seed);
+        }
+        (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
+        terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
+        // Each run must make its calls under the same names.
+        let first = Attempt { batch: Default::default(), position: 0 };
+        task.lineage = start.lineage.or(|| Lineage::fresh(terms.seed, first, terms.began.0));
+    }
+
+    /// Whether the request that is being delivered has spent its key in an earlier run.
+    #[inline(always)]
+    pub fn is_admitted(&self) -> bool {
+        self.work.scope.record.root.as_ref().is_some_and(|root| root.is_admitted)
+    }
+
+    /// Whether a request's first runs have been interrupted in a way that must spend its key. A short wait for a lock need not.
+    pub fn must_be_admitted(&self) -> bool {
+        matches!(
+            self.work.scope.run.interrupt,
+            Some(
+                Interrupt::Wait(Wait::Replies { .. })
+                    | Interrupt::Setback(Setback::Short(..) | Setback::Stuck(..))
+            )
+        )
+    }
+
+    /// Notes that it has.
+    pub fn note_admitted(&mut self, message: &Message) -> Result<(), Fault> {
+        self.root(message).map(|root| root.is_admitted = true)
+    }
+
+    /// Has a request that is refused after all end like any other run.
+    pub fn forget_interrupt(&mut self) {
+        let run = &mut self.work.scope.run;
+        (run.interrupt, run.outgoing) = Default::default();
+    }
+
+    /// Gives the transaction a number, unless it has one.
+    pub(super) fn name_transaction(&mut self) {
+        let txn = &mut self.work.scope.record.terms.id.txn;
+        if txn.number == 0 {
+            txn.number = self.state.head.next_number();
+        }
+    }
+
+    /// Makes the scope's record that of a root which this message has begun, unless it is.
+    fn root(&mut self, message: &Message) -> Result<&mut Root, Fault> {
+        self.name_transaction();
+        let record = &mut self.work.scope.record;
+        if record.root.is_none() {
+            let (mut handle, mut is_admitted) = (None, true);
+            if let Body::Start(start) = message.open()?.body {
+                record.terms.origin = start.origin;
+                match start.manner {
+                    Manner::Request(_, claim, _) => {
+                        let waiter = Waiter::Client(claim.digest);
+                        (handle, is_admitted) = (Some(Handle { vat: message.lane.to, waiter }), false);
+                    }
+                    // To drop any other would lose what came before it.
+                    Manner::Call(own) if !start.is_escrows() && !start.handover.has_effects => handle = Some(own),
+                    _ => {}
+                }
+            }
+            let blocks_lane = record.terms.is_from_message;
+            if blocks_lane {
+                self.state.mail.block(message.lane, Some(message.sent()));
+            }
+            let message = message.clone();
+            record.root = Some(Root { message, handle, is_admitted, blocks_lane, waits: 0, doom: None, needs: Vec::new() });
+        }
+        Ok(record.root.as_mut().expect("it has one now"))
+    }
+
+    /// Acts on how a run has ended, and leaves the scope blank.
+    #[inline(never)]
+    fn end_run(&mut self, message: &Message) -> Result<(), Fault> {
+        loop {
+            match self.work.scope.run.interrupt.take() {
+                Some(Interrupt::Again) => {
+                    self.work.scope.run.clear();
+                    self.dispatch(message)?;
+                    continue;
+                }
+                Some(Interrupt::Wait(wait)) => {
+                    let root = self.root(message)?;
+                    root.waits = root.waits.saturating_add(matches!(wait, Wait::Lock { .. }).into());
+                    // It could otherwise wait for one lock after another, for ever.
+                    self.work.scope.record.takes_locks |= root.waits >= WAITS_BEFORE_LOCKING;
+                    self.suspend(wait)?;
+                }
+                Some(Interrupt::Setback(why)) => {
+                    self.root(message)?;
+                    self.start_again(why)?;
+                }
+                None if self.held_back.is_some() && self.work.scope.record.root.is_some() => self.hold_back_again()?,
+                None => self.end_transaction()?,
+            }
+            self.work.scope.run.clear();
+            return Ok(());
+        }
+    }
+
+    /// A later run has met a migration that fails. Its message has left its lane, so it goes back there, to be held back like any other.
+    #[cold]
+    fn hold_back_again(&mut self) -> Result<(), Fault> {
+        let pause = self.held_back.take().expect("it is held back");
+        let message = self.work.scope.record.root.as_ref().expect("it is a root").message.clone();
+        if let Sender::Client(_) = message.lane.from {
+            return self.start_again(Setback::Failed(Failure::new(FailureKind::Error, pause.note)));
+        }
+        self.state.mail.put_in_front(message);
+        self.end_transaction()
+    }
+
+    /// Tells the parts how it has ended, and lets go of everything.
+    fn end_transaction(&mut self) -> Result<(), Fault> {
+        let scope = &mut self.work.scope;
+        if scope.record.id().number == 0 {
+            scope.record.tape.clear();
+            return Ok(());
+        }
+        if let Some(is_leg) = scope.run.committed_as_leg {
+            let thread = mem::take(&mut scope.run.thread);
+            let commit = Commit { id: scope.record.terms.id, dropped: thread.path.dropped, is_leg };
+            scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
+            for kernel in thread.visited.into_iter().filter(|it| self.state.is_peer(*it)).collect::<Vec<_>>() {
+                self.tell_kernel(kernel, &TxnMessage::Commit(commit.clone()))?;
+                let frame = self.state.mail.streams.position_with(kernel).sent;
+                self.state.txns.decisions.add(kernel, frame, commit.clone());
+            }
+        }
+        self.end_attempt()?;
+        let record = self.work.scope.take_record();
+        let Some(root) = record.root else { return Ok(()) };
+        if root.blocks_lane {
+            self.state.mail.block(root.message.lane, None);
+        }
+        for need in root.needs {
+            let since = record.terms.lessons.in_line_since.unwrap_or_default();
+            if let Some(vat) = self.state.apps.vat_of(need.party.address()) {
+                self.tell(vat, &TxnMessage::LeaveLines(record.terms.id.txn, since, need))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the present attempt of the record in the scope, here and on the kernels that it knows of.
+    pub(super) fn end_attempt(&mut self) -> Result<(), Fault> {
+        let record = &mut self.work.scope.record;
+        let (id, peers, holds) = (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
+        record.tape.clear();
+        (record.prepared, record.flushed, record.deadline, record.told_root) = (Default::default(), Vec::new(), None, Told::Nothing);
+        self.state.txns.release_locks(record);
+        for kernel in peers {
+            if self.state.is_peer(kernel) && kernel != self.kernel_of(id.txn.vat) {
+                self.tell_kernel(kernel, &TxnMessage::Abort(id))?;
+            }
+        }
+        if !holds.is_empty() {
+            self.end_holds(&holds, &Sums::default())?;
+            self.commit_effects()?;
+        }
+        Ok(())
+    }
+
+    /// Ends the attempt of the root in the scope, learns from that, and has it run again when it can.
+    pub(super) fn start_again(&mut self, why: Setback) -> Result<(), Fault> {
+        self.end_attempt()?;
+        let mut record = self.work.scope.take_record();
+        let (txn, terms) = (record.id(), &mut record.terms);
+        let (root, lessons) = (record.root.as_mut().expect("it is a root"), &mut terms.lessons);
+        terms.id.attempt = terms.id.attempt.saturating_add(1);
+        let mut keep_deadline = |deadline: &Deadline| {
+            lessons.deadlines.retain(|it| it.wait != deadline.wait);
+            lessons.deadlines.push(deadline.clone());
+        };
+        record.wait = Wait::Turn;
+        match why {
+            Setback::Wounded => {}
+            Setback::Diverged => record.takes_locks = true,
+            Setback::AtBranch => lessons.avoids_branches = true,
+            Setback::NotALeaf => lessons.calls_in_turn = true,
+            Setback::YoungerAhead(lane) => {
+                lessons.renewed_for.push(lane);
+                terms.began = self.state.txns.tick(self.state.head.time);
+            }
+            Setback::Late(deadline) => keep_deadline(&deadline),
+            Setback::Failed(failure) => root.doom = Some(Box::new(failure)),
+            Setback::Stuck(obstacle, deadline) => {
+                deadline.iter().for_each(|it| keep_deadline(it));
+                (record.wait, record.deadline) = (Wait::Wake, deadline);
+                let probe = self.txn_message(obstacle.vat, &TxnMessage::Probe(txn, obstacle));
+                self.post(probe)?;
+            }
+            Setback::Short(needs, deadline) => {
+                keep_deadline(&deadline);
+                (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
+                // The message that brings the funds may be the next in its lane.
+                if mem::take(&mut root.blocks_lane) {
+                    self.state.mail.block(root.message.lane, None);
+                }
+                let since = *lessons.in_line_since.get_or_insert(self.state.head.time);
+                for need in needs {
+                    let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
+                    self.tell(vat, &TxnMessage::JoinLines(txn, since, need.clone()))?;
+                    if !root.needs.contains(&need) {
+                        root.needs.push(need);
+                    }
+                }
+            }
+        }
+        if let Wait::Turn = record.wait {
+            self.tell(txn.vat, &TxnMessage::Retry(txn))?;
+        }
+        self.keep_record(record, false);
+        Ok(())
+    }
+
+    /// Fails the open transaction that is to answer a request or a call, and says whether there is one. Its root has not decided, so it leaves nothing.
+    pub fn fail_transaction(&mut self, handle: Handle, failure: impl FnOnce() -> Failure) -> Result<bool, Fault> {
+        let found = self.state.txns.answering(handle);
+        let Some(record) = found.and_then(|txn: TxnId| self.state.take_record(txn)) else { return Ok(false) };
+        let own = mem::replace(&mut self.work.scope.record, record);
+        self.start_again(Setback::Failed(failure()))?;
+        self.work.scope.record = own;
+        Ok(true)
+    }
+}
+
+impl crate::state::State {
+    /// Whether that is another kernel of this cluster.
+    pub(super) fn is_peer(&self, kernel: crate::KernelId) -> bool {
+        kernel != self.id && kernel.0 < self.mail.slots.kernels
+    }
+}
+
+impl Writer<'_, '_> {
+    /// Runs the handler that a crank is for, with all that it calls.
+    #[inline(always)]
+    pub fn run_as_root(
+        self,
+        cause: &Cause<'_>,
+        memory: Option<Paused>,
+    ) -> Result<Result<Option<Paused>, Failure>, Fault> {
+        let Self { crank, task, program, actor, name } = self;
+        if let Some(doom) = crank.work.scope.record.root.as_ref().and_then(|it| it.doom.as_ref()) {
+            return Ok(Err(Failure::clone(doom)));
+        }
+        if crank.work.scope.run.is_atomic {
+            let end = Writer { crank, task, program, actor, name }.run_whole(cause)?;
+            return Ok(crank.end_as_root(end).map(|()| None));
+        }
+        let end = Writer { crank, task, program, actor, name }.run(cause, memory)?;
+        Ok(match end {
+            Err(failure) if crank.work.scope.run.frame.rolled_back.is_some() => {
+                crank.take_back(Default::default(), failure).map(|()| None)
+            }
+            end => end,
+        })
+    }
+}
+
+impl Crank<'_> {
+    /// The root decides on the run that has just ended, unless this interrupts it.
+    fn end_as_root(&mut self, end: Result<(), Failure>) -> Result<(), Failure> {
+        let scope = &mut self.work.scope;
+        let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
+        if let Some(Interrupt::Setback(Setback::Failed(failure))) =
+            scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))
+        {
+            return Err(failure);
+        } else if scope.is_interrupted() {
+        } else if scope.run.cursor < scope.record.tape.len() {
+            scope.interrupt(Interrupt::Setback(Setback::Diverged));
+        } else if let Some(deadline) = scope.run.thread.deadline.take_if(is_late) {
+            scope.interrupt(Interrupt::Setback(Setback::Late(deadline)));
+        }
+        end
+    }
+
+    /// Precedes the commit of a transaction's root: its task takes the undos of its callees and earlier steps.
+    pub fn take_over_undos(&mut self, task: &mut Task) {
+        if self.work.scope.record.terms.keeps_undos {
+            let (mut undos, mut buffer) = (mem::take(&mut self.work.scope.run.frame.undos), Vec::new());
+            task.undos.receive(undos.hand_over(Some(&mut buffer), true), Status::Received);
+        }
+    }
+}
+

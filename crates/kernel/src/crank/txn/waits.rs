@@ -1,0 +1,247 @@
+//! Meeting a lock or an older message, waiting for it, and being woken.
+
+use crank_abi::VatId;
+
+use crate::actors::ActorName;
+use crate::api::rules::{CHECK_MS, GLANCE_FUEL, LOCK_FUEL, WAITING_MAX};
+use crate::crank::Crank;
+use crate::guest::Halt;
+use crate::messages::message::Lane;
+use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage, side_vat};
+use crate::state::State;
+use crate::txn::locks::{Item, Lock, Mode};
+use crate::txn::record::{Kernels, Record, Told, Wait};
+use crate::txn::scope::Interrupt;
+use crate::{Content, Fault, Sent, Source, Time};
+
+impl Crank<'_> {
+    /// Whether this run takes locks, or could meet one.
+    #[inline(always)]
+    pub fn minds_locks(&self) -> bool {
+        self.work.scope.record.takes_locks || !self.state.txns.locks.is_empty()
+    }
+
+    /// Uses something of an actor. A run that commits at once only checks that no other has locked it.
+    #[inline]
+    pub fn lock(&mut self, actor: &ActorName, item: Item<'_>, mode: Mode) -> Result<(), Halt> {
+        if !self.minds_locks() {
+            return Ok(());
+        }
+        self.take_lock(Lock::of(actor, item), mode, actor.vat())
+    }
+
+    #[inline(never)]
+    pub(super) fn take_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
+        let record = &mut self.work.scope.record;
+        if !record.takes_locks {
+            return self.pass_lock(lock, mode, vat);
+        }
+        self.fuel += LOCK_FUEL;
+        match self.state.txns.locks.take(lock, mode, record.age()) {
+            Ok(news) => record.locks.extend(news.map(|mode| (lock, mode))),
+            Err(mode) => return Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false })),
+        }
+        Ok(())
+    }
+
+    fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
+        match self.state.txns.locks.is_held_against(lock, mode, self.work.scope.record.id()) {
+            true => Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false })),
+            false => Ok(()),
+        }
+    }
+
+    #[cold]
+    pub(super) fn wait(&mut self, wait: Wait) -> Halt {
+        self.interrupt(Interrupt::Wait(wait))
+    }
+
+    /// Has a call follow every message in its lane that was sent before its transaction began, as far as this kernel has those.
+    /// The call itself has left its caller's kernel at this time, if it has.
+    ///
+    /// It passes younger ones. So whoever waits, here or for a lock, waits for an older transaction.
+    pub(super) fn follow_messages(
+        &mut self,
+        lane: Lane,
+        left: Option<LogicalTime>,
+    ) -> Result<(), Halt> {
+        if !self.state.txns.locks.is_empty() {
+            self.pass_lock(Lock::of_lane(lane), Mode::Shared, lane.to)?;
+        }
+        let Some(oldest) = self.state.mail.oldest_in(lane) else { return Ok(()) };
+        let terms = &self.work.scope.record.terms;
+        if oldest < terms.began {
+            return Err(self.wait(Wait::Messages(lane)));
+        }
+        // Only the root's own clock shows for certain that a message is younger.
+        let is_certain = terms.is_from_message
+            || left.is_some_and(|left| left < oldest)
+            || lane.from.kernel(self.state.mail.slots) == Some(self.kernel_of(terms.id.txn.vat))
+            || terms.lessons.renewed_for.contains(&lane);
+        if is_certain { Ok(()) } else { Err(self.set_back(Setback::YoungerAhead(lane))) }
+    }
+
+    /// Precedes the refusal of a change. Another part's credit or hold may have been decided at its root already, and its
+    /// client may be the one who asks now. So those roots are asked first.
+    pub fn check_refusal(&mut self, home: &ActorName, asset: &str) {
+        if self.state.txns.locks.is_empty() {
+            return;
+        }
+        let (asset, record) = (Lock::of(home, Item::Asset(asset)), &self.work.scope.record);
+        if record.flushed.contains(&asset) {
+            return;
+        }
+        let (holders, mut kernels) = (self.state.txns.locks.holders(asset), Kernels::new());
+        self.fuel += holders.len() as u64;
+        for root in holders.iter().filter(|it| it.txn != record.id()).map(|it| it.txn.vat) {
+            let root = self.state.mail.slots.owner(root);
+            if root != self.state.id && !kernels.contains(&root) {
+                kernels.push(root);
+            }
+        }
+        if !kernels.is_empty() {
+            self.wait(Wait::Flush { batch: self.id.batch, kernels, asset, vat: home.vat() });
+        }
+    }
+
+    /// Keeps the record of a run that has been rolled back, and sends what it waits for.
+    pub(super) fn suspend(&mut self, wait: Wait) -> Result<(), Fault> {
+        self.remember_asks_for_rights()?;
+        for message in std::mem::take(&mut self.work.scope.run.outgoing) {
+            self.post(message)?;
+        }
+        let (thread, mut record) =
+            (std::mem::take(&mut self.work.scope.run.thread), self.work.scope.take_record());
+        match &wait {
+            &Wait::Lock { lock, mode, .. } => self.press_holders(&record, lock, mode),
+            Wait::Flush { batch, kernels, asset, .. } => {
+                for &kernel in kernels {
+                    if !self.state.txns.has_asked_for_flush(kernel, *batch) {
+                        self.tell_kernel(kernel, &TxnMessage::Flush(*batch))?;
+                    }
+                }
+                record.flushed.push(*asset);
+            }
+            _ => {}
+        }
+        if let (Some(vat), Some(trace)) = (wait.vat(), &mut self.trace) {
+            let content = Content::Transaction(TxnMessage::Retry(record.id()).to_string());
+            trace.sends.push(Sent { vat: side_vat(vat), kernel: self.state.id, content });
+        }
+        // A callee that is down must not keep others waiting for what this has locked or held.
+        let holds_any =
+            record.root.is_none() || !record.locks.is_empty() || !thread.visited.is_empty();
+        let may_block = matches!(&wait, Wait::Replies { missing, .. } if holds_any || missing.len() > 1);
+        record.deadline = thread.deadline.filter(|_| !matches!(wait, Wait::Decision));
+        record.wait = wait;
+        self.keep_record(record, may_block);
+        Ok(())
+    }
+
+    /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
+    pub(super) fn keep_record(&mut self, mut record: Record, checks_callees: bool) {
+        let deadline = record.deadline.as_ref().map(|it| Time(it.at.0.saturating_add(1)));
+        let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
+        (record.check_at, record.last_crank) = (deadline.into_iter().chain(soon).min(), Some(self.id));
+        self.state.put_record(record);
+    }
+
+    /// Wounds the younger holders of a lock, and makes sure that the older ones are still open.
+    fn press_holders(&mut self, waiter: &Record, lock: Lock, mode: Mode) {
+        if !self.state.txns.locks.is_held_against(lock, mode, waiter.id()) {
+            return;
+        }
+        for holder in self.state.txns.locks.holders(lock).to_vec() {
+            self.fuel += GLANCE_FUEL;
+            let told = if holder > waiter.age() { Told::Wounded } else { Told::Awaited };
+            // The waiter's own record is out of the table.
+            if self.state.txns.get(holder.txn).is_none_or(|it| it.told_root >= told) {
+                continue;
+            }
+            let mut record = self.state.txns.take(holder.txn).expect("just found");
+            let (id, is_root) = (record.terms.id, record.root.is_some());
+            let message = match told {
+                // Only a branch that closes or gives its rights back is that old.
+                Told::Wounded if waiter.terms.began == LogicalTime(0) => {
+                    Some(TxnMessage::Report(id, Setback::AtBranch))
+                }
+                Told::Wounded => Some(TxnMessage::Report(id, Setback::Wounded)),
+                _ => (!is_root).then_some(TxnMessage::Awaited(id)),
+            };
+            message.inspect(|it| self.state.tell_for(record.source(), id.txn.vat, it));
+            record.told_root = told;
+            self.state.txns.put(record);
+        }
+    }
+}
+
+impl Record {
+    /// What is sent for it by another's crank still belongs in its own trace.
+    fn source(&self) -> (Source, crate::api::origin::Account) {
+        let crank = self.last_crank.expect("a record is kept by a crank");
+        (Source::Delivery(crank), self.terms.origin.account)
+    }
+}
+
+impl State {
+    pub(super) fn take_record(&mut self, txn: TxnId) -> Option<Record> {
+        let record = self.txns.take(txn)?;
+        record.wait.vat().inspect(|vat| self.count_waiting(*vat));
+        Some(record)
+    }
+
+    pub(super) fn put_record(&mut self, record: Record) {
+        let vat = record.wait.vat();
+        self.txns.put(record);
+        vat.inspect(|vat| self.count_waiting(*vat));
+    }
+
+    /// Has what waits at a vat's actors, and is in no lane, count towards its backlog. A lock passes on only once for each round
+    /// trip, so far fewer may wait for one than for a turn.
+    #[inline]
+    pub fn count_waiting(&mut self, vat: VatId) {
+        let waiting = self.txns.waiting_at(vat).saturating_mul(self.mail.quotas().vat_backlog);
+        self.mail.count_undecided(vat, self.tasks.undecided_in(vat) + waiting / WAITING_MAX);
+    }
+
+    /// Queues the next run of one that waits.
+    pub(super) fn wake(&mut self, txn: TxnId) {
+        let Some(mut record) = self.take_record(txn) else { return };
+        let vat = record.wait.vat().filter(|it| self.mail.slots.owner(*it) == self.id);
+        let vat = record.root.as_ref().map(|_| txn.vat).or(vat);
+        match &mut record.wait {
+            Wait::Lock { is_woken, .. } => *is_woken = true,
+            wait => *wait = Wait::Turn,
+        }
+        let vat = vat.unwrap_or(self.mail.slots.vat_on(self.id));
+        self.tell_for(record.source(), vat, &TxnMessage::Retry(txn));
+        self.put_record(record);
+    }
+
+    /// Follows a crank that has released locks or dropped a claim.
+    #[inline(never)]
+    pub fn wake_claimants(&mut self) {
+        while self.txns.has_freed_locks() {
+            for txn in self.txns.take_claimants() {
+                if let Some(Wait::Lock { is_woken: false, .. }) = self.txns.get(txn).map(|it| &it.wait) {
+                    self.wake(txn);
+                }
+            }
+        }
+    }
+
+    /// Wakes those whose calls no longer have an older message ahead.
+    pub fn wake_followers(&mut self) {
+        let is_clear = |lane, began| self.mail.oldest_in(lane).is_none_or(|it| it >= began);
+        let due = self.txns.behind_messages().filter(|(lane, age)| is_clear(*lane, age.began));
+        Vec::from_iter(due).into_iter().for_each(|(_, age)| self.wake(age.txn));
+    }
+
+    /// Queues the checks that are due, as prompt messages.
+    pub fn begin_checks(&mut self) {
+        for txn in Vec::from_iter(self.txns.checks_due(self.head.time)) {
+            let source = self.txns.get(txn).expect("it has a check").source();
+            self.tell_for(source, self.mail.slots.vat_on(self.id), &TxnMessage::Check(txn));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The write set of a crank in which several actors have run: savepoints in it, saving it for a later commit, and committing it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use crank_abi::{Address, Caller, Envelope, VatId};
+
+use crate::actors::{ActorName, Place};
+use crate::api::id::{InVat, TaskId};
+use crate::api::origin::Origin;
+use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
+use crate::checkpoint::stored::Stored;
+use crate::crank::Crank;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
+use crate::messages::txn::Deadline;
+use crate::parts::rows::is_escrows;
+use crate::tasks::conditions::Topic;
+use crate::tasks::task::Task;
+use crate::txn::prepared::{Prepared, Savepoint};
+use crate::{Fault, Source};
+
+/// Where a handler began, in its kernel's write set and in the whole transaction.
+pub(super) struct Beginning {
+    savepoint: Savepoint,
+    calls: u32,
+    deadline: Option<Box<Deadline>>,
+}
+
+impl Crank<'_> {
+    pub(super) fn savepoint(&self) -> Savepoint {
+        let (effects, run) = (&self.work.effects, &self.work.scope.run);
+        Savepoint {
+            writes: self.state.actors.writes(),
+            messages: effects.messages.len(),
+            alarms: effects.alarms.len(),
+            events: effects.events.len(),
+            lives: run.lives.len(),
+            sums: run.sums.len(),
+            served: run.served.len(),
+        }
+    }
+
+    pub(super) fn roll_back_to(&mut self, savepoint: Savepoint) {
+        let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
+        self.state.actors.roll_back_to(savepoint.writes);
+        effects.messages.truncate(savepoint.messages);
+        effects.alarms.truncate(savepoint.alarms);
+        effects.events.truncate(savepoint.events);
+        run.lives.truncate(savepoint.lives);
+        run.sums.truncate(savepoint.sums);
+        run.served.truncate(savepoint.served);
+    }
+
+    pub(super) fn beginning(&self) -> Beginning {
+        let thread = &self.work.scope.run.thread;
+        Beginning { savepoint: self.savepoint(), calls: thread.path.calls, deadline: thread.deadline.clone() }
+    }
+
+    /// Drops all that has been done since, on any kernel. Locks and holds stay, since what was read may have decided this.
+    pub(super) fn drop_since(&mut self, Beginning { savepoint, calls, deadline }: Beginning) {
+        self.roll_back_to(savepoint);
+        let thread = &mut self.work.scope.run.thread;
+        thread.path.dropped.add(calls, thread.path.calls);
+        thread.deadline = deadline;
+    }
+
+    /// The task in whose name a callee runs. It never waits, and so is never kept.
+    pub(super) fn callee_task(&mut self, vat: VatId, origin: Origin, lineage: Lineage) -> Task {
+        let nobody = Envelope { to: Address { actor_type: "", id: "" }, method: "", argument: &[] };
+        let start = Start { origin, ..Start::new(Caller::Client(""), nobody, Manner::OneWay) };
+        let lane = Lane { to: vat, from: Sender::Clock };
+        let letter = self.work.scope.blank_start.get_or_insert_with(|| {
+            let letter = Letter { source: Source::Delivery(self.id), body: Body::Start(start) };
+            Message::new(lane, &letter, &mut Vec::new()).letter
+        });
+        let message = Message { lane, letter: letter.clone(), is_urgent: false };
+        Task { lineage, ..Task::new(TaskId(0), message, &start, None) }
+    }
+
+    /// Does something that stays, whatever becomes of the run around it. The two must not write the same rows.
+    pub(super) fn apart<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        let (journal, effects) = (self.state.actors.set_journal_aside(), mem::take(&mut self.work.effects));
+        let result = work(self)?;
+        self.commit_effects()?;
+        self.state.actors.restore_journal(journal);
+        self.work.effects = effects;
+        Ok(result)
+    }
+
+    /// A copy of all that the run has done.
+    pub(super) fn prepare(&mut self) -> Result<Prepared, Fault> {
+        let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
+        let mut writes = Vec::with_capacity(self.state.actors.writes());
+        for written in self.state.actors.written() {
+            let value = written.after.map(|it| it.read().map(Stored::new)).transpose()?;
+            writes.push((written.actor, written.place, value));
+        }
+        Ok(Prepared {
+            writes,
+            messages: effects.messages.drain(..).collect(),
+            alarms: effects.alarms.drain(..).collect(),
+            events: effects.events.iter().map(|it| (Stored::new(it.bytes()), it.is_addressed())).collect(),
+            lives: mem::take(&mut run.lives),
+            sums: mem::take(&mut run.sums),
+            served: mem::take(&mut run.served),
+        })
+    }
+
+    /// Makes such a copy the write set of this crank.
+    pub(super) fn redo(&mut self, prepared: Prepared) -> Result<(), Fault> {
+        let Prepared { writes, messages, alarms, events, lives, sums, served: _ } = prepared;
+        for (actor, place, value) in writes {
+            let value = value.as_ref().map(Stored::read).transpose()?;
+            self.fuel += ASK_FUEL + BYTE_FUEL * value.map_or(0, |it| it.len()) as u64;
+            self.state.actors.write(&actor, place, value.map(|it| &it[..]));
+        }
+        let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
+        for mut message in messages {
+            // A trace has it leave with the commit.
+            message.letter = Letter::with_source(&message.letter, self.id)?;
+            effects.messages.push(message);
+        }
+        for (due, mut message) in alarms {
+            if let Some(message) = &mut message {
+                message.letter = Letter::with_source(&message.letter, self.id)?;
+            }
+            effects.alarms.push((due, message));
+        }
+        for (event, is_addressed) in events {
+            effects.events.add_encoded(self.id.position, event.read()?, is_addressed);
+        }
+        (run.lives, run.sums) = (lives, sums);
+        Ok(())
+    }
+
+    /// Precedes the commit of a transaction's write set. Makes the changes that were held, and tells the workflows at each
+    /// actor of its writes. Says whether any of them may go on because of that.
+    ///
+    /// The life of the actor that has begun it is left to the crank's own commit.
+    pub fn settle_callees(&mut self, own: Option<&ActorName>) -> Result<bool, Fault> {
+        self.settle_holds()?;
+        let lives = BTreeMap::from_iter(mem::take(&mut self.work.scope.run.lives));
+        for (actor, life) in lives.iter().filter(|it| Some(it.0) != own) {
+            self.state.tasks.commit_life(actor, life);
+        }
+        if self.state.conditions.is_empty() && !self.state.tasks.write_counters().watch_any() {
+            return Ok(false);
+        }
+        let mut by_actor = BTreeMap::<_, BTreeSet<_>>::new();
+        for written in self.state.actors.written() {
+            if !matches!(&written.place, Place::Row(row) if is_escrows(row.map())) {
+                by_actor.entry(written.actor).or_default().extend(Topic::of_write(&written.place));
+            }
+        }
+        let mut may_wake = false;
+        for (actor, topics) in by_actor.iter().filter(|it| !it.1.is_empty()) {
+            self.state.tasks.write_counters_mut().count_write(actor);
+            may_wake |= self.state.conditions.count_at(actor) > 0;
+            for due in self.state.conditions.take_readers(actor, topics) {
+                self.fuel += ASK_FUEL;
+                // Its timeout may have rung already.
+                if let Some(wake) = self.state.alarms.remove(InVat(due, actor.vat())) {
+                    self.state.mail.post(wake);
+                }
+            }
+        }
+        Ok(may_wake)
+    }
+}

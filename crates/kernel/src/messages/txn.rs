@@ -1,0 +1,344 @@
+//! What the parts of [a transaction](crate::txn) say to each other.
+
+use std::fmt;
+
+use crank_abi::{Address, Envelope, Failure, VatId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::api::id::ModuleTag;
+use crate::api::origin::Origin;
+use crate::collections::encoding::decode;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Handover, Lane};
+use crate::{ActorId, BatchIndex, KernelId, Time};
+
+/// Names a transaction by the vat in which it began. That vat's kernel is its root.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct TxnId {
+    pub vat: VatId,
+    /// It is 0 until it needs a name, which most never do.
+    pub number: u64,
+}
+
+impl Default for TxnId {
+    fn default() -> Self {
+        Self { vat: VatId(0), number: 0 }
+    }
+}
+
+/// One try at a transaction.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct AttemptId {
+    pub txn: TxnId,
+    pub attempt: u32,
+}
+
+/// A reading of a logical clock that never runs behind batch time, nor behind a message that it has seen.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogicalTime(pub u64);
+
+/// The vat that takes the transactions' own messages for a vat. It lies in the same slot.
+///
+/// It has its own turns and backlog, and is never paused or blocked. So a transaction always learns what stands in its way, and can let go.
+pub(crate) fn side_vat(vat: VatId) -> VatId {
+    VatId(vat.0 ^ 1 << 63)
+}
+
+/// What stays the same through one attempt, on every kernel.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub id: AttemptId,
+    /// When it began. The older of two transactions wins a lock. A retry keeps it.
+    pub began: LogicalTime,
+    /// What its handlers are told the time is.
+    pub now: Time,
+    pub seed: u64,
+    pub origin: Origin,
+    pub fuel_factor: u8,
+    /// Whether `began` is when its message was sent. That cannot move, since it keeps the message's place in its lane.
+    pub is_from_message: bool,
+    /// Whether a workflow waits for it, and so needs its undos.
+    pub keeps_undos: bool,
+    /// What earlier attempts have taught it.
+    pub lessons: Lessons,
+}
+
+/// What a transaction does otherwise than at first. Each is learnt once, so none can make it start again for ever.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lessons {
+    /// Changes to a split actor's amounts are all made at its home.
+    pub avoids_branches: bool,
+    /// A join's calls are made one after another.
+    pub calls_in_turn: bool,
+    /// The lanes for which it has taken a later age.
+    pub renewed_for: Vec<Lane>,
+    /// The first deadline of each wait for funds that has held it up.
+    pub deadlines: Vec<Deadline>,
+    /// When it first waited for funds, which is its place in every line.
+    pub in_line_since: Option<Time>,
+}
+
+/// When a wait for funds ends.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deadline {
+    /// Tells it from the transaction's other waits.
+    pub wait: u64,
+    pub at: Time,
+    /// Who has held it up last, and what that party lacks, if it has said.
+    pub party: ActorId,
+    pub lacks: Option<String>,
+}
+
+/// What travels with the one thread of control.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Thread {
+    pub path: Path,
+    /// The kernels that have a part, apart from the root.
+    pub visited: SmallVec<[KernelId; 4]>,
+    /// What its handlers have spent. A rerun adds nothing.
+    pub fuel: u64,
+    /// The earliest deadline of its transfers. The root does not commit after that.
+    pub deadline: Option<Box<Deadline>>,
+    /// Whether a part has a message or a timer to send at the commit.
+    pub has_sent: bool,
+}
+
+impl Thread {
+    /// Adds what another has done beside it. Both began with so much fuel spent.
+    pub fn merge(&mut self, other: Self, fuel_before: u64) {
+        self.path.branches |= other.path.branches;
+        self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
+        self.has_sent |= other.has_sent;
+        for kernel in other.visited {
+            if !self.visited.contains(&kernel) {
+                self.visited.push(kernel);
+            }
+        }
+    }
+}
+
+/// All of that which a rerun must reproduce.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Path {
+    /// How often control has left a kernel with calls. That numbers them.
+    pub calls: u32,
+    /// The calls whose changes are dropped, since a handler around them has failed.
+    pub dropped: Dropped,
+    /// One bit, by hash, for each actor whose amounts it has changed at a branch.
+    pub branches: u64,
+    /// How many changes with a deadline it has asked for.
+    pub waits: u32,
+}
+
+/// A set of calls' numbers, as ranges in rising order.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Dropped(Vec<(u32, u32)>);
+
+impl Dropped {
+    /// Adds the calls from `first` on and before `end`, which are the latest.
+    pub fn add(&mut self, first: u32, end: u32) {
+        if first < end {
+            self.0.retain(|range| range.0 < first);
+            match self.0.last_mut() {
+                Some(last) if last.1 >= first => last.1 = end,
+                _ => self.0.push((first, end)),
+            }
+        }
+    }
+
+    pub fn contains(&self, call: u32) -> bool {
+        let after = self.0.partition_point(|range| range.0 <= call);
+        self.0[..after].last().is_some_and(|range| call < range.1)
+    }
+}
+
+/// One call inside a transaction.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Call<'a> {
+    #[serde(borrow)]
+    pub caller: Address<'a>,
+    pub caller_vat: VatId,
+    #[serde(borrow)]
+    pub envelope: Envelope<'a>,
+    pub written_for: ModuleTag,
+    pub lineage: Lineage,
+    /// How many handlers wait around it.
+    pub depth: u8,
+}
+
+/// How it has ended. A callee that fails leaves nothing.
+pub(crate) type Ended<'a> = Result<Returned<'a>, Failure>;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Returned<'a> {
+    #[serde(with = "serde_bytes")]
+    pub result: &'a [u8],
+    #[serde(borrow)]
+    pub handover: Handover<'a>,
+}
+
+/// Calls that pass control to a kernel.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Calls<'a> {
+    pub terms: Terms,
+    pub thread: Thread,
+    pub number: u32,
+    /// Whether other kernels have calls of the same number. None of them may then call further.
+    pub are_side_by_side: bool,
+    #[serde(borrow)]
+    pub calls: SmallVec<[Call<'a>; 1]>,
+}
+
+/// Passes control back. It is also its sender's vote: that part can now commit whatever happens.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Replies<'a> {
+    pub id: AttemptId,
+    pub thread: Thread,
+    pub number: u32,
+    #[serde(borrow)]
+    pub replies: SmallVec<[Ended<'a>; 1]>,
+}
+
+/// The root's decision.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub id: AttemptId,
+    pub dropped: Dropped,
+    /// Whether it may be one leg of a longer trade, and so counts towards the [imbalance](crate::Imbalance).
+    pub is_leg: bool,
+}
+
+/// The amounts that a party lacks, and for which a transaction stands in its lines.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Need {
+    pub party: ActorId,
+    pub changes: Vec<(String, i64)>,
+}
+
+/// What a transaction waits behind when it can only let go: a vat that takes no messages, or code that its kernel lacks.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Obstacle {
+    pub vat: VatId,
+    /// The caller, the callee, and the module that the call was written for.
+    pub code: Option<(ActorId, ActorId, ModuleTag)>,
+}
+
+/// Why an attempt cannot go on.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Setback {
+    /// An older transaction needs one of its locks.
+    Wounded,
+    /// A rerun has not done what the first run did.
+    Diverged,
+    /// A branch must give its rights back, or the home may have refused what the transaction itself has at a branch.
+    AtBranch,
+    /// One of a join's calls has had to call further.
+    NotALeaf,
+    /// A message that is ahead of a call may have been sent before the transaction began, although its time is later.
+    YoungerAhead(Lane),
+    Stuck(Obstacle, Option<Box<Deadline>>),
+    /// It waits for funds.
+    Short(Vec<Need>, Box<Deadline>),
+    /// It has passed a transfer's deadline.
+    Late(Box<Deadline>),
+    /// It has passed a limit or was cancelled, and fails whole.
+    Failed(Failure),
+}
+
+/// `Calls`, `Replies`, `Retry`, `Rights`, `Wake` and `Probe` wait for a turn. The others are *prompt*: they are delivered
+/// in the batch that takes them in, in the order of their stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum TxnMessage<'a> {
+    Calls(#[serde(borrow)] Calls<'a>),
+    Replies(#[serde(borrow)] Replies<'a>),
+    /// To its own kernel: what it has waited for may have gone.
+    Retry(TxnId),
+    /// To a home's own kernel: the rights have come for the wait with this number.
+    Rights(u64),
+    /// To the root: funds have come, or the obstacle has gone.
+    Wake(TxnId),
+    /// To a vat that is in the way. It is answered with a `Wake` once it gets its turn.
+    Probe(TxnId, Obstacle),
+
+    /// From the root to each part: apply what it has saved. It cannot be refused.
+    Commit(Commit),
+    /// Drop the part, and pass this on to the kernels that it has called.
+    Abort(AttemptId),
+    /// To the root, which ignores it once it has decided.
+    Report(AttemptId, Setback),
+    /// To the root: somebody waits for the sender's part. If that attempt has ended, the answer is `Abort`.
+    Awaited(AttemptId),
+    /// To a party: take these places in its lines, as of that time.
+    JoinLines(TxnId, Time, Need),
+    LeaveLines(TxnId, Time, Need),
+    /// Asks for `Flushed`, which follows every decision that the receiver has made so far.
+    Flush(BatchIndex),
+    Flushed(BatchIndex),
+    /// To its own kernel: it is time to see whether its callees still answer, or its deadline has come.
+    Check(TxnId),
+}
+
+impl<'a> TxnMessage<'a> {
+    pub fn read(bytes: &'a [u8]) -> Option<Self> {
+        decode(bytes)
+    }
+
+    pub fn is_prompt(&self) -> bool {
+        use TxnMessage::{Calls, Probe, Replies, Retry, Rights, Wake};
+        !matches!(self, Calls(_) | Replies(_) | Retry(_) | Rights(_) | Wake(_) | Probe(..))
+    }
+}
+
+/// As a trace shows it.
+impl fmt::Display for TxnMessage<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Calls(Calls { terms, calls, .. }) => {
+                write!(out, "attempt {} calls", terms.id.attempt + 1)?;
+                for Call { envelope: Envelope { to, method, .. }, .. } in calls.iter().take(1) {
+                    write!(out, " {}/{}.{method}", to.actor_type, to.id)?;
+                }
+                if calls.len() > 1 { write!(out, " and {} more", calls.len() - 1) } else { Ok(()) }
+            }
+            Self::Replies(it) => write!(out, "attempt {} has its reply", it.id.attempt + 1),
+            Self::Retry(_) | Self::Rights(_) | Self::Wake(_) => out.write_str("go on"),
+            Self::Probe(..) => out.write_str("say when this vat takes messages again"),
+            Self::Commit(_) => out.write_str("commit"),
+            Self::Abort(id) => write!(out, "abort attempt {}", id.attempt + 1),
+            Self::Report(id, why) => write!(out, "attempt {} ends: {why}", id.attempt + 1),
+            Self::Awaited(_) => out.write_str("another waits for this one"),
+            Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
+            Self::LeaveLines(.., need) => write!(out, "wait no longer at {}", need.party),
+            Self::Flush(_) => out.write_str("ask for earlier decisions"),
+            Self::Flushed(_) => out.write_str("all earlier decisions were sent"),
+            Self::Check(_) => out.write_str("check for silence and deadlines"),
+        }
+    }
+}
+
+impl fmt::Display for Setback {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Wounded => "an older transaction needs its lock",
+            Self::Diverged => "what it had read has changed",
+            Self::AtBranch => "it must use the home of a split actor",
+            Self::NotALeaf => "its calls must be made in turn",
+            Self::YoungerAhead(_) => "a message is ahead of its call",
+            Self::Stuck(..) => "a callee is paused or down",
+            Self::Short(..) => "it waits for funds",
+            Self::Late(_) => "its deadline has passed",
+            Self::Failed(failure) => &failure.message,
+        })
+    }
+}
+
+#[test]
+fn dropped_calls_are_kept_as_few_ranges() {
+    let mut dropped = Dropped::default();
+    for (first, end) in [(1, 2), (4, 4), (5, 6), (6, 7), (9, 10), (8, 11)] {
+        dropped.add(first, end);
+    }
+    assert_eq!(dropped.0, [(1, 2), (5, 7), (8, 11)]);
+    assert_eq!(Vec::from_iter((0..12).filter(|it| dropped.contains(*it))), [1, 5, 6, 8, 9, 10]);
+}

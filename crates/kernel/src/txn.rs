@@ -1,0 +1,264 @@
+//! Transactions: what a kernel remembers of those that have not ended in the crank that began them.
+//!
+//! A call inside a transaction runs its callee at once, in the same crank. So most transactions are one crank with one
+//! write set, and leave nothing here. One gets a [`Record`] only if it calls another kernel, or has to wait.
+//!
+//! The kernel where it began is its *root*, and alone decides. One thread of control travels, and each kernel that it reaches has a
+//! *part*. A part other than the root keeps [locks](locks), [holds](holds) and [its changes](prepared), so its reply is its vote. The root
+//! keeps only its [tape](tape). When the reply comes it runs again, on the state of that moment. If it makes the same calls it commits
+//! in that crank, and otherwise it starts again, now locking like any part.
+//!
+//! Any other crank that meets a lock waits here too, as a root with an empty tape.
+//!
+//! This folder is the state. [`crank::txn`](crate::crank::txn) runs it, and [`messages::txn`](crate::messages::txn) has what the parts say.
+
+pub mod decisions;
+pub mod holds;
+pub mod locks;
+pub mod prepared;
+pub mod record;
+pub mod scope;
+pub mod tape;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+
+use crank_abi::VatId;
+
+use self::decisions::Decisions;
+use self::locks::{Age, Lock, Locks};
+use self::record::{Record, Wait};
+use crate::checkpoint::changes::Register;
+use crate::checkpoint::table::HashedTable;
+use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::messages::message::{Handle, Lane, Waiter};
+use crate::messages::txn::{LogicalTime, TxnId};
+use crate::streams::stream::Streams;
+use crate::{BatchIndex, Fault, KernelId, Time};
+
+/// How many ticks the logical clock has for each millisecond, as a power of two.
+const TICK_BITS: u32 = 20;
+
+/// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
+pub(crate) struct Transactions {
+    records: HashedTable<TxnId, Arc<Record>>,
+    clock: Register<(), LogicalTime>,
+    pub locks: Locks,
+    pub decisions: Decisions,
+    index: Index,
+    /// The locks whose next claimant may be due, since the last crank.
+    freed: Vec<Lock>,
+}
+
+/// It follows from the records.
+#[derive(Debug, Default)]
+struct Index {
+    count: u64,
+    bytes: u64,
+    behind_messages: BTreeSet<(Lane, Age)>,
+    for_flushes: BTreeSet<(KernelId, BatchIndex, TxnId)>,
+    for_rights: BTreeMap<u64, TxnId>,
+    checks: BTreeSet<(Time, TxnId)>,
+    /// How many wait for each vat's actors.
+    waiting_at: BTreeMap<VatId, u64>,
+    /// The roots that a workflow has called.
+    callees: BTreeMap<Handle, TxnId>,
+}
+
+impl Transactions {
+    pub fn restore(saved: &mut Saved, streams: &Streams) -> Result<Self, Fault> {
+        let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
+        let mut all = Self {
+            records: HashedTable::restore(Section::Transactions, saved)?,
+            clock: Register::new(Section::LogicalClock, (), clock),
+            locks: Locks::default(),
+            decisions: Decisions::of(streams)?,
+            index: Index::default(),
+            freed: Vec::new(),
+        };
+        for record in all.records.values() {
+            record.locks.iter().for_each(|&(lock, mode)| all.locks.add(lock, mode, record.age()));
+            all.index.add(record, &mut all.locks);
+        }
+        Ok(all)
+    }
+
+    /// A time that is later than all that this kernel has given or seen.
+    #[inline]
+    pub fn tick(&mut self, now: Time) -> LogicalTime {
+        let least = now.0.saturating_mul(1 << TICK_BITS).min(u64::MAX >> 1);
+        self.clock.0 = self.clock.0.saturating_add(1).max(least);
+        *self.clock
+    }
+
+    #[inline]
+    pub fn see(&mut self, time: LogicalTime) {
+        *self.clock = time.max(*self.clock);
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.index.count == 0
+    }
+
+    /// About how much memory the records take.
+    pub fn bytes(&self) -> u64 {
+        self.index.bytes
+    }
+
+    pub fn get(&self, txn: TxnId) -> Option<&Record> {
+        self.records.get(&txn).map(|record| &**record)
+    }
+
+    /// All records, in an order that is the same on every replica. This sorts them, so it is for rare occasions.
+    pub fn sorted(&self) -> impl Iterator<Item = &Record> {
+        self.records.sorted().map(|(_, record)| &**record)
+    }
+
+    /// The same in an order that differs.
+    pub fn unordered(&self) -> impl Iterator<Item = &Record> {
+        self.records.values().map(|record| &**record)
+    }
+
+    /// Takes a record out. It keeps its locks, and no longer waits.
+    pub fn take(&mut self, txn: TxnId) -> Option<Record> {
+        let record = self.records.remove(&txn)?;
+        self.index.remove(&record, &mut self.locks);
+        if let Wait::Lock { lock, .. } = record.wait {
+            self.freed.push(lock);
+        }
+        Some(Arc::unwrap_or_clone(record))
+    }
+
+    pub fn put(&mut self, record: Record) {
+        self.index.add(&record, &mut self.locks);
+        self.records.add(&record.id(), Arc::new(record));
+    }
+
+    pub fn release_locks(&mut self, record: &mut Record) {
+        let (age, is_awaited) = (record.age(), self.locks.has_claims());
+        for (lock, _) in record.locks.drain(..) {
+            self.locks.release(lock, age);
+            self.freed.extend(is_awaited.then_some(lock));
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_freed_locks(&self) -> bool {
+        !self.freed.is_empty()
+    }
+
+    /// Those that can now have a lock that they wait for.
+    pub fn take_claimants(&mut self) -> Vec<TxnId> {
+        mem::take(&mut self.freed).into_iter().filter_map(|it| self.locks.next_to_wake(it)).collect()
+    }
+
+    /// Each one that waits for the messages ahead of a call, with that lane.
+    pub fn behind_messages(&self) -> impl Iterator<Item = (Lane, Age)> {
+        self.index.behind_messages.iter().copied()
+    }
+
+    /// Those that a kernel's `Flushed` for this batch concerns.
+    pub fn awaiting_flush(&self, kernel: KernelId, batch: BatchIndex) -> Vec<TxnId> {
+        let first = (kernel, BatchIndex(0), TxnId::default());
+        let all = self.index.for_flushes.range(first..);
+        all.take_while(|it| it.0 == kernel && it.1 <= batch).map(|it| it.2).collect()
+    }
+
+    /// Whether one has asked a kernel for a flush in this batch already.
+    pub fn has_asked_for_flush(&self, kernel: KernelId, batch: BatchIndex) -> bool {
+        let first = (kernel, batch, TxnId::default());
+        self.index.for_flushes.range(first..).next().is_some_and(|it| it.0 == kernel)
+    }
+
+    pub fn awaiting_rights(&self, ticket: u64) -> Option<TxnId> {
+        self.index.for_rights.get(&ticket).copied()
+    }
+
+    pub fn next_check(&self) -> Option<Time> {
+        self.index.checks.first().map(|check| check.0)
+    }
+
+    pub fn checks_due(&self, now: Time) -> impl Iterator<Item = TxnId> {
+        self.index.checks.iter().take_while(move |it| it.0 <= now).map(|it| it.1)
+    }
+
+    /// How many wait for a lock on one of a vat's actors, or for its amounts.
+    #[inline]
+    pub fn waiting_at(&self, vat: VatId) -> u64 {
+        self.index.waiting_at.get(&vat).copied().unwrap_or(0)
+    }
+
+    /// The root that is to answer a call or a request.
+    pub fn answering(&self, handle: Handle) -> Option<TxnId> {
+        if !matches!(handle.waiter, Waiter::Client(_)) {
+            return self.index.callees.get(&handle).copied();
+        }
+        let is_it = |it: &&Record| {
+            let root = it.root.as_ref().filter(|root| root.is_admitted);
+            root.and_then(|root| root.handle).is_some_and(|own| own.waiter == handle.waiter)
+        };
+        self.unordered().find(is_it).map(Record::id)
+    }
+
+    pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
+        self.records.scrub(budget, |record| record.check())
+    }
+}
+
+impl Index {
+    fn add(&mut self, record: &Record, locks: &mut Locks) {
+        let txn = record.id();
+        (self.count, self.bytes) = (self.count + 1, self.bytes + record.bytes());
+        match &record.wait {
+            &Wait::Lock { lock, mode, .. } => locks.claim(lock, mode, record.age()),
+            &Wait::Messages(lane) => _ = self.behind_messages.insert((lane, record.age())),
+            Wait::Flush { batch, kernels, .. } => {
+                self.for_flushes.extend(kernels.iter().map(|kernel| (*kernel, *batch, txn)))
+            }
+            &Wait::Rights { ticket, .. } => _ = self.for_rights.insert(ticket, txn),
+            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn => {}
+        }
+        record.wait.vat().inspect(|vat| *self.waiting_at.entry(*vat).or_default() += 1);
+        self.checks.extend(record.check_at.map(|time| (time, txn)));
+        self.callees.extend(record.caller().map(|handle| (handle, txn)));
+    }
+
+    fn remove(&mut self, record: &Record, locks: &mut Locks) {
+        let txn = record.id();
+        (self.count, self.bytes) = (self.count - 1, self.bytes - record.bytes());
+        match &record.wait {
+            &Wait::Lock { lock, .. } => locks.drop_claim(lock, record.age()),
+            &Wait::Messages(lane) => _ = self.behind_messages.remove(&(lane, record.age())),
+            Wait::Flush { batch, kernels, .. } => {
+                kernels.iter().for_each(|it| _ = self.for_flushes.remove(&(*it, *batch, txn)))
+            }
+            Wait::Rights { ticket, .. } => _ = self.for_rights.remove(ticket),
+            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn => {}
+        }
+        if let Some(vat) = record.wait.vat()
+            && let Some(count) = self.waiting_at.remove(&vat).filter(|count| *count > 1)
+        {
+            self.waiting_at.insert(vat, count - 1);
+        }
+        record.check_at.inspect(|time| _ = self.checks.remove(&(*time, txn)));
+        record.caller().inspect(|handle| _ = self.callees.remove(handle));
+    }
+}
+
+impl Part for Transactions {
+    fn checkpoint(&mut self, delta: &mut Delta) {
+        self.records.checkpoint(delta);
+        self.clock.checkpoint(delta);
+    }
+
+    fn list(&self, listing: &mut Listing) {
+        let Self { records, clock, locks, decisions, index, freed } = self;
+        records.list(listing);
+        clock.list(listing);
+        listing.unsaved("Transactions::locks", || locks.describe());
+        listing.unsaved("Transactions::decisions", || decisions);
+        listing.unsaved("Transactions::index", || (index, freed));
+    }
+}

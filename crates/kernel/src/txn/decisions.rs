@@ -1,0 +1,51 @@
+//! The commits that this kernel has decided as a root, and that a part may not have heard of yet.
+//!
+//! A client has its answer before the parts have their `Commit`. So whoever reads a part asks its root for these.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::messages::message::Body;
+use crate::messages::txn::{Commit, TxnMessage};
+use crate::streams::parcel::Frame;
+use crate::streams::stream::Streams;
+use crate::{Fault, KernelId};
+
+/// It follows from the frames that are not acknowledged. Each has its number in its stream.
+#[derive(Debug, Default)]
+pub(crate) struct Decisions(BTreeMap<KernelId, VecDeque<(u64, Commit)>>);
+
+impl Decisions {
+    pub fn of(streams: &Streams) -> Result<Self, Fault> {
+        let mut all = Self::default();
+        for peer in streams.positions().into_iter().map(|it| it.peer) {
+            for (number, frame) in streams.unacknowledged_frames(peer)? {
+                if let Frame::Prompt(message) = frame
+                    && let Body::Txn(_, bytes) = message.open()?.body
+                    && let Some(TxnMessage::Commit(commit)) = TxnMessage::read(bytes)
+                {
+                    all.add(peer, number, commit);
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    pub fn add(&mut self, peer: KernelId, frame: u64, commit: Commit) {
+        self.0.entry(peer).or_default().push_back((frame, commit));
+    }
+
+    /// Forgets those that a peer has applied.
+    #[inline]
+    pub fn acknowledge(&mut self, peer: KernelId, frame: u64) {
+        let Some(commits) = self.0.get_mut(&peer) else { return };
+        while commits.pop_front_if(|it| it.0 <= frame).is_some() {}
+        if commits.is_empty() {
+            self.0.remove(&peer);
+        }
+    }
+
+    /// Each with the kernel that it is for.
+    pub fn iter(&self) -> impl Iterator<Item = (KernelId, &Commit)> {
+        self.0.iter().flat_map(|(peer, commits)| commits.iter().map(|it| (*peer, &it.1)))
+    }
+}

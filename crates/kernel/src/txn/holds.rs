@@ -1,0 +1,113 @@
+//! The amounts that a part has set aside.
+//!
+//! A later failure may drop any tail of a part's changes, and its `Commit` cannot be refused. So for each asset it holds the
+//! lowest point of its running sum, and room for the highest. Holds never conflict.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::actors::ActorName;
+use crate::collections::name::Name;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Holds {
+    by_asset: BTreeMap<(ActorName, Name), Hold>,
+    /// How many numbers it has given out.
+    count: u32,
+    /// The actors whose escrows it has locked for itself, and so changes in place.
+    locked: Vec<ActorName>,
+}
+
+/// Invariant: `lowest <= 0 <= highest`.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    /// What a [`Sums`] knows it by.
+    pub number: u32,
+    pub lowest: i64,
+    pub highest: i64,
+}
+
+/// The changes of one run, in order, and what they come to for each hold.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sums {
+    changes: Vec<(u32, i64)>,
+    sums: Vec<i64>,
+}
+
+impl Holds {
+    pub fn is_empty(&self) -> bool {
+        self.by_asset.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_asset.len()
+    }
+
+    /// It is made if it is not there.
+    pub fn of(&mut self, actor: &ActorName, asset: &str) -> &mut Hold {
+        self.by_asset.entry((actor.clone(), Name::of([asset.as_bytes()]))).or_insert_with(|| {
+            self.count += 1;
+            Hold { number: self.count - 1, ..Hold::default() }
+        })
+    }
+
+    /// By actor, and then by asset.
+    pub fn iter(&self) -> impl Iterator<Item = (&ActorName, &str, Hold)> {
+        let text = |name| str::from_utf8(Name::bytes(name)).unwrap_or_default();
+        self.by_asset.iter().map(move |((actor, asset), hold)| (actor, text(asset), *hold))
+    }
+
+    pub fn is_locked(&self, actor: &ActorName) -> bool {
+        self.locked.contains(actor)
+    }
+
+    /// Notes that an escrow is locked, and gives the holds there, which are no longer needed.
+    pub fn lock(&mut self, actor: &ActorName) -> Self {
+        self.locked.push(actor.clone());
+        let by_asset = self.by_asset.extract_if(.., |key, _| key.0 == *actor).collect();
+        Self { by_asset, ..Self::default() }
+    }
+}
+
+impl Hold {
+    /// What must be set aside besides, for the running sum to come to this. It is negative for the asset, and positive for room.
+    pub fn shortfall(self, sum: i64) -> i64 {
+        sum - sum.clamp(self.lowest, self.highest)
+    }
+
+    pub fn reach(&mut self, sum: i64) {
+        (self.lowest, self.highest) = (self.lowest.min(sum), self.highest.max(sum));
+    }
+}
+
+impl Sums {
+    /// How many changes it has.
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn of(&self, hold: Hold) -> i64 {
+        self.sums.get(hold.number as usize).copied().unwrap_or(0)
+    }
+
+    /// The sum must stay within the hold.
+    pub fn add(&mut self, hold: Hold, change: i64) {
+        let place = hold.number as usize;
+        self.sums.resize(self.sums.len().max(place + 1), 0);
+        self.sums[place] += change;
+        self.changes.push((hold.number, change));
+    }
+
+    /// Keeps only the first so many changes.
+    pub fn truncate(&mut self, count: usize) {
+        for (number, change) in self.changes.drain(count.min(self.changes.len())..).rev() {
+            self.sums[number as usize] -= change;
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.changes.clear();
+        self.sums.clear();
+    }
+}

@@ -1,0 +1,74 @@
+//! What a part will do when it is told to commit. No guest runs then.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+use crate::actors::{ActorName, Place};
+use crate::api::id::{Due, InVat};
+use crate::checkpoint::stored::Stored;
+use crate::messages::message::Message;
+use crate::messages::txn::Dropped;
+use crate::tasks::lives::CrankLife;
+use crate::txn::holds::Sums;
+
+/// Each list is in the order in which its entries were made.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Prepared {
+    pub writes: Vec<(ActorName, Place, Option<Stored>)>,
+    pub messages: Vec<Message>,
+    pub alarms: Vec<(InVat<Due>, Option<Message>)>,
+    /// Each as it is encoded, and whether it names recipients.
+    pub events: Vec<(Stored, bool)>,
+    pub lives: Vec<(ActorName, CrankLife)>,
+    pub sums: Sums,
+    /// The calls that it has served, each with where its changes begin.
+    pub served: Vec<(u32, Savepoint)>,
+}
+
+/// A position in a write set: how long each of its lists was.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Savepoint {
+    pub writes: usize,
+    pub messages: usize,
+    pub alarms: usize,
+    pub events: usize,
+    pub lives: usize,
+    pub sums: usize,
+    pub served: usize,
+}
+
+/// Where the changes of the dropped calls begin. A handler that fails takes with it all that came after its start, so they are a tail.
+pub(crate) fn start_of_dropped(served: &[(u32, Savepoint)], dropped: &Dropped) -> Option<Savepoint> {
+    served.iter().rev().take_while(|it| dropped.contains(it.0)).last().map(|it| it.1)
+}
+
+impl Prepared {
+    /// Leaves out what these calls have done.
+    pub fn drop_calls(&mut self, dropped: &Dropped) {
+        let Some(end) = start_of_dropped(&self.served, dropped) else { return };
+        self.writes.truncate(end.writes);
+        self.messages.truncate(end.messages);
+        self.alarms.truncate(end.alarms);
+        self.events.truncate(end.events);
+        self.lives.truncate(end.lives);
+        self.sums.truncate(end.sums);
+        self.served.truncate(end.served);
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> u64 {
+        const ENTRY_BYTES: usize = 128;
+        (self.stored().map(|it| ENTRY_BYTES + it.len()).sum::<usize>() + 16 * self.sums.len()) as u64
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        self.stored().try_for_each(Stored::check)
+    }
+
+    fn stored(&self) -> impl Iterator<Item = &Stored> {
+        let alarms = self.alarms.iter().filter_map(|it| it.1.as_ref());
+        let letters = self.messages.iter().chain(alarms).map(|it| &it.letter);
+        let values = self.writes.iter().filter_map(|it| it.2.as_ref());
+        values.chain(letters).chain(self.events.iter().map(|it| &it.0))
+    }
+}

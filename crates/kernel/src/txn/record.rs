@@ -1,0 +1,135 @@
+//! All that one kernel knows of one open transaction.
+
+use crank_abi::{Failure, VatId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::messages::message::{Handle, Lane, Message, Waiter};
+use crate::messages::txn::{Deadline, Need, Terms, TxnId};
+use crate::txn::holds::Holds;
+use crate::txn::locks::{Age, Lock, Mode};
+use crate::txn::prepared::Prepared;
+use crate::txn::tape::Tape;
+use crate::{BatchIndex, DeliveryId, Fault, KernelId, Time};
+
+pub(crate) type Kernels = SmallVec<[KernelId; 2]>;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub terms: Terms,
+    /// Nothing for any other part.
+    pub root: Option<Root>,
+    pub wait: Wait,
+    /// When to see whether its callees still answer, or its deadline has come.
+    pub check_at: Option<Time>,
+    /// The crank that has left it so.
+    pub last_crank: Option<DeliveryId>,
+    /// A root takes none until a rerun has differed, or it has had to wait repeatedly.
+    pub takes_locks: bool,
+
+    // The rest is of the present attempt.
+    pub tape: Tape,
+    /// One that was first shared and then exclusive is here twice.
+    pub locks: Vec<(Lock, Mode)>,
+    pub holds: Holds,
+    /// Empty at the root, which commits by running.
+    pub prepared: Prepared,
+    /// The kernels that must hear of an abort from here.
+    pub peers: Kernels,
+    /// The assets that it may refuse without asking the roots of other parts again.
+    pub flushed: Vec<Lock>,
+    /// The earliest deadline of its transfers that is known here.
+    pub deadline: Option<Box<Deadline>>,
+    pub told_root: Told,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Root {
+    /// What began it. Each run is a delivery of this.
+    pub message: Message,
+    pub handle: Option<Handle>,
+    /// For a client's request: whether its key is spent.
+    pub is_admitted: bool,
+    /// Whether the messages behind it wait.
+    pub blocks_lane: bool,
+    /// How often it has waited for a lock.
+    pub waits: u8,
+    /// What it is to fail with.
+    pub doom: Option<Box<Failure>>,
+    /// The parties in whose lines it has places.
+    pub needs: Vec<Need>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) enum Wait {
+    /// Control is elsewhere, and these kernels owe replies to the calls with this number.
+    Replies { number: u32, missing: Kernels },
+    /// It has answered every call.
+    Decision,
+    /// For a lock on an actor of this vat. It keeps its claim until it has run again.
+    Lock { lock: Lock, mode: Mode, vat: VatId, is_woken: bool },
+    /// For the older messages in the lane of a call.
+    Messages(Lane),
+    /// For the decisions that these roots had made by this batch, since they may cover a change that it would refuse.
+    Flush { batch: BatchIndex, kernels: Kernels, asset: Lock, vat: VatId },
+    /// For rights that a home has recalled.
+    Rights { ticket: u64, vat: VatId },
+    /// At a root that holds nothing: for funds, or for a callee that is paused or down.
+    Wake,
+    /// It is in the queue.
+    #[default]
+    Turn,
+}
+
+/// What a part has said to its root because of those that wait for it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Told {
+    #[default]
+    Nothing,
+    Awaited,
+    Wounded,
+}
+
+impl Record {
+    pub fn id(&self) -> TxnId {
+        self.terms.id.txn
+    }
+
+    pub fn age(&self) -> Age {
+        Age { began: self.terms.began, txn: self.id() }
+    }
+
+    /// The workflow's call that it is to answer.
+    pub fn caller(&self) -> Option<Handle> {
+        self.root.as_ref()?.handle.filter(|it| !matches!(it.waiter, Waiter::Client(_)))
+    }
+
+    pub fn add_peer(&mut self, kernel: KernelId) {
+        if !self.peers.contains(&kernel) {
+            self.peers.push(kernel);
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> u64 {
+        let message = self.root.as_ref().map_or(0, |root| root.message.letter.len());
+        let small = size_of::<Self>() + message + 64 * self.locks.len() + 128 * self.holds.len();
+        small as u64 + self.tape.bytes() + self.prepared.bytes()
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        self.root.iter().try_for_each(|root| root.message.letter.check())?;
+        self.tape.check().and_then(|()| self.prepared.check())
+    }
+}
+
+impl Wait {
+    /// The vat whose backlog it counts towards.
+    pub fn vat(&self) -> Option<VatId> {
+        match *self {
+            Self::Lock { vat, .. } | Self::Flush { vat, .. } | Self::Rights { vat, .. } => Some(vat),
+            Self::Messages(lane) => Some(lane.to),
+            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn => None,
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The transaction of the crank under way.
+
+use crank_abi::TimerId;
+
+use crate::actors::ActorName;
+use crate::checkpoint::stored::Stored;
+use crate::messages::message::Message;
+use crate::messages::txn::{Setback, Thread};
+use crate::tasks::lives::CrankLife;
+use crate::tasks::undo::Undos;
+use crate::txn::holds::Sums;
+use crate::txn::prepared::Savepoint;
+use crate::txn::record::{Kernels, Record, Wait};
+
+/// Invariant: between cranks it holds nothing but room.
+#[derive(Default)]
+pub(crate) struct Scope {
+    /// A crank that begins a transaction has a blank one, whose number is 0. It is kept only if the crank is interrupted.
+    pub record: Record,
+    pub run: RunState,
+    /// A letter that starts nothing, for the tasks of callees.
+    pub blank_start: Option<Stored>,
+}
+
+/// What one run through the tape builds up.
+#[derive(Default)]
+pub(crate) struct RunState {
+    /// Whether it has left anything here or in the record. Most cranks of workflows have not.
+    pub is_used: bool,
+    /// Whether a transaction's handler runs, which may call others. Otherwise it is one handler's crank.
+    pub is_atomic: bool,
+    pub interrupt: Option<Interrupt>,
+    /// Once the root has committed: whether that may be one leg of a longer trade.
+    pub committed_as_leg: Option<bool>,
+
+    pub frame: Frame,
+    /// The actors of the handlers that wait around it, and whether each has been called back.
+    pub callers: Vec<(ActorName, bool)>,
+    pub thread: Thread,
+    /// The next entry of the tape.
+    pub cursor: usize,
+    /// How many asks have come whose answers may be pinned.
+    pub asks: u32,
+    /// The innermost calls that have left this kernel and have no reply.
+    pub awaited: Option<(u32, Kernels)>,
+    /// Whether other calls run beside this one, so that it may not call further.
+    pub is_leaf: bool,
+    /// What leaves if the run is interrupted.
+    pub outgoing: Vec<Message>,
+
+    pub sums: Sums,
+    /// What each handler has left of its actor's life, as it called or ended.
+    pub lives: Vec<(ActorName, CrankLife)>,
+    /// The calls from other kernels that have ended and still stand.
+    pub served: Vec<(u32, Savepoint)>,
+    /// The branches that have asked for rights to these assets. They must remember that, though the run is rolled back.
+    pub asked: Vec<(ActorName, Vec<String>)>,
+    /// The number for the timer that is about to be set.
+    pub timer: Option<TimerId>,
+}
+
+/// Why a run stops and is rolled back, although no handler has failed.
+#[derive(Debug)]
+pub(crate) enum Interrupt {
+    /// Its record has changed, and it is to run again at once.
+    Again,
+    Wait(Wait),
+    Setback(Setback),
+}
+
+/// One handler of a transaction.
+#[derive(Default)]
+pub(crate) struct Frame {
+    pub role: Role,
+    pub depth: u8,
+    /// Those of its steps before its latest call, and those of its callees.
+    pub undos: Undos,
+    /// What its run began with, what it had left at its latest ask, and how much of the difference the thread has counted.
+    pub fuel_given: u64,
+    pub fuel_left: u64,
+    pub fuel_counted: u64,
+    /// The result with which it has dropped its changes.
+    pub rolled_back: Option<Vec<u8>>,
+}
+
+/// What a handler may ask.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The crank is all its own. It may wait, and cannot call within the crank.
+    #[default]
+    Alone,
+    /// It was declared a transaction.
+    Atomic,
+    /// A plain method, as a callee.
+    Plain,
+    View,
+    /// The kernel changes an escrow, with no guest.
+    Escrow,
+}
+
+impl Scope {
+    /// Keeps the first reason.
+    pub fn interrupt(&mut self, why: Interrupt) {
+        self.run.is_used = true;
+        self.run.interrupt.get_or_insert(why);
+    }
+
+    #[inline(always)]
+    pub fn is_interrupted(&self) -> bool {
+        self.run.interrupt.is_some()
+    }
+
+    /// Whether changes to amounts are held until the commit. Otherwise they are made in place.
+    pub fn holds_amounts(&self) -> bool {
+        self.run.is_atomic && self.record.takes_locks
+    }
+
+    /// Gives its record, and leaves a blank one.
+    pub fn take_record(&mut self) -> Record {
+        std::mem::take(&mut self.record)
+    }
+
+    /// The latest that a handler has left of an actor's life.
+    pub fn life_of(&self, actor: &ActorName) -> CrankLife {
+        self.run.lives.iter().rfind(|it| it.0 == *actor).map(|it| it.1.clone()).unwrap_or_default()
+    }
+}
+
+impl RunState {
+    /// Forgets everything, but keeps the buffers that most transactions need.
+    pub fn clear(&mut self) {
+        let (mut callers, mut sums) = (std::mem::take(&mut self.callers), std::mem::take(&mut self.sums));
+        callers.clear();
+        sums.clear();
+        *self = Self { callers, sums, ..Self::default() };
+    }
+}

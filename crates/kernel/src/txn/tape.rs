@@ -1,0 +1,94 @@
+//! What has come into a part and gone out of it, so that it can be run again from its beginning.
+//!
+//! A handler cannot be suspended in the middle of a call. So when control leaves a kernel, all that the part has done is rolled back.
+//! When control returns it runs again, and takes the earlier replies from here. The store thus holds only what is committed.
+
+use crank_abi::{Location, TimerId};
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+use crate::checkpoint::stored::Stored;
+use crate::escrow::Refusal;
+use crate::messages::message::Message;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Tape {
+    entries: Vec<Entry>,
+    /// By the number of the ask, with a hash of what was asked.
+    pins: Vec<(u32, u64, Pin)>,
+    bytes: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// Calls or replies.
+    Arrived(Message),
+    /// The same went out. A rerun must come to these very bytes.
+    Left(Stored),
+}
+
+/// An answer that no lock keeps from changing, and that a rerun must get again.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Pin {
+    Location(Location),
+    Timer(TimerId),
+    /// A branch has left a change to its home, and has asked for rights to the assets in these places.
+    AskedHome(Option<Vec<usize>>),
+    /// With the amounts that would have been needed.
+    Refused(Box<(Refusal, Vec<(String, i64)>)>),
+}
+
+impl Tape {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> u64 {
+        self.bytes + (size_of::<(u32, u64, Pin)>() * self.pins.len()) as u64
+    }
+
+    pub fn get(&self, place: usize) -> Option<&Entry> {
+        self.entries.get(place)
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        self.bytes += (size_of::<Entry>() + entry.stored().len()) as u64;
+        self.entries.push(entry);
+    }
+
+    /// The message with which control first came here.
+    pub fn first_arrival(&self) -> Option<&Message> {
+        if let Entry::Arrived(message) = self.entries.first()? { Some(message) } else { None }
+    }
+
+    pub fn pinned(&self, ask: u32, what: u64) -> Option<&Pin> {
+        let place = self.pins.binary_search_by_key(&ask, |it| it.0).ok()?;
+        Some(&self.pins[place]).filter(|it| it.1 == what).map(|it| &it.2)
+    }
+
+    pub fn pin(&mut self, ask: u32, what: u64, pin: Pin) {
+        match self.pins.binary_search_by_key(&ask, |it| it.0) {
+            Ok(place) => self.pins[place] = (ask, what, pin),
+            Err(place) => self.pins.insert(place, (ask, what, pin)),
+        }
+    }
+
+    /// Forgets everything, but keeps its room.
+    pub fn clear(&mut self) {
+        self.entries.clear();
+        self.pins.clear();
+        self.bytes = 0;
+    }
+
+    pub fn check(&self) -> Result<(), Fault> {
+        self.entries.iter().try_for_each(|entry| entry.stored().check())
+    }
+}
+
+impl Entry {
+    fn stored(&self) -> &Stored {
+        let (Self::Arrived(Message { letter: stored, .. }) | Self::Left(stored)) = self;
+        stored
+    }
+}
