@@ -106,6 +106,9 @@ pub(crate) enum Section {
     RowsInHandWeights = 143,
     Waits = 160,
     Ceilings = 165,
+    Transactions = 170,
+    LogicalClock = 171,
+    BlockedLanes = 172,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

@@ -94,6 +94,10 @@ pub(crate) trait Answers {
         CRANK_FUEL
     }
 
+    /// Hears how much of that is left, before each ask.
+    #[inline(always)]
+    fn note_fuel_left(&mut self, _left: u64) {}
+
     /// Whether it pays for misses of the cache.
     fn counts_misses(&self) -> bool {
         false
@@ -143,6 +147,12 @@ impl<A: Answers> Host for Decoder<'_, A> {
         self.answers.counts_misses()
     }
 
+    fn ask_with_fuel(&mut self, question: &[u8], answer: &mut Vec<u8>, left: u64) -> Result<u64, Stop> {
+        self.answers.note_fuel_left(left);
+        self.ask(question, answer)
+    }
+
+    #[inline(always)]
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop> {
         match self.answers.answer_encoded(question, answer, &mut self.converted) {
             Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),

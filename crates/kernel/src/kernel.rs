@@ -122,6 +122,11 @@ impl Kernel {
         self.state.head.deliveries
     }
 
+    /// How many transactions it has a part in that have not ended.
+    pub fn open_transactions(&self) -> usize {
+        self.state.txns.unordered().count()
+    }
+
     /// What the last batch left to do.
     pub fn pressure(&self) -> Pressure {
         self.state.pressure()

@@ -5,3 +5,4 @@ pub mod letter;
 pub mod lineage;
 pub mod message;
 pub mod needs;
+pub mod txn;

@@ -4,6 +4,7 @@
 //! exists only while it holds messages. The run queue is one of these, and so is the outbox in
 //! which messages for another kernel wait for room in the stream.
 
+mod blocked;
 pub mod fifo;
 pub mod mail;
 mod rests;
@@ -22,6 +23,7 @@ use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::table::Table;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Lane, Message, Sender};
+use crate::messages::txn::LogicalTime;
 use crate::queue::fifo::Fifo;
 use crate::queue::rotation::{Rotation, Turn};
 
@@ -29,7 +31,7 @@ use crate::queue::rotation::{Rotation, Turn};
 /// millisecond for them. It is more than one flooded vat ever has waiting from another kernel.
 const YOUNG_MAX: usize = 20_000;
 
-/// Invariants: no vat or lane here is empty; a vat's rotation holds its lanes that do not rest; `rotation` holds the vats
+/// Invariants: no vat or lane here is empty; a vat's rotation holds its lanes that neither rest nor are blocked; `rotation` holds the vats
 /// that have such a lane, and are neither suspended nor resting.
 pub(crate) struct Queue {
     /// The kernel that these messages are for.
@@ -46,6 +48,8 @@ pub(crate) struct Queue {
     young: Vec<usize>,
     /// Vats that take messages but get no turns.
     suspended: Table<(KernelId, VatId), ()>,
+    /// Lanes that get none, each with the time of the message that [blocks](blocked) it.
+    blocked: Table<(KernelId, Lane), LogicalTime>,
     rests: Rests<VatId>,
     lane_rests: Rests<Lane>,
     vat_turns: Changes<(KernelId, VatId), VatTurn>,
@@ -121,6 +125,7 @@ impl Queue {
             lane_places: Lookup::new(),
             young: Vec::new(),
             suspended: Table::of(Section::SuspendedVats, []),
+            blocked: Table::of(Section::BlockedLanes, []),
             rests: Rests::of(Section::Rests, kernel, Vec::new()),
             lane_rests: Rests::of(Section::LaneRests, kernel, Vec::new()),
             vat_turns: Changes::new(Section::VatTurns),
@@ -208,10 +213,17 @@ impl Queue {
             Turn::after(round, ticket)
         };
         let place = self.lanes.insert(LaneQueue::new(Tracked::young(turn)));
+        let (is_blocked, vat_place) = (self.is_blocked(lane), vat);
         let vat = &mut self.vats[vat];
         match vat.first_lane {
             None => vat.first_lane = Some((lane.from, place)),
             Some(_) => self.lane_places.add(lane, place),
+        }
+        if is_blocked {
+            if vat.backlog == 0 {
+                self.rotation.leave(vat_place);
+            }
+            return place;
         }
         vat.rotation.join(place, turn);
         if vat.rotation.len() == 1 && vat.backlog > 0 {
@@ -351,6 +363,9 @@ impl Queue {
     /// other lanes of the vat whose turn that is.
     #[inline]
     pub fn would_overtake_nobody(&self, lane: Lane) -> bool {
+        if self.is_blocked(lane) {
+            return false;
+        }
         let Some(&vat) = self.vat_places.get(&lane.to) else { return self.gets_turns(lane.to) };
         self.rotation.front().is_some_and(|(_, front)| front == vat)
             && self.place_of(vat, lane).is_none()

@@ -236,6 +236,7 @@ impl Tasks {
     pub fn account_of(&self, message: &Message) -> Account {
         match message.open().map(|letter| letter.body) {
             Ok(Body::Start(start)) => start.origin.account,
+            Ok(Body::Txn(account, _)) => account,
             Ok(Body::Reply(Waiter::Task(id, _), _) | Body::Wake(id, _)) => self
                 .table
                 .get(&InVat(id, message.lane.to))

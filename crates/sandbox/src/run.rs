@@ -7,6 +7,11 @@ pub trait Host {
     /// Writes the answer to `question` into the empty `answer`, and returns the fuel that it cost.
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop>;
 
+    /// The same, for a host that wants to know how much fuel the guest has left.
+    fn ask_with_fuel(&mut self, question: &[u8], answer: &mut Vec<u8>, _left: u64) -> Result<u64, Stop> {
+        self.ask(question, answer)
+    }
+
     /// Whether the run pays for [misses of the cache](crate::rules::MISS_FUEL).
     fn counts_misses(&self) -> bool {
         false

@@ -31,6 +31,8 @@ pub(crate) struct Journal {
     large: Vec<Stored>,
     /// Where the last actor's name is in `steps`.
     actor: Range<usize>,
+    /// How many writes came before the running handler's latest stretch.
+    stretch: usize,
 }
 
 struct Change {
@@ -135,5 +137,25 @@ impl Journal {
         self.changes.clear();
         self.copies.clear();
         self.large.clear();
+        self.stretch = 0;
+    }
+
+    /// Forgets all but the first so many writes.
+    pub(super) fn truncate(&mut self, count: usize) {
+        let Some(last) = count.checked_sub(1) else { return self.clear() };
+        if let Some(first_gone) = self.changes.get(count) {
+            self.steps.truncate(first_gone.at);
+            self.actor = self.changes[last].actor.clone();
+            self.changes.truncate(count);
+        }
+        self.stretch = self.stretch.min(count);
+    }
+
+    pub(super) fn begin_stretch(&mut self) {
+        self.stretch = self.len();
+    }
+
+    pub(super) fn stretch(&self) -> usize {
+        self.stretch
     }
 }

@@ -46,6 +46,18 @@ impl EventLog {
         self.entries.push(Entry { length, is_addressed, crank, request: None });
     }
 
+    /// Adds one that another log has encoded.
+    pub(crate) fn add_encoded(&mut self, crank: u64, bytes: &[u8], is_addressed: bool) {
+        self.bytes.extend_from_slice(bytes);
+        self.entries.push(Entry { length: bytes.len(), is_addressed, crank, request: None });
+    }
+
+    /// Keeps only the first so many.
+    pub(crate) fn truncate(&mut self, count: usize) {
+        let gone: usize = self.entries.drain(count.min(self.len())..).map(|it| it.length).sum();
+        self.bytes.truncate(self.bytes.len() - gone);
+    }
+
     /// Its events.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = EncodedEvent<'_>> {
         let mut rest = &self.bytes[..];
@@ -103,6 +115,10 @@ impl<'a> EncodedEvent<'a> {
     /// Its [`Event`] in postcard, which leaves out what [`origin`](Self::origin) gives.
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
+    }
+
+    pub(crate) fn is_addressed(self) -> bool {
+        self.entry.is_addressed
     }
 
     /// Its [crank](Event::crank) and its [request](Event::request).

@@ -184,6 +184,25 @@ pub(crate) const SCHEMA_BYTE_FUEL: u64 = 64;
 /// For each call, undo or queued message that a cancel looks at.
 pub(crate) const GLANCE_FUEL: u64 = 200;
 
+/// What a call inside a transaction costs besides its callee's code, and what a lock costs to take.
+pub(crate) const CALL_FUEL: u64 = 2_000;
+pub(crate) const LOCK_FUEL: u64 = 300;
+/// How many handlers of a transaction may wait around one call.
+pub(crate) const CALL_DEPTH_MAX: u8 = 64;
+/// A join's calls go out side by side only if they have no more than this together, and so have the replies from each kernel.
+pub(crate) const SIDE_BY_SIDE_BYTES_MAX: usize = 4 << 20;
+/// What a transaction's calls to and from one kernel may have together, and all that one of its parts keeps.
+pub(crate) const TAPE_BYTES_MAX: u64 = 64 << 20;
+pub(crate) const PART_BYTES_MAX: u64 = 256 << 20;
+/// A kernel admits no request that would leave a further open transaction, while those that it has take this much.
+pub(crate) const OPEN_BYTES_MAX: u64 = 512 << 20;
+/// A vat is full once so many transactions wait for its actors' locks or amounts.
+pub(crate) const WAITING_MAX: u64 = 1024;
+/// A root that has waited for a lock so often keeps the locks that it gets.
+pub(crate) const WAITS_BEFORE_LOCKING: u8 = 3;
+/// How often a part that waits for a reply sees whether its callee's kernel still answers.
+pub(crate) const CHECK_MS: u64 = 1_000;
+
 /// The largest argument, result, event or stored value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 /// A larger outcome counts against its principal's quota, and is not spelt out in a transcript when it is repeated.

@@ -78,9 +78,9 @@ impl Crank<'_> {
             }
             None => None,
         };
-        let end = Writer { crank: self, task, program, actor, name }.run(cause, memory)?;
+        let end = Writer { crank: self, task, program, actor, name }.run_as_root(cause, memory)?;
         let run = Run { actor, name, program, end, prospect: Prospect::None };
-        if rehearsal.is_none() && !self.may_lack_room() {
+        if rehearsal.is_none() && !self.may_lack_room() || self.work.scope.is_interrupted() {
             Ok(run)
         } else {
             self.examine(task, run, rehearsal)
@@ -161,13 +161,19 @@ impl Crank<'_> {
             self.note_escrow_waits();
         }
         let is_first_step = self.is_first_step(task);
+        let is_atomic = self.work.scope.run.is_atomic;
+        if is_atomic {
+            self.decide_to_commit(task, run.name, is_first_step)?;
+        }
         self.account(task);
         if run.program.is_old {
             task.undos.list_only();
         }
         let written = self.written_topics(run.name);
         let wakes = written.as_ref().is_some_and(|it| self.may_wake(run.name, it));
-        self.count_imbalance(task, is_first_step && image.is_none() && !wakes)?;
+        if !is_atomic {
+            self.count_imbalance(task, is_first_step && image.is_none() && !wakes)?;
+        }
         self.count_footprint(task)?;
         self.commit_writes()?;
         let counters = self.state.tasks.write_counters_mut();
@@ -182,11 +188,7 @@ impl Crank<'_> {
         if let Some(written) = written {
             self.wake_readers((run.name, task.id), written);
         }
-        if !self.work.effects.events.is_empty() {
-            let events = &mut self.work.effects.events;
-            self.trace.iter_mut().for_each(|trace| trace.events = events.decode_all());
-            self.work.events.append(events);
-        }
+        self.publish_events();
         self.send_all(task, (run.program, run.actor), image.is_some())?;
 
         if let Some(paused) = image {
@@ -219,6 +221,26 @@ impl Crank<'_> {
         }
         self.work.effects.clear();
         Ok(())
+    }
+
+    /// Commits what the kernel has done in no handler's name.
+    pub fn commit_effects(&mut self) -> Result<(), Fault> {
+        self.commit_writes()?;
+        self.set_alarms()?;
+        self.publish_events();
+        self.work.effects.messages.reverse();
+        self.post_last(self.work.effects.messages.len())?;
+        self.work.effects.clear();
+        Ok(())
+    }
+
+    #[inline]
+    fn publish_events(&mut self) {
+        if !self.work.effects.events.is_empty() {
+            let events = &mut self.work.effects.events;
+            self.trace.iter_mut().for_each(|trace| trace.events = events.decode_all());
+            self.work.events.append(events);
+        }
     }
 
     #[cold]
@@ -294,20 +316,20 @@ impl Crank<'_> {
         if self.trace.is_some() {
             self.note_cancelled_timers();
         }
-        for (due, message) in self.work.effects.alarms.drain(..) {
+        for (alarm @ InVat(due, _), message) in self.work.effects.alarms.drain(..) {
             let checksum = message.as_ref().map(|message| message.letter.checksum());
             self.work.chain.add(Link::Alarm, &(due, checksum));
             if let (Some(trace), Some(message)) = (&mut self.trace, &message) {
                 trace.alarms.push(Alarm::of(due, message)?);
             }
-            self.state.alarms.set(InVat(due, self.vat), message);
+            self.state.alarms.set(alarm, message);
         }
         Ok(())
     }
 
     pub fn cancel_alarm(&mut self, alarm: Option<Due>) {
         if let Some(due) = alarm {
-            self.note_cancelled(due);
+            self.note_cancelled(InVat(due, self.vat));
             self.state.alarms.remove(InVat(due, self.vat));
             self.state.conditions.end(InVat(due, self.vat));
         }
@@ -445,12 +467,17 @@ impl Writer<'_, '_> {
         cause: &Cause<'_>,
         memory: Option<Paused>,
     ) -> Result<Result<Option<Paused>, Failure>, Fault> {
+        if let Err(halt) = self.enter() {
+            return halt.into_failure().map(Err);
+        }
         let Self { program, actor, name, .. } = self;
+        let now = self.crank.handlers_time();
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(
             &mut self.crank.work.entry,
             without_notes(cause).as_ref().unwrap_or(cause),
             (self.task.isolation, true),
+            now,
             &mut self.crank.fuel,
         )?;
         match told {
@@ -465,7 +492,13 @@ impl Writer<'_, '_> {
         };
         self.crank.work.entry = entry;
         self.crank.fuel += fuel;
-        self.count_escrow_fuel(fuel)?;
+        if self.crank.work.scope.run.is_atomic {
+            self.crank.count_fuel(fuel);
+        }
+        // Its own holds are not in its write set, and neither may their count be.
+        if !self.crank.work.scope.holds_amounts() {
+            self.count_escrow_fuel(fuel)?;
+        }
         if end.is_ok()
             && self.crank.state.apps.has_old_writes()
             && let Err(halt) = self.check_old_writes(cause)

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use crank_abi::{Ask, CallId, EscrowAsk, parse_branch_id};
 
-use crate::actors::{ActorName, Place};
+use crate::actors::ActorName;
 use crate::api::id::{InVat, TaskId};
 use crate::api::rules::{ACTOR_CONDITIONS_MAX, ASK_FUEL};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::messages::message::Stamp;
-use crate::parts::rows::is_escrows;
 use crate::tasks::conditions::{ReadSet, Topic};
 use crate::tasks::task::{Purpose, Wait};
 
@@ -86,16 +85,7 @@ impl Crank<'_> {
         if !is_awaited || !effects.undos.has_effects() {
             return topics;
         }
-        for written in self.state.actors.written() {
-            match written.place {
-                Place::Root => _ = topics.insert(Topic::FIELDS),
-                Place::Row(row) if !is_escrows(row.map()) => {
-                    let (map, key) = row.map_and_key();
-                    topics.extend([Topic::ALL_ROWS, Topic::of_map(map), Topic::of_row(map, key)]);
-                }
-                Place::Row(_) | Place::Timer(_) => {}
-            }
-        }
+        topics.extend(self.state.actors.written().flat_map(|it| Topic::of_write(&it.place)));
         topics
     }
 

@@ -1,6 +1,7 @@
 //! Watching a batch as it runs. A kernel that nobody watches builds none of what is shown here.
 
-use crank_abi::VatId;
+use bytes::Bytes;
+use crank_abi::{Failure, VatId};
 
 use crate::actors::ActorName;
 use crate::actors::shape::bare;
@@ -8,8 +9,10 @@ use crate::api::id::{Due, InVat};
 use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::message::Message;
+use crate::messages::txn::Call;
 use crate::state::State;
-use crate::{Attempt, Cancelled, Content, Delivery, DeliveryId, Fault, Packet, Sent, Source};
+use crate::txn::record::Record;
+use crate::{Attempt, Cancelled, Content, Delivery, DeliveryId, Fault, NestedCall, Outcome, Packet, Sent, Source};
 
 /// Is told what a batch does. It cannot change that.
 ///
@@ -83,9 +86,9 @@ impl Crank<'_> {
     }
 
     /// Tells the observer of an alarm that is about to be removed.
-    pub fn note_cancelled(&mut self, due: Due) {
+    pub fn note_cancelled(&mut self, alarm @ InVat(due, _): InVat<Due>) {
         if let Some(trace) = &mut self.trace {
-            let has_rung = !self.state.alarms.contains(&InVat(due, self.vat));
+            let has_rung = !self.state.alarms.contains(&alarm);
             trace.cancelled.push(Cancelled { number: due.1, has_rung });
         }
     }
@@ -108,6 +111,37 @@ impl Crank<'_> {
             alarms.map(|(due, message)| (*due, message.is_none())).partition(|it| it.1);
         for (due, _) in cancelled.into_iter().filter(|(due, _)| !set.contains(&(*due, false))) {
             self.note_cancelled(due);
+        }
+    }
+
+    /// Tells it which transaction the crank goes on with.
+    #[inline]
+    pub fn note_resumed(&mut self, record: &Record) {
+        self.observe(|trace| {
+            trace.attempt = record.terms.id.attempt;
+            trace.ended_wait = record.last_crank.filter(|_| record.wait.vat().is_some());
+        });
+    }
+
+    /// Tells it of a call inside a transaction, as that begins.
+    #[inline]
+    pub fn note_callee(&mut self, call: &Call<'_>, callee: &ActorName) -> Result<(), Fault> {
+        if let Some(trace) = &mut self.trace {
+            let (handler, root) = (call.envelope.into(), self.state.actors.root(callee)?.map(bare));
+            trace.calls.push(NestedCall { handler, depth: call.depth, root, outcome: None });
+        }
+        Ok(())
+    }
+
+    /// And as the innermost ends.
+    #[inline]
+    pub fn note_callee_end(&mut self, end: Result<&[u8], &Failure>) {
+        if !self.work.scope.is_interrupted()
+            && let Some(trace) = &mut self.trace
+            && let Some(call) = trace.calls.iter_mut().rfind(|it| it.outcome.is_none())
+        {
+            let returned = |it| Outcome::Returned(Bytes::copy_from_slice(it));
+            call.outcome = Some(end.map_or_else(|it| Outcome::Failed(it.clone()), returned));
         }
     }
 }

@@ -51,7 +51,7 @@ fn check_old_writes(
         return Ok(Vec::new());
     }
     let outline_of = |map: Option<&str>| outline_of(lens, map);
-    for write in lens.state.actors.written().filter(|it| !matches!(it.place, Place::Timer(_))) {
+    for write in lens.state.actors.stretch().filter(|it| !matches!(it.place, Place::Timer(_))) {
         is_destroyed |= write.place == Place::Root && write.after.is_none();
         if let Some((_, after)) = changes.get_mut(&write.place) {
             *after = write.after;

@@ -9,6 +9,8 @@ use crate::api::rules::Rules;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::writer::Writer;
+use crate::guest::Halt;
+use crate::txn::locks::{Item, Mode};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Life, Premise, Start};
 use crate::parts::ESCROW;
@@ -196,7 +198,11 @@ impl Writer<'_, '_> {
         &mut self,
         undo: Lineage,
         status: Status,
-    ) -> Result<Option<Premise>, Fault> {
+    ) -> Result<Option<Premise>, Halt> {
+        // An actor's first undo gives it a life.
+        if self.crank.minds_locks() && self.crank.state.tasks.lives().of(self.name).is_none() {
+            self.lock(Item::Life, Mode::Exclusive)?;
+        }
         let (state, life) = (&mut *self.crank.state, &mut self.crank.work.effects.life);
         if !state.head.rules()?.tells_successors_apart || matches!(status, Status::Old(_)) {
             return Ok(None);

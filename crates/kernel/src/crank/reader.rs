@@ -18,7 +18,7 @@ use crate::guest::{Answers, Halt, NoActor, Returning, Viewed, check_size, run_gu
 use crate::parts::rows;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::shown::Shown;
-use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX};
+use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, Time};
 
 #[inline(always)]
 fn check_map(map: &str) -> Result<(), Halt> {
@@ -182,6 +182,7 @@ impl Lens<'_> {
         entry: &mut Vec<u8>,
         cause: &Cause<'_>,
         (isolation, may_write): (Isolation, bool),
+        Time(now_ms): Time,
         fuel: &mut u64,
     ) -> Result<Result<Option<Shape>, Failure>, Fault> {
         let stored = self.state.actors.root(self.name)?.filter(|_| !isolation.is_outlived());
@@ -195,7 +196,6 @@ impl Lens<'_> {
             }
             _ => None,
         };
-        let now_ms = self.state.head.time.0;
         let scene = Scene { actor: self.actor, now_ms, root: root.as_deref() };
         write_entry(entry, scene, cause, isolation.is_overtaken());
         Ok(Ok(ambiguous_from))
@@ -212,7 +212,7 @@ impl Lens<'_> {
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
         if let Err(failure) =
-            self.write_entry(entry, &cause, (Isolation::Unwatched, false), &mut fuel)?
+            self.write_entry(entry, &cause, (Isolation::Unwatched, false), self.state.head.time, &mut fuel)?
         {
             return Ok((fuel, Err(failure)));
         }

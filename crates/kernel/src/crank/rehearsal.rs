@@ -13,6 +13,7 @@ use crank_abi::{Address, Ask, Cause, Failure, FailureKind, Manifest};
 use crank_sandbox::{Image, Paused};
 
 use crate::actors::ActorName;
+use crate::api::id::InVat;
 use crate::apps::Program;
 use crate::collections::encoding::decode;
 use crate::crank::Crank;
@@ -190,7 +191,7 @@ impl Crank<'_> {
         for message in &effects.messages {
             conduct.sends.push(Sent::of(message, self.state.mail.slots)?);
         }
-        for (due, message) in &effects.alarms {
+        for (InVat(due, _), message) in &effects.alarms {
             match message {
                 Some(message) => conduct.alarms.push(Alarm::of(*due, message)?),
                 None => conduct.cancelled.push(*due),

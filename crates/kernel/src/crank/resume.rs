@@ -57,13 +57,17 @@ impl Crank<'_> {
         reply: Result<&[u8], Failure>,
     ) -> Result<(), Fault> {
         if let Phase::Deciding { .. } = task.phase {
-            return self.resume_part(task, reply);
+            self.resume_part(task, reply)?;
+            if self.work.scope.is_interrupted() {
+                reopen(task, ended, woken);
+            }
+            return Ok(());
         }
         if let Phase::Coordinating(_) = task.phase {
             return self.resume_coordinator(task, (call, woken), reply);
         }
         // A run that may be taken back and tried again needs an image to begin from.
-        if (woken.is_some() || self.state.apps.may_hold_back())
+        if (woken.is_some() || self.state.apps.may_hold_back() || self.minds_locks())
             && let Some(instance) = self.work.live.take(task.name())
         {
             task.set_image(image_of(instance, &mut self.work.chain));
@@ -83,6 +87,11 @@ impl Crank<'_> {
         };
         let run = self.run(task, &program, actor, &name, &cause)?;
         drop(cause);
+        if self.is_taken_back() {
+            task.early = early;
+            reopen(task, ended, woken);
+            return Ok(());
+        }
         if let Some(woken) = woken.filter(|_| unconverted(&run.end).is_none())
             && let Some(due) =
                 self.put_off(task, &run, (Waker::Call(task.id, call), Body::Wake(task.id, call)))?
@@ -94,10 +103,15 @@ impl Crank<'_> {
         if let Some(failure) = unconverted(&run.end) {
             self.hold_back(actor, failure);
             task.early = early;
-            let call = OpenCall::plain(ended, Wait::Reply);
-            task.reopen(woken.unwrap_or(OpenCall { purpose: Purpose::HeldBack, ..call }));
+            reopen(task, ended, woken);
             return Ok(());
         }
         self.conclude(task, run)
     }
+}
+
+/// Has a task wait again for the end of a call, whose message will be delivered once more.
+fn reopen(task: &mut Task, call: CallName, woken: Option<OpenCall>) {
+    let call = OpenCall::plain(call, Wait::Reply);
+    task.reopen(woken.unwrap_or(OpenCall { purpose: Purpose::HeldBack, ..call }));
 }

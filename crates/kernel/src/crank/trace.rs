@@ -15,6 +15,7 @@ use crate::api::id::Due;
 use crate::api::slots::Slots;
 use crate::crank::old_writes::split_notes;
 use crate::messages::message::{Body, Message, Verdict};
+use crate::messages::txn::TxnMessage;
 use crate::parts::rows::{shown_name, shown_value};
 use crate::{
     DeliveryId, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Source, Time, Trial,
@@ -31,6 +32,21 @@ pub enum Content {
     Wake,
     /// One step in cancelling a request, in words.
     Cancel(String),
+    /// One step of a transaction that has waited or has crossed kernels, in words.
+    Transaction(String),
+}
+
+/// A call inside a transaction, which has run in its caller's crank or in that of a part.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct NestedCall {
+    /// What was called.
+    pub handler: Invocation,
+    /// How many handlers waited around it, on any kernel.
+    pub depth: u8,
+    /// The root value that it found, if its actor had one.
+    pub root: Option<Bytes>,
+    /// How it ended, unless the run was interrupted first.
+    pub outcome: Option<Outcome>,
 }
 
 /// A message that a crank sent.
@@ -115,6 +131,10 @@ pub struct Delivery {
     pub finished: Option<RequestId>,
     /// The root value that the handler found, if it ran and its actor had one.
     pub root: Option<Bytes>,
+    /// The calls that ran inside it, in the order in which they began. A later run of a transaction makes them again.
+    pub calls: Vec<NestedCall>,
+    /// How many earlier attempts its transaction has had.
+    pub attempt: u32,
     /// The writes that were kept.
     pub writes: Vec<Write>,
     /// The messages that were sent, replies and undo calls included.
@@ -177,6 +197,8 @@ impl Delivery {
             handler: None,
             finished: None,
             root: None,
+            calls: Vec::new(),
+            attempt: 0,
             writes: Vec::new(),
             sends: Vec::new(),
             located: Vec::new(),
@@ -259,6 +281,9 @@ impl Content {
             Body::Reply(_, verdict) => Self::Reply(verdict.into()),
             Body::Wake(..) => Self::Wake,
             Body::Cancel(cancel) => Self::Cancel(cancel.to_string()),
+            Body::Txn(_, bytes) => {
+                Self::Transaction(TxnMessage::read(bytes).map(|it| it.to_string()).unwrap_or_default())
+            }
         })
     }
 }

@@ -33,7 +33,7 @@ use crate::messages::message::{Body, Lane, Letter, Message, Sender};
 use crate::messages::txn::{Setback, TxnMessage, side_vat};
 use crate::state::State;
 use crate::txn::scope::Interrupt;
-use crate::{Fault, KernelId, Sent, Source};
+use crate::{DeliveryId, Fault, KernelId, Sent, Source};
 
 impl State {
     /// Encodes a message of a transaction, from one of this kernel's vats.
@@ -81,6 +81,13 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// Sends one if the crank is committed, as part of an earlier crank's trace.
+    pub(in crate::crank) fn send_at_commit(&mut self, cause: DeliveryId, to: VatId, message: &TxnMessage<'_>) {
+        let (lane, source) = ((side_vat(self.vat), side_vat(to)), (Source::Delivery(cause), Account::default()));
+        let message = self.state.txn_message(lane, source, message);
+        self.work.effects.messages.push(message);
+    }
+
     fn tell_kernel(&mut self, to: KernelId, message: &TxnMessage<'_>) -> Result<(), Fault> {
         self.tell(self.state.mail.slots.vat_on(to), message)
     }
@@ -112,7 +119,7 @@ impl Crank<'_> {
 
     /// Passes on an interruption that a callee has met.
     #[inline]
-    fn go_on(&self) -> Result<(), Halt> {
+    fn pass_on_interrupt(&self) -> Result<(), Halt> {
         if self.work.scope.is_interrupted() { Err(interrupted()) } else { Ok(()) }
     }
 }

@@ -68,7 +68,7 @@ impl Writer<'_, '_> {
 
     /// Precedes the end of a step, which needs no undo if it has only put rows back as they were.
     #[inline]
-    pub(super) fn excuse_idle_step(&mut self, converted: &mut u64) -> Result<(), Fault> {
+    pub fn excuse_idle_step(&mut self, converted: &mut u64) -> Result<(), Fault> {
         let (state, undos) = (&*self.crank.state, &self.crank.work.effects.undos);
         if !self.task.undos.is_marked()
             && undos.is_marked_only_by_rows(&state.actors)

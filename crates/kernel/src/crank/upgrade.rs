@@ -76,17 +76,19 @@ impl State {
         let (Sender::Vat(vat), Caller::Actor(caller)) = (message.lane.from, start.caller) else {
             return None;
         };
+        (self.mail.slots.owner(vat) != self.id).then(|| self.lacks_code(caller, start))?
+    }
+
+    /// The same for one that is known to come from another kernel.
+    pub fn lacks_code(&self, caller: Address<'_>, start: &Start<'_>) -> Option<Failure> {
         let module = match self.apps.pending_for([caller, start.envelope.to]) {
             Some((app, release)) => format!("{} of `{app}`", release.module),
             // It may have been rolled back since.
             None if !self.apps.has_had(start.written_for) => format!("{}...", start.written_for),
             None => return None,
         };
-        (self.mail.slots.owner(vat) != self.id).then(|| {
-            let words =
-                format!("other kernels run module {module}, which this one lacks; deploy it again");
-            Failure::new(FailureKind::Migration, words)
-        })
+        let words = format!("other kernels run module {module}, which this one lacks; deploy it again");
+        Some(Failure::new(FailureKind::Migration, words))
     }
 
     /// Sets a message aside that has been held back. If it says that it has not, the whole vat must be paused.

@@ -12,6 +12,7 @@ use crate::messages::message::Message;
 use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
+use crate::txn::scope::Scope;
 use crate::{Admissions, Batch, EventLog, Fetch, Memory, Notice, Packet};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
@@ -42,6 +43,7 @@ pub(crate) struct Work {
     /// What cancels have set aside, and is to go back into its lanes after this turn.
     pub returning: Vec<(crank_abi::VatId, Option<u64>)>,
     pub effects: Effects,
+    pub scope: Scope,
     pub live: LiveTasks,
     pub entry: Vec<u8>,
     pub scratch: Vec<u8>,
@@ -78,6 +80,7 @@ impl Work {
             packets,
             remedies,
             effects,
+            scope: _,
             live,
             entry,
             scratch,

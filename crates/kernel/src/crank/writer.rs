@@ -10,6 +10,7 @@ use crank_abi::{
 
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
+use crate::api::id::InVat;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::apps::{Difference, Program};
 use crate::collections::encoding::{append, encode, take};
@@ -27,7 +28,7 @@ use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
 use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
-use crate::{Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
+use crate::{CRANK_FUEL, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// How many of a branch's changes may wait for a home that is overloaded.
 const ASKS_OF_BUSY_HOME_MAX: u64 = 16;
@@ -46,6 +47,16 @@ impl Answers for Writer<'_, '_> {
         self.crank.state.head.rules().is_ok_and(|rules| rules.counts_misses)
     }
 
+    fn fuel(&self) -> u64 {
+        let run = &self.crank.work.scope.run;
+        if run.is_atomic { run.frame.fuel_given } else { CRANK_FUEL }
+    }
+
+    #[inline(always)]
+    fn note_fuel_left(&mut self, left: u64) {
+        self.crank.work.scope.run.frame.fuel_left = left;
+    }
+
     /// A task that can meet no conflict, and has no condition, needs no check before each of the usual asks.
     #[inline(always)]
     fn answer_encoded(
@@ -54,7 +65,11 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
+        if self.needs_guard() {
+            if let Some(ask) = read_usual_ask(question) {
+                return self.answer(ask, question, answer, converted);
+            }
+        } else if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
             // None of these owns anything.
             match *ManuallyDrop::new(read_usual_ask(question)) {
                 Some(Ask::Get { map, key }) if !self.crank.state.apps.has_old_writes() => {
@@ -84,6 +99,9 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
+        if let Some(fuel) = self.guard(&ask, answer, converted)? {
+            return Ok(fuel);
+        }
         conditions::check(self, &ask)?;
         conflicts::check(self, &ask)?;
         match ask {
@@ -190,7 +208,7 @@ impl Answers for Writer<'_, '_> {
             Ask::EndCondition { until_ms } => append(answer, &self.end_condition(until_ms)?),
             Ask::UndoByHand => return Ok(self.promise_undo()),
             Ask::CallNow(_) | Ask::CallAllNow(_) | Ask::RollBack(_) => {
-                return Err(malformed_question());
+                unreachable!("the guard answers these")
             }
             Ask::Forward(envelope) => {
                 check_envelope(envelope)?;
@@ -419,7 +437,7 @@ impl<'a> Writer<'a, '_> {
             let head = &mut self.crank.state.head;
             let due = (Time(head.time.0.saturating_add(after_ms)), head.next_number());
             let wake = self.crank.alarm(Body::Wake(self.task.id, id));
-            self.crank.work.effects.alarms.push((due, Some(wake)));
+            self.crank.work.effects.alarms.push((InVat(due, self.crank.vat), Some(wake)));
             due
         });
         let party = &self.crank.work.effects.party;
@@ -455,7 +473,7 @@ impl<'a> Writer<'a, '_> {
         let due = (at, self.crank.state.head.next_number());
         let start = self.start(envelope, Manner::Timer(timer, self.crank.split_of(self.actor)?));
         let message = self.crank.alarm(Body::Start(start));
-        self.crank.work.effects.alarms.push((due, Some(message)));
+        self.crank.work.effects.alarms.push((InVat(due, self.crank.vat), Some(message)));
         let due = encode(&mut self.crank.work.scratch, &due);
         self.crank.state.actors.write(self.name, Place::Timer(timer), Some(due));
         Ok(timer)
@@ -466,13 +484,13 @@ impl<'a> Writer<'a, '_> {
         let Some(due) = self.crank.state.actors.write(self.name, Place::Timer(timer), None) else {
             return Ok(false);
         };
-        self.crank.work.effects.alarms.push((decode_own(due.read()?)?, None));
+        self.crank.work.effects.alarms.push((InVat(decode_own(due.read()?)?, self.crank.vat), None));
         let nothing = Envelope { to: self.actor, method: "", argument: &[] };
         self.note_message(nothing, Kind::Cancel(Kind::timer_key(self.actor, timer)));
         Ok(true)
     }
 
-    fn locate(&mut self, actor: Address<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
+    pub(super) fn locate(&mut self, actor: Address<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
         check_size("an actor's type", actor.actor_type, NAME_BYTES_MAX)?;
         check_size("an actor's id", actor.id, NAME_BYTES_MAX)?;
         if let Some(advice) = refuse_branch(actor) {

@@ -143,6 +143,12 @@ impl Account {
         self.add(if commits { change } else { 0 });
     }
 
+    /// Frees what was set aside for these amounts, and makes a change.
+    pub(super) fn settle(&mut self, reserved: [i64; 2], change: i64) {
+        reserved.into_iter().for_each(|amount| self.end_hold(amount, false));
+        self.add(change);
+    }
+
     pub(super) fn balance(&self) -> Balance {
         Balance { owned: self.owned, set_aside: self.set_aside() }
     }

@@ -52,10 +52,13 @@ impl<'a, S: Store> Branch<'a, S> {
         {
             return Err(self.ask_for_rights(changes, &mut accounts, &status));
         }
+        if action == Action::Reserve && !self.could_make(&status, changes, &accounts) {
+            return Err(AskHome::default());
+        }
         for ((_, change), account) in changes.iter().zip(&mut accounts) {
             match action {
                 Action::Apply => account.add(*change),
-                Action::Hold => account.hold(*change),
+                Action::Hold | Action::Reserve => account.hold(*change),
             }
         }
         status.changes = status.changes.saturating_add(1);
@@ -81,6 +84,39 @@ impl<'a, S: Store> Branch<'a, S> {
         changes.iter().zip(&mut accounts).for_each(|(it, account)| account.end_hold(it.1, commits));
         status.holds -= 1;
         self.save(&status, changes, &accounts, commits)
+    }
+
+    /// Frees what a transaction has reserved of an asset, and makes a change that lies within that.
+    ///
+    /// A recall and a merge wait for that transaction. So this branch is still open, and still a borrower.
+    pub fn settle(mut self, asset: &str, reserved: [i64; 2], change: i64) {
+        let mut account = self.account(asset);
+        account.settle(reserved, change);
+        if change != 0 && (account.owned() == 0 || account.owned() == change) {
+            let ended = self.status.unwrap_or_default().ended;
+            let bytes = self.name_bytes_after(ended, &[(asset, change)], &[account]);
+            self.store.set_name_bytes(ended, bytes);
+        }
+        self.set_account(asset, &account);
+    }
+
+    /// Notes that it has asked for rights to these assets.
+    pub fn note_asked(self, assets: &[String]) {
+        for asset in assets.iter().filter(|_| self.status.is_some()) {
+            let mut account = self.store.account(asset).at_branch(|| self.store.share(asset));
+            account.ask_for_rights(self.store.now_ms());
+            self.store.set_account(asset, &account.to_store_at_branch());
+        }
+    }
+
+    /// Whether it could make these changes later, as far as its limits go.
+    fn could_make(&self, status: &Status, changes: &[Change<'_>], accounts: &[Account]) -> bool {
+        let limit = branch_net_max(self.store.kernels());
+        let pairs = || changes.iter().zip(accounts);
+        let new_names = pairs().filter(|it| it.1.owned() == 0).map(|it| it.0.0.len() as u32 + AMOUNT_BYTES);
+        let new_bytes: u32 = new_names.sum();
+        pairs().all(|(it, account)| (-limit..=limit).contains(&account.owned().saturating_add(it.1)))
+            && (new_bytes == 0 || self.store.name_bytes(status.ended).saturating_add(new_bytes) <= self.name_bytes_max())
     }
 
     /// Counts a costly crank as [so many further changes](super::extra_changes).
@@ -203,6 +239,15 @@ impl<'a, S: Store> Branch<'a, S> {
         changes: &[Change<'_>],
         accounts: &[Account],
     ) -> Result<(), AskHome> {
+        let (before, after) = (self.store.name_bytes(ended), self.name_bytes_after(ended, changes, accounts));
+        if after > before && after > self.name_bytes_max() {
+            return Err(AskHome::default());
+        }
+        self.store.set_name_bytes(ended, after);
+        Ok(())
+    }
+
+    fn name_bytes_after(&self, ended: u64, changes: &[Change<'_>], accounts: &[Account]) -> u32 {
         let (mut added, mut removed) = (0, 0);
         for ((asset, change), account) in changes.iter().zip(accounts) {
             let count = match account.owned() {
@@ -214,16 +259,12 @@ impl<'a, S: Store> Branch<'a, S> {
                 *count += asset.len() as u32 + AMOUNT_BYTES;
             }
         }
-        if added != removed {
-            let bytes = self.store.name_bytes(ended).saturating_add(added).saturating_sub(removed);
-            // A sixty-fourth is left for the rest of the result.
-            let limit = (READ_BYTES_MAX.0 / self.store.kernels()).min(READ_BYTES_MAX.1) / 64 * 63;
-            if added > removed && bytes > limit {
-                return Err(AskHome::default());
-            }
-            self.store.set_name_bytes(ended, bytes);
-        }
-        Ok(())
+        self.store.name_bytes(ended).saturating_add(added).saturating_sub(removed)
+    }
+
+    /// A sixty-fourth is left for the rest of the result.
+    fn name_bytes_max(&self) -> u32 {
+        (READ_BYTES_MAX.0 / self.store.kernels()).min(READ_BYTES_MAX.1) / 64 * 63
     }
 
     /// Writes the accounts, in which the changes were made or only held, or writes nothing.

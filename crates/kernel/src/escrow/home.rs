@@ -74,7 +74,7 @@ impl<'a, S: Store> Home<'a, S> {
         for (&(asset, change), account) in changes.iter().zip(&mut accounts) {
             match action {
                 Action::Apply => account.add(change),
-                Action::Hold => account.hold(change),
+                Action::Hold | Action::Reserve => account.hold(change),
             }
             account.note_size(change);
             self.save(asset, account);
@@ -122,6 +122,13 @@ impl<'a, S: Store> Home<'a, S> {
             // Nothing was set aside for this change, so only a recovery can put the rights in order.
             recovery::begin(self.store, self.status);
         }
+    }
+
+    /// Frees what a transaction has reserved of an asset, and makes a change that lies within that.
+    pub fn settle(mut self, asset: &str, reserved: [i64; 2], change: i64) {
+        let mut account = self.account(asset);
+        account.settle(reserved, change);
+        self.save(asset, &mut account);
     }
 
     /// Adds to assets out of the home's own room, or names one for which that is too little. It never waits.
@@ -180,6 +187,7 @@ impl<'a, S: Store> Home<'a, S> {
                 recovery::rebuild_home(self.store, recovery, step, &from)
             }
             Message::Hot { hot_ms, pings } => self.lifecycle().prepare(hot_ms, pings),
+            Message::Split => _ = self.lifecycle().split(),
             Message::CheckLoad { generation } => self.lifecycle().check_load(generation),
             Message::MergeNext { generation } => self.lifecycle().merge_next(generation),
             Message::Counted { generation, changes } => {
@@ -299,6 +307,7 @@ impl<'a, S: Store> Home<'a, S> {
         if certain.is_none() {
             return Decision::Wait(awaits_recall.then_some(changes[place]));
         }
+        self.store.note_refusal(changes[place].0);
         self.lifecycle().count_refusal();
         Decision::Refused(match changes[place] {
             (asset, ..0) => Refusal::Short(asset),

@@ -31,6 +31,8 @@ pub(crate) enum Action {
     Apply,
     /// Set aside what they need.
     Hold,
+    /// The same for a transaction, which ends it by `settle`. It counts as no open hold, since nobody can see it.
+    Reserve,
 }
 
 /// Why changes cannot be made. It is exact: the actor as a whole lacks it, counting what holds have set aside.
@@ -92,6 +94,8 @@ pub(crate) enum Message {
     /// To the home, from itself and then from its timer: it was found hot at that time. It splits
     /// once the kernels in `pings` have been heard from.
     Hot { hot_ms: u64, pings: Option<Vec<(u32, u64)>> },
+    /// To the home, from itself: a transaction that has asked for a split has committed.
+    Split,
     /// To a branch: begin with these shares, and with so much room for each. Unless the actor is wide, it has that room for
     /// any other asset too.
     Open { generation: u64, shares: Shares, room: i64, is_wide: bool, recovery: u64, ended: u64 },

@@ -27,14 +27,8 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
     /// Holds its changes, unless that would take what older ones wait for.
     pub fn attempt(&mut self, waited_ms: u64) -> Decision<'n> {
         let changes = self.changes;
-        if let Some(birth) = self.birth {
-            for &(asset, change) in changes.iter().filter(|it| it.1 < 0) {
-                if let Some(free) = self.home().free_for_line(asset)
-                    && !Line::new(self.store, asset).allows(birth, change.unsigned_abs(), free)
-                {
-                    return Decision::Refused(Refusal::Short(asset));
-                }
-            }
+        if let Some(asset) = self.is_behind_others() {
+            return Decision::Refused(Refusal::Short(asset));
         }
         let decision =
             self.home().attempt(Request { action: Action::Hold, changes, wants: None, waited_ms });
@@ -42,6 +36,32 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
             self.move_places(Some(Turn::Held));
         }
         decision
+    }
+
+    /// An asset whose line does not leave it enough.
+    pub fn is_behind_others(&mut self) -> Option<&'n str> {
+        let (birth, changes) = (self.birth?, self.changes);
+        for &(asset, change) in changes.iter().filter(|it| it.1 < 0) {
+            if let Some(free) = self.home().free_for_line(asset)
+                && !Line::new(self.store, asset).allows(birth, change.unsigned_abs(), free)
+            {
+                self.store.note_refusal(asset);
+                return Some(asset);
+            }
+        }
+        None
+    }
+
+    /// Takes a place for each asset that it lacks, and says whether there is any. Rights that branches have are recalled.
+    pub fn join_lines(&mut self) -> bool {
+        let (changes, is_behind) = (self.changes, self.is_behind_others());
+        let lacks = |change: &&Change<'n>| self.home().probe(**change, 0) != Decision::Done;
+        let Some(asset) = is_behind.or_else(|| Some(changes.iter().find(lacks)?.0)) else {
+            return false;
+        };
+        self.reserve_others(asset, 0);
+        self.join_line(asset);
+        true
     }
 
     /// Being short of one asset, takes a place for each other one that it lacks. It is as good as woken there, so younger changes

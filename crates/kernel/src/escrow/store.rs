@@ -116,6 +116,9 @@ pub(crate) trait Store {
     /// A count that rises whenever a kernel sends or acknowledges a frame.
     fn heard_from(&self, kernel: u32) -> u64;
 
+    /// Hears that a change is being refused for want of this asset, or of room for it.
+    fn note_refusal(&mut self, _asset: &str) {}
+
     /// The batch's time.
     fn now_ms(&self) -> u64;
     /// How many kernels there are.

@@ -142,7 +142,7 @@ impl State {
     ) -> Result<Option<InFlight>, Fault> {
         let letter = message.open()?;
         let (kind, envelope, is_open_trade) = match letter.body {
-            Body::Wake(..) | Body::Cancel(_) => return Ok(None),
+            Body::Wake(..) | Body::Cancel(_) | Body::Txn(..) => return Ok(None),
             Body::Start(start) if minds_losses && is_of_a_recovery(&start) => {
                 (InFlightKind::Message, Some(start.envelope), true)
             }

@@ -7,6 +7,8 @@
 //! other  = any body, as postcard
 //! ```
 //!
+//! If the first bit of the kind is set, the letter ends with the logical time at which it was sent (8).
+//!
 //! Numbers are little-endian, and names and values follow their length. Starts and returns are nearly all that a kernel
 //! ever sends, and with these fixed headers each is written in a few stores and read in a few loads.
 
@@ -15,17 +17,20 @@ use serde_bytes::ByteArray;
 
 use crate::api::id::{ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
+use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, Pen, Reader, append, decode, write_within};
 use crate::guest::wire::{caller_bytes, read_address, read_envelope, write_caller};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
-    Body, CallName, Handle, Handover, Letter, Manner, Stamp, Start, Verdict, Waiter,
+    Body, CallName, Handle, Handover, Letter, Manner, Stamp, Start, Verdict, Waiter, not_a_letter,
 };
-use crate::{Attempt, BatchIndex, DeliveryId, KernelId, Source};
+use crate::messages::txn::LogicalTime;
+use crate::{Attempt, BatchIndex, DeliveryId, Fault, KernelId, Source};
 
 const START: u8 = 0;
 const RETURN: u8 = 1;
 const OTHER: u8 = 2;
+const HAS_TIME: u8 = 0x80;
 
 /// In place of a kernel's number: the source is an input of the log.
 const NO_KERNEL: u32 = u32::MAX;
@@ -72,15 +77,47 @@ impl<'a> Start<'a> {
     /// Reads a letter that is a start, but not its source.
     #[inline(never)]
     pub fn read(letter: &'a [u8]) -> Option<Self> {
-        let ([START, ..], rest) = letter.split_first_chunk::<17>()? else { return None };
-        read_start(&mut Reader(rest))
+        let (_, rest) = without_time(letter)?.split_first_chunk::<17>()?;
+        Letter::is_start(letter).then(|| read_start(&mut Reader(rest)))?
     }
 }
 
 impl<'a> Letter<'a> {
     #[inline(always)]
     pub fn is_start(letter: &[u8]) -> bool {
-        letter.first() == Some(&START)
+        letter.first().is_some_and(|kind| kind & !HAS_TIME == START)
+    }
+
+    /// The message in a letter between the parts of a transaction.
+    #[inline]
+    pub fn txn_message(letter: &'a [u8]) -> Option<&'a [u8]> {
+        letter.first().filter(|kind| *kind & !HAS_TIME == OTHER)?;
+        if let Body::Txn(_, bytes) = Self::read(letter)?.body { Some(bytes) } else { None }
+    }
+
+    /// Adds the time of its sending to a letter that has just been written.
+    #[inline(always)]
+    pub fn add_time(letter: &mut Vec<u8>, time: LogicalTime) {
+        letter[0] |= HAS_TIME;
+        letter.extend_from_slice(&time.0.to_le_bytes());
+    }
+
+    /// One that has none counts as older than all others.
+    #[inline(always)]
+    pub fn time_of(letter: &[u8]) -> LogicalTime {
+        let time = letter.last_chunk().filter(|_| letter[0] & HAS_TIME != 0);
+        LogicalTime(time.copied().map_or(0, u64::from_le_bytes))
+    }
+
+    /// The same letter, as sent by another crank.
+    pub fn with_source(letter: &Stored, crank: DeliveryId) -> Result<Stored, Fault> {
+        let (letter, mut bytes) = (letter.read()?, Vec::new());
+        let (&[kind, ..], rest) = letter.split_first_chunk::<17>().ok_or_else(not_a_letter)?;
+        let (kernel, batch, position) = (crank.kernel.0, crank.batch, crank.position as u32);
+        write_within(&mut bytes, FIXED_BYTES_MAX + rest.len(), |pen| {
+            Head { kind, kernel, batch, position }.write(pen).raw(rest)
+        });
+        Ok(Stored::new(bytes))
     }
 
     #[inline(always)]
@@ -116,7 +153,7 @@ impl<'a> Letter<'a> {
     /// Reads a letter that fills the bytes exactly, and trusts none of them.
     #[inline]
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
-        let (head, rest) = bytes.split_first_chunk::<17>()?;
+        let (head, rest) = without_time(bytes)?.split_first_chunk::<17>()?;
         let (mut head, mut rest) = (Reader(head), Reader(rest));
         let [kind] = head.fixed()?;
         let kernel = u32::from_le_bytes(head.fixed()?);
@@ -130,7 +167,7 @@ impl<'a> Letter<'a> {
                 position: position.into(),
             }),
         };
-        let body = match kind {
+        let body = match kind & !HAS_TIME {
             START => return Some(Self { source, body: Body::Start(Start::read(bytes)?) }),
             RETURN => {
                 let (waiter, account) = (read_call(&mut rest)?, read_account(&mut rest)?);
@@ -144,6 +181,11 @@ impl<'a> Letter<'a> {
         };
         Some(Self { source, body })
     }
+}
+
+#[inline(always)]
+fn without_time(letter: &[u8]) -> Option<&[u8]> {
+    if letter.first()? & HAS_TIME == 0 { Some(letter) } else { Some(letter.split_last_chunk::<8>()?.0) }
 }
 
 #[inline(always)]

@@ -13,6 +13,7 @@ use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
 use crate::messages::cancel::Cancel;
 use crate::messages::lineage::Lineage;
+use crate::messages::txn::LogicalTime;
 use crate::parts::{ESCROW, wire};
 use crate::{Attempt, BatchIndex, Fault, KernelId, KeyDigest, Source, Time, escrow};
 
@@ -52,11 +53,24 @@ pub(crate) struct Message {
 
 impl Message {
     pub fn new(lane: Lane, letter: &Letter<'_>, scratch: &mut Vec<u8>) -> Self {
+        Self::sent_at(lane, letter, LogicalTime(0), scratch)
+    }
+
+    /// One from a vat. A [transaction](crate::txn) goes by this time, to tell which messages its calls must follow.
+    pub fn sent_at(lane: Lane, letter: &Letter<'_>, time: LogicalTime, scratch: &mut Vec<u8>) -> Self {
         // What the parts of a split actor say to each other relieves its load, or ends work that was admitted.
         let is_urgent = matches!(&letter.body, Body::Start(start) if start.is_escrows());
         scratch.clear();
         letter.write(scratch);
+        if time != LogicalTime(0) {
+            Letter::add_time(scratch, time);
+        }
         Self { lane, letter: Stored::new(&scratch[..]), is_urgent }
+    }
+
+    #[inline(always)]
+    pub fn sent(&self) -> LogicalTime {
+        Letter::time_of(self.letter.unchecked())
     }
 
     pub fn open(&self) -> Result<Letter<'_>, Fault> {
@@ -97,6 +111,8 @@ pub(crate) enum Body<'a> {
     Wake(TaskId, CallId),
     /// A request is to be cancelled.
     Cancel(#[serde(borrow)] Cancel<'a>),
+    /// An encoded [`TxnMessage`](crate::messages::txn::TxnMessage), and whom it counts against.
+    Txn(Account, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ mod parking;
 mod rests;
 mod saved;
 mod suspects;
+mod txn;
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,7 @@ use self::levers::Levers;
 pub use self::levers::Standing;
 use self::news::News;
 use self::suspects::Suspects;
+use self::txn::BetweenTurns;
 use crate::admission::backpressure::{self, Backpressure};
 use crate::admission::credits::Credits;
 use crate::admission::limits::Culprits;
@@ -69,6 +71,7 @@ pub(crate) struct Mail {
     run_queue: Queue,
     aside: Aside,
     direct: Direct,
+    between_turns: BetweenTurns,
     suspects: Suspects,
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
@@ -120,6 +123,7 @@ impl Mail {
             run_queue,
             aside: Aside::restore(saved)?,
             direct: Direct::default(),
+            between_turns: BetweenTurns::default(),
             suspects: Suspects::restore(saved)?,
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
@@ -186,6 +190,7 @@ impl Mail {
                 Frame::Release(app, release) => news.releases.push((app, release)),
                 Frame::Pause(pause) => self.pause(*pause),
                 Frame::Ping => {}
+                Frame::Prompt(message) => self.post_prompt(message),
                 Frame::Ceiling(culprits) => news.ceiling = Some(*culprits),
                 Frame::Resume(vat) => self.resume(vat),
                 Frame::NotPaused(vat) => self.end_inherited_pause(vat),

@@ -105,6 +105,9 @@ impl Queue {
     /// Puts a lane whose rest is over back in its vat's rotation, and that vat in the queue's if it had no other.
     #[cold]
     pub(super) fn line_up_lane(&mut self, lane: Lane, turn: fn(u64, u64) -> Turn) {
+        if self.is_blocked(lane) {
+            return;
+        }
         let vat = *self.vat_places.get(&lane.to).expect("a resting lane has messages");
         let place = self.place_of(vat, lane).expect("a resting lane has messages");
         let VatTurn { lane_round, .. } = *self.vats[vat].turn;

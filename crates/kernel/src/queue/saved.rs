@@ -46,6 +46,10 @@ impl Queue {
             });
         }
 
+        for (key @ (kernel, _), sent) in saved.take::<(KernelId, Lane), _>(Section::BlockedLanes)? {
+            let queue = queues.entry(kernel).or_insert_with(|| Self::new(kernel, vat_backlog_max));
+            queue.blocked.add_saved(key, sent);
+        }
         for ((kernel, vat), turn) in saved.take::<(KernelId, VatId), VatTurn>(Section::VatTurns)? {
             let queue = queues.get_mut(&kernel).ok_or_else(damaged)?;
             queue.vat_places.add(vat, queue.vats.insert(VatQueue::new(Tracked::saved(turn))));
@@ -55,7 +59,7 @@ impl Queue {
             let vat = *queue.vat_places.get(&lane.to).ok_or_else(damaged)?;
             let waiting = LaneQueue::new(Tracked::saved(turn));
             let place = queue.lanes.insert(waiting);
-            if !queue.lane_rests.contains(lane) {
+            if !queue.lane_rests.contains(lane) && !queue.is_blocked(lane) {
                 queue.vats[vat].rotation.join(place, turn);
                 if queue.vats[vat].rotation.len() == 1 && queue.gets_turns(lane.to) {
                     queue.rotation.join(vat, queue.vats[vat].turn.turn);
@@ -102,6 +106,7 @@ impl Part for Queue {
         self.adopt_young();
         self.clock.checkpoint(delta);
         self.suspended.checkpoint(delta);
+        self.blocked.checkpoint(delta);
         self.rests.checkpoint(delta);
         self.lane_rests.checkpoint(delta);
         self.vat_turns.checkpoint(delta);
@@ -120,6 +125,7 @@ impl Part for Queue {
             vat_places,
             lane_places,
             suspended,
+            blocked,
             rests,
             lane_rests,
             vat_backlog_max,
@@ -133,6 +139,7 @@ impl Part for Queue {
         } = self;
         clock.list(listing);
         suspended.list(listing);
+        blocked.list(listing);
         rests.list(listing);
         lane_rests.list(listing);
         let (mut vat_at, mut lane_at) = (BTreeMap::new(), BTreeMap::new());

@@ -28,6 +28,7 @@ impl Queue {
         for lane in self.late_lanes.take().into_iter().flatten() {
             if let Some(&vat) = self.vat_places.get(&lane.to)
                 && let Some(place) = self.place_of(vat, lane)
+                && !self.is_blocked(lane)
             {
                 self.make_urgent(vat, place);
             }

@@ -38,6 +38,8 @@ pub(crate) enum Frame {
     Ping,
     /// The calls whose messages are at the sender's [ceiling](crate::admission::ceilings), from now on.
     Ceiling(Box<Culprits>),
+    /// A transaction's message that waits in no lane, and for no room in the window.
+    Prompt(Message),
 }
 
 impl Frame {
@@ -53,7 +55,7 @@ impl Frame {
     }
 
     pub fn message(&self) -> Option<&Message> {
-        if let Self::Message(message) = self { Some(message) } else { None }
+        if let Self::Message(message) | Self::Prompt(message) = self { Some(message) } else { None }
     }
 
     /// It is 0 for all but messages.
@@ -85,7 +87,7 @@ impl Parcel {
         while scratch.len() < PACKET_BYTES_MAX
             && let Some((_, frame)) = frames.split_off_first()
         {
-            if let Frame::Message(message) = frame {
+            if let Frame::Message(message) | Frame::Prompt(message) = frame {
                 message.letter.check()?;
             }
             append(scratch, frame);

@@ -26,6 +26,7 @@ use crate::collections::prefetch::prefetch;
 use crate::messages::cancel::Cancel;
 use crate::messages::message::{Body, Letter, Manner, Message, Start, Waiter};
 use crate::messages::needs::Needs;
+use crate::messages::txn::TxnMessage;
 use crate::streams::parcel::{Frame, Parcel};
 use crate::streams::recent::{Recent, Way};
 use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition, Time};
@@ -234,12 +235,14 @@ impl Streams {
 
     /// The messages that a peer has not acknowledged, with their numbers.
     pub fn unacknowledged_messages(&self, peer: KernelId) -> Result<Vec<(u64, Message)>, Fault> {
-        let mut messages = Vec::new();
-        for parcel in self.parcels_to(peer) {
-            let message = |(number, frame): (_, Frame)| Some((number, frame.message()?.clone()));
-            messages.extend(parcel.open()?.filter_map(message));
-        }
-        Ok(messages)
+        let message = |(number, frame): (_, Frame)| Some((number, frame.message()?.clone()));
+        Ok(self.unacknowledged_frames(peer)?.into_iter().filter_map(message).collect())
+    }
+
+    pub fn unacknowledged_frames(&self, peer: KernelId) -> Result<Vec<(u64, Frame)>, Fault> {
+        let mut frames = Vec::new();
+        self.parcels_to(peer).try_for_each(|it| it.open().map(|own| frames.extend(own)))?;
+        Ok(frames)
     }
 
     pub fn positions(&self) -> Vec<StreamPosition> {
@@ -362,11 +365,15 @@ impl Streams {
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) | Frame::NotPaused(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
-            Frame::Message(message) => message,
+            Frame::Message(message) | Frame::Prompt(message) => message,
         };
         let (vat, letter) = (message.lane.to, message.letter.unchecked());
         if message.lane.from.kernel(self.slots) != Some(peer) || self.slots.owner(vat) != self.id {
             return false;
+        }
+        if let Frame::Prompt(_) = frame {
+            let Some(Letter { body: Body::Txn(_, bytes), .. }) = Letter::read(letter) else { return false };
+            return TxnMessage::read(bytes).is_some_and(|it| it.is_prompt());
         }
         if let Some(start) = &Start::read(letter) {
             needs.note_actor(vat, start.envelope.to);
@@ -381,6 +388,7 @@ impl Streams {
                 needs.note_task(InVat(*task, vat))
             }
             Some(Letter { body: Body::Reply(..) | Body::Cancel(Cancel::Step(..)), .. }) => {}
+            Some(Letter { body: Body::Txn(..), .. }) => {}
             _ => return false,
         }
         true

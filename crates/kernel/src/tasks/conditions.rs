@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::actors::ActorName;
+use crate::actors::{ActorName, Place};
+use crate::parts::rows::is_escrows;
 use crate::api::id::{Due, InVat, TaskId};
 use crate::api::rules::CONDITION_ROWS_MAX;
 use crate::checkpoint::table::Table;
@@ -60,6 +61,18 @@ pub(crate) struct CrankConditions {
 impl Topic {
     pub const FIELDS: Self = Self(0);
     pub const ALL_ROWS: Self = Self(1);
+
+    /// Those that a write to this place concerns.
+    pub fn of_write(place: &Place) -> SmallVec<[Self; 3]> {
+        match place {
+            Place::Root => smallvec![Self::FIELDS],
+            Place::Row(row) if !is_escrows(row.map()) => {
+                let (map, key) = row.map_and_key();
+                smallvec![Self::ALL_ROWS, Self::of_map(map), Self::of_row(map, key)]
+            }
+            Place::Row(_) | Place::Timer(_) => SmallVec::new(),
+        }
+    }
 
     pub fn of_map(map: &[u8]) -> Self {
         Self(xxh3_64(map))

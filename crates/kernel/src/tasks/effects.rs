@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crank_abi::VatId;
 
-use crate::api::id::Due;
+use crate::api::id::{Due, InVat};
 use crate::messages::lineage::Offspring;
 use crate::messages::message::{Message, Waiter};
 use crate::parts::claims::CrankClaims;
@@ -21,7 +21,7 @@ use crate::{EventLog, Fetch};
 pub(crate) struct Effects {
     pub messages: Vec<Message>,
     /// Alarms to set or, with no message, to cancel.
-    pub alarms: Vec<(Due, Option<Message>)>,
+    pub alarms: Vec<(InVat<Due>, Option<Message>)>,
     pub events: EventLog,
     pub fetches: Vec<(Fetch, Waiter)>,
     pub offspring: Offspring,
@@ -67,6 +67,26 @@ impl Effects {
             located.capacity(),
         ];
         answer.capacity() + events.room_bytes() + size_of::<Message>() * lists.iter().sum::<usize>()
+    }
+
+    /// Sets aside what is the running handler's own, and keeps what its whole transaction leaves.
+    pub fn begin_callee(&mut self) -> Self {
+        let mut own = std::mem::take(self);
+        self.swap_shared(&mut own);
+        own
+    }
+
+    pub fn end_callee(&mut self, mut caller: Self) {
+        self.swap_shared(&mut caller);
+        *self = caller;
+    }
+
+    fn swap_shared(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.messages, &mut other.messages);
+        std::mem::swap(&mut self.alarms, &mut other.alarms);
+        std::mem::swap(&mut self.events, &mut other.events);
+        std::mem::swap(&mut self.located, &mut other.located);
+        std::mem::swap(&mut self.has_fallible_send, &mut other.has_fallible_send);
     }
 
     /// Forgets everything, but keeps the buffers.

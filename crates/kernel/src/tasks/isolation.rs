@@ -112,6 +112,17 @@ impl WriteCounters {
         self.0.len() > 0 && self.0.contains(actor)
     }
 
+    pub fn watch_any(&self) -> bool {
+        self.0.len() > 0
+    }
+
+    /// Overtakes the tasks that watch an actor.
+    pub fn count_write(&mut self, actor: &ActorName) {
+        if let Some(&counter) = self.0.get(actor) {
+            self.0.insert(actor.clone(), Counter { writes: counter.writes + 1, ..counter });
+        }
+    }
+
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         Table::restore(Section::WriteCounters, saved).map(Self)
     }
@@ -138,10 +149,8 @@ impl WriteCounters {
     /// Takes note of a crank that is committed, whose task stands at `task`.
     #[inline]
     pub fn commit(&mut self, actor: &ActorName, access: &Access, task: &mut Isolation) {
-        if access.overtakes
-            && let Some(&counter) = self.0.get(actor)
-        {
-            self.0.insert(actor.clone(), Counter { writes: counter.writes + 1, ..counter });
+        if access.overtakes {
+            self.count_write(actor);
         }
         if access.begins_watch && *task == Isolation::Unwatched {
             // It learns the count when it begins to wait.

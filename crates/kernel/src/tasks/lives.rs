@@ -9,6 +9,8 @@
 //! An actor gets a life when it first gives an undo, and loses it when it is destroyed, so nothing stays behind. The undo of a
 //! `destroy` gives it back, and takes the marks off its tasks. The escrow's own undos go by [the numbers of its splits](crate::escrow), which branches know too.
 
+use serde::{Deserialize, Serialize};
+
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::checkpoint::table::Table;
@@ -25,7 +27,7 @@ pub(crate) struct Lives {
 }
 
 /// What the crank under way has done to its actor's life.
-#[derive(Default)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CrankLife {
     has_destroyed: bool,
     ended: Option<Life>,
@@ -36,7 +38,7 @@ pub(crate) struct CrankLife {
 }
 
 /// How another's message has made an actor.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Making {
     /// Its type has no actor otherwise, so a handler that waits here already is taken for a predecessor's.
     ByConstructor,

@@ -34,14 +34,14 @@ impl Decisions {
         self.0.entry(peer).or_default().push_back((frame, commit));
     }
 
-    /// Forgets those that a peer has applied.
+    /// Forgets those that their parts have applied.
     #[inline]
-    pub fn acknowledge(&mut self, peer: KernelId, frame: u64) {
-        let Some(commits) = self.0.get_mut(&peer) else { return };
-        while commits.pop_front_if(|it| it.0 <= frame).is_some() {}
-        if commits.is_empty() {
-            self.0.remove(&peer);
-        }
+    pub fn drop_acknowledged(&mut self, streams: &Streams) {
+        self.0.retain(|peer, commits| {
+            let acked = streams.position_with(*peer).acked;
+            while commits.pop_front_if(|it| it.0 <= acked).is_some() {}
+            !commits.is_empty()
+        });
     }
 
     /// Each with the kernel that it is for.

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 /// From the bottom up. Those before `state` are its parts, and those after it work on the whole.
-const LAYERS: [&str; 23] = [
+const LAYERS: &[&str] = &[
     "collections",
     "api",
     "checkpoint",
@@ -18,6 +18,7 @@ const LAYERS: [&str; 23] = [
     "streams",
     "queue",
     "tasks",
+    "txn",
     "apps",
     "admin",
     "outside",

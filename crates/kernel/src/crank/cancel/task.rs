@@ -28,6 +28,7 @@ impl Crank<'_> {
             (Some(InVat(_, vat)), _) => {
                 return self.send_step(vat, ballot, Step::Ask { decides, route: Route::Behind });
             }
+            (None, _) if decides && self.fail_transaction(ballot.call, cancelled)? => return Ok(()),
             (None, Route::Everywhere) => return self.let_through(ballot.call),
             (None, Route::Ahead(callee)) if self.is_queued(ballot.call, callee)? => {
                 self.state.cancels.drop_call(ballot.call);

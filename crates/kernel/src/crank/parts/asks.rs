@@ -315,6 +315,14 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         Ok(Progress::Done)
     }
 
+    /// Why the actor cannot split now, if it cannot.
+    pub fn objection_to_split(&mut self) -> Option<String> {
+        let Address { actor_type, id } = self.store.writer().actor;
+        let is_split = self.store.status().is_some_and(|it| it.branches() > 0);
+        let why = if is_split { "is already split" } else { "has too long an id to split" };
+        (is_split || !can_name_branches(id)).then(|| format!("{actor_type}/{id} {why}"))
+    }
+
     fn split_or_merge(&mut self, ask: EscrowAsk<'_>, answer: &mut Vec<u8>) -> Result<(), Halt> {
         let Address { actor_type, id } = self.store.writer().actor;
         let begun = match ask {
@@ -362,7 +370,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
     ) -> Result<(), Halt> {
         let mut changes = own_all(changes);
         let undo = match action {
-            Action::Hold => Message::EndHold { changes, commits: false, recovery },
+            Action::Hold | Action::Reserve => Message::EndHold { changes, commits: false, recovery },
             Action::Apply => {
                 changes.iter_mut().for_each(|(_, change)| *change = -*change);
                 if parse_branch_id(self.store.writer().actor.id).is_none() {
@@ -379,7 +387,9 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
     }
 
     fn call_home(&mut self, message: &Message, purpose: Purpose) -> Result<CallId, Halt> {
-        self.write_home(message, |writer, envelope| writer.call(envelope, purpose, None))
+        let call = self.write_home(message, |writer, it| writer.call(it, purpose, None))?;
+        self.store.use_own_lane();
+        Ok(call)
     }
 
     fn write_home<T>(
@@ -420,7 +430,7 @@ fn progress_of(refusal: Refusal<&str>) -> Progress<'_> {
 
 /// A guest's amounts, without those of zero.
 #[inline(always)]
-fn read_list(list: &[u8]) -> Result<Changes<'_>, Halt> {
+pub(in crate::crank) fn read_list(list: &[u8]) -> Result<Changes<'_>, Halt> {
     let mut amounts = Changes::new();
     for amount in read_amounts_with(list, text) {
         let (asset, amount) = amount.ok_or_else(|| Halt::violation("the amounts are malformed"))?;
@@ -442,7 +452,7 @@ pub(in crate::crank) fn check_asset(asset: &str) -> Result<(), Halt> {
 
 /// A guest's changes, which name no asset twice.
 #[inline]
-fn read_changes(list: &[u8]) -> Result<Changes<'_>, Halt> {
+pub(in crate::crank) fn read_changes(list: &[u8]) -> Result<Changes<'_>, Halt> {
     check_size("a list of changes", list, CHANGES_BYTES_MAX)?;
     let changes = read_list(list)?;
     let twice = match changes[..] {

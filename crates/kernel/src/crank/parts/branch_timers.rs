@@ -25,6 +25,9 @@ fn branch_of(part: Address<'_>) -> Option<u32> {
 impl Crank<'_> {
     /// Takes a new number that names this part.
     pub fn new_timer(&mut self, part: Address<'_>) -> TimerId {
+        if let Some(pinned) = self.work.scope.run.timer.take() {
+            return pinned;
+        }
         let head = &mut self.state.head;
         let Some(branch) = branch_of(part) else {
             head.number = head.next_number().next_multiple_of(2);

@@ -78,12 +78,18 @@ impl Crank<'_> {
         } else {
             None
         };
+        if let Err(halt) = self.lock_for_message(name, &message) {
+            return halt.into_failure().map(drop);
+        }
         self.work.account = task.origin.account;
         self.work.effects.has_no_guest = true;
         let mut writer = Writer { crank: self, task, program: &program, actor, name };
         let mut part = Part::new(&mut writer).expect("its program has an escrow");
         let ruling = part.receive(message, Try { start, from, first, result });
         self.fuel += part.finish()?;
+        if self.is_taken_back() {
+            return Ok(());
+        }
         let (end, waits) = match ruling {
             Ok(Some(ruling)) => {
                 encode(&mut self.work.effects.answer, &Ask::Return(&wire::write_ruling(&ruling)));

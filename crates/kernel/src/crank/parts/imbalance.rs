@@ -17,6 +17,11 @@ impl Crank<'_> {
         if !self.state.head.rules()?.counts_imbalance || !self.may_be_a_leg(task, is_alone)? {
             return Ok(());
         }
+        self.add_to_imbalance()
+    }
+
+    /// Counts them in any case.
+    pub fn add_to_imbalance(&mut self) -> Result<(), Fault> {
         for written in self.state.actors.written() {
             let Place::Row(row) = &written.place else { continue };
             let (map, asset) = row.map_and_key();

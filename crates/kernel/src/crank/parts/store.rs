@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use crank_abi::{Address, CallId, Envelope, branch_id, home_id};
+use crank_abi::{Address, CallId, Envelope, VatId, branch_id, home_id};
 use serde::{Deserialize, Serialize};
 
 use crate::api::id::{InVat, TaskId};
@@ -15,6 +15,7 @@ use crate::escrow::{
     Ticket, Turn,
 };
 use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
+use crate::messages::txn::{TxnId, TxnMessage, side_vat};
 use crate::parts::rows::{
     ACCOUNTS, DUE, EMPTY_ACCOUNTS, HEARD, Key, LINES, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES,
     STATUS, WAITERS, damaged, key_of, read_account, read_value, text_of,
@@ -22,6 +23,9 @@ use crate::parts::rows::{
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
 use crate::{DeliveryId, Fault, KernelId, Source, Time};
+
+/// In a ticket, this stands in a call's place if it is a transaction that waits.
+pub(in crate::crank) const FOR_TRANSACTION: CallId = CallId(u32::MAX);
 
 /// The first byte of a subtotal's key. No asset's name has it.
 const SUBTOTAL: u8 = 0xff;
@@ -77,9 +81,18 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
 
     /// Wakes all changes that wait for funds, as their actor is destroyed.
     pub fn wake_lines(&mut self) {
-        let places = self.scan((LINES, &[], 0), |_, row| read_value::<Place>(row));
-        for (ticket, waiter) in Vec::from_iter(places.filter_map(|place| place.sleeper)) {
-            self.post_wake(ticket, waiter);
+        let places = self.scan((LINES, &[], 0), |key, row| Ok((birth_in(key)?, read_value::<Place>(row)?)));
+        Vec::from_iter(places).into_iter().for_each(|(birth, place)| self.wake_sleeper(birth, place));
+    }
+
+    fn wake_sleeper(&mut self, birth: Birth, place: Place) {
+        match place.sleeper {
+            Some(((_, call), began)) if CallId(call) == FOR_TRANSACTION => {
+                let txn = TxnId { vat: VatId(birth.vat), number: birth.task };
+                self.writer.crank.send_at_commit(began, txn.vat, &TxnMessage::Wake(txn));
+            }
+            Some((ticket, waiter)) => self.post_wake(ticket, waiter),
+            None => {}
         }
     }
 
@@ -120,6 +133,14 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         self.charge_message(argument);
         let to = Address { id, ..self.writer.actor };
         self.writer.send(Envelope { to, method: ESCROW, argument }, Manner::OneWay);
+        self.use_own_lane();
+    }
+
+    /// Moves the message that was sent last into the lane between two parts. In the app's, it could wait behind a transaction that waits for it.
+    pub fn use_own_lane(&mut self) {
+        let Crank { work, vat, .. } = self.writer.crank;
+        let message = work.effects.messages.last_mut().expect("one was just sent");
+        message.lane.from = Sender::Vat(side_vat(*vat));
     }
 
     fn end_wait(&mut self, key: &[u8], ticket: Ticket) {
@@ -141,6 +162,10 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
 
     /// The wake comes from the crank that began to wait, as a sleep's does. So it is part of that request's trace.
     fn post_wake(&mut self, (task, call): Ticket, waiter: DeliveryId) {
+        if CallId(call) == FOR_TRANSACTION {
+            let vat = self.writer.crank.vat;
+            return self.writer.crank.send_at_commit(waiter, vat, &TxnMessage::Rights(task));
+        }
         let Crank { work, vat, .. } = self.writer.crank;
         let body = Body::Wake(TaskId(task), CallId(call));
         let letter = Letter { source: Source::Delivery(waiter), body };
@@ -271,6 +296,9 @@ impl Store for PartStore<'_, '_, '_> {
 
     fn wake(&mut self, asset: &str, change: i64, ticket: Ticket) -> bool {
         self.end_wait(&waiter_key(Some((asset, change)), ticket), ticket);
+        if CallId(ticket.1) == FOR_TRANSACTION {
+            return self.writer.crank.state.txns.awaiting_rights(ticket.0).is_some();
+        }
         let task =
             self.writer.crank.state.tasks.get(&InVat(TaskId(ticket.0), self.writer.crank.vat));
         task.is_some_and(|task| task.find_call(CallId(ticket.1)).is_some())
@@ -287,31 +315,26 @@ impl Store for PartStore<'_, '_, '_> {
     fn places(&self, asset: &str, turn: Turn, from: Birth) -> impl Iterator<Item = (Birth, u64)> {
         let first = place_key(asset, turn, from);
         let prefix_bytes = first.len() - size_of::<Birth>();
-        self.scan((LINES, &first, prefix_bytes), move |key, row| {
-            let words: [_; 3] =
-                key[prefix_bytes..].as_chunks().0.try_into().map_err(|_| damaged())?;
-            let [at_ms, task, vat] = words.map(u64::from_be_bytes);
-            Ok((Birth { at_ms, task, vat }, read_value::<Place>(row)?.need))
+        self.scan((LINES, &first, prefix_bytes), |key, row| {
+            Ok((birth_in(key)?, read_value::<Place>(row)?.need))
         })
     }
 
-    /// One that goes to sleep has just opened that call.
+    /// A task that goes to sleep has just opened that call.
     fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>) {
         if self.writer.crank.trace.is_some() && (turn, need) == (Turn::Asleep, None) {
             self.note_ended_wait(&place_key(asset, turn, birth));
         }
         let Writer { crank, task, .. } = &*self.writer;
-        let sleep = crank.work.effects.calls.last().filter(|_| turn == Turn::Asleep);
-        let sleeper = sleep.map(|call| ((task.id.0, call.id.0), crank.id));
+        let sleep = crank.work.effects.calls.last().map_or(FOR_TRANSACTION, |call| call.id);
+        let sleeper = (turn == Turn::Asleep).then_some(((task.id.0, sleep.0), crank.id));
         let place = need.map(|need| Place { need, sleeper });
         self.put_value(LINES, &place_key(asset, turn, birth), place.as_ref());
     }
 
     fn wake_place(&mut self, asset: &str, birth: Birth) {
         let place = self.rows().value::<Place>(LINES, &place_key(asset, Turn::Asleep, birth));
-        if let Some((ticket, waiter)) = self.checked(place).flatten().and_then(|it| it.sleeper) {
-            self.post_wake(ticket, waiter);
-        }
+        self.checked(place).flatten().into_iter().for_each(|it| self.wake_sleeper(birth, it));
     }
 
     fn total_due(&self, asset: &str) -> u128 {
@@ -371,6 +394,10 @@ impl Store for PartStore<'_, '_, '_> {
         position.map_or(0, |it| it.acked + it.received)
     }
 
+    fn note_refusal(&mut self, asset: &str) {
+        self.writer.crank.check_refusal(self.writer.name, asset);
+    }
+
     #[inline]
     fn now_ms(&self) -> u64 {
         self.writer.crank.state.head.time.0
@@ -382,7 +409,8 @@ impl Store for PartStore<'_, '_, '_> {
     }
 
     fn backlog(&self) -> u64 {
-        self.writer.crank.state.mail.backlog(self.writer.crank.vat)
+        let Crank { state, vat, .. } = &*self.writer.crank;
+        state.mail.backlog(*vat) + state.mail.backlog(side_vat(*vat))
     }
 }
 
@@ -402,6 +430,12 @@ fn place_key(asset: &str, turn: Turn, Birth { at_ms, task, vat }: Birth) -> Key 
     key.push(turn as u8);
     key.extend_from_slice([at_ms, task, vat].map(u64::to_be_bytes).as_flattened());
     key
+}
+
+fn birth_in(place_key: &[u8]) -> Result<Birth, Fault> {
+    let (words, _) = place_key.last_chunk::<{ size_of::<Birth>() }>().ok_or_else(damaged)?.as_chunks();
+    let [at_ms, task, vat] = [0, 1, 2].map(|at| u64::from_be_bytes(words[at]));
+    Ok(Birth { at_ms, task, vat })
 }
 
 fn ticket_of(key: &[u8]) -> Result<Ticket, Fault> {

@@ -70,6 +70,14 @@ impl Writer<'_, '_> {
         legs: &'l [u8],
         deadline_ms: Option<u64>,
     ) -> Result<Progress<'l>, Halt> {
+        match self.parties_of(legs)? {
+            Ok(parties) => self.call_coordinator((Aim::Move, parties, deadline_ms), ChangeKind::ApplyUndoable, &[]),
+            Err(progress) => Ok(progress),
+        }
+    }
+
+    /// The actors of a transfer with their sums, or its end if no home need be asked.
+    pub fn parties_of<'l>(&mut self, legs: &'l [u8]) -> Result<Result<Vec<Party>, Progress<'l>>, Halt> {
         let legs: Vec<Leg<'_>> =
             decode(legs).ok_or_else(|| Halt::violation("the legs are malformed"))?;
         self.crank.fuel += 2 * ASK_FUEL * legs.len() as u64;
@@ -81,8 +89,8 @@ impl Writer<'_, '_> {
             for (asset, sum) in sums.into_iter().filter(|it| it.1 != 0) {
                 match i64::try_from(sum) {
                     Ok(change) if change != i64::MIN => changes.push((asset.into(), change)),
-                    _ if sum < 0 => return Ok(Progress::PartyShort(actor, asset)),
-                    _ => return Ok(Progress::PartyOverflow(actor, asset)),
+                    _ if sum < 0 => return Ok(Err(Progress::PartyShort(actor, asset))),
+                    _ => return Ok(Err(Progress::PartyOverflow(actor, asset))),
                 }
             }
             parties.push(Party {
@@ -92,10 +100,7 @@ impl Writer<'_, '_> {
                 known_by: None,
             });
         }
-        if parties.is_empty() {
-            return Ok(Progress::Done);
-        }
-        self.call_coordinator((Aim::Move, parties, deadline_ms), ChangeKind::ApplyUndoable, &[])
+        Ok(if parties.is_empty() { Err(Progress::Done) } else { Ok(parties) })
     }
 
     /// Its home checks its consent again, since that kernel may run a later version.

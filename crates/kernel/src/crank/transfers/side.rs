@@ -180,7 +180,7 @@ impl Part<'_, '_, '_> {
 }
 
 /// Fails unless a module lets one actor move another's amounts. Its manifest can name only the types of its own app.
-pub(super) fn check_consent(
+pub(in crate::crank) fn check_consent(
     program: &Program,
     mover: Address<'_>,
     party: Address<'_>,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use crank_abi::{
-    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, FailureKind, Progress, home_id,
+    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, Progress, home_id,
     parse_branch_id,
 };
 use serde::{Deserialize, Serialize};
@@ -240,12 +240,6 @@ impl Writer<'_, '_> {
         scope.holds_amounts() && !scope.record.holds.is_locked(self.name)
     }
 
-    /// Whether the running handler, or an earlier one of its transaction, has changed this escrow by holds.
-    pub fn has_held_changes(&self) -> bool {
-        let scope = &self.crank.work.scope;
-        scope.record.holds.iter().any(|(actor, _, hold)| actor == self.name && scope.run.sums.of(hold) != 0)
-    }
-
     /// Tries changes at the running part.
     fn try_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
         let (ask, what) = self.next_pin(&changes);
@@ -264,7 +258,7 @@ impl Writer<'_, '_> {
             true => self.hold_changes(changes, manner)?,
             false => self.make_changes(changes, manner)?,
         };
-        self.crank.go_on()?;
+        self.crank.pass_on_interrupt()?;
         let bit = 1 << (xxh3_64_with_seed(home_id(self.actor.id).as_bytes(), xxh3_64(self.actor.actor_type.as_bytes())) % 64);
         let pin = match &tried {
             Tried::Ruled(Ruling::Refused(refusal, need)) => {

@@ -44,7 +44,7 @@ impl Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<Option<u64>, Halt> {
-        self.crank.go_on()?;
+        self.crank.pass_on_interrupt()?;
         let role = self.crank.work.scope.run.frame.role;
         self.check_role(role, ask)?;
         if self.crank.minds_locks() {

@@ -118,7 +118,12 @@ impl Writer<'_, '_> {
 
     /// Ends a stretch in which only this handler has written.
     fn end_stretch(&mut self) -> Result<(), Halt> {
-        self.check_stretch()?;
+        if self.crank.state.apps.has_old_writes() {
+            self.check_old_writes(&Cause::ResumeAll(Vec::new()))?;
+        }
+        let mut fuel = 0;
+        self.excuse_idle_step(&mut fuel)?;
+        self.crank.fuel += fuel;
         self.leave_life();
         if self.crank.work.scope.record.terms.keeps_undos {
             self.crank.collect_undos();
@@ -272,7 +277,7 @@ impl Crank<'_> {
             self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, left)?;
         }
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
-        self.go_on()?;
+        self.pass_on_interrupt()?;
         match outcome {
             Err(Failure { kind: FailureKind::Migration, message }) => {
                 Err(self.fail_whole(FailureKind::Error, named(&format!("cannot run: {message}"))))

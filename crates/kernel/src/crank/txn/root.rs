@@ -7,7 +7,8 @@ use std::mem;
 use crank_abi::{Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 use crank_sandbox::Paused;
 
-use crate::api::rules::WAITS_BEFORE_LOCKING;
+use crate::actors::ActorName;
+use crate::api::rules::{OPEN_BYTES_MAX, WAITS_BEFORE_LOCKING};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
@@ -18,7 +19,7 @@ use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
 use crate::txn::record::{Root, Told, Wait};
 use crate::txn::scope::{Interrupt, Role};
-use crate::{Attempt, Fault};
+use crate::{Attempt, Code, Fault, Problem, Time};
 
 impl Crank<'_> {
     /// Delivers a message for the first time. If it has to wait, or calls another kernel, it leaves a record.
@@ -335,12 +336,43 @@ impl Crank<'_> {
         end
     }
 
-    /// Precedes the commit of a transaction's root: its task takes the undos of its callees and earlier steps.
-    pub fn take_over_undos(&mut self, task: &mut Task) {
+    /// Precedes the commit of a transaction's root, which is `is_alone` if a client has begun it.
+    pub fn decide_to_commit(&mut self, task: &mut Task, own: &ActorName, is_alone: bool) -> Result<(), Fault> {
         if self.work.scope.record.terms.keeps_undos {
             let (mut undos, mut buffer) = (mem::take(&mut self.work.scope.run.frame.undos), Vec::new());
             task.undos.receive(undos.hand_over(Some(&mut buffer), true), Status::Received);
         }
+        let effects = &self.work.effects;
+        let goes_on = self.work.scope.run.thread.has_sent || effects.has_fallible_send || !effects.alarms.is_empty();
+        let is_leg = self.settle_callees(Some(own))? || goes_on || !is_alone;
+        self.work.scope.run.committed_as_leg = Some(is_leg);
+        if is_leg { self.add_to_imbalance() } else { Ok(()) }
+    }
+
+    /// The time that a handler is told. It stands still for the length of a transaction's attempt.
+    #[inline]
+    pub fn handlers_time(&self) -> Time {
+        let scope = &self.work.scope;
+        if scope.run.is_atomic { scope.record.terms.now } else { self.state.head.time }
+    }
+
+    /// Why a request whose run has been interrupted must be refused, if it must. One that has waited already is not, unless it goes further.
+    pub fn refusal_to_wait(&mut self, task: &Task) -> Option<Problem> {
+        let (must_be_admitted, scope) = (self.must_be_admitted(), &self.work.scope);
+        let waits_at = match &scope.run.interrupt {
+            Some(Interrupt::Wait(wait)) if scope.record.root.is_none() => wait.vat(),
+            _ => None,
+        };
+        if !must_be_admitted && waits_at.is_none() {
+            return None;
+        }
+        self.work.effects.located.extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
+        let is_full = self.state.txns.bytes() > OPEN_BYTES_MAX || must_be_admitted && self.is_restrained();
+        let detail = "this kernel has too much unfinished work of this kind; try again shortly";
+        self.overload()
+            .or_else(|| is_full.then(|| Problem::new(Code::Overloaded, detail)))
+            .or_else(|| self.state.refusal_for_tasks(task.origin))
+            .or_else(|| self.state.refusal_for_messages(task.origin))
+            .or_else(|| self.refusal_for_memory(true))
     }
 }
-

@@ -12,7 +12,7 @@ use crate::state::State;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Kernels, Record, Told, Wait};
 use crate::txn::scope::Interrupt;
-use crate::{Content, Fault, Sent, Source, Time};
+use crate::{Content, Fault, Sent, Source, Time, escrow};
 
 impl Crank<'_> {
     /// Whether this run takes locks, or could meet one.
@@ -28,6 +28,30 @@ impl Crank<'_> {
             return Ok(());
         }
         self.take_lock(Lock::of(actor, item), mode, actor.vat())
+    }
+
+    /// Takes the lock that a message between the parts of an actor needs.
+    ///
+    /// A branch gives back rights, and closes, only once no part has holds there. A transaction may be waiting for that, so it wounds them all.
+    pub fn lock_for_message(&mut self, part: &ActorName, message: &escrow::Message) -> Result<(), Halt> {
+        let item = match message {
+            _ if !self.minds_locks() => return Ok(()),
+            escrow::Message::Recall { asset, .. } => Item::Asset(asset),
+            escrow::Message::Close => Item::Escrow,
+            _ => return self.lock(part, Item::Escrow, Mode::Shared),
+        };
+        self.work.scope.record.terms.began = LogicalTime(0);
+        self.lock(part, item, Mode::Exclusive)
+    }
+
+    /// Rolls the run back if it has been interrupted, and says whether it has.
+    #[inline(always)]
+    pub fn is_taken_back(&mut self) -> bool {
+        let is_interrupted = self.work.scope.is_interrupted();
+        if is_interrupted {
+            self.roll_back();
+        }
+        is_interrupted
     }
 
     #[inline(never)]

@@ -5,7 +5,7 @@ use std::mem;
 
 use crank_abi::{Address, Caller, Envelope, VatId};
 
-use crate::actors::{ActorName, Place};
+use crate::actors::ActorName;
 use crate::api::id::{InVat, TaskId};
 use crate::api::origin::Origin;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
@@ -14,13 +14,13 @@ use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::messages::txn::Deadline;
-use crate::parts::rows::is_escrows;
 use crate::tasks::conditions::Topic;
 use crate::tasks::task::Task;
 use crate::txn::prepared::{Prepared, Savepoint};
 use crate::{Fault, Source};
 
 /// Where a handler began, in its kernel's write set and in the whole transaction.
+#[derive(Default)]
 pub(super) struct Beginning {
     savepoint: Savepoint,
     calls: u32,
@@ -152,9 +152,7 @@ impl Crank<'_> {
         }
         let mut by_actor = BTreeMap::<_, BTreeSet<_>>::new();
         for written in self.state.actors.written() {
-            if !matches!(&written.place, Place::Row(row) if is_escrows(row.map())) {
-                by_actor.entry(written.actor).or_default().extend(Topic::of_write(&written.place));
-            }
+            by_actor.entry(written.actor).or_default().extend(Topic::of_write(&written.place));
         }
         let mut may_wake = false;
         for (actor, topics) in by_actor.iter().filter(|it| !it.1.is_empty()) {

@@ -104,7 +104,7 @@ fn bytes_of(message: &Message) -> i64 {
 fn account_of(message: &Message) -> Option<Account> {
     match message.open().ok()?.body {
         Body::Start(start) => Some(start.origin.account),
-        Body::Reply(_, Verdict::Returned { account, .. }) => Some(account),
+        Body::Reply(_, Verdict::Returned { account, .. }) | Body::Txn(account, _) => Some(account),
         Body::Reply(..) | Body::Wake(..) | Body::Cancel(_) => None,
     }
 }

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::Mail;
 use crate::TURN_FUEL;
 use crate::api::rules::DIRECT_FUEL;
-use crate::messages::message::Message;
+use crate::messages::message::{Lane, Message};
 
 /// A turn that has more than this undelivered is fanning out, and is better served by the queue.
 const MESSAGES_MAX: usize = 4;
@@ -35,6 +35,10 @@ pub(super) struct Direct {
 impl Direct {
     pub fn begin_turn(&mut self) {
         self.is_open = !self.is_barred;
+    }
+
+    pub fn first_in(&self, lane: Lane) -> Option<&Message> {
+        self.messages.iter().find(|message| message.lane == lane)
     }
 
     pub fn end_batch(&mut self) {

@@ -30,6 +30,7 @@ impl Part for Mail {
             run_queue,
             aside,
             direct,
+            between_turns,
             suspects,
             outboxes,
             streams,
@@ -62,6 +63,6 @@ impl Part for Mail {
         listing.unsaved("Mail::queued_requests", || queued_requests);
         listing.unsaved("Mail::sent_up_to", || sent_up_to);
         listing.unsaved("Mail::posted", || posted);
-        listing.unsaved("Mail::direct", || direct);
+        listing.unsaved("Mail::direct", || (direct, between_turns));
     }
 }
