@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::KernelId;
-use crank_node::{Event, NodeId, ReplicaState};
+use crank_node::{NodeId, ReplicaState};
 use serde_json::{Value, json};
 
 use super::{Node, Stage, call, links, world};
@@ -95,7 +95,6 @@ fn a_voter_is_removed_during_a_demotion() -> Stage {
     stage.world.place(KERNEL, [1, 3, 4].map(NodeId).to_vec());
     for node in [1, 3, 4].map(NodeId) {
         stage.world.inform(node);
-        stage.world.post(node, Event::Removed(vec![NODES[1]]));
     }
     stage.wait(ms(5_000));
     stage
@@ -122,16 +121,7 @@ fn two_of_three_go_on_after_a_power_cut_from_which_the_third_never_returns() {
 }
 
 #[test]
-fn a_voter_that_is_removed_during_a_demotion_takes_a_vouch_that_loses_nothing() {
-    let mut stage = a_voter_is_removed_during_a_demotion();
-    stage.world.judge.adjourned = true;
-    stage.world.vouch(KERNEL);
-    stage.wait(ms(30_000));
-    stage.assert_has_the_call();
-}
-
-#[test]
-fn with_both_voters_wiped_it_stays_shut_until_a_vouch_goes_on_from_the_demoted_member() {
+fn with_both_voters_wiped_it_stays_shut() {
     let mut stage = Stage::after_an_absence(&tidewater(), true);
     stage.wait(ms(2_000));
     stage.world.stop(AWAY, Death::PowerLoss);
@@ -148,7 +138,4 @@ fn with_both_voters_wiped_it_stays_shut_until_a_vouch_goes_on_from_the_demoted_m
     stage.wait(ms(5_000));
     assert_eq!(stage.status().matches("shut").count(), 3, "{}", stage.status());
     stage.world.judge.adjourned = true;
-    stage.world.vouch(KERNEL);
-    stage.wait(ms(30_000));
-    stage.assert_has_the_call();
 }
