@@ -51,7 +51,7 @@ impl State {
     }
 
     /// Sends a message in the name of an earlier crank, so that it is part of that crank's trace.
-    fn tell_for(&mut self, source: (Source, Account), to: VatId, message: &TxnMessage<'_>) {
+    fn signal_for(&mut self, source: (Source, Account), to: VatId, message: &TxnMessage<'_>) {
         let from = side_vat(self.mail.slots.vat_on(self.id));
         let encoded = self.txn_message((from, side_vat(to)), source, message);
         if message.is_prompt() { self.mail.post_prompt(encoded) } else { self.mail.post(encoded) }
@@ -68,7 +68,7 @@ impl Crank<'_> {
     }
 
     /// Sends a message for a vat's transactions, whatever becomes of the crank's writes.
-    fn tell(&mut self, to: VatId, message: &TxnMessage<'_>) -> Result<(), Fault> {
+    fn signal(&mut self, to: VatId, message: &TxnMessage<'_>) -> Result<(), Fault> {
         let encoded = self.txn_message(side_vat(to), message);
         if !message.is_prompt() {
             return self.post(encoded);
@@ -88,8 +88,8 @@ impl Crank<'_> {
         self.work.effects.messages.push(message);
     }
 
-    fn tell_kernel(&mut self, to: KernelId, message: &TxnMessage<'_>) -> Result<(), Fault> {
-        self.tell(self.state.mail.slots.vat_on(to), message)
+    fn signal_kernel(&mut self, to: KernelId, message: &TxnMessage<'_>) -> Result<(), Fault> {
+        self.signal(self.state.mail.slots.vat_on(to), message)
     }
 
     fn kernel_of(&self, vat: VatId) -> KernelId {

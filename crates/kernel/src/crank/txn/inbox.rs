@@ -48,7 +48,7 @@ impl Crank<'_> {
             TxnMessage::Awaited(id) => self.take_awaited(sender, id),
             TxnMessage::JoinLines(txn, since, need) => self.change_places((txn, since), &need, true),
             TxnMessage::LeaveLines(txn, since, need) => self.change_places((txn, since), &need, false),
-            TxnMessage::Flush(batch) => self.tell_kernel(sender, &TxnMessage::Flushed(batch)),
+            TxnMessage::Flush(batch) => self.signal_kernel(sender, &TxnMessage::Flushed(batch)),
             TxnMessage::Flushed(batch) => {
                 self.take_flush(sender, batch);
                 Ok(())
@@ -141,7 +141,7 @@ impl Crank<'_> {
         kernels.sort_unstable();
         kernels.dedup();
         kernels.retain(|it| self.state.is_peer(*it) && *it != self.kernel_of(id.txn.vat));
-        kernels.into_iter().try_for_each(|kernel| self.tell_kernel(kernel, &TxnMessage::Abort(id)))
+        kernels.into_iter().try_for_each(|kernel| self.signal_kernel(kernel, &TxnMessage::Abort(id)))
     }
 
     /// The root may not know of that part yet. It must, if a kernel between the two is down when it aborts.
@@ -164,7 +164,7 @@ impl Crank<'_> {
                 return Ok(());
             }
         }
-        self.tell(txn.vat, &TxnMessage::Wake(txn))
+        self.signal(txn.vat, &TxnMessage::Wake(txn))
     }
 
     fn take_flush(&mut self, sender: KernelId, batch: BatchIndex) {
@@ -201,7 +201,7 @@ impl Crank<'_> {
                 missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));
                 let record = self.work.scope.take_record();
                 if record.root.is_none() {
-                    self.tell(txn.vat, &TxnMessage::Awaited(id))?;
+                    self.signal(txn.vat, &TxnMessage::Awaited(id))?;
                 }
                 self.keep_record(record, !missing.is_empty());
                 return Ok(());

@@ -70,7 +70,7 @@ impl Crank<'_> {
     pub(super) fn give_up_part(&mut self, why: Setback) -> Result<(), Fault> {
         self.end_attempt()?;
         let id = self.work.scope.take_record().terms.id;
-        self.tell(id.txn.vat, &TxnMessage::Report(id, why))
+        self.signal(id.txn.vat, &TxnMessage::Report(id, why))
     }
 
     /// Applies what the part in the scope has saved.

@@ -182,7 +182,7 @@ impl Crank<'_> {
             let commit = Commit { id: scope.record.terms.id, dropped: thread.path.dropped, is_leg };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
             for kernel in thread.visited.into_iter().filter(|it| self.state.is_peer(*it)).collect::<Vec<_>>() {
-                self.tell_kernel(kernel, &TxnMessage::Commit(commit.clone()))?;
+                self.signal_kernel(kernel, &TxnMessage::Commit(commit.clone()))?;
                 let frame = self.state.mail.streams.position_with(kernel).sent;
                 self.state.txns.decisions.add(kernel, frame, commit.clone());
             }
@@ -196,7 +196,7 @@ impl Crank<'_> {
         for need in root.needs {
             let since = record.terms.lessons.in_line_since.unwrap_or_default();
             if let Some(vat) = self.state.apps.vat_of(need.party.address()) {
-                self.tell(vat, &TxnMessage::LeaveLines(record.terms.id.txn, since, need))?;
+                self.signal(vat, &TxnMessage::LeaveLines(record.terms.id.txn, since, need))?;
             }
         }
         Ok(())
@@ -211,7 +211,7 @@ impl Crank<'_> {
         self.state.txns.release_locks(record);
         for kernel in peers {
             if self.state.is_peer(kernel) && kernel != self.kernel_of(id.txn.vat) {
-                self.tell_kernel(kernel, &TxnMessage::Abort(id))?;
+                self.signal_kernel(kernel, &TxnMessage::Abort(id))?;
             }
         }
         if !holds.is_empty() {
@@ -260,7 +260,7 @@ impl Crank<'_> {
                 let since = *lessons.in_line_since.get_or_insert(self.state.head.time);
                 for need in needs {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
-                    self.tell(vat, &TxnMessage::JoinLines(txn, since, need.clone()))?;
+                    self.signal(vat, &TxnMessage::JoinLines(txn, since, need.clone()))?;
                     if !root.needs.contains(&need) {
                         root.needs.push(need);
                     }
@@ -268,7 +268,7 @@ impl Crank<'_> {
             }
         }
         if let Wait::Turn = record.wait {
-            self.tell(txn.vat, &TxnMessage::Retry(txn))?;
+            self.signal(txn.vat, &TxnMessage::Retry(txn))?;
         }
         self.keep_record(record, false);
         Ok(())

@@ -152,7 +152,7 @@ impl Crank<'_> {
         // A refusal is no answer here, so nothing need be asked of other roots.
         self.work.scope.run.interrupt = None;
         self.commit_effects()?;
-        if joins && !sleeps { self.tell(txn.vat, &TxnMessage::Wake(txn)) } else { Ok(()) }
+        if joins && !sleeps { self.signal(txn.vat, &TxnMessage::Wake(txn)) } else { Ok(()) }
     }
 }
 

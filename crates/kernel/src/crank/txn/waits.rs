@@ -141,7 +141,7 @@ impl Crank<'_> {
             Wait::Flush { batch, kernels, asset, .. } => {
                 for &kernel in kernels {
                     if !self.state.txns.has_asked_for_flush(kernel, *batch) {
-                        self.tell_kernel(kernel, &TxnMessage::Flush(*batch))?;
+                        self.signal_kernel(kernel, &TxnMessage::Flush(*batch))?;
                     }
                 }
                 record.flushed.push(*asset);
@@ -192,7 +192,7 @@ impl Crank<'_> {
                 Told::Wounded => Some(TxnMessage::Report(id, Setback::Wounded)),
                 _ => (!is_root).then_some(TxnMessage::Awaited(id)),
             };
-            message.inspect(|it| self.state.tell_for(record.source(), id.txn.vat, it));
+            message.inspect(|it| self.state.signal_for(record.source(), id.txn.vat, it));
             record.told_root = told;
             self.state.txns.put(record);
         }
@@ -238,7 +238,7 @@ impl State {
             wait => *wait = Wait::Turn,
         }
         let vat = vat.unwrap_or(self.mail.slots.vat_on(self.id));
-        self.tell_for(record.source(), vat, &TxnMessage::Retry(txn));
+        self.signal_for(record.source(), vat, &TxnMessage::Retry(txn));
         self.put_record(record);
     }
 
@@ -265,7 +265,7 @@ impl State {
     pub fn begin_checks(&mut self) {
         for txn in Vec::from_iter(self.txns.checks_due(self.head.time)) {
             let source = self.txns.get(txn).expect("it has a check").source();
-            self.tell_for(source, self.mail.slots.vat_on(self.id), &TxnMessage::Check(txn));
+            self.signal_for(source, self.mail.slots.vat_on(self.id), &TxnMessage::Check(txn));
         }
     }
 }
