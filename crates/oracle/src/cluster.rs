@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crank_kernel::{
     Answer, Batch, Command, Content, Delivery, Input, Kernel, KernelId, Notice, Outcome, Outputs,
-    Query, StreamPosition, Time,
+    Query, RULES, StreamPosition, Time,
 };
 use fastrand::Rng;
 
@@ -58,7 +58,8 @@ pub(crate) fn populate(app: &App, kernels: usize, population: &Population) -> Ve
         let mut kernel = app.kernel(index, kernels);
         let own = population.openings().filter(|(actor, _)| home(actor, kernels) == index);
         let openings = own.map(|(actor, argument)| input("open", actor, "open", &argument));
-        for inputs in [App::deploy(0).map(Input::Command).into(), openings.collect()] {
+        let commands = [Command::AdoptRules { rules: RULES }].into_iter().chain(App::deploy(0));
+        for inputs in [commands.map(Input::Command).collect(), openings.collect()] {
             let batch = Batch { time: START, fuel: AMPLE_FUEL, inputs, ..Batch::default() };
             let notices = kernel.run(&batch).expect("a new kernel is sound").notices;
             assert!(!notices.iter().any(|it| matches!(it, Notice::Refused(..))), "{notices:?}");
