@@ -120,7 +120,7 @@ impl Generator {
             (if self.one_in(3) { Kind::Merge } else { Kind::Split }, Program::default())
         } else if !is_purse(&actor) && self.draws(Feature::Plain, 5) {
             (Kind::Plain, self.program(place(Method::Plain, false)))
-        } else if !is_purse(&actor) && self.draws(Feature::Workflows, 5) {
+        } else if self.hosts_workflows(&actor) && self.one_in(3) {
             (Kind::Flow, Program((0..self.random.u8(1..=3)).map(|_| self.stage()).collect()))
         } else {
             (Kind::Run, self.program(place(Method::Transaction, true)))
@@ -129,8 +129,7 @@ impl Generator {
     }
 
     fn stage(&mut self) -> Step {
-        // A workflow that waits cannot use a cell that was destroyed and made anew meanwhile.
-        if !self.features.contains(&Feature::Lifetimes) && self.one_in(3) {
+        if self.one_in(3) {
             let op = if self.draws(Feature::Rows, 2) { Op::Swap(self.key()) } else { Op::Set };
             return Step::new(op, Program::default());
         }
@@ -172,7 +171,7 @@ impl Generator {
             10 if may_write && has(Feature::Events) => Op::Emit,
             11 if has(Feature::Branches) => Op::Carry,
             12 if is_cell && has(Feature::Lifetimes) => match self.random.u8(..4) {
-                0 if may_write => Op::Destroy,
+                0 if may_write && !self.hosts_workflows(place.actor) => Op::Destroy,
                 1 | 2 if may_wait => Op::Open(self.cell()),
                 _ => Op::Exists,
             },
@@ -291,6 +290,12 @@ impl Generator {
 
     fn purse(&mut self) -> String {
         self.random.choice(self.population.purses.keys()).expect("there are purses").clone()
+    }
+
+    /// A workflow fails once its actor has been destroyed, so a cell has either workflows or destroys.
+    fn hosts_workflows(&self, id: &str) -> bool {
+        let mut hosts = self.population.cells.iter().step_by(2);
+        self.features.contains(&Feature::Workflows) && hosts.any(|it| it == id)
     }
 
     fn has_purses(&self) -> bool {

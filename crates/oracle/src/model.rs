@@ -197,13 +197,16 @@ impl<'a> Run<'a> {
                 notes.note_option(path, timer.map(|it| self.model.timers.remove(&it).is_some()));
             }
             Op::Add(amount, _) => {
-                let refusal =
-                    self.change(path, BTreeMap::from([(actor, i128::from(*amount))]), false);
+                let refusal = self.change(path, BTreeMap::from([(actor, i128::from(*amount))]));
                 is_good = refusal.is_none();
                 notes.note(path, refusal.map_or("done", |(why, _)| why));
             }
-            Op::Transfer(legs, wait_ms) => {
-                let refusal = self.change(path, net(legs), wait_ms.is_some());
+            Op::Transfer(_, Some(_)) if self.witnessed(path) == "late" => {
+                is_good = false;
+                notes.note(path, "late");
+            }
+            Op::Transfer(legs, _) => {
+                let refusal = self.change(path, net(legs));
                 is_good = refusal.is_none();
                 notes.note(path, refusal.map_or("done".into(), |(why, id)| format!("{why}:{id}")));
             }
@@ -224,15 +227,10 @@ impl<'a> Run<'a> {
         &mut self,
         path: &str,
         changes: BTreeMap<&'p str, i128>,
-        may_be_late: bool,
     ) -> Option<(&'static str, &'p str)> {
-        let mut words = self.witness.split(' ');
-        let seen = words.find_map(|word| word.strip_prefix(path)?.strip_prefix('=')).unwrap_or("");
+        let seen = self.witnessed(path);
         let was_refused = |why: &str, purse: &str| seen == why || seen == format!("{why}:{purse}");
         for (&purse, &change) in &changes {
-            if may_be_late && was_refused("late", purse) {
-                return Some(("late", purse));
-            }
             let why = reason(change);
             if change != 0 && was_refused(why, purse) {
                 let total = self.model.purses[purse] - self.before.purses[purse] + change;
@@ -250,6 +248,12 @@ impl<'a> Run<'a> {
             *self.model.purses.get_mut(purse).expect("the purse was opened") += change;
         }
         None
+    }
+
+    /// What the real run has noted at a step.
+    fn witnessed(&self, path: &str) -> &'a str {
+        let mut words = self.witness.split(' ');
+        words.find_map(|word| word.strip_prefix(path)?.strip_prefix('=')).unwrap_or("")
     }
 
     fn cell(&mut self, id: &str) -> Result<&mut Cell, Stop> {

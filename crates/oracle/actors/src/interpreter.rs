@@ -109,12 +109,15 @@ impl<A: Host> Interpreter<A> {
                 };
                 match &result {
                     Ok(()) => self.notes.note(path, "done"),
+                    // It names whoever was waited for, which need not be a party.
+                    Err(TransferRefusal { refusal: Some(PartyRefusal::Late), .. }) => {
+                        self.notes.note(path, "late");
+                    }
                     Err(TransferRefusal { id, refusal, .. }) => {
                         let why = match refusal {
                             Some(PartyRefusal::Short(_)) => "short",
                             Some(PartyRefusal::Overflow(_)) => "overflow",
-                            Some(PartyRefusal::Late) => "late",
-                            None => "absent",
+                            _ => "absent",
                         };
                         self.notes.note(path, format!("{why}:{id}"));
                     }
