@@ -84,6 +84,11 @@ pub enum MessageView {
         /// Which, in words.
         step: String,
     },
+    /// One step of a transaction that has waited, or has called other kernels.
+    Transaction {
+        /// Which, in words.
+        step: String,
+    },
     /// A server outside has answered. Only an answer that is still awaited is shown so.
     Fetch(FetchView),
 }
@@ -281,6 +286,7 @@ impl From<&Content> for MessageView {
             Content::Reply(outcome) => Self::Reply(outcome.into()),
             Content::Wake => Self::Wake,
             Content::Cancel(step) => Self::Cancel { step: step.clone() },
+            Content::Transaction(step) => Self::Transaction { step: step.clone() },
         }
     }
 }

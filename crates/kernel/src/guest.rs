@@ -147,7 +147,12 @@ impl<A: Answers> Host for Decoder<'_, A> {
         self.answers.counts_misses()
     }
 
-    fn ask_with_fuel(&mut self, question: &[u8], answer: &mut Vec<u8>, left: u64) -> Result<u64, Stop> {
+    fn ask_with_fuel(
+        &mut self,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        left: u64,
+    ) -> Result<u64, Stop> {
         self.answers.note_fuel_left(left);
         self.ask(question, answer)
     }

@@ -37,9 +37,6 @@ use crate::messages::txn::{LogicalTime, TxnId};
 use crate::streams::stream::Streams;
 use crate::{BatchIndex, Fault, KernelId, Time};
 
-/// How many ticks the logical clock has for each millisecond, as a power of two.
-const TICK_BITS: u32 = 20;
-
 /// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
     records: HashedTable<TxnId, Arc<Record>>,
@@ -54,7 +51,6 @@ pub(crate) struct Transactions {
 /// It follows from the records.
 #[derive(Debug, Default)]
 struct Index {
-    count: u64,
     bytes: u64,
     behind_messages: BTreeSet<(Lane, Age)>,
     for_flushes: BTreeSet<(KernelId, BatchIndex, TxnId)>,
@@ -87,19 +83,13 @@ impl Transactions {
     /// A time that is later than all that this kernel has given or seen.
     #[inline]
     pub fn tick(&mut self, now: Time) -> LogicalTime {
-        let least = now.0.saturating_mul(1 << TICK_BITS).min(u64::MAX >> 1);
-        self.clock.0 = self.clock.0.saturating_add(1).max(least);
+        *self.clock = LogicalTime(self.clock.0.saturating_add(1)).max(LogicalTime::at(now));
         *self.clock
     }
 
     #[inline]
     pub fn see(&mut self, time: LogicalTime) {
         *self.clock = time.max(*self.clock);
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.index.count == 0
     }
 
     /// About how much memory the records take.
@@ -151,7 +141,10 @@ impl Transactions {
 
     /// Those that can now have a lock that they wait for.
     pub fn take_claimants(&mut self) -> Vec<TxnId> {
-        mem::take(&mut self.freed).into_iter().filter_map(|it| self.locks.next_to_wake(it)).collect()
+        mem::take(&mut self.freed)
+            .into_iter()
+            .filter_map(|it| self.locks.next_to_wake(it))
+            .collect()
     }
 
     /// Each one that waits for the messages ahead of a call, with that lane.
@@ -210,7 +203,7 @@ impl Transactions {
 impl Index {
     fn add(&mut self, record: &Record, locks: &mut Locks) {
         let txn = record.id();
-        (self.count, self.bytes) = (self.count + 1, self.bytes + record.bytes());
+        self.bytes += record.bytes();
         match &record.wait {
             &Wait::Lock { lock, mode, .. } => locks.claim(lock, mode, record.age()),
             &Wait::Messages(lane) => _ = self.behind_messages.insert((lane, record.age())),
@@ -227,7 +220,7 @@ impl Index {
 
     fn remove(&mut self, record: &Record, locks: &mut Locks) {
         let txn = record.id();
-        (self.count, self.bytes) = (self.count - 1, self.bytes - record.bytes());
+        self.bytes -= record.bytes();
         match &record.wait {
             &Wait::Lock { lock, .. } => locks.drop_claim(lock, record.age()),
             &Wait::Messages(lane) => _ = self.behind_messages.remove(&(lane, record.age())),

@@ -170,7 +170,7 @@ pub struct Combined {
     pub result: Result<Bytes, Failure>,
     /// The batch of the home's kernel that it reflects.
     pub batch: BatchIndex,
-    /// The batch at which each branch was read, by kernel. Empty if the view of one failed.
+    /// The batch at which each branch was read, by kernel, or 0 if that kernel was not read. Empty if the view of one failed.
     pub branches: Arc<[BatchIndex]>,
 }
 
@@ -179,6 +179,7 @@ impl Combined {
     pub fn batches(&self, home: KernelId) -> impl Iterator<Item = (KernelId, BatchIndex)> {
         let branches = (0..).map(KernelId).zip(self.branches.iter().copied());
         let before = branches.clone().take(home.0 as usize);
-        before.chain([(home, self.batch)]).chain(branches.skip(home.0 as usize + 1))
+        let all = before.chain([(home, self.batch)]).chain(branches.skip(home.0 as usize + 1));
+        all.filter(|(_, batch)| batch.0 > 0)
     }
 }

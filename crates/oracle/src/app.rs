@@ -17,7 +17,8 @@ pub struct App(Sandbox);
 impl App {
     /// Builds and compiles it.
     pub fn build() -> Self {
-        let sandbox = crank_code_cache::sandbox(Optimize::Speed).expect("this machine can run WebAssembly");
+        let sandbox =
+            crank_code_cache::sandbox(Optimize::Speed).expect("this machine can run WebAssembly");
         let module = sandbox.load(&crank_forge::app("oracle")).expect("the module loads");
         TOKENS.iter().for_each(|token| sandbox.alias(token, &module));
         Self(sandbox)
@@ -26,7 +27,10 @@ impl App {
     /// The two steps of the deploy that has so many before it.
     pub(crate) fn deploy(number: usize) -> [Command; 2] {
         let module = Bytes::from_static(TOKENS[number % TOKENS.len()]);
-        [Command::Install { module: module.clone() }, Command::Activate { module: Hash::of(&module) }]
+        [
+            Command::Install { module: module.clone() },
+            Command::Activate { module: Hash::of(&module) },
+        ]
     }
 
     pub(crate) fn kernel(&self, id: usize, kernels: usize) -> Kernel {
@@ -35,6 +39,7 @@ impl App {
 
     pub(crate) fn restore(&self, records: Records, id: usize, kernels: usize) -> Kernel {
         let (id, settings) = (KernelId(id as u32), Settings::new(kernels as u32));
-        Kernel::restore(id, settings, self.0.clone(), records.into_iter()).expect("a kernel can be restored")
+        Kernel::restore(id, settings, self.0.clone(), records.into_iter())
+            .expect("a kernel can be restored")
     }
 }

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Answer, Batch, Command, Content, Delivery, Input, Kernel, KernelId, Notice, Outcome, Outputs, Query,
-    StreamPosition, Time,
+    Answer, Batch, Command, Content, Delivery, Input, Kernel, KernelId, Notice, Outcome, Outputs,
+    Query, StreamPosition, Time,
 };
 use fastrand::Rng;
 
@@ -70,11 +70,20 @@ pub(crate) fn populate(app: &App, kernels: usize, population: &Population) -> Ve
 
 impl<'a> Cluster<'a> {
     pub fn new(app: &'a App, story: &Story, is_traced: bool) -> Self {
-        let member = |kernel| Member { kernel, inbox: Vec::new(), down_until: 0, last_dead_letter: 0, silence: BTreeMap::new() };
+        let member = |kernel| Member {
+            kernel,
+            inbox: Vec::new(),
+            down_until: 0,
+            last_dead_letter: 0,
+            silence: BTreeMap::new(),
+        };
         let mut random = Rng::with_seed(story.network_seed);
         Self {
             app,
-            members: populate(app, story.kernels, &story.population).into_iter().map(member).collect(),
+            members: populate(app, story.kernels, &story.population)
+                .into_iter()
+                .map(member)
+                .collect(),
             network: Network::new(random.fork(), story.has_storms),
             recorder: Recorder::new(&story.population),
             random,
@@ -102,7 +111,10 @@ impl<'a> Cluster<'a> {
             }
             if self.last_news.1 > SILENT_STEPS_MAX {
                 let open = Vec::from_iter(self.recorder.open());
-                return Err(Violation { rule: "the kernels never come to rest", detail: format!("{open:?} are open") });
+                return Err(Violation {
+                    rule: "the kernels never come to rest",
+                    detail: format!("{open:?} are open"),
+                });
             }
             self.step(story)?;
         }
@@ -118,7 +130,11 @@ impl<'a> Cluster<'a> {
         match action {
             Action::Request(request) => {
                 let inbox = &mut self.members[home(&request.actor_id(), kernels)].inbox;
-                inbox.extend(self.recorder.send(request, 2 * now).map(|(purpose, input)| (now, purpose, input)));
+                inbox.extend(
+                    self.recorder
+                        .send(request, 2 * now)
+                        .map(|(purpose, input)| (now, purpose, input)),
+                );
             }
             Action::Cancel(path) => self.cancels.push(path.clone()),
             Action::Pause(id, steps) => {
@@ -133,7 +149,9 @@ impl<'a> Cluster<'a> {
             Action::Deploy => {
                 self.deploys += 1;
                 for kernel in 0..kernels {
-                    App::deploy(self.deploys).into_iter().for_each(|it| self.command(kernel, now, it));
+                    App::deploy(self.deploys)
+                        .into_iter()
+                        .for_each(|it| self.command(kernel, now, it));
                 }
             }
         }
@@ -169,7 +187,9 @@ impl<'a> Cluster<'a> {
         }
         for path in std::mem::take(&mut self.cancels) {
             match self.recorder.cancel(&path) {
-                Some((kernel, purpose, input)) => self.members[kernel].inbox.push((now, purpose, input)),
+                Some((kernel, purpose, input)) => {
+                    self.members[kernel].inbox.push((now, purpose, input))
+                }
                 None => self.cancels.push(path),
             }
         }
@@ -180,12 +200,15 @@ impl<'a> Cluster<'a> {
         inputs.extend(packets.into_iter().map(Input::Packet));
 
         let budgets = [0, 1, 30_000, 300_000, 3_000_000];
-        let fuel = if story.has_storms { budgets[self.random.usize(..budgets.len())] } else { AMPLE_FUEL };
-        let batch = Batch { time: Time(START.0 + now), fuel, seed: now, inputs, ..Batch::default() };
+        let fuel =
+            if story.has_storms { budgets[self.random.usize(..budgets.len())] } else { AMPLE_FUEL };
+        let batch =
+            Batch { time: Time(START.0 + now), fuel, seed: now, inputs, ..Batch::default() };
         let outputs = self.run(index, &batch)?;
         let member = &mut self.members[index];
         let dead_letters = dead_letters(&member.kernel, member.last_dead_letter);
-        member.last_dead_letter = dead_letters.last().map_or(member.last_dead_letter, |it| it.number);
+        member.last_dead_letter =
+            dead_letters.last().map_or(member.last_dead_letter, |it| it.number);
         self.recorder.hear(index, purposes, &outputs, &dead_letters, 2 * now + 1);
         if !outputs.notices.is_empty() || !outputs.events.is_empty() {
             self.last_news = (now, 0);
@@ -197,7 +220,9 @@ impl<'a> Cluster<'a> {
         outputs.packets.into_iter().for_each(|packet| self.network.send(packet, now));
         resends.extend(self.overdue(index));
         for (to, after) in resends {
-            if let Ok(Answer::Resend(packets)) = self.members[index].kernel.query(&Query::Resend { to, after }) {
+            if let Ok(Answer::Resend(packets)) =
+                self.members[index].kernel.query(&Query::Resend { to, after })
+            {
                 packets.into_iter().for_each(|packet| self.network.send(packet, now));
             }
         }
@@ -211,12 +236,16 @@ impl<'a> Cluster<'a> {
             true => run_traced(kernel, batch, &format!("{:>5} k{index}", self.now)),
             false => kernel.run(batch),
         };
-        outputs.map_err(|fault| Violation { rule: "a kernel has faulted", detail: format!("k{index}: {fault}") })
+        outputs.map_err(|fault| Violation {
+            rule: "a kernel has faulted",
+            detail: format!("k{index}: {fault}"),
+        })
     }
 
     /// Replaces a kernel with one that is restored from its records, which must not differ.
     fn restore(&mut self, index: usize) -> Result<(), Violation> {
-        let restored = self.app.restore(self.members[index].kernel.records(), index, self.members.len());
+        let restored =
+            self.app.restore(self.members[index].kernel.records(), index, self.members.len());
         let live = &mut self.members[index].kernel;
         if let Some(detail) = live.difference(&restored) {
             return Err(Violation { rule: "a restored kernel differs", detail });
@@ -250,11 +279,20 @@ impl<'a> Cluster<'a> {
 }
 
 /// Runs a batch, and prints what goes in, each delivery, and what comes out.
-pub(crate) fn run_traced(kernel: &mut Kernel, batch: &Batch, label: &str) -> Result<Outputs, crank_kernel::Fault> {
+pub(crate) fn run_traced(
+    kernel: &mut Kernel,
+    batch: &Batch,
+    label: &str,
+) -> Result<Outputs, crank_kernel::Fault> {
     for input in &batch.inputs {
         match input {
             Input::Packet(it) if it.count > 0 => {
-                println!("{label} takes in {}..{} from k{}", it.first, it.first + u64::from(it.count), it.from.0);
+                println!(
+                    "{label} takes in {}..{} from k{}",
+                    it.first,
+                    it.first + u64::from(it.count),
+                    it.from.0
+                );
             }
             Input::Command(command) => println!("{label} takes in {command:?}"),
             _ => {}
@@ -264,9 +302,16 @@ pub(crate) fn run_traced(kernel: &mut Kernel, batch: &Batch, label: &str) -> Res
         let Delivery { content, writes, sends, failure, is_held_back, outcome, .. } = delivery;
         let failure = failure.map_or(String::new(), |it| format!(", fails ({it})"));
         let held_back = if is_held_back { ", is held back" } else { "" };
-        let outcome = outcome.map_or(String::new(), |it| format!(", ends: {}", describe_outcome(&it)));
-        println!("{label} delivers {}: {} writes{failure}{held_back}{outcome}", describe(&content), writes.len());
-        sends.iter().for_each(|it| println!("{label}     sends k{} {}", it.kernel.0, describe(&it.content)));
+        let outcome =
+            outcome.map_or(String::new(), |it| format!(", ends: {}", describe_outcome(&it)));
+        println!(
+            "{label} delivers {}: {} writes{failure}{held_back}{outcome}",
+            describe(&content),
+            writes.len()
+        );
+        sends.iter().for_each(|it| {
+            println!("{label}     sends k{} {}", it.kernel.0, describe(&it.content))
+        });
     })?;
     for notice in &outputs.notices {
         match notice {
@@ -276,14 +321,21 @@ pub(crate) fn run_traced(kernel: &mut Kernel, batch: &Batch, label: &str) -> Res
         }
     }
     for it in outputs.packets.iter().filter(|it| it.count > 0) {
-        println!("{label} puts out {}..{} for k{}", it.first, it.first + u64::from(it.count), it.to.0);
+        println!(
+            "{label} puts out {}..{} for k{}",
+            it.first,
+            it.first + u64::from(it.count),
+            it.to.0
+        );
     }
     Ok(outputs)
 }
 
 fn describe(content: &Content) -> String {
     match content {
-        Content::Start(it) => format!("{} {} {}", it.actor.id, it.method, decode(&it.argument)["path"]),
+        Content::Start(it) => {
+            format!("{} {} {}", it.actor.id, it.method, decode(&it.argument)["path"])
+        }
         Content::Reply(outcome) => format!("a reply: {}", describe_outcome(outcome)),
         other => format!("{other:?}"),
     }

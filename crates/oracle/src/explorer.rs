@@ -28,7 +28,10 @@ const HORIZON: Time = Time(START.0 + 60_000);
 /// Earlier actions only set the scene, each in one way. It gives the number of states, and prints an interleaving that fails.
 pub fn explore(app: &App, story: &Story) -> Result<usize, Violation> {
     let kernels = populate(app, story.kernels, &story.population);
-    let batches = kernels.iter().enumerate().map(|(index, kernel)| Ran::new(index, kernel, Outputs::default(), 0));
+    let batches = kernels
+        .iter()
+        .enumerate()
+        .map(|(index, kernel)| Ran::new(index, kernel, Outputs::default(), 0));
     let start = State {
         kernels: batches.map(Rc::new).collect(),
         links: BTreeMap::new(),
@@ -89,11 +92,17 @@ enum Move {
 
 impl Explorer<'_> {
     fn visit(&mut self, state: &State) -> Result<(), Violation> {
-        if !self.visited.insert((state.kernels.iter().map(|it| it.number).collect(), state.begun.clone())) {
+        if !self
+            .visited
+            .insert((state.kernels.iter().map(|it| it.number).collect(), state.begun.clone()))
+        {
             return Ok(());
         }
         if self.trail.len() > STEPS_MAX {
-            return Err(Violation { rule: "the kernels never come to rest", detail: String::new() });
+            return Err(Violation {
+                rule: "the kernels never come to rest",
+                detail: String::new(),
+            });
         }
         let moves = self.moves(state);
         if moves.is_empty() {
@@ -109,7 +118,9 @@ impl Explorer<'_> {
     }
 
     fn moves(&self, state: &State) -> Vec<Move> {
-        let deliver = |(link, (ran, place)): (&(u32, u32), &(Rc<Ran>, usize))| Move::Deliver(*link, ran.number, *place);
+        let deliver = |(link, (ran, place)): (&(u32, u32), &(Rc<Ran>, usize))| {
+            Move::Deliver(*link, ran.number, *place)
+        };
         let idle = |horizon: Time| {
             state.kernels.iter().enumerate().filter_map(move |(index, ran)| {
                 let pressure = ran.outputs.pressure;
@@ -121,7 +132,8 @@ impl Explorer<'_> {
         let mut moves = Vec::from_iter(heads.map(deliver).chain(idle(Time(START.0 + WAIT_MS_MAX))));
 
         let actions = &self.story.actions;
-        let first_last = actions.iter().position(|it| it.0 == actions[actions.len() - 1].0).unwrap_or(0);
+        let first_last =
+            actions.iter().position(|it| it.0 == actions[actions.len() - 1].0).unwrap_or(0);
         let is_open = |index: &usize| state.begun[*index].is_none();
         let ack = state.acks.iter().map(deliver).next();
         if (first_last..actions.len()).all(|index| is_open(&index)) {
@@ -134,7 +146,8 @@ impl Explorer<'_> {
             Action::Cancel(path) => state.recorder.may_cancel(path),
             _ => true,
         };
-        moves.extend((first_last..actions.len()).filter(is_open).filter(is_possible).map(Move::Act));
+        moves
+            .extend((first_last..actions.len()).filter(is_open).filter(is_possible).map(Move::Act));
         if moves.is_empty() {
             moves.extend(ack.or_else(|| idle(HORIZON).next()));
         }
@@ -150,22 +163,31 @@ impl Explorer<'_> {
             }
             Move::Deliver(link, ..) => {
                 let queued = state.links.get_mut(&link).and_then(VecDeque::pop_front);
-                let (ran, place) = queued.or_else(|| state.acks.remove(&link)).expect("it was in flight");
-                (link.1 as usize, Some((Purpose::Other, Input::Packet(ran.outputs.packets[place].clone()))))
+                let (ran, place) =
+                    queued.or_else(|| state.acks.remove(&link)).expect("it was in flight");
+                (
+                    link.1 as usize,
+                    Some((Purpose::Other, Input::Packet(ran.outputs.packets[place].clone()))),
+                )
             }
             Move::Act(action) => {
-                let mut knowledge = Vec::from_iter(state.kernels.iter().map(|it| it.news + it.dead_letters.len()));
+                let mut knowledge =
+                    Vec::from_iter(state.kernels.iter().map(|it| it.news + it.dead_letters.len()));
                 knowledge.push(state.recorder.open().count());
                 let (index, input) = match &self.story.actions[action].1 {
-                    Action::Request(it) => (home(&it.actor_id(), self.story.kernels), state.recorder.send(it, now)),
+                    Action::Request(it) => {
+                        (home(&it.actor_id(), self.story.kernels), state.recorder.send(it, now))
+                    }
                     Action::Cancel(path) => {
-                        let (index, purpose, input) = state.recorder.cancel(path).expect("it was saved");
+                        let (index, purpose, input) =
+                            state.recorder.cancel(path).expect("it was saved");
                         (index, Some((purpose, input)))
                     }
                     other => panic!("`{other}` cannot be explored"),
                 };
                 if input.is_none() {
-                    let answers = state.recorder.try_reads(&Vec::from_iter(&self.restore(&state)), now);
+                    let answers =
+                        state.recorder.try_reads(&Vec::from_iter(&self.restore(&state)), now);
                     knowledge.extend(format!("{answers:?}").bytes().map(usize::from));
                     state.begun[action] = Some(knowledge);
                     self.trail.push(Err(action));
@@ -182,7 +204,8 @@ impl Explorer<'_> {
         let ran = self.run(index, &state.kernels[index], next, &batch)?;
         let news = &ran.dead_letters[state.kernels[index].dead_letters.len()..];
         state.recorder.hear(index, purposes, &ran.outputs, news, now + 1);
-        for (place, Packet { from, to, count, probe, .. }) in ran.outputs.packets.iter().enumerate() {
+        for (place, Packet { from, to, count, probe, .. }) in ran.outputs.packets.iter().enumerate()
+        {
             if *count > 0 || *probe {
                 state.links.entry((from.0, to.0)).or_default().push_back((ran.clone(), place));
             } else {
@@ -193,19 +216,35 @@ impl Explorer<'_> {
         Ok(state)
     }
 
-    fn run(&mut self, index: usize, before: &Ran, next: Move, batch: &Batch) -> Result<Rc<Ran>, Violation> {
+    fn run(
+        &mut self,
+        index: usize,
+        before: &Ran,
+        next: Move,
+        batch: &Batch,
+    ) -> Result<Rc<Ran>, Violation> {
         if let Some(ran) = self.batches.get(&(before.number, next)) {
             return Ok(ran.clone());
         }
         let mut kernel = self.app.restore(before.records.clone(), index, self.story.kernels);
-        let outputs = kernel.run(batch).map_err(|fault| Violation { rule: "a kernel has faulted", detail: fault.to_string() })?;
-        let ran = Rc::new(Ran::new(self.story.kernels + self.batches.len(), &kernel, outputs, before.news));
+        let outputs = kernel.run(batch).map_err(|fault| Violation {
+            rule: "a kernel has faulted",
+            detail: fault.to_string(),
+        })?;
+        let ran = Rc::new(Ran::new(
+            self.story.kernels + self.batches.len(),
+            &kernel,
+            outputs,
+            before.news,
+        ));
         self.batches.insert((before.number, next), ran.clone());
         Ok(ran)
     }
 
     fn restore(&self, state: &State) -> Vec<Kernel> {
-        let restore = |(index, ran): (usize, &Rc<Ran>)| self.app.restore(ran.records.clone(), index, self.story.kernels);
+        let restore = |(index, ran): (usize, &Rc<Ran>)| {
+            self.app.restore(ran.records.clone(), index, self.story.kernels)
+        };
         state.kernels.iter().enumerate().map(restore).collect()
     }
 
@@ -218,7 +257,9 @@ impl Explorer<'_> {
         let mut kernels = populate(self.app, self.story.kernels, &self.story.population);
         for (step, made) in self.trail.iter().enumerate() {
             match made {
-                Ok((index, batch)) => _ = run_traced(&mut kernels[*index], batch, &format!("{step:>5} k{index}")),
+                Ok((index, batch)) => {
+                    _ = run_traced(&mut kernels[*index], batch, &format!("{step:>5} k{index}"))
+                }
                 Err(action) => println!("{step:>5} {}", self.story.actions[*action].1),
             }
         }
@@ -230,6 +271,12 @@ impl Ran {
         let answers = outputs.notices.iter().filter(|it| matches!(it, Notice::Finished(_))).count();
         let news = news_before + answers + outputs.events.len();
         let outputs = Outputs { transcript: Default::default(), ..outputs };
-        Self { number, records: kernel.records(), outputs, dead_letters: dead_letters(kernel, 0), news }
+        Self {
+            number,
+            records: kernel.records(),
+            outputs,
+            dead_letters: dead_letters(kernel, 0),
+            news,
+        }
     }
 }

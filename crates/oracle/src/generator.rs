@@ -61,8 +61,11 @@ impl Population {
         let everything = Program(steps.map(|op| Step::new(op, Program::default())).collect());
         let cells = self.cells.iter().map(move |id| (id, Kind::Look, everything.clone()));
         let purses = self.purses.keys().map(|id| (id, Kind::Books, Program::default()));
-        cells.chain(purses).map(|(id, kind, program)| {
-            Request { path: format!("final-{id}"), kind, actor: id.clone(), program }
+        cells.chain(purses).map(|(id, kind, program)| Request {
+            path: format!("final-{id}"),
+            kind,
+            actor: id.clone(),
+            program,
         })
     }
 }
@@ -191,7 +194,10 @@ impl Generator {
             }
             25..=26 if may_wait && may_call && has(Feature::Joins) => {
                 let calls = (0..self.random.u8(2..=3)).map(|_| self.call(place.depth)).collect();
-                return Some(Step::new(if self.one_in(3) { Op::Arms } else { Op::Join }, Program(calls)));
+                return Some(Step::new(
+                    if self.one_in(3) { Op::Arms } else { Op::Join },
+                    Program(calls),
+                ));
             }
             27..=28 if may_wait && has(Feature::Transfers) => {
                 let legs = (0..self.random.u8(1..=3)).map(|_| self.leg()).collect();
@@ -203,7 +209,8 @@ impl Generator {
             }
             _ => return None,
         };
-        let is_caught = matches!(op, Op::Open(_) | Op::Add(..) | Op::Transfer(..)) && self.one_in(2);
+        let is_caught =
+            matches!(op, Op::Open(_) | Op::Add(..) | Op::Transfer(..)) && self.one_in(2);
         Some(Step { is_caught, ..Step::new(op, Program::default()) })
     }
 
@@ -217,7 +224,12 @@ impl Generator {
             self.calls_left -= 1;
             let (cell, depth) = (self.cell(), place.depth + 1);
             // Whether a roll-back there takes the forwarder's changes too is left open.
-            let body = self.program(Place { actor: &cell, method: Method::Transaction, depth, may_leave: false });
+            let body = self.program(Place {
+                actor: &cell,
+                method: Method::Transaction,
+                depth,
+                may_leave: false,
+            });
             return Some(Step::new(Op::Forward(cell), body));
         } else {
             return None;
@@ -235,12 +247,20 @@ impl Generator {
             (Method::Transaction, self.cell())
         };
         let body = self.program(Place { actor: &actor, method, depth: depth + 1, may_leave: true });
-        Step { is_caught: self.draws(Feature::Failures, 2), ..Step::new(Op::Call(method, actor), body) }
+        Step {
+            is_caught: self.draws(Feature::Failures, 2),
+            ..Step::new(Op::Call(method, actor), body)
+        }
     }
 
     fn message(&mut self, actor: &str, depth: u8) -> Program {
         self.calls_left -= 1;
-        self.program(Place { actor, method: Method::Transaction, depth: depth + 1, may_leave: false })
+        self.program(Place {
+            actor,
+            method: Method::Transaction,
+            depth: depth + 1,
+            may_leave: false,
+        })
     }
 
     fn leg(&mut self) -> Leg {

@@ -81,8 +81,13 @@ impl History {
     /// A message's handler has failed in a batch of that time.
     pub fn dead_letter(&mut self, incident: &Incident, decided: u64, ended: u64) {
         let argument = incident.invocation.as_ref().map(|it| &it.argument[..]);
-        match (serde_cbor_2::from_slice::<Job>(argument.unwrap_or_default()), ending_of(&incident.failure)) {
-            (Ok(job), Some(ending)) => self.handle(job.path, ending, Span { began: 0, decided, ended }),
+        match (
+            serde_cbor_2::from_slice::<Job>(argument.unwrap_or_default()),
+            ending_of(&incident.failure),
+        ) {
+            (Ok(job), Some(ending)) => {
+                self.handle(job.path, ending, Span { began: 0, decided, ended })
+            }
             // The caller of a call that has timed out need not wait for its failure.
             _ if incident.invocation.is_none() => {}
             _ => self.violate("a failure has no cause in the program", format!("{incident:?}")),
@@ -112,12 +117,19 @@ impl History {
                     Kind::Books => Work::Amount(request.actor),
                     _ => Work::Request(request.actor.clone(), request.job()),
                 };
-                transactions.push(Transaction { path: request.path, work, ending, span, after: None });
+                transactions.push(Transaction {
+                    path: request.path,
+                    work,
+                    ending,
+                    span,
+                    after: None,
+                });
             }
         }
         for (path, (ending, span)) in std::mem::take(&mut self.handled) {
             let began = path.split('.').next().and_then(|root| beginnings.get(root));
-            let span = Span { began: began.copied().unwrap_or(0), ended: span.ended.min(rest), ..span };
+            let span =
+                Span { began: began.copied().unwrap_or(0), ended: span.ended.min(rest), ..span };
             transactions.push(Transaction { path, work: Work::Message, ending, span, after: None });
         }
         self.violation.map_or(Ok(()), Err)?;
@@ -134,7 +146,9 @@ impl History {
                 Some(Ok(books)) if request.kind == Kind::Books && books[1] != 0 => {
                     left.push(format!("{} has holds", request.actor));
                 }
-                Some(result) => self.answer(request, Span { began: now, decided: now, ended: now }, result),
+                Some(result) => {
+                    self.answer(request, Span { began: now, decided: now, ended: now }, result)
+                }
                 None => left.push(format!("{} cannot be read", request.actor)),
             }
         }
@@ -152,7 +166,9 @@ impl History {
     /// Nothing if the request needs no place in the order.
     fn ending(&mut self, request: &Request, result: Result<Value, Failure>) -> Option<Ending> {
         match (request.kind, result) {
-            (Kind::Split | Kind::Merge, Ok(_) | Err(Failure { kind: FailureKind::Error, .. })) => None,
+            (Kind::Split | Kind::Merge, Ok(_) | Err(Failure { kind: FailureKind::Error, .. })) => {
+                None
+            }
             (Kind::Books, Ok(books)) => Some(Ending::Returned(books[0].to_string())),
             (_, Ok(Value::String(notes))) => Some(Ending::Returned(notes)),
             (_, Err(Failure { kind: FailureKind::Cancelled, .. })) => None,
@@ -174,7 +190,8 @@ impl History {
         attempts: &mut Vec<Attempt>,
     ) {
         let Some(result) = told else { return };
-        let endings = result.clone().ok().and_then(|it| serde_json::from_value::<Vec<String>>(it).ok());
+        let endings =
+            result.clone().ok().and_then(|it| serde_json::from_value::<Vec<String>>(it).ok());
         let Some(endings) = endings else {
             let detail = format!("the workflow {} has ended with {result:?}", flow.path);
             return self.violate("a failure has no cause in the program", detail);
@@ -187,7 +204,8 @@ impl History {
             };
             let job = Notes::new(&Job::default()).job(&path, &program);
             let published = self.handled.remove(&path);
-            let mut span = Span { decided: published.as_ref().map_or(span.began, |it| it.1.decided), ..span };
+            let mut span =
+                Span { decided: published.as_ref().map_or(span.began, |it| it.1.decided), ..span };
             if told == UNCERTAIN {
                 span.ended = u64::MAX;
             }
@@ -205,7 +223,13 @@ impl History {
                 self.violate("a workflow was told an untrue outcome", detail);
             }
             if let Some(ending) = ending {
-                transactions.push(Transaction { path, work: Work::Stage(actor, job), ending, span, after });
+                transactions.push(Transaction {
+                    path,
+                    work: Work::Stage(actor, job),
+                    ending,
+                    span,
+                    after,
+                });
                 after = if told == UNCERTAIN { after } else { Some(transactions.len() - 1) };
             }
         }

@@ -48,7 +48,10 @@ struct Arguments {
 
 fn main() -> anyhow::Result<ExitCode> {
     let arguments = Arguments::parse();
-    rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).stack_size(64 << 20).build_global()?;
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(arguments.threads)
+        .stack_size(64 << 20)
+        .build_global()?;
     let app = App::build();
     let has_passed = match &arguments.story {
         Some(file) => {
@@ -67,7 +70,8 @@ fn main() -> anyhow::Result<ExitCode> {
 
 impl Arguments {
     fn sweep(&self, app: &App) -> bool {
-        let mut features: Features = self.only.clone().map_or_else(Feature::all, Features::from_iter);
+        let mut features: Features =
+            self.only.clone().map_or_else(Feature::all, Features::from_iter);
         features.retain(|feature| !self.without.contains(feature));
         let draw = |seed| Story::draw(seed, &features, self.kernels.map(usize::from));
         let seeds = self.seed.map_or(self.from..self.from + self.seeds, |seed| seed..seed + 1);

@@ -67,7 +67,11 @@ impl Model {
     pub fn new(population: &Population) -> Self {
         let cell = |id: &String| (id.clone(), Cell { field: id.clone(), ..Cell::default() });
         let purses = population.purses.iter().map(|(id, amount)| (id.clone(), i128::from(*amount)));
-        Self { cells: population.cells.iter().map(cell).collect(), purses: purses.collect(), ..Self::default() }
+        Self {
+            cells: population.cells.iter().map(cell).collect(),
+            purses: purses.collect(),
+            ..Self::default()
+        }
     }
 
     pub fn purses(&self) -> &BTreeMap<String, i128> {
@@ -128,7 +132,13 @@ impl<'a> Run<'a> {
         ending
     }
 
-    fn step(&mut self, actor: &str, notes: &mut Notes, path: &str, step: &Step) -> Result<(), Stop> {
+    fn step(
+        &mut self,
+        actor: &str,
+        notes: &mut Notes,
+        path: &str,
+        step: &Step,
+    ) -> Result<(), Stop> {
         let (value, mut is_good) = (notes.value(path), true);
         match &step.op {
             Op::Get => notes.note(path, &self.cell(actor)?.field),
@@ -152,7 +162,10 @@ impl<'a> Run<'a> {
             }
             Op::Open(id) => {
                 is_good = self.cell(id).is_err();
-                self.model.cells.entry(id.clone()).or_insert(Cell { field: value, ..Cell::default() });
+                self.model
+                    .cells
+                    .entry(id.clone())
+                    .or_insert(Cell { field: value, ..Cell::default() });
                 if !is_good {
                     notes.note(path, "failed");
                 }
@@ -184,7 +197,8 @@ impl<'a> Run<'a> {
                 notes.note_option(path, timer.map(|it| self.model.timers.remove(&it).is_some()));
             }
             Op::Add(amount, _) => {
-                let refusal = self.change(path, BTreeMap::from([(actor, i128::from(*amount))]), false);
+                let refusal =
+                    self.change(path, BTreeMap::from([(actor, i128::from(*amount))]), false);
                 is_good = refusal.is_none();
                 notes.note(path, refusal.map_or("done", |(why, _)| why));
             }

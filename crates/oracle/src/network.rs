@@ -35,7 +35,8 @@ impl Network {
 
     /// The packets that have reached a kernel.
     pub fn collect(&mut self, kernel: usize, now: u64) -> Vec<Packet> {
-        let is_due = |(at, packet): &mut (u64, Packet)| packet.to.0 as usize == kernel && *at <= now;
+        let is_due =
+            |(at, packet): &mut (u64, Packet)| packet.to.0 as usize == kernel && *at <= now;
         let mut arrived = Vec::from_iter(self.in_flight.extract_if(.., is_due).map(|it| it.1));
         if self.is_stormy {
             self.random.shuffle(&mut arrived);

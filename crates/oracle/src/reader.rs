@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use crank_abi::{Failure, VatRule, Vats};
-use crank_kernel::{ActorId, Answer, BranchResults, Incident, Kernel, Query, TaskFilter, Time, Vat};
+use crank_kernel::{
+    ActorId, Answer, BranchResults, Incident, Kernel, Query, TaskFilter, Time, Vat,
+};
 use serde_json::Value;
 
 use crate::Request;
@@ -35,33 +37,46 @@ pub fn dead_letters(kernel: &Kernel, mut after: u64) -> Vec<Incident> {
 /// The work that a kernel lists as open, in words, if there is any.
 pub(crate) fn open_work(kernel: &Kernel) -> Option<String> {
     let filter = TaskFilter { principal: None, from: (Time(0), 0), most: 10 };
-    [Query::Tasks(filter), Query::Stalled { after: 0 }].iter().find_map(|query| match kernel.query(query) {
-        Ok(Answer::Tasks(tasks)) if tasks.is_empty() => None,
-        Ok(Answer::Stalled(tasks)) if tasks.is_empty() => None,
-        open => Some(format!("{open:?}")),
+    [Query::Tasks(filter), Query::Stalled { after: 0 }].iter().find_map(|query| {
+        match kernel.query(query) {
+            Ok(Answer::Tasks(tasks)) if tasks.is_empty() => None,
+            Ok(Answer::Stalled(tasks)) if tasks.is_empty() => None,
+            open => Some(format!("{open:?}")),
+        }
     })
 }
 
 /// Reads all kernels at one moment, as a node's fences make it seem. Nothing if the read must wait.
 pub(crate) fn read(kernels: &[&Kernel], request: &Request) -> Option<Result<Value, Failure>> {
-    let (actor, view, argument) = (request.actor_id(), request.kind.to_string(), encode(&request.argument()));
+    let (actor, view, argument) =
+        (request.actor_id(), request.kind.to_string(), encode(&request.argument()));
     let home = kernels[home(&actor, kernels.len())];
     let ask = |kernel: &Kernel, query| kernel.query(&query).expect("a query does not fault");
     let mut answer = ask(
         home,
-        Query::View { principal: String::new(), actor: actor.clone(), view: view.clone(), argument: argument.clone() },
+        Query::View {
+            principal: String::new(),
+            actor: actor.clone(),
+            view: view.clone(),
+            argument: argument.clone(),
+        },
     );
     for _ in 0..READ_PASSES_MAX {
         let Answer::NeedsBranches(read) = answer else { break };
         let branch = |kernel: &&Kernel| {
             let (actor, view, argument) = (actor.clone(), read.view.clone(), read.argument.clone());
-            let Answer::Branch(result) = ask(kernel, Query::Branch { actor, view, argument }) else { return None };
+            let Answer::Branch(result) = ask(kernel, Query::Branch { actor, view, argument })
+            else {
+                return None;
+            };
             Some(result)
         };
-        let results = kernels[..read.branches as usize].iter().map(branch).collect::<Option<_>>()?;
+        let results =
+            kernels[..read.branches as usize].iter().map(branch).collect::<Option<_>>()?;
         let branches = Box::new(BranchResults { read, results });
         let (actor, view, argument) = (actor.clone(), view.clone(), argument.clone());
-        answer = ask(home, Query::Combine { principal: String::new(), actor, view, argument, branches });
+        answer =
+            ask(home, Query::Combine { principal: String::new(), actor, view, argument, branches });
     }
     let Answer::View(result) = answer else { return None };
     Some(result.map(|bytes| decode(&bytes)))

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    ActorId, Attempt, Code, Command, Incident, Input, Kernel, Key, Notice, Outcome,
-    Outputs, RequestId,
+    ActorId, Attempt, Code, Command, Incident, Input, Kernel, Key, Notice, Outcome, Outputs,
+    RequestId,
 };
 use serde_json::Value;
 
@@ -50,7 +50,12 @@ impl Recorder {
     /// A client sends a request. A read needs no input, and is [tried](Self::try_reads) until it has an answer.
     pub fn send(&mut self, request: &Request, now: u64) -> Option<(Purpose, Input)> {
         self.open.insert(request.path.clone(), (request.clone(), now));
-        let input = input(&request.path, request.actor_id(), &request.kind.to_string(), &request.argument());
+        let input = input(
+            &request.path,
+            request.actor_id(),
+            &request.kind.to_string(),
+            &request.argument(),
+        );
         (!request.is_read()).then(|| (Purpose::Request(request.path.clone()), input))
     }
 
@@ -68,7 +73,14 @@ impl Recorder {
     }
 
     /// Takes in what came of a batch whose inputs had these purposes.
-    pub fn hear(&mut self, index: usize, purposes: Vec<Purpose>, outputs: &Outputs, dead_letters: &[Incident], now: u64) {
+    pub fn hear(
+        &mut self,
+        index: usize,
+        purposes: Vec<Purpose>,
+        outputs: &Outputs,
+        dead_letters: &[Incident],
+        now: u64,
+    ) {
         for (position, purpose) in (0..).zip(purposes) {
             if !matches!(purpose, Purpose::Other) {
                 self.attempts.insert((index, Attempt { batch: outputs.batch, position }), purpose);
@@ -80,7 +92,11 @@ impl Recorder {
     }
 
     /// Answers those of the open reads that the kernels can answer now.
-    pub fn try_reads(&mut self, kernels: &[&Kernel], now: u64) -> Vec<(String, Result<Value, Failure>)> {
+    pub fn try_reads(
+        &mut self,
+        kernels: &[&Kernel],
+        now: u64,
+    ) -> Vec<(String, Result<Value, Failure>)> {
         let reads = self.open.values().filter(|(request, _)| request.is_read());
         let answers = reads.filter_map(|(it, _)| Some((it.path.clone(), read(kernels, it)?)));
         let answers = Vec::from_iter(answers);
@@ -97,7 +113,9 @@ impl Recorder {
         for (path, was_cancelled) in &self.was_cancelled {
             let told = self.cancels.get(path).copied().unwrap_or(Some(false));
             if told != Some(*was_cancelled) {
-                let detail = format!("whether {path} is cancelled is {was_cancelled}, and its cancel was told {told:?}");
+                let detail = format!(
+                    "whether {path} is cancelled is {was_cancelled}, and its cancel was told {told:?}"
+                );
                 self.history.violate("a cancel was told an untrue outcome", detail);
             }
         }
@@ -120,7 +138,10 @@ impl Recorder {
             Notice::Refused(attempt, problem) => match purpose(attempt) {
                 Some(Purpose::Request(path)) => {
                     if !matches!(problem.code, Code::Paused | Code::Overloaded) {
-                        self.history.violate("a request was refused without cause", format!("{path}: {problem}"));
+                        self.history.violate(
+                            "a request was refused without cause",
+                            format!("{path}: {problem}"),
+                        );
                     }
                     self.end(&path, None, now);
                 }
@@ -128,7 +149,9 @@ impl Recorder {
                 _ => {}
             },
             Notice::Finished(finished) => {
-                let Some(path) = self.ids.iter().find(|it| *it.1 == finished.request).map(|it| it.0.clone()) else {
+                let Some(path) =
+                    self.ids.iter().find(|it| *it.1 == finished.request).map(|it| it.0.clone())
+                else {
                     return;
                 };
                 let result = match &finished.outcome {
@@ -139,7 +162,8 @@ impl Recorder {
                         Err(failure.clone())
                     }
                 };
-                let was_cancelled = result.as_ref().is_err_and(|it| it.kind == FailureKind::Cancelled);
+                let was_cancelled =
+                    result.as_ref().is_err_and(|it| it.kind == FailureKind::Cancelled);
                 self.was_cancelled.insert(path.clone(), was_cancelled);
                 self.end(&path, Some(result), now);
             }
@@ -148,7 +172,9 @@ impl Recorder {
 
     fn end(&mut self, path: &str, result: Option<Result<Value, Failure>>, now: u64) {
         let Some((request, began)) = self.open.remove(path) else {
-            return self.history.violate("an effect was made twice", format!("{path} has two answers"));
+            return self
+                .history
+                .violate("an effect was made twice", format!("{path} has two answers"));
         };
         let span = Span { began, decided: now, ended: now };
         match result {

@@ -30,7 +30,9 @@ impl Attempt {
         for step in &program.0 {
             match &step.op {
                 Op::Add(amount, _) => self.add_change(actor, i128::from(*amount)),
-                Op::Transfer(legs, _) => net(legs).iter().for_each(|it| self.add_change(it.0, *it.1)),
+                Op::Transfer(legs, _) => {
+                    net(legs).iter().for_each(|it| self.add_change(it.0, *it.1))
+                }
                 Op::Call(_, id) | Op::Forward(id) => self.add_program(id, &step.body),
                 Op::Join | Op::Arms => self.add_program(actor, &step.body),
                 _ => {}
@@ -45,9 +47,14 @@ impl Attempt {
 }
 
 /// Fails if some refusal in this order cannot have been true.
-pub(crate) fn check(start: &Model, order: &[Placed<'_>], mut attempts: Vec<Attempt>) -> Result<(), Violation> {
+pub(crate) fn check(
+    start: &Model,
+    order: &[Placed<'_>],
+    mut attempts: Vec<Attempt>,
+) -> Result<(), Violation> {
     for Placed { transaction, message, .. } in order {
-        attempts.extend(message.iter().map(|(cell, job)| Attempt::new(cell, job, transaction.span)));
+        attempts
+            .extend(message.iter().map(|(cell, job)| Attempt::new(cell, job, transaction.span)));
     }
     for Placed { transaction, refusals, .. } in order {
         let Span { began, ended, .. } = transaction.span;
@@ -60,7 +67,9 @@ pub(crate) fn check(start: &Model, order: &[Placed<'_>], mut attempts: Vec<Attem
                 }
                 before = after;
             }
-            let is_beside = |it: &&Attempt| it.path != transaction.path && it.span.ended >= began && it.span.began <= ended;
+            let is_beside = |it: &&Attempt| {
+                it.path != transaction.path && it.span.ended >= began && it.span.began <= ended
+            };
             let reaches = attempts.iter().filter(is_beside).filter_map(|it| it.reach.get(purse));
             let others: i128 = reaches.map(|it| if *is_overflow { it.1 } else { it.0 }).sum();
             let worst = confirmed + others + total;

@@ -135,7 +135,9 @@ impl<'a> Search<'a> {
     fn place(&self, index: usize, model: &Model) -> Result<Placed<'a>, String> {
         let transaction @ Transaction { path, work, ending, span, .. } = &self.transactions[index];
         let delivered = match work {
-            Work::Message => Some(model.deliver(path).ok_or("is not the next message of any lane")?),
+            Work::Message => {
+                Some(model.deliver(path).ok_or("is not the next message of any lane")?)
+            }
             _ => None,
         };
         let mut run = Run::new(delivered.as_ref().map_or(model, |it| &it.0), ending.notes());
@@ -154,13 +156,18 @@ impl<'a> Search<'a> {
         }
         let is_older = |message: &&String| self.sender(message).span.ended < span.began;
         if let (Work::Request(..), Some(message)) = (work, passed.iter().find(is_older)) {
-            return Err(format!("would pass the message {message}, which was sent before it began"));
+            return Err(format!(
+                "would pass the message {message}, which was sent before it began"
+            ));
         }
         let kept = BTreeSet::from_iter(next.values());
         for value in model.values().filter(|it| !kept.contains(it)) {
             let mut readers = self.readers.get(&**value).into_iter().flatten();
             if let Some(reader) = readers.find(|it| **it != index && !self.is_placed[**it]) {
-                return Err(format!("would replace {value}, which {} has read", self.transactions[*reader].path));
+                return Err(format!(
+                    "would replace {value}, which {} has read",
+                    self.transactions[*reader].path
+                ));
             }
         }
         let message = delivered.map(|(_, cell, job)| (cell, job));
@@ -169,7 +176,9 @@ impl<'a> Search<'a> {
 
     /// The transaction that has sent a message, which is in the order already.
     fn sender(&self, message: &str) -> &Transaction {
-        let is_ancestor = |it: &&Transaction| message.strip_prefix(&it.path).is_some_and(|rest| rest.starts_with('.'));
+        let is_ancestor = |it: &&Transaction| {
+            message.strip_prefix(&it.path).is_some_and(|rest| rest.starts_with('.'))
+        };
         self.order.iter().rev().map(|it| it.transaction).find(is_ancestor).expect("it was sent")
     }
 
@@ -184,7 +193,9 @@ impl<'a> Search<'a> {
     }
 
     fn note_dead_end(&mut self, objections: &[String]) {
-        if objections.is_empty() || self.furthest.as_ref().is_some_and(|it| it.0 >= self.order.len()) {
+        if objections.is_empty()
+            || self.furthest.as_ref().is_some_and(|it| it.0 >= self.order.len())
+        {
             return;
         }
         let paths = Vec::from_iter(self.order.iter().map(|it| &*it.transaction.path));

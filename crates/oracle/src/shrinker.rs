@@ -21,7 +21,8 @@ pub fn shrink(app: &App, mut story: Story, mut violation: Violation) -> (Story, 
             next %= candidates.len();
             let fails = |offset| {
                 let candidate = &candidates[next];
-                let candidate = Story { network_seed: candidate.network_seed + offset, ..candidate.clone() };
+                let candidate =
+                    Story { network_seed: candidate.network_seed + offset, ..candidate.clone() };
                 let found = candidate.run(app, false).err().filter(|it| it.rule == violation.rule);
                 found.map(|found| (candidate, found))
             };
@@ -85,13 +86,15 @@ fn smaller_steps(step: &Step) -> Vec<Step> {
         Op::Add(amount, Some(_)) => vec![Op::Add(*amount, None)],
         Op::Stage(id, Some(_)) => vec![Op::Stage(id.clone(), None)],
         Op::Transfer(legs, wait_ms) => {
-            let fewer = |index| Op::Transfer([&legs[..index], &legs[index + 1..]].concat(), *wait_ms);
+            let fewer =
+                |index| Op::Transfer([&legs[..index], &legs[index + 1..]].concat(), *wait_ms);
             let fewer = (0..legs.len()).filter(|_| legs.len() > 1).map(fewer);
             fewer.chain([Op::Transfer(legs.clone(), None)]).collect()
         }
         _ => Vec::new(),
     };
-    let unmarked = [Step { is_conditional: false, ..step.clone() }, Step { is_caught: false, ..step.clone() }];
+    let unmarked =
+        [Step { is_conditional: false, ..step.clone() }, Step { is_caught: false, ..step.clone() }];
     let bodies = smaller_programs(&step.body).into_iter().map(|body| Step { body, ..step.clone() });
     let ops = ops.into_iter().map(|op| Step { op, ..step.clone() });
     bodies.chain(ops).chain(unmarked).filter(|it| it != step).collect()

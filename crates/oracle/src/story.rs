@@ -66,14 +66,29 @@ impl Story {
             if let Some(steps) = draws(Feature::Cancels, 4).filter(|_| request.kind == Kind::Run) {
                 actions.push((now + steps / 4, Action::Cancel(request.path.clone())));
             }
-            actions.extend(draws(Feature::Pauses, 8).map(|it| (now, Action::Pause(request.actor.clone(), it))));
-            actions.extend(draws(Feature::Outages, 8).map(|it| (now, Action::Down(it as usize % kernels, it))));
+            actions.extend(
+                draws(Feature::Pauses, 8).map(|it| (now, Action::Pause(request.actor.clone(), it))),
+            );
+            actions.extend(
+                draws(Feature::Outages, 8).map(|it| (now, Action::Down(it as usize % kernels, it))),
+            );
             actions.extend(draws(Feature::Deploys, 10).map(|_| (now, Action::Deploy)));
-            actions.insert(actions.iter().position(|it| it.0 >= now).unwrap_or(actions.len()), (now, Action::Request(request)));
+            actions.insert(
+                actions.iter().position(|it| it.0 >= now).unwrap_or(actions.len()),
+                (now, Action::Request(request)),
+            );
         }
         actions.sort_by_key(|action| action.0);
-        let [has_storms, has_restores] = [Feature::Storms, Feature::Restores].map(|it| features.contains(&it));
-        Self { kernels, network_seed: random.u64(..1000), has_storms, has_restores, population, actions }
+        let [has_storms, has_restores] =
+            [Feature::Storms, Feature::Restores].map(|it| features.contains(&it));
+        Self {
+            kernels,
+            network_seed: random.u64(..1000),
+            has_storms,
+            has_restores,
+            population,
+            actions,
+        }
     }
 
     /// Runs it until the kernels are at rest, and judges what was seen. It may print each batch's deliveries.
@@ -88,7 +103,10 @@ impl Story {
 
     /// A comment that says on which kernel each actor lives.
     pub fn placement(&self) -> String {
-        let homes = self.population.openings().map(|(it, _)| format!("{} on k{}", it.id, home(&it, self.kernels)));
+        let homes = self
+            .population
+            .openings()
+            .map(|(it, _)| format!("{} on k{}", it.id, home(&it, self.kernels)));
         format!("# {}", Vec::from_iter(homes).join(", "))
     }
 
@@ -97,11 +115,14 @@ impl Story {
             ["kernels", count] => self.kernels = count.parse()?,
             ["network", seed, ref flags @ ..] => {
                 self.network_seed = seed.parse()?;
-                [self.has_storms, self.has_restores] = ["storms", "restores"].map(|it| flags.contains(&it));
+                [self.has_storms, self.has_restores] =
+                    ["storms", "restores"].map(|it| flags.contains(&it));
             }
             ["cell", id] => self.population.cells.push(id.into()),
             ["purse", id, amount] => _ = self.population.purses.insert(id.into(), amount.parse()?),
-            ["at", step, ref action @ ..] => self.actions.push((step.parse()?, Action::parse(action)?)),
+            ["at", step, ref action @ ..] => {
+                self.actions.push((step.parse()?, Action::parse(action)?))
+            }
             _ => bail!("a line starts with `kernels`, `network`, `cell`, `purse` or `at`"),
         }
         Ok(())
@@ -131,8 +152,11 @@ impl FromStr for Story {
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let mut story = Self { kernels: 1, ..Self::default() };
-        for line in text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#')) {
-            story.parse_line(&Vec::from_iter(line.split_whitespace())).with_context(|| format!("in `{line}`"))?;
+        for line in text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'))
+        {
+            story
+                .parse_line(&Vec::from_iter(line.split_whitespace()))
+                .with_context(|| format!("in `{line}`"))?;
         }
         story.actions.sort_by_key(|action| action.0);
         Ok(story)
@@ -145,7 +169,10 @@ impl fmt::Display for Story {
         let restores = if self.has_restores { " restores" } else { "" };
         writeln!(out, "kernels {}\nnetwork {}{storms}{restores}", self.kernels, self.network_seed)?;
         self.population.cells.iter().try_for_each(|id| writeln!(out, "cell {id}"))?;
-        self.population.purses.iter().try_for_each(|(id, amount)| writeln!(out, "purse {id} {amount}"))?;
+        self.population
+            .purses
+            .iter()
+            .try_for_each(|(id, amount)| writeln!(out, "purse {id} {amount}"))?;
         self.actions.iter().try_for_each(|(step, action)| writeln!(out, "at {step} {action}"))
     }
 }

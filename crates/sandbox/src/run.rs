@@ -8,7 +8,12 @@ pub trait Host {
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop>;
 
     /// The same, for a host that wants to know how much fuel the guest has left.
-    fn ask_with_fuel(&mut self, question: &[u8], answer: &mut Vec<u8>, _left: u64) -> Result<u64, Stop> {
+    fn ask_with_fuel(
+        &mut self,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        _left: u64,
+    ) -> Result<u64, Stop> {
         self.ask(question, answer)
     }
 

@@ -59,7 +59,12 @@ pub fn is_view(markers: &[Attribute]) -> bool {
 }
 
 impl Method {
-    pub fn parse(function: &ImplItemFn, markers: &[Attribute], kind: Kind, actor: &Type) -> Result<Self> {
+    pub fn parse(
+        function: &ImplItemFn,
+        markers: &[Attribute],
+        kind: Kind,
+        actor: &Type,
+    ) -> Result<Self> {
         let signature = &function.sig;
         let is_view = is_view(markers);
         let mut inputs = (signature.inputs.iter())

@@ -98,9 +98,7 @@ pub async fn join_all<B: Branch>(branches: impl IntoIterator<Item = B>) -> Vec<B
         poll_fn(|context| {
             woken.poll_each(context, |place, context| {
                 let branch = &mut branches[place];
-                if !branch.is_terminated()
-                    && branch.as_mut().poll(context).is_ready()
-                {
+                if !branch.is_terminated() && branch.as_mut().poll(context).is_ready() {
                     open -= 1;
                 }
             });

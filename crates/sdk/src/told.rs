@@ -210,7 +210,9 @@ mod tests {
         let long = vec![7; 300];
         let one_of_each = [Err(Failure::new(FailureKind::Trap, "no")), Ok(&long[..])];
         let replies = Vec::from_iter(one_of_each.into_iter().cycle().take(200));
-        for own_state in [OwnState::Untouched, OwnState::Touched(None), OwnState::Touched(Some(&long))] {
+        for own_state in
+            [OwnState::Untouched, OwnState::Touched(None), OwnState::Touched(Some(&long))]
+        {
             let called = Called { own_state, replies: replies.clone() };
             let bytes = postcard::to_allocvec(&called).unwrap();
             let mut told = Told(&bytes);

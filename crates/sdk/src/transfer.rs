@@ -130,7 +130,9 @@ fn ask(ask: EscrowAsk<'_>) -> Result<Option<CallId>, TransferRefusal> {
         Progress::Done => return Ok(None),
         Progress::Wait(call) => return Ok(Some(call)),
         Progress::PartyShort(party, asset) => (party, Some(PartyRefusal::Short(asset.into()))),
-        Progress::PartyOverflow(party, asset) => (party, Some(PartyRefusal::Overflow(asset.into()))),
+        Progress::PartyOverflow(party, asset) => {
+            (party, Some(PartyRefusal::Overflow(asset.into())))
+        }
         Progress::PartyAbsent(party) => (party, None),
         Progress::Late(party) => (party, Some(PartyRefusal::Late)),
         _ => unreachable!("a transfer has no other answer"),

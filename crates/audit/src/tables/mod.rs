@@ -147,6 +147,7 @@ impl Files {
             MessageView::Reply(outcome) => ("reply", Some(Json::plain(outcome))),
             MessageView::Wake => ("wake", None),
             MessageView::Cancel { .. } => ("cancel", None),
+            MessageView::Transaction { .. } => ("transaction", None),
             MessageView::Fetch(_) => unreachable!("an answer is delivered as a reply"),
         };
         // A forwarded request is answered by a reply that runs no handler.

@@ -22,8 +22,13 @@ pub fn headline(delivery: &DeliveryView, when: &str) -> String {
     let DeliveryView { id, fuel, message, handler, .. } = delivery;
     let what = match (message, handler) {
         (MessageView::Start(start), _) => call(start),
-        (MessageView::Cancel { .. }, None) => self::message(message),
-        (MessageView::Cancel { .. }, Some(CallView { actor, method, .. })) => {
+        (MessageView::Cancel { .. } | MessageView::Transaction { .. }, None) => {
+            self::message(message)
+        }
+        (
+            MessageView::Cancel { .. } | MessageView::Transaction { .. },
+            Some(CallView { actor, method, .. }),
+        ) => {
             format!("{actor} {method} hears of {}", self::message(message))
         }
         (_, None) => format!("nobody waits for {}", self::message(message)),
@@ -65,6 +70,7 @@ pub fn message(message: &MessageView) -> String {
         }
         MessageView::Fetch(fetch) => format!("the answer to {}", fetch.request),
         MessageView::Wake => "the end of a sleep or wait".into(),
+        MessageView::Transaction { step } => format!("a transaction's step: {}", printable(step)),
         MessageView::Cancel { step } => format!("a cancel: {}", printable(step)),
     }
 }

@@ -76,6 +76,7 @@ fn cause(Delivery { content, caller, handler, .. }: &Delivery) -> String {
         }
         (Content::Reply(outcome), _) => format!("{task} hears {}", told(outcome)),
         (Content::Wake, _) => format!("{task} wakes, from a sleep or a timeout"),
+        (Content::Transaction(step), _) => format!("a transaction goes on: {step}"),
         (Content::Cancel(step), _) => format!("{task} hears of a cancel: {step}"),
     }
 }

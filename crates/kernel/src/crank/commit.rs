@@ -474,7 +474,7 @@ impl Writer<'_, '_> {
             &mut self.crank.work.entry,
             without_notes(cause).as_ref().unwrap_or(cause),
             (self.task.isolation, true),
-            now,
+            (now, None),
             &mut self.crank.fuel,
         )?;
         match told {

@@ -12,7 +12,9 @@ use crate::messages::message::Message;
 use crate::messages::txn::Call;
 use crate::state::State;
 use crate::txn::record::Record;
-use crate::{Cancelled, Content, Delivery, DeliveryId, Fault, NestedCall, Outcome, Packet, Sent, Source};
+use crate::{
+    Cancelled, Content, Delivery, DeliveryId, Fault, NestedCall, Outcome, Packet, Sent, Source,
+};
 
 /// Is told what a batch does. It cannot change that.
 ///

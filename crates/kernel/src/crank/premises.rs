@@ -10,7 +10,6 @@ use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
-use crate::txn::locks::{Item, Mode};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Life, Premise, Start};
 use crate::parts::ESCROW;
@@ -20,6 +19,7 @@ use crate::tasks::isolation::{self, Isolation};
 use crate::tasks::lives::{CrankLife, Making};
 use crate::tasks::task::{Phase, Task, open_start};
 use crate::tasks::undo::Status;
+use crate::txn::locks::{Item, Mode};
 use crate::{Fault, Incident, Invocation};
 
 impl State {

@@ -5,14 +5,15 @@ use std::borrow::Cow;
 use crank_abi::{Ask, Cause, EscrowAsk, Failure, LogLevel, Rows, Scene};
 use crank_sandbox::Module;
 
-use crate::actors::Span;
 use crate::actors::shape::Shape;
+use crate::actors::{Place, RowName, Span};
 use crate::api::rules::{ASK_FUEL, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::collections::encoding::append;
 use crate::crank::adapter;
 use crate::crank::lens::Lens;
 use crate::crank::parts::branches::{Branches, standing};
 use crate::crank::parts::totals::Adder;
+use crate::crank::txn::reads::Overlay;
 use crate::guest::wire::write_entry;
 use crate::guest::{Answers, Halt, NoActor, Returning, Viewed, check_size, run_guest};
 use crate::parts::rows;
@@ -32,6 +33,10 @@ fn check_map(map: &str) -> Result<(), Halt> {
 pub(crate) fn check_row(map: &str, key: &[u8]) -> Result<(), Halt> {
     check_map(map)?;
     check_size("a row's key", key, ROW_KEY_BYTES_MAX)
+}
+
+fn overlay_of<'a>(branches: Option<&'a Branches<'_>>) -> Option<&'a Overlay> {
+    branches.map(|it| &it.overlay).filter(|it| !it.is_empty())
 }
 
 /// One actor's state, to read.
@@ -67,15 +72,21 @@ impl Reader<'_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
+        let overlay = overlay_of(self.branches);
         match (ask, &self.lens) {
-            (Ask::Get { map, key }, Some(lens)) => lens.get((map, key), answer, converted),
+            (Ask::Get { map, key }, Some(lens)) => {
+                lens.get_over(overlay, (map, key), answer, converted)
+            }
             (Ask::Range { map, from, until, reverse, limit }, Some(lens)) => {
                 // A byte longer than any key, since that is how a scan goes on after one.
                 check_size("a range's bound", from, ROW_KEY_BYTES_MAX + 1)?;
                 check_size("a range's bound", until.unwrap_or_default(), ROW_KEY_BYTES_MAX + 1)?;
                 check_map(map)?;
                 let span = Span { map, from, until, reverse, limit };
-                let Rows { rows, more } = lens.state.actors.range(lens.name, &span)?;
+                let Rows { rows, more } = match overlay {
+                    Some(overlay) => overlay.range(&lens.state.actors, lens.name, &span)?,
+                    None => lens.state.actors.range(lens.name, &span)?,
+                };
                 // A page ends at the same size, whether its rows had to be converted or not.
                 let (mut values, mut bytes) = (Vec::with_capacity(rows.len()), 0);
                 while let Some((key, stored)) = rows.get(values.len())
@@ -163,12 +174,25 @@ impl Lens<'_> {
     #[inline(always)]
     pub fn get(
         &self,
+        row: (&str, &[u8]),
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        self.get_over(None, row, answer, converted)
+    }
+
+    #[inline(always)]
+    fn get_over(
+        &self,
+        overlay: Option<&Overlay>,
         (map, key): (&str, &[u8]),
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
         check_row(map, key)?;
         let stored = self.state.actors.row(self.name, map, key)?;
+        let stored =
+            overlay.map_or(stored, |it| it.over(&Place::Row(RowName::new(map, key)), stored));
         let value = stored.map(|it| self.show(Some(map), it, converted)).transpose()?;
         append(answer, &value.as_deref().map(serde_bytes::Bytes::new));
         Ok(0)
@@ -182,10 +206,11 @@ impl Lens<'_> {
         entry: &mut Vec<u8>,
         cause: &Cause<'_>,
         (isolation, may_write): (Isolation, bool),
-        Time(now_ms): Time,
+        (Time(now_ms), overlay): (Time, Option<&Overlay>),
         fuel: &mut u64,
     ) -> Result<Result<Option<Shape>, Failure>, Fault> {
         let stored = self.state.actors.root(self.name)?.filter(|_| !isolation.is_outlived());
+        let stored = overlay.map_or(stored, |it| it.over(&Place::Root, stored));
         let mut root = match stored.map(|stored| self.show(None, stored, fuel)).transpose() {
             Ok(root) => root,
             Err(halt) => return halt.into_failure().map(Err),
@@ -211,9 +236,13 @@ impl Lens<'_> {
         shown: Option<&mut Option<Box<Shown>>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
-        if let Err(failure) =
-            self.write_entry(entry, &cause, (Isolation::Unwatched, false), self.state.head.time, &mut fuel)?
-        {
+        if let Err(failure) = self.write_entry(
+            entry,
+            &cause,
+            (Isolation::Unwatched, false),
+            (self.state.head.time, overlay_of(branches)),
+            &mut fuel,
+        )? {
             return Ok((fuel, Err(failure)));
         }
         let (spent, result) = Reader { lens: Some(self), logs, branches, shown }.run(

@@ -281,9 +281,9 @@ impl Content {
             Body::Reply(_, verdict) => Self::Reply(verdict.into()),
             Body::Wake(..) => Self::Wake,
             Body::Cancel(cancel) => Self::Cancel(cancel.to_string()),
-            Body::Txn(_, bytes) => {
-                Self::Transaction(TxnMessage::read(bytes).map(|it| it.to_string()).unwrap_or_default())
-            }
+            Body::Txn(_, bytes) => Self::Transaction(
+                TxnMessage::read(bytes).map(|it| it.to_string()).unwrap_or_default(),
+            ),
         })
     }
 }

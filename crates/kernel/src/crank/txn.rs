@@ -9,6 +9,7 @@
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
+//! | [`reads`] | What a client's read shows of open parts |
 //! | [`write_set`] | Savepoints, and saving or committing what several actors have written |
 
 pub mod amounts;
@@ -16,6 +17,7 @@ pub mod asks;
 pub mod calls;
 pub mod inbox;
 pub mod part;
+pub mod reads;
 pub mod root;
 pub mod transfer;
 pub mod waits;
@@ -45,8 +47,10 @@ impl State {
     ) -> Message {
         let (mut bytes, mut scratch) = (Vec::with_capacity(256), Vec::new());
         append(&mut bytes, message);
-        let (letter, lane) =
-            (Letter { source, body: Body::Txn(account, &bytes) }, Lane { to, from: Sender::Vat(from) });
+        let (letter, lane) = (
+            Letter { source, body: Body::Txn(account, &bytes) },
+            Lane { to, from: Sender::Vat(from) },
+        );
         Message::sent_at(lane, &letter, self.txns.tick(self.head.time), &mut scratch)
     }
 
@@ -73,7 +77,12 @@ impl Crank<'_> {
         if !message.is_prompt() {
             return self.post(encoded);
         }
-        self.work.chain.add_message(Link::Message, encoded.lane.to, encoded.letter.checksum(), None);
+        self.work.chain.add_message(
+            Link::Message,
+            encoded.lane.to,
+            encoded.letter.checksum(),
+            None,
+        );
         if let Some(trace) = &mut self.trace {
             trace.sends.push(Sent::of(&encoded, self.state.mail.slots)?);
         }
@@ -82,8 +91,14 @@ impl Crank<'_> {
     }
 
     /// Sends one if the crank is committed, as part of an earlier crank's trace.
-    pub(in crate::crank) fn send_at_commit(&mut self, cause: DeliveryId, to: VatId, message: &TxnMessage<'_>) {
-        let (lane, source) = ((side_vat(self.vat), side_vat(to)), (Source::Delivery(cause), Account::default()));
+    pub(in crate::crank) fn send_at_commit(
+        &mut self,
+        cause: DeliveryId,
+        to: VatId,
+        message: &TxnMessage<'_>,
+    ) {
+        let (lane, source) =
+            ((side_vat(self.vat), side_vat(to)), (Source::Delivery(cause), Account::default()));
         let message = self.state.txn_message(lane, source, message);
         self.work.effects.messages.push(message);
     }

@@ -79,7 +79,8 @@ impl State {
             None if !self.apps.has_had(start.written_for) => format!("{}...", start.written_for),
             None => return None,
         };
-        let words = format!("other kernels run module {module}, which this one lacks; deploy it again");
+        let words =
+            format!("other kernels run module {module}, which this one lacks; deploy it again");
         Some(Failure::new(FailureKind::Migration, words))
     }
 

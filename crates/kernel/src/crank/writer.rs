@@ -484,7 +484,11 @@ impl<'a> Writer<'a, '_> {
         let Some(due) = self.crank.state.actors.write(self.name, Place::Timer(timer), None) else {
             return Ok(false);
         };
-        self.crank.work.effects.alarms.push((InVat(decode_own(due.read()?)?, self.crank.vat), None));
+        self.crank
+            .work
+            .effects
+            .alarms
+            .push((InVat(decode_own(due.read()?)?, self.crank.vat), None));
         let nothing = Envelope { to: self.actor, method: "", argument: &[] };
         self.note_message(nothing, Kind::Cancel(Kind::timer_key(self.actor, timer)));
         Ok(true)

@@ -112,10 +112,14 @@ impl<'a, S: Store> Branch<'a, S> {
     fn could_make(&self, status: &Status, changes: &[Change<'_>], accounts: &[Account]) -> bool {
         let limit = branch_net_max(self.store.kernels());
         let pairs = || changes.iter().zip(accounts);
-        let new_names = pairs().filter(|it| it.1.owned() == 0).map(|it| it.0.0.len() as u32 + AMOUNT_BYTES);
+        let new_names =
+            pairs().filter(|it| it.1.owned() == 0).map(|it| it.0.0.len() as u32 + AMOUNT_BYTES);
         let new_bytes: u32 = new_names.sum();
-        pairs().all(|(it, account)| (-limit..=limit).contains(&account.owned().saturating_add(it.1)))
-            && (new_bytes == 0 || self.store.name_bytes(status.ended).saturating_add(new_bytes) <= self.name_bytes_max())
+        pairs()
+            .all(|(it, account)| (-limit..=limit).contains(&account.owned().saturating_add(it.1)))
+            && (new_bytes == 0
+                || self.store.name_bytes(status.ended).saturating_add(new_bytes)
+                    <= self.name_bytes_max())
     }
 
     /// Counts a costly crank as [so many further changes](super::extra_changes).
@@ -227,7 +231,8 @@ impl<'a, S: Store> Branch<'a, S> {
         changes: &[Change<'_>],
         accounts: &[Account],
     ) -> Result<(), AskHome> {
-        let (before, after) = (self.store.name_bytes(ended), self.name_bytes_after(ended, changes, accounts));
+        let (before, after) =
+            (self.store.name_bytes(ended), self.name_bytes_after(ended, changes, accounts));
         if after > before && after > self.name_bytes_max() {
             return Err(AskHome::default());
         }

@@ -9,8 +9,10 @@ use crank_abi::home_id;
 use serde::{Deserialize, Serialize};
 
 use crate::api::rules::ASK_FUEL;
+use crate::collections::encoding;
 use crate::crank::parts::books::Books;
 use crate::crank::parts::totals::OWNED;
+use crate::crank::txn::reads::OpenChanges;
 use crate::escrow::Part;
 use crate::{ActorId, Batch, BatchIndex, BranchRead, Fault, Hash, Kernel};
 
@@ -22,7 +24,8 @@ const ACCOUNTS_MAX: u64 = 50_000;
 pub struct BranchBooks {
     batch: BatchIndex,
     hash: Hash,
-    /// Each branch's encoded [`Part`] by its actor, or nothing if there was no time to read it.
+    /// Each branch's encoded [`Part`] and open changes by its actor, or nothing if there was no time to read it. What the kernel
+    /// has decided, if anything, lies under a name that no actor has.
     parts: BTreeMap<ActorId, Option<Bytes>>,
 }
 
@@ -39,14 +42,17 @@ impl BranchBooks {
 
     /// A copy that must be asked about no other actor.
     pub fn only(&self, actor: &ActorId) -> Self {
-        let part = self.parts.get(actor).map(|part| (actor.clone(), part.clone()));
-        Self { parts: part.into_iter().collect(), ..*self }
+        let parts =
+            [actor.clone(), nobody()].map(|it| self.parts.get(&it).map(|part| (it, part.clone())));
+        Self { parts: parts.into_iter().flatten().collect(), ..*self }
     }
 
     /// A result that serves for a read of an actor's branch, unless only the kernel itself can tell.
     pub fn result(&self, actor: &ActorId, read: &BranchRead) -> Option<Bytes> {
-        let part = self.parts.get(actor).cloned().unwrap_or_else(|| Some(encode(&Part::default())));
-        part.filter(|_| read.view == OWNED)
+        let part =
+            self.parts.get(actor).cloned().unwrap_or_else(|| Some(encode(&Part::default(), &[])));
+        let decided = self.parts.get(&nobody()).cloned().flatten().unwrap_or_default();
+        part.filter(|_| read.view == OWNED).map(|part| [part, decided].concat().into())
     }
 
     /// About how much memory it takes.
@@ -75,15 +81,24 @@ impl Kernel {
                 part
             });
             let part = match read {
-                Ok(part) => Some(encode(&part)),
+                Ok(part) => Some(encode(&part, &self.state.open_changes(branch, None))),
                 Err(halt) => halt.into_failure().map(|_| None)?,
             };
             all.parts.insert(ActorId::new(branch.actor_type, home_id(branch.id)), part);
         }
+        let decided = Some(self.state.decided()).filter(|it| !it.is_empty());
+        all.parts
+            .extend(decided.map(|it| {
+                (nobody(), Some(encoding::encode(&mut Vec::new(), &it).to_vec().into()))
+            }));
         Ok(all)
     }
 }
 
-fn encode(part: &Part) -> Bytes {
-    postcard::to_extend(part, Vec::new()).expect("a part always encodes").into()
+fn nobody() -> ActorId {
+    ActorId::new("", "")
+}
+
+fn encode(part: &Part, open: &[OpenChanges]) -> Bytes {
+    postcard::to_extend(&(part, open), Vec::new()).expect("a part always encodes").into()
 }

@@ -17,6 +17,7 @@ use crate::outside::restores::Withholding;
 use crate::parts::ESCROW;
 use crate::state::State;
 use crate::tasks::task::{Task, open_start};
+use crate::txn::record::Record;
 use crate::{Fault, Incident, KernelId, RequestId, Source, Time};
 
 /// How many of the open trades that lie on one kernel a cut names, and how many of the suspects.
@@ -115,6 +116,11 @@ impl State {
         visit: &mut impl FnMut(&Message, Option<(KernelId, u64)>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         self.mail.waiting().try_for_each(|message| visit(message, None))?;
+        // An open transaction has not taken in its own message yet, and a part may be told to send those that it has saved.
+        for Record { root, prepared, .. } in self.txns.sorted() {
+            let own = root.as_ref().map(|root| &root.message);
+            own.into_iter().chain(&prepared.messages).try_for_each(|it| visit(it, None))?;
+        }
         for stream in self.mail.streams.positions() {
             for (number, message) in self.mail.streams.unacknowledged_messages(stream.peer)? {
                 visit(&message, Some((stream.peer, number)))?;
@@ -124,7 +130,11 @@ impl State {
     }
 
     pub(super) fn request_answered_by(&self, task: &Task) -> Option<RequestId> {
-        let Some(Handle { waiter: Waiter::Client(key), .. }) = task.handle else { return None };
+        self.request_of(task.handle)
+    }
+
+    pub(super) fn request_of(&self, handle: Option<Handle>) -> Option<RequestId> {
+        let Some(Handle { waiter: Waiter::Client(key), .. }) = handle else { return None };
         self.keys.admitted_if_running(key).map(|batch| self.request_id(key, batch))
     }
 

@@ -42,9 +42,11 @@ pub fn answer(
     let key: Option<KeyDigest> = postcard::from_bytes(key).ok();
     let from = Sender::Client(xxh3_64(principal.as_bytes()));
     let mut is_queued = false;
-    for message in
-        state.apps.vat_of(actor).into_iter().flat_map(|to| state.mail.queued_in(Lane { to, from }))
-    {
+    let queued =
+        state.apps.vat_of(actor).into_iter().flat_map(|to| state.mail.queued_in(Lane { to, from }));
+    let roots = state.txns.unordered().filter_map(|it| it.root.as_ref());
+    let behind_locks = roots.filter(|it| !it.is_admitted && it.message.lane.from == from);
+    for message in queued.chain(behind_locks.map(|it| &it.message)) {
         *fuel += MESSAGE_FUEL;
         if let Body::Start(Start { manner: Manner::Request(_, claim, _), .. }) =
             message.open()?.body

@@ -8,10 +8,12 @@ use crank_abi::{CallId, Caller, Envelope, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::message::{Body, Handle, Manner, Start, Waiter};
+use crate::messages::txn::{Calls, Deadline, TxnMessage};
 use crate::parts::wire;
 use crate::state::State;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
-use crate::{ActorId, Answer, Fault, RequestId, RequestState, Time, escrow};
+use crate::txn::record::{Record, Wait as TxnWait};
+use crate::{ActorId, Answer, Fault, KernelId, RequestId, RequestState, Time, escrow};
 
 /// Which tasks to list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +67,14 @@ pub enum Awaited {
     Reply(CallId),
     /// A change to its actor that makes a condition hold.
     Condition,
+    /// A transaction waits for another's lock, or for a message that is ahead of its call.
+    Lock,
+    /// It waits for replies from these kernels.
+    Kernels(Vec<KernelId>),
+    /// It has let go of everything, until an actor that it calls is resumed or its kernel is up.
+    Callee,
+    /// A part keeps its locks and holds until this kernel, its root, has decided.
+    Decision(KernelId),
 }
 
 /// Who owes a task the reply to one call.
@@ -115,7 +125,65 @@ impl State {
             tasks.extend(is_wanted.then_some(task));
         }
         tasks.sort_unstable_by_key(|task| (task.began, task.id));
-        tasks.into_iter().take(filter.most.into()).map(|task| self.list_task(task)).collect()
+        let tasks = tasks.into_iter().take(filter.most.into()).map(|task| self.list_task(task));
+        let mut listed = tasks.collect::<Result<Vec<_>, _>>()?;
+        for record in self.txns.unordered().inspect(|_| *fuel += LOOK_FUEL) {
+            let own = self.list_transaction(record, filter.principal.as_deref())?;
+            listed.extend(own.filter(|it| (it.began, it.name.1) >= filter.from));
+        }
+        listed.sort_unstable_by_key(|it| (it.began, it.name.1, it.name.0));
+        listed.truncate(filter.most.into());
+        Ok(listed)
+    }
+
+    /// A root goes by the handler that has begun it, and any other part by the first that was called there.
+    fn list_transaction(
+        &self,
+        record: &Record,
+        principal: Option<&str>,
+    ) -> Result<Option<ListedTask>, Fault> {
+        let root = record.root.as_ref();
+        let Some(first) = root.map(|it| &it.message).or(record.tape.first_arrival()) else {
+            return Ok(None);
+        };
+        let (caller, envelope) = match first.open()?.body {
+            Body::Start(start) => (start.caller, start.envelope),
+            Body::Txn(_, bytes) => {
+                let Some(TxnMessage::Calls(Calls { calls, .. })) = TxnMessage::read(bytes) else {
+                    return Ok(None);
+                };
+                let Some(call) = calls.first() else { return Ok(None) };
+                (Caller::Actor(call.caller), call.envelope)
+            }
+            // A workflow's crank waits for a lock, and its task is listed.
+            _ => return Ok(None),
+        };
+        if principal.is_some_and(|it| caller != Caller::Client(it)) {
+            return Ok(None);
+        }
+        let deadline = record.deadline.as_deref();
+        let awaited = match (&record.wait, deadline) {
+            (TxnWait::Wake, Some(Deadline { party, lacks: Some(asset), .. })) => {
+                Awaited::Funds(party.clone(), asset.clone())
+            }
+            (TxnWait::Wake, _) => Awaited::Callee,
+            (TxnWait::Replies { missing, .. }, _) => Awaited::Kernels(missing.to_vec()),
+            (TxnWait::Decision, _) => Awaited::Decision(self.mail.slots.owner(record.id().vat)),
+            (TxnWait::Lock { .. } | TxnWait::Messages(_) | TxnWait::Turn, _) => Awaited::Lock,
+            (TxnWait::Flush { .. } | TxnWait::Rights { .. }, _) => Awaited::Escrow,
+        };
+        let began = record.terms.began.time();
+        Ok(Some(ListedTask {
+            name: (record.id().vat, record.id().number),
+            handler: handler(envelope),
+            request: root.and_then(|it| self.request_of(it.handle)),
+            began,
+            last_ran: record.terms.now.max(began),
+            is_failing: root.is_some_and(|it| it.doom.is_some()),
+            is_cancelling: false,
+            waits: vec![(awaited, deadline.map(|it| it.at))],
+            wait_count: 1,
+        }))
     }
 
     fn list_task(&self, task: &Task) -> Result<ListedTask, Fault> {
@@ -150,8 +218,9 @@ impl State {
         if state == RequestState::Running && found.is_none() {
             let call = Handle { vat: VatId(0), waiter: Waiter::Client(request.key) };
             let task = self.tasks.holder_of(call).and_then(|name| self.tasks.get(&name));
-            found =
-                task.map(|it| open_start(&it.start)).transpose()?.map(|it| handler(it.envelope));
+            let root = || self.txns.get(self.txns.answering(call)?)?.root.as_ref();
+            let start = task.map(|it| &it.start).or_else(|| Some(&root()?.message));
+            found = start.map(open_start).transpose()?.map(|it| handler(it.envelope));
         }
         Ok(match (state, found) {
             (RequestState::Running, Some((actor, method))) => Answer::Handler(actor, method),

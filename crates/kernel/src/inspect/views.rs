@@ -10,7 +10,7 @@ use crate::apps::Target;
 use crate::crank::admit::door::{check_sizes, finished};
 use crate::crank::lens::Lens;
 use crate::crank::parts::books::Books;
-use crate::crank::parts::branches::{BranchRead, BranchResults, Branches};
+use crate::crank::parts::branches::{BranchRead, BranchResults, Branches, NOTHING};
 use crate::crank::parts::totals::OWNED;
 use crate::guest::check_size;
 use crate::state::State;
@@ -35,7 +35,16 @@ impl State {
             Ok(target) => target,
             Err(problem) => return Ok(Answer::Refused(problem)),
         };
-        let branches = Branches::new(given);
+        let mut branches = Branches::new(given);
+        match self.overlay(&ActorName::new(target.vat, to), &branches) {
+            Ok(overlay) => branches.overlay = overlay,
+            Err(halt) => {
+                let failure = halt.into_failure()?;
+                return Ok(branches
+                    .into_wanted()
+                    .map_or(Answer::View(Err(failure)), Answer::NeedsBranches));
+            }
+        }
         let answer = self.run_view(&target, caller, envelope, &branches, fuel)?;
         Ok(branches.into_wanted().map_or(answer, Answer::NeedsBranches))
     }
@@ -118,20 +127,23 @@ impl State {
     pub fn view_branch(&self, home: Envelope<'_>, fuel: &mut u64) -> Result<Answer, Fault> {
         let id = branch_id(home.to.id, self.id.0);
         let branch = Address { id: &id, ..home.to };
-        if id.len().max(branch.actor_type.len()) > NAME_BYTES_MAX || !self.has_escrow(branch) {
-            let problem = Problem::new(Code::UnknownMethod, "that actor has no branches");
-            return Ok(Answer::Refused(problem));
-        }
         if home.method != OWNED {
             let problem = Problem::new(Code::UnknownMethod, "a branch has no such view");
             return Ok(Answer::Refused(problem));
+        }
+        let is_named = id.len().max(branch.actor_type.len()) <= NAME_BYTES_MAX;
+        if home.argument == NOTHING || !is_named || !self.has_escrow(branch) {
+            return Ok(Answer::Branch(self.result_of_root().into()));
         }
         let only = serde_cbor_2::from_slice::<&str>(home.argument).ok();
         let result = Books::open(self, branch, SPLIT_VIEW_FUEL).and_then(|mut books| {
             let part = books.owned(only);
             *fuel += SPLIT_VIEW_FUEL - books.fuel_left();
-            let result = postcard::to_extend(&part?, Vec::new()).expect("a part always encodes");
-            check_size("a branch's result", &result, RESULT_BYTES_MAX).map(|()| result)
+            let mut result =
+                postcard::to_extend(&part?, Vec::new()).expect("a part always encodes");
+            check_size("a branch's result", &result, RESULT_BYTES_MAX)?;
+            self.add_outlook(&mut result, branch, only);
+            Ok(result)
         });
         Ok(match result {
             Ok(result) => Answer::Branch(Bytes::from(result)),

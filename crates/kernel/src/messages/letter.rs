@@ -185,7 +185,11 @@ impl<'a> Letter<'a> {
 
 #[inline(always)]
 fn without_time(letter: &[u8]) -> Option<&[u8]> {
-    if letter.first()? & HAS_TIME == 0 { Some(letter) } else { Some(letter.split_last_chunk::<8>()?.0) }
+    if letter.first()? & HAS_TIME == 0 {
+        Some(letter)
+    } else {
+        Some(letter.split_last_chunk::<8>()?.0)
+    }
 }
 
 #[inline(always)]

@@ -57,7 +57,12 @@ impl Message {
     }
 
     /// One from a vat. A [transaction](crate::txn) goes by this time, to tell which messages its calls must follow.
-    pub fn sent_at(lane: Lane, letter: &Letter<'_>, time: LogicalTime, scratch: &mut Vec<u8>) -> Self {
+    pub fn sent_at(
+        lane: Lane,
+        letter: &Letter<'_>,
+        time: LogicalTime,
+        scratch: &mut Vec<u8>,
+    ) -> Self {
         // What the parts of a split actor say to each other relieves its load, or ends work that was admitted.
         let is_urgent = matches!(&letter.body, Body::Start(start) if start.is_escrows());
         scratch.clear();

@@ -38,6 +38,20 @@ pub(crate) struct AttemptId {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LogicalTime(pub u64);
 
+impl LogicalTime {
+    /// How many ticks the clock has for each millisecond, as a power of two.
+    const TICK_BITS: u32 = 20;
+
+    /// The first of a batch time.
+    pub fn at(time: Time) -> Self {
+        Self(time.0.saturating_mul(1 << Self::TICK_BITS).min(u64::MAX >> 1))
+    }
+
+    pub fn time(self) -> Time {
+        Time(self.0 >> Self::TICK_BITS)
+    }
+}
+
 /// The vat that takes the transactions' own messages for a vat. It lies in the same slot.
 ///
 /// It has its own turns and backlog, and is never paused or blocked. So a transaction always learns what stands in its way, and can let go.
@@ -249,6 +263,7 @@ pub(crate) enum Setback {
 /// `Calls`, `Replies`, `Retry`, `Rights`, `Wake` and `Probe` wait for a turn. The others are *prompt*: they are delivered
 /// in the batch that takes them in, in the order of their stream.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "the largest is the usual one, and none is kept")]
 pub(crate) enum TxnMessage<'a> {
     Calls(#[serde(borrow)] Calls<'a>),
     Replies(#[serde(borrow)] Replies<'a>),

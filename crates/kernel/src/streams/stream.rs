@@ -347,7 +347,9 @@ impl Streams {
             return false;
         }
         if let Frame::Prompt(_) = frame {
-            let Some(Letter { body: Body::Txn(_, bytes), .. }) = Letter::read(letter) else { return false };
+            let Some(Letter { body: Body::Txn(_, bytes), .. }) = Letter::read(letter) else {
+                return false;
+            };
             return TxnMessage::read(bytes).is_some_and(|it| it.is_prompt());
         }
         if let Some(start) = &Start::read(letter) {

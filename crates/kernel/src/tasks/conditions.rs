@@ -12,11 +12,11 @@ use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actors::{ActorName, Place};
-use crate::parts::rows::is_escrows;
 use crate::api::id::{Due, InVat, TaskId};
 use crate::api::rules::CONDITION_ROWS_MAX;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::parts::rows::is_escrows;
 use crate::{Fault, Time};
 
 /// A hash of something of an actor's that can be read. A collision only has a handler look once more.

@@ -44,8 +44,8 @@ impl Decisions {
         });
     }
 
-    /// Each with the kernel that it is for.
-    pub fn iter(&self) -> impl Iterator<Item = (KernelId, &Commit)> {
-        self.0.iter().flat_map(|(peer, commits)| commits.iter().map(|it| (*peer, &it.1)))
+    /// One that is for several kernels comes several times.
+    pub fn iter(&self) -> impl Iterator<Item = &Commit> {
+        self.0.values().flatten().map(|it| &it.1)
     }
 }

@@ -87,6 +87,11 @@ impl Sums {
         self.changes.len()
     }
 
+    /// Each change, with its hold's number.
+    pub fn changes(&self) -> &[(u32, i64)] {
+        &self.changes
+    }
+
     pub fn of(&self, hold: Hold) -> i64 {
         self.sums.get(hold.number as usize).copied().unwrap_or(0)
     }

@@ -38,7 +38,10 @@ pub(crate) struct Savepoint {
 }
 
 /// Where the changes of the dropped calls begin. A handler that fails takes with it all that came after its start, so they are a tail.
-pub(crate) fn start_of_dropped(served: &[(u32, Savepoint)], dropped: &Dropped) -> Option<Savepoint> {
+pub(crate) fn start_of_dropped(
+    served: &[(u32, Savepoint)],
+    dropped: &Dropped,
+) -> Option<Savepoint> {
     served.iter().rev().take_while(|it| dropped.contains(it.0)).last().map(|it| it.1)
 }
 
@@ -55,10 +58,19 @@ impl Prepared {
         self.served.truncate(end.served);
     }
 
+    /// Its changes to amounts, each with the numbers of its call and its hold.
+    pub fn changes(&self) -> impl Iterator<Item = (u32, u32, i64)> {
+        self.sums.changes().iter().enumerate().map(|(place, &(hold, change))| {
+            let calls = &self.served[..self.served.partition_point(|it| it.1.sums <= place)];
+            (calls.last().map_or(0, |it| it.0), hold, change)
+        })
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> u64 {
         const ENTRY_BYTES: usize = 128;
-        (self.stored().map(|it| ENTRY_BYTES + it.len()).sum::<usize>() + 16 * self.sums.len()) as u64
+        (self.stored().map(|it| ENTRY_BYTES + it.len()).sum::<usize>() + 16 * self.sums.len())
+            as u64
     }
 
     pub fn check(&self) -> Result<(), Fault> {

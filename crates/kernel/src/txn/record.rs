@@ -127,7 +127,9 @@ impl Wait {
     /// The vat whose backlog it counts towards.
     pub fn vat(&self) -> Option<VatId> {
         match *self {
-            Self::Lock { vat, .. } | Self::Flush { vat, .. } | Self::Rights { vat, .. } => Some(vat),
+            Self::Lock { vat, .. } | Self::Flush { vat, .. } | Self::Rights { vat, .. } => {
+                Some(vat)
+            }
             Self::Messages(lane) => Some(lane.to),
             Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn => None,
         }

@@ -129,7 +129,8 @@ impl Scope {
 impl RunState {
     /// Forgets everything, but keeps the buffers that most transactions need.
     pub fn clear(&mut self) {
-        let (mut callers, mut sums) = (std::mem::take(&mut self.callers), std::mem::take(&mut self.sums));
+        let (mut callers, mut sums) =
+            (std::mem::take(&mut self.callers), std::mem::take(&mut self.sums));
         callers.clear();
         sums.clear();
         *self = Self { callers, sums, ..Self::default() };

@@ -45,7 +45,8 @@ impl Cluster {
     /// What an index keeps of a firm's branches at a cut must be what those would have answered.
     fn check_branch_books(&self, past: &Self, firm: &str) {
         let (actor, view) = (ActorId::new("firm", firm), "#owned".to_owned());
-        let read = BranchRead { branches: 3, view: view.clone(), argument: vec![0xf6].into() };
+        let read =
+            BranchRead { branches: 3, view: view.clone(), argument: vec![0xf6].into(), only: None };
         let query = Query::Branch { actor: actor.clone(), view, argument: read.argument.clone() };
         for (now, then) in self.members.iter().zip(&past.members) {
             let (next, _) = &now.log[then.kernel.batch().0 as usize];

@@ -15,6 +15,9 @@
 //! no reader a later state of a branch than one that is fenced for another. And no fence waits for a commit, so as a rule
 //! it is lifted before the next batch could leave.
 //!
+//! A view of an actor at which other kernels' transactions have voted is read in the same way. Their roots take the place of
+//! the branches, and say which of them have committed.
+//!
 //! That holds whichever doors make passes. But one door for each actor can have them [take turns](rounds), so that they
 //! do not spoil each other. Identical reads share a pass, though only one that begins after they have arrived.
 //!
@@ -212,6 +215,10 @@ impl CombinedReads {
             }
             Progress::End(reply) => {
                 let readers = self.end(cx, id.pass);
+                // A kernel that has failed may have been read only as the root of a transaction that is over.
+                if !matches!(reply, Reply::Combined(_)) {
+                    self.enqueue(cx, Arc::clone(&read), []).wanted.take_if(|it| it.only.is_some());
+                }
                 self.answer(cx, read.home, readers, &reply);
             }
         }
@@ -278,7 +285,12 @@ impl CombinedReads {
         let lease = rounds.start(now, cx.config.timing);
         for (read, wanted, readers) in passes {
             // Until the view has said what it wants, the check is all that there is to do.
-            let none = || BranchRead { branches: 0, view: String::new(), argument: Bytes::new() };
+            let none = || BranchRead {
+                branches: 0,
+                view: String::new(),
+                argument: Bytes::new(),
+                only: None,
+            };
             self.start_pass(cx, read, wanted.unwrap_or_else(none), readers, lease);
         }
     }
@@ -309,7 +321,7 @@ impl CombinedReads {
         };
         let check = ViewRead::clone(&read).into();
         self.send(step_read(Step::Check, read.home, check, Freshness::Linearizable));
-        for number in (0..wanted.branches).filter(|number| *number != read.home.0) {
+        for number in (0..wanted.branches).filter(|it| *it != read.home.0 && wanted.needs(*it)) {
             let (view, argument) = (wanted.view.clone(), wanted.argument.clone());
             let query = Query::Branch { actor: read.actor.clone(), view, argument };
             let fenced = Freshness::Fenced { pass, lease };

@@ -50,8 +50,9 @@ pub struct Pass {
 impl Pass {
     pub fn new(home: KernelId, read: BranchRead) -> Self {
         // The home's kernel reads its own branch together with the home.
-        let own = || Reply::Read(Answer::Branch(Bytes::new()), BatchIndex::default());
-        let replies: Vec<_> = (0..read.branches).map(|it| (it == home.0).then(own)).collect();
+        let unread = || Reply::Read(Answer::Branch(Bytes::new()), BatchIndex::default());
+        let replies = (0..read.branches).map(|it| (it == home.0 || !read.needs(it)).then(unread));
+        let replies: Vec<_> = replies.collect();
         Self {
             home,
             read,
@@ -101,6 +102,13 @@ impl Pass {
             {
                 self.checked = Some(batch);
                 self.end_if_proven().unwrap_or(Progress::Wait)
+            }
+            // Open transactions come and go, so only the last step can say whether their roots have been read.
+            (Step::Check, Reply::Read(Answer::NeedsBranches(read), batch))
+                if self.read.only.is_some() || (read.only.is_some() && self.read.branches > 0) =>
+            {
+                self.checked = Some(batch);
+                self.advance()
             }
             (Step::Check, Reply::Read(Answer::NeedsBranches(read), batch)) => {
                 if !self.read.covers(&read) {

@@ -127,7 +127,7 @@ fn at(batch: u64) -> Position {
 }
 
 fn wanted(branches: u32) -> BranchRead {
-    BranchRead { branches, view: "part".into(), argument: Bytes::new() }
+    BranchRead { branches, view: "part".into(), argument: Bytes::new(), only: None }
 }
 
 fn needs(branches: u32) -> Reply {

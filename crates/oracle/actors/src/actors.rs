@@ -121,7 +121,9 @@ impl Host for Cell {
         let value = notes.value(path);
         match step.op {
             Op::Get => notes.note(path, ctx.read(|cell| cell.field.clone())?),
-            Op::Set => notes.note(path, ctx.with(|cell| std::mem::replace(&mut cell.field, value))?),
+            Op::Set => {
+                notes.note(path, ctx.with(|cell| std::mem::replace(&mut cell.field, value))?)
+            }
             Op::Row(key) => notes.note_option(path, ctx.read(|cell| cell.rows.get(&key))?),
             Op::Swap(key) => {
                 notes.note_option(path, ctx.read(|cell| cell.rows.get(&key))?);

@@ -1,7 +1,8 @@
 //! Runs a program with the SDK, as an app's author would write each of its steps.
 
 use crankworks::{
-    Actor, Answer, Call, Context, Error, FailureKind, PartyRefusal, Refusal, Result, TransferRefusal, join_all,
+    Actor, Answer, Call, Context, Error, FailureKind, PartyRefusal, Refusal, Result,
+    TransferRefusal, join_all,
 };
 
 use crate::actors::{Cell, Purse};
@@ -99,7 +100,8 @@ impl<A: Host> Interpreter<A> {
                 refusal.is_none()
             }
             Op::Transfer(legs, wait_ms) => {
-                let leg = |it: &Leg| crankworks::Leg::new::<Purse>(&it.from, &it.to, ASSET, it.amount);
+                let leg =
+                    |it: &Leg| crankworks::Leg::new::<Purse>(&it.from, &it.to, ASSET, it.amount);
                 let transfer = ctx.transfer(legs.iter().map(leg));
                 let result = match wait_ms {
                     Some(ms) => transfer.until(ctx.now_ms() + ms).await,

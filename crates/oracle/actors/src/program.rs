@@ -167,7 +167,11 @@ impl Op {
             "transfer" => {
                 let mut legs = Vec::new();
                 while words.next_if_eq(&"leg").is_some() {
-                    legs.push(Leg { from: value(words)?, to: value(words)?, amount: value(words)? });
+                    legs.push(Leg {
+                        from: value(words)?,
+                        to: value(words)?,
+                        amount: value(words)?,
+                    });
                 }
                 Self::Transfer(legs, wait(words)?)
             }
@@ -199,7 +203,8 @@ impl FromStr for Program {
 impl fmt::Display for Program {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (place, step) in self.0.iter().enumerate() {
-            let marks = [(place > 0, " "), (step.is_conditional, "maybe "), (step.is_caught, "try ")];
+            let marks =
+                [(place > 0, " "), (step.is_conditional, "maybe "), (step.is_caught, "try ")];
             marks.iter().filter(|mark| mark.0).try_for_each(|mark| out.write_str(mark.1))?;
             step.op.fmt(out)?;
             if !step.body.0.is_empty() {
@@ -241,7 +246,8 @@ impl fmt::Display for Op {
             Self::Add(amount, _) => write!(out, "add {amount}"),
             Self::Transfer(legs, _) => {
                 write!(out, "transfer")?;
-                legs.iter().try_for_each(|it| write!(out, " leg {} {} {}", it.from, it.to, it.amount))
+                legs.iter()
+                    .try_for_each(|it| write!(out, " leg {} {} {}", it.from, it.to, it.amount))
             }
             Self::Stage(id, _) => write!(out, "stage {id}"),
         }?;

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crank_kernel::{Answer, Batch, BatchIndex, Kernel, KernelId, Query};
+use bytes::Bytes;
+use crank_kernel::{Answer, Batch, BatchIndex, BranchRead, Kernel, KernelId, Query};
 use crank_node::{Combined, NodeId};
 
 use super::Judge;
@@ -41,6 +42,7 @@ impl Judge {
                 read.check(&answer);
                 continue;
             };
+            let wanted = &read.widen(wanted);
             let batches = read.answer.branches.get(..wanted.branches as usize);
             let batches = batches.unwrap_or_else(|| panic!("promise 4: {read:?} omits a branch"));
             let branches = (0..).map(KernelId).zip(batches);
@@ -80,7 +82,7 @@ impl Judge {
             reads.sort_by_key(|read| (read.answer.batch, &read.answer.branches));
             for two in reads.windows(2) {
                 let mut pairs = two[0].answer.branches.iter().zip(&*two[1].answer.branches);
-                let agree = pairs.all(|(earlier, later)| earlier <= later);
+                let agree = pairs.all(|(earlier, later)| earlier <= later || later.0 == 0);
                 assert!(agree, "promise 4: two reads disagree on the order of batches: {two:?}");
             }
         }
@@ -109,8 +111,17 @@ impl Judge {
 impl CombinedRead {
     /// Every batch that it names.
     pub fn batches(&self) -> impl Iterator<Item = (KernelId, BatchIndex)> {
-        let branches = (0..).map(KernelId).zip(self.answer.branches.iter().copied());
-        branches.chain([(self.home, self.answer.batch)])
+        self.answer.batches(self.home)
+    }
+
+    /// What its pass may have read, which also has the roots of open transactions.
+    fn widen(&self, wanted: &BranchRead) -> BranchRead {
+        let branches = self.answer.branches.len() as u32;
+        if wanted.only.is_none() && branches <= wanted.branches {
+            return wanted.clone();
+        }
+        let only = Some(self.batches().map(|(kernel, _)| kernel.0).collect());
+        BranchRead { branches, argument: Bytes::from_static(&[0xf6]), only, ..wanted.clone() }
     }
 
     fn check(&self, expected: &Answer) {

@@ -370,7 +370,9 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
     ) -> Result<(), Halt> {
         let mut changes = own_all(changes);
         let undo = match action {
-            Action::Hold | Action::Reserve => Message::EndHold { changes, commits: false, recovery },
+            Action::Hold | Action::Reserve => {
+                Message::EndHold { changes, commits: false, recovery }
+            }
             Action::Apply => {
                 changes.iter_mut().for_each(|(_, change)| *change = -*change);
                 if parse_branch_id(self.store.writer().actor.id).is_none() {

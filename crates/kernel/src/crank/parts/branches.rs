@@ -8,21 +8,25 @@
 //!
 //! The node sees to it that all the parts are read as they were at one moment.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use crank_abi::{Address, Caller, Envelope, Location, Standing, VatId, branch_id, home_id};
 use serde::{Deserialize, Serialize};
 
+use crate::KernelId;
 use crate::actors::ActorName;
 use crate::api::rules::{CRANK_FUEL, SPLIT_VIEW_FUEL};
 use crate::apps::Program;
 use crate::crank::parts::books::Books;
-use crate::crank::parts::totals::Totals;
+use crate::crank::parts::totals::{OWNED, Totals};
+use crate::crank::txn::reads::{Outlook, Overlay};
 use crate::crank::work::Work;
 use crate::escrow::{self, Heard, Status, is_predecessors};
 use crate::guest::Halt;
 use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
+use crate::messages::txn::{AttemptId, Dropped};
 use crate::parts::rows::Rows;
 use crate::parts::{ESCROW, wire};
 use crate::state::State;
@@ -30,6 +34,9 @@ use crate::{Fault, Source};
 
 /// CBOR's null, the argument whose results serve for any other.
 pub(crate) const EVERYTHING: &[u8] = &[0xf6];
+
+/// CBOR's `false`, the argument for a kernel that is asked only what it has decided.
+pub(crate) const NOTHING: &[u8] = &[0xf4];
 
 /// What a view wants to read from its actor's branches.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +47,8 @@ pub struct BranchRead {
     pub view: String,
     /// Its argument, as CBOR.
     pub argument: Bytes,
+    /// If there is a list, transactions are open at the actor, and the list has their roots. Any other kernel's result may be empty.
+    pub only: Option<Vec<u32>>,
 }
 
 /// What the branches answered to a [`BranchRead`].
@@ -55,8 +64,16 @@ impl BranchRead {
     /// Whether its results serve for another read too.
     pub fn covers(&self, other: &Self) -> bool {
         self.view == other.view
-            && (self.argument == other.argument || self.argument == EVERYTHING)
+            && (self.argument == other.argument
+                || self.argument == EVERYTHING
+                || other.argument == NOTHING)
             && self.branches >= other.branches
+            && (0..other.branches).all(|it| self.needs(it) || !other.needs(it))
+    }
+
+    /// Whether that kernel must be read.
+    pub fn needs(&self, kernel: u32) -> bool {
+        kernel < self.branches && self.only.as_ref().is_none_or(|only| only.contains(&kernel))
     }
 }
 
@@ -66,14 +83,16 @@ pub(crate) struct Branches<'a> {
     wanted: Cell<Option<BranchRead>>,
     was_asked: Cell<bool>,
     pub totals: Totals,
+    pub overlay: Overlay,
+    decided: OnceCell<BTreeMap<AttemptId, Dropped>>,
     fuel: u64,
 }
 
 impl<'a> Branches<'a> {
     pub fn new(given: Option<&'a BranchResults>) -> Self {
         let fuel = if given.is_some() { SPLIT_VIEW_FUEL } else { CRANK_FUEL };
-        let (wanted, was_asked, totals) = Default::default();
-        Self { given, wanted, was_asked, totals, fuel }
+        let (wanted, was_asked, totals, overlay, decided) = Default::default();
+        Self { given, wanted, was_asked, totals, overlay, decided, fuel }
     }
 
     /// The most that the run may spend.
@@ -91,18 +110,82 @@ impl<'a> Branches<'a> {
     ) -> Result<(), Halt> {
         self.was_asked.set(true);
         let given = self.given.filter(|given| !again && given.read.view == view);
-        let is_other = given.is_some_and(|given| given.read.argument != argument);
+        let is_other =
+            given.is_some_and(|it| it.read.argument != argument && it.read.argument != NOTHING);
         // A view that asks for two things would otherwise have them read in turn for ever.
         let argument = if is_other { EVERYTHING } else { argument };
         let suffices = |BranchResults { read, results }: &BranchResults| {
-            read.argument == argument && results.len() >= branches as usize
+            read.argument == argument
+                && results.len() >= branches as usize
+                && (0..branches).all(|it| read.needs(it))
         };
         if branches == 0 || given.is_some_and(suffices) {
             return Ok(());
         }
+        // Kernels that have been asked as roots must be asked again.
+        let roots = self.given.filter(|it| it.read.only.is_some()).map(|it| it.read.branches);
         let (view, argument) = (view.into(), Bytes::copy_from_slice(argument));
-        self.wanted.set(Some(BranchRead { branches, view, argument }));
-        Err(Halt::violation("the branches must be read first"))
+        let (branches, only) = (roots.unwrap_or(branches), roots.map(|all| (0..all).collect()));
+        Err(self.want(BranchRead { branches, view, argument, only }))
+    }
+
+    fn want(&self, read: BranchRead) -> Halt {
+        self.wanted.set(Some(read));
+        Halt::violation("other kernels must be read first")
+    }
+
+    /// Ends the run, unless these kernels have said what they have decided.
+    pub fn read_roots(
+        &self,
+        state: &State,
+        roots: impl Iterator<Item = KernelId>,
+    ) -> Result<(), Halt> {
+        let roots = BTreeSet::from_iter(roots.filter(|it| *it != state.id).map(|it| it.0));
+        let is_given = |root: &u32| {
+            self.given.is_some_and(|it| it.read.needs(*root) && (*root as usize) < it.results.len())
+        };
+        if roots.iter().all(is_given) {
+            return Ok(());
+        }
+        if self.given.is_some() {
+            // Yet others could have parts here by the next time.
+            return Err(self.read_roots_again(state));
+        }
+        let (branches, argument) = (state.mail.slots.kernels, Bytes::from_static(NOTHING));
+        Err(self.want(BranchRead {
+            branches,
+            view: OWNED.into(),
+            argument,
+            only: Some(roots.into_iter().collect()),
+        }))
+    }
+
+    /// Ends the run, and has all kernels read.
+    pub fn read_roots_again(&self, state: &State) -> Halt {
+        let argument =
+            self.given.map_or(Bytes::from_static(NOTHING), |it| it.read.argument.clone());
+        let branches = state.mail.slots.kernels;
+        self.want(BranchRead {
+            branches,
+            view: OWNED.into(),
+            argument,
+            only: Some((0..branches).collect()),
+        })
+    }
+
+    /// The commits of this kernel and of those that were read.
+    pub fn decided(&self, state: &State) -> Result<&BTreeMap<AttemptId, Dropped>, Halt> {
+        if self.decided.get().is_none() {
+            let mut all = BTreeMap::from_iter(
+                state.decided().into_iter().map(|it| (it.id, it.dropped.clone())),
+            );
+            for result in self.given.iter().flat_map(|it| &it.results) {
+                let (_, outlook) = Outlook::read(result).ok_or_else(malformed_result)?;
+                all.extend(outlook.decided.into_iter().map(|it| (it.id, it.dropped)));
+            }
+            _ = self.decided.set(all);
+        }
+        Ok(self.decided.get().expect("it was just set"))
     }
 
     /// Ends the run, since the results that were given cannot be of one moment.
@@ -210,4 +293,8 @@ pub(crate) fn refuse_branch(Address { actor_type, id }: Address<'_>) -> Option<S
         std::hint::cold_path();
         format!("{actor_type}/{id} is the name of a branch; address {actor_type}/{home} instead")
     })
+}
+
+pub(crate) fn malformed_result() -> Halt {
+    Halt::violation("a branch's result is malformed")
 }

@@ -81,8 +81,11 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
 
     /// Wakes all changes that wait for funds, as their actor is destroyed.
     pub fn wake_lines(&mut self) {
-        let places = self.scan((LINES, &[], 0), |key, row| Ok((birth_in(key)?, read_value::<Place>(row)?)));
-        Vec::from_iter(places).into_iter().for_each(|(birth, place)| self.wake_sleeper(birth, place));
+        let places =
+            self.scan((LINES, &[], 0), |key, row| Ok((birth_in(key)?, read_value::<Place>(row)?)));
+        Vec::from_iter(places)
+            .into_iter()
+            .for_each(|(birth, place)| self.wake_sleeper(birth, place));
     }
 
     fn wake_sleeper(&mut self, birth: Birth, place: Place) {
@@ -410,7 +413,8 @@ fn place_key(asset: &str, turn: Turn, Birth { at_ms, task, vat }: Birth) -> Key 
 }
 
 fn birth_in(place_key: &[u8]) -> Result<Birth, Fault> {
-    let (words, _) = place_key.last_chunk::<{ size_of::<Birth>() }>().ok_or_else(damaged)?.as_chunks();
+    let (words, _) =
+        place_key.last_chunk::<{ size_of::<Birth>() }>().ok_or_else(damaged)?.as_chunks();
     let [at_ms, task, vat] = [0, 1, 2].map(|at| u64::from_be_bytes(words[at]));
     Ok(Birth { at_ms, task, vat })
 }

@@ -9,8 +9,9 @@ use crank_abi::Address;
 
 use crate::api::rules::{ASK_FUEL, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::crank::parts::books::Books;
-use crate::crank::parts::branches::{Branches, EVERYTHING};
-use crate::escrow::{Part, Sums};
+use crate::crank::parts::branches::{Branches, EVERYTHING, malformed_result};
+use crate::crank::txn::reads::Outlook;
+use crate::escrow::Sums;
 use crate::guest::{Halt, check_size};
 use crate::parts::to_cbor;
 use crate::state::State;
@@ -80,12 +81,19 @@ impl<'a> Adder<'a> {
 
         let theirs = &self.branches.totals.branches;
         if theirs.get().is_none() {
-            let mut sums = Sums::default();
+            let (mut sums, mut open) = (Sums::default(), self.state.open_changes(self.actor, None));
             for number in 0..split.branches {
-                let part: Part<&str> = postcard::from_bytes(self.branches.result(number)?)
-                    .map_err(|_| Halt::violation("a branch's result is malformed"))?;
+                let (part, outlook) =
+                    Outlook::read(self.branches.result(number)?).ok_or_else(malformed_result)?;
+                open.extend(outlook.open);
                 *self.overhead += ASK_FUEL * part.owned.len() as u64;
                 sums.add_branch(split, number, &part).ok_or_else(again)?;
+            }
+            if !open.is_empty() {
+                self.branches.read_roots(self.state, open.iter().map(|it| it.root(self.state)))?;
+                let decided = self.branches.decided(self.state)?;
+                open.iter().for_each(|it| it.add_to(&mut sums, decided));
+                *self.overhead += ASK_FUEL * open.len() as u64;
             }
             _ = theirs.set(sums);
         }

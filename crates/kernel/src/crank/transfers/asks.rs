@@ -71,13 +71,20 @@ impl Writer<'_, '_> {
         deadline_ms: Option<u64>,
     ) -> Result<Progress<'l>, Halt> {
         match self.parties_of(legs)? {
-            Ok(parties) => self.call_coordinator((Aim::Move, parties, deadline_ms), ChangeKind::ApplyUndoable, &[]),
+            Ok(parties) => self.call_coordinator(
+                (Aim::Move, parties, deadline_ms),
+                ChangeKind::ApplyUndoable,
+                &[],
+            ),
             Err(progress) => Ok(progress),
         }
     }
 
     /// The actors of a transfer with their sums, or its end if no home need be asked.
-    pub fn parties_of<'l>(&mut self, legs: &'l [u8]) -> Result<Result<Vec<Party>, Progress<'l>>, Halt> {
+    pub fn parties_of<'l>(
+        &mut self,
+        legs: &'l [u8],
+    ) -> Result<Result<Vec<Party>, Progress<'l>>, Halt> {
         let legs: Vec<Leg<'_>> =
             decode(legs).ok_or_else(|| Halt::violation("the legs are malformed"))?;
         self.crank.fuel += 2 * ASK_FUEL * legs.len() as u64;

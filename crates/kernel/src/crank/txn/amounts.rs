@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use crank_abi::{
-    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, Progress, home_id,
-    parse_branch_id,
+    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, Progress, home_id, parse_branch_id,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -134,7 +133,9 @@ impl Writer<'_, '_> {
     fn change_now(&mut self, kind: ChangeKind, changes: &[Change<'_>]) -> Result<Ruling, Halt> {
         let is_undoable = kind == ChangeKind::ApplyUndoable;
         match self.try_changes(changes, Manner::default())? {
-            Tried::Ruled(Ruling::Done) => self.note_changes(changes, is_undoable).map(|()| Ruling::Done),
+            Tried::Ruled(Ruling::Done) => {
+                self.note_changes(changes, is_undoable).map(|()| Ruling::Done)
+            }
             Tried::Ruled(ruling) => Ok(ruling),
             Tried::AskHome(wants) => self.ask_home_now(changes, wants, (false, is_undoable)),
         }
@@ -155,11 +156,20 @@ impl Writer<'_, '_> {
     }
 
     /// Makes calls with no guest. Their undos count only if all are done.
-    pub(super) fn ask_homes(&mut self, asks: &[(Address<'_>, HomeChange<'_>)]) -> Result<Vec<Ruling>, Halt> {
-        let arguments = Vec::from_iter(asks.iter().map(|it| encode(&mut Vec::new(), &it.1).to_vec()));
-        let calls = asks.iter().zip(&arguments).map(|(it, argument)| Envelope { to: it.0, method: ESCROW, argument });
+    pub(super) fn ask_homes(
+        &mut self,
+        asks: &[(Address<'_>, HomeChange<'_>)],
+    ) -> Result<Vec<Ruling>, Halt> {
+        let arguments =
+            Vec::from_iter(asks.iter().map(|it| encode(&mut Vec::new(), &it.1).to_vec()));
+        let calls = asks.iter().zip(&arguments).map(|(it, argument)| Envelope {
+            to: it.0,
+            method: ESCROW,
+            argument,
+        });
         let outcomes = self.call_all(&Vec::from_iter(calls))?;
-        let successes = outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::Failure)?;
+        let successes =
+            outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::Failure)?;
         let rulings: Option<Vec<Ruling>> = successes.iter().map(|it| decode(&it.result)).collect();
         let rulings = rulings.ok_or_else(|| Halt::violation("a home's ruling is malformed"))?;
         if rulings.iter().all(|it| matches!(it, Ruling::Done)) {
@@ -170,7 +180,11 @@ impl Writer<'_, '_> {
     }
 
     /// Runs such a call at the home. Its ruling is left as the crank's answer.
-    pub(super) fn change_for(mut self, asker: Address<'_>, argument: &[u8]) -> Result<Result<(), Failure>, Fault> {
+    pub(super) fn change_for(
+        mut self,
+        asker: Address<'_>,
+        argument: &[u8],
+    ) -> Result<Result<(), Failure>, Fault> {
         match self.rule_for(asker, argument) {
             Ok(ruling) => {
                 self.crank.answer_instead(encode(&mut Vec::new(), &ruling));
@@ -188,7 +202,8 @@ impl Writer<'_, '_> {
         self.enter()?;
         self.lock(Item::Escrow, Mode::Shared)?;
         let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
-        let mut manner = Manner { birth: minds_lines.then(|| self.crank.birth()), ..Manner::default() };
+        let mut manner =
+            Manner { birth: minds_lines.then(|| self.crank.birth()), ..Manner::default() };
         match &asker {
             Asker::Part { split: Some(split), .. } if is_predecessors(*split, status.ended()) => {
                 return Ok(Ruling::Absent);
@@ -199,14 +214,20 @@ impl Writer<'_, '_> {
             Asker::Transfer => {
                 // The asker's kernel has checked this, but may run an earlier version.
                 let active = self.crank.state.apps.active_for(self.actor.actor_type);
-                crate::crank::transfers::side::check_consent(active.unwrap_or(self.program), from, self.actor)?;
+                crate::crank::transfers::side::check_consent(
+                    active.unwrap_or(self.program),
+                    from,
+                    self.actor,
+                )?;
                 if !Part::new(self).expect("its program has an escrow").exists()? {
                     return Ok(Ruling::Absent);
                 }
                 manner.is_transfer = true;
             }
         }
-        let Tried::Ruled(ruling) = self.try_changes(&changes, manner)? else { unreachable!("it is the home") };
+        let Tried::Ruled(ruling) = self.try_changes(&changes, manner)? else {
+            unreachable!("it is the home")
+        };
         if matches!(ruling, Ruling::Done) {
             self.note_changes(&changes, is_undoable)?;
         }
@@ -226,7 +247,8 @@ impl Writer<'_, '_> {
         }
         if self.holds_amounts() && parse_branch_id(self.actor.id).is_none() {
             let name = self.name;
-            self.crank.apart(|crank| crank.with_part(name, TaskId(0), |part| note_undo(part.store())))?;
+            self.crank
+                .apart(|crank| crank.with_part(name, TaskId(0), |part| note_undo(part.store())))?;
         }
         let mut part = Part::new(self).expect("its program has an escrow");
         let recovery = part.store().status().unwrap_or_default().recovery();
@@ -246,8 +268,12 @@ impl Writer<'_, '_> {
         let (is_branch, scope) = (parse_branch_id(self.actor.id).is_some(), &self.crank.work.scope);
         match scope.record.tape.pinned(ask, what) {
             Some(Pin::AskedHome(wants)) => return Ok(Tried::AskHome(wants.clone())),
-            Some(Pin::Refused(it)) => return Ok(Tried::Ruled(Ruling::Refused(it.0.clone(), it.1.clone()))),
-            _ if is_branch && scope.record.terms.lessons.avoids_branches => return Ok(Tried::AskHome(None)),
+            Some(Pin::Refused(it)) => {
+                return Ok(Tried::Ruled(Ruling::Refused(it.0.clone(), it.1.clone())));
+            }
+            _ if is_branch && scope.record.terms.lessons.avoids_branches => {
+                return Ok(Tried::AskHome(None));
+            }
             _ => {}
         }
         if self.holds_amounts() && !is_branch && !self.crank.state.actors.exists(self.name) {
@@ -259,7 +285,11 @@ impl Writer<'_, '_> {
             false => self.make_changes(changes, manner)?,
         };
         self.crank.pass_on_interrupt()?;
-        let bit = 1 << (xxh3_64_with_seed(home_id(self.actor.id).as_bytes(), xxh3_64(self.actor.actor_type.as_bytes())) % 64);
+        let bit = 1
+            << (xxh3_64_with_seed(
+                home_id(self.actor.id).as_bytes(),
+                xxh3_64(self.actor.actor_type.as_bytes()),
+            ) % 64);
         let pin = match &tried {
             Tried::Ruled(Ruling::Refused(refusal, need)) => {
                 self.check_own_branches(bit, manner)?;
@@ -319,7 +349,9 @@ impl Writer<'_, '_> {
             self.lock(Item::Asset(asset), Mode::Partial)?;
             let scope = &mut self.crank.work.scope;
             let hold = *scope.record.holds.of(self.name, asset);
-            let Some(sum) = scope.run.sums.of(hold).checked_add(change).filter(|it| *it != i64::MIN) else {
+            let Some(sum) =
+                scope.run.sums.of(hold).checked_add(change).filter(|it| *it != i64::MIN)
+            else {
                 let refusal = if change < 0 { Refusal::Short } else { Refusal::Overflow };
                 return Ok(Tried::Ruled(Ruling::Refused(refusal(asset.into()), own_all(changes))));
             };
@@ -381,9 +413,16 @@ impl Writer<'_, '_> {
 }
 
 impl Part<'_, '_, '_> {
-    fn attempt<'n>(&mut self, action: Action, changes: &[Change<'n>], manner: Manner<'_>) -> Result<Decision<'n>, AskHome> {
+    fn attempt<'n>(
+        &mut self,
+        action: Action,
+        changes: &[Change<'n>],
+        manner: Manner<'_>,
+    ) -> Result<Decision<'n>, AskHome> {
         if let Some(number) = self.branch() {
-            return Branch::load(self.store(), number).attempt(action, changes).map(|()| Decision::Done);
+            return Branch::load(self.store(), number)
+                .attempt(action, changes)
+                .map(|()| Decision::Done);
         }
         if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
             return Ok(Decision::Refused(Refusal::Short(asset)));
@@ -404,8 +443,11 @@ impl Crank<'_> {
         work: impl FnOnce(&mut Part<'_, '_, '_>) -> T,
     ) -> Result<Option<T>, Fault> {
         let actor = name.address().ok_or_else(|| Fault::Damaged("a hold has no actor".into()))?;
-        let Some(program) = &self.state.apps.with_escrow(actor.actor_type).cloned() else { return Ok(None) };
-        let mut task = self.callee_task(name.vat(), self.work.scope.record.terms.origin, Default::default());
+        let Some(program) = &self.state.apps.with_escrow(actor.actor_type).cloned() else {
+            return Ok(None);
+        };
+        let mut task =
+            self.callee_task(name.vat(), self.work.scope.record.terms.origin, Default::default());
         task.id = id;
         let vat = mem::replace(&mut self.vat, name.vat());
         let mut writer = Writer { crank: self, task: &task, program, actor, name };
@@ -427,13 +469,16 @@ impl Crank<'_> {
     }
 
     pub(super) fn end_holds(&mut self, holds: &Holds, sums: &Sums) -> Result<(), Fault> {
-        let held = SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
+        let held =
+            SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
         for of_one in held.chunk_by(|a, b| a.0 == b.0) {
             self.with_part(of_one[0].0, TaskId(0), |part| {
                 for &(_, asset, hold) in of_one {
                     let (held, change) = ([hold.lowest, hold.highest], sums.of(hold));
                     match part.branch() {
-                        Some(number) => Branch::load(part.store(), number).settle(asset, held, change),
+                        Some(number) => {
+                            Branch::load(part.store(), number).settle(asset, held, change)
+                        }
                         None => part.home().settle(asset, held, change),
                     }
                 }

@@ -59,13 +59,17 @@ impl Writer<'_, '_> {
             Ask::Escrow(ask) => return self.change_in_transaction(*ask, answer),
             Ask::Locate(actor) => {
                 let (ask, what) = self.next_pin(&(actor.actor_type, actor.id));
-                if let Some(Pin::Location(location)) = self.crank.work.scope.record.tape.pinned(ask, what) {
+                if let Some(Pin::Location(location)) =
+                    self.crank.work.scope.record.tape.pinned(ask, what)
+                {
                     append(answer, location);
                     return Ok(Some(EFFECT_FUEL));
                 }
                 let fuel = self.locate(*actor, answer)?;
                 let location = decode(answer).expect("it was just written");
-                if let (Location::Absent, Some(vat)) = (location, self.crank.state.apps.vat_of(*actor)) {
+                if let (Location::Absent, Some(vat)) =
+                    (location, self.crank.state.apps.vat_of(*actor))
+                {
                     self.crank.lock(&ActorName::new(vat, *actor), Item::Existence, Mode::Shared)?;
                 }
                 self.crank.work.scope.record.tape.pin(ask, what, Pin::Location(location));
@@ -84,8 +88,11 @@ impl Writer<'_, '_> {
             Ask::Random => {
                 let effects = &mut self.crank.work.effects;
                 effects.draws += 1;
-                let draw = (self.crank.work.scope.record.terms.seed, self.task.lineage, effects.draws);
-                answer.extend_from_slice(blake3::hash(encode(&mut self.crank.work.scratch, &draw)).as_bytes());
+                let draw =
+                    (self.crank.work.scope.record.terms.seed, self.task.lineage, effects.draws);
+                answer.extend_from_slice(
+                    blake3::hash(encode(&mut self.crank.work.scratch, &draw)).as_bytes(),
+                );
                 EFFECT_FUEL
             }
             // It has no await in which another could overtake it.
@@ -99,7 +106,13 @@ impl Writer<'_, '_> {
     pub(super) fn next_pin(&mut self, what: &impl serde::Serialize) -> (u32, u64) {
         let run = &mut self.crank.work.scope.run;
         run.asks = run.asks.saturating_add(1);
-        (run.asks, xxh3_64_with_seed(encode(&mut self.crank.work.scratch, what), xxh3_64(self.name.bytes())))
+        (
+            run.asks,
+            xxh3_64_with_seed(
+                encode(&mut self.crank.work.scratch, what),
+                xxh3_64(self.name.bytes()),
+            ),
+        )
     }
 
     fn check_role(&self, role: Role, ask: &Ask<'_>) -> Result<(), Halt> {
@@ -108,7 +121,9 @@ impl Writer<'_, '_> {
                 return Err(Halt::violation("only a transaction can call within its crank"));
             }
             Ask::RollBack(_) if !matches!(self.task.phase, Phase::New) => {
-                return Err(Halt::violation("a workflow cannot roll back what earlier cranks have committed"));
+                return Err(Halt::violation(
+                    "a workflow cannot roll back what earlier cranks have committed",
+                ));
             }
             _ if role == Role::Alone => return Ok(()),
             Ask::Escrow(EscrowAsk::Standing | EscrowAsk::Total(_) | EscrowAsk::Totals(_))
@@ -163,7 +178,11 @@ impl Writer<'_, '_> {
                 self.lock(Item::Existence, Mode::Exclusive)?;
                 self.lock(Item::State, Mode::Partial)?;
                 let has_escrow = self.crank.state.has_escrow(self.actor);
-                if has_escrow && parse_branch_id(self.actor.id).is_none() { self.lock_escrow() } else { Ok(()) }
+                if has_escrow && parse_branch_id(self.actor.id).is_none() {
+                    self.lock_escrow()
+                } else {
+                    Ok(())
+                }
             }
             Ask::CancelTimer(timer) => self.lock(Item::Timer(timer), Mode::Exclusive),
             Ask::Escrow(EscrowAsk::Transfer(..)) => Ok(()),
@@ -174,7 +193,9 @@ impl Writer<'_, '_> {
                 match ask {
                     // It is a call, which has its own rule.
                     Ask::Forward(_) if self.crank.work.scope.run.is_atomic => Ok(()),
-                    _ => self.crank.take_lock(Lock::of_lane(lane), Mode::Exclusive, self.name.vat()),
+                    _ => {
+                        self.crank.take_lock(Lock::of_lane(lane), Mode::Exclusive, self.name.vat())
+                    }
                 }
             }
             _ => Ok(()),

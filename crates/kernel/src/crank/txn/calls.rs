@@ -1,9 +1,11 @@
 //! A call inside a transaction. On this kernel the callee runs at once, nested. For any other, control leaves by way of [the tape](crate::txn::tape).
 
 use std::mem;
+use std::sync::Arc;
 
 use crank_abi::{
-    Address, Ask, Called, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
+    Address, Ask, Called, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState,
+    VatId,
 };
 use smallvec::SmallVec;
 
@@ -22,7 +24,8 @@ use crate::guest::Halt;
 use crate::guest::wire::read_result;
 use crate::messages::message::{Body, Handover, Lane, Manner, Message, Sender, Start};
 use crate::messages::txn::{
-    Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage, side_vat,
+    Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
+    side_vat,
 };
 use crate::parts::ESCROW;
 use crate::tasks::undo::Status;
@@ -40,12 +43,19 @@ pub(super) struct Success {
     undos: Vec<u8>,
 }
 
+/// The code that a call runs, in which role, and in which vat.
+type Callee = (Arc<Program>, Role, VatId);
+
 pub(super) type Outcome = Result<Success, Failure>;
 pub(super) type Outcomes = SmallVec<[Outcome; 1]>;
 
 impl Success {
     fn new(result: Vec<u8>, handover: Handover<'_>) -> Self {
-        Self { result, undos: handover.undos.to_vec(), handover: Handover { undos: &[], ..handover } }
+        Self {
+            result,
+            undos: handover.undos.to_vec(),
+            handover: Handover { undos: &[], ..handover },
+        }
     }
 
     fn handover(&self) -> Handover<'_> {
@@ -69,8 +79,10 @@ impl Writer<'_, '_> {
         let lens = self.lens();
         let root = if is_touched { lens.state.actors.root(self.name)? } else { None };
         let root = root.map(|stored| lens.show(None, stored, converted)).transpose()?;
-        let own_state = if is_touched { OwnState::Touched(root.as_deref()) } else { OwnState::Untouched };
-        let reply = |outcome| Outcome::as_ref(outcome).map(|it| &it.result[..]).map_err(Failure::clone);
+        let own_state =
+            if is_touched { OwnState::Touched(root.as_deref()) } else { OwnState::Untouched };
+        let reply =
+            |outcome| Outcome::as_ref(outcome).map(|it| &it.result[..]).map_err(Failure::clone);
         append(answer, &Called { own_state, replies: outcomes.iter().map(reply).collect() });
         Ok(CALL_FUEL * envelopes.len() as u64)
     }
@@ -99,11 +111,18 @@ impl Writer<'_, '_> {
                 caller_vat: self.name.vat(),
                 envelope,
                 written_for: self.crank.state.apps.written_for(self.program, envelope.to),
-                lineage: self.task.lineage.next_message(envelope.method, self.task.offspring, offspring),
+                lineage: self.task.lineage.next_message(
+                    envelope.method,
+                    self.task.offspring,
+                    offspring,
+                ),
                 depth,
             }
         }));
-        let own = (self.crank.work.effects.begin_callee(), mem::take(&mut self.crank.work.scope.run.frame));
+        let own = (
+            self.crank.work.effects.begin_callee(),
+            mem::take(&mut self.crank.work.scope.run.frame),
+        );
         let outcomes = self.crank.call_all(&calls);
         self.crank.work.effects.end_callee(own.0);
         (self.crank.work.scope.run.frame, self.crank.vat) = (own.1, self.name.vat());
@@ -146,7 +165,8 @@ impl Writer<'_, '_> {
         let frame = &mut self.crank.work.scope.run.frame;
         (frame.fuel_given, frame.fuel_left) = (given, given);
         let Self { task, program, actor, name, .. } = self;
-        let end = Writer { crank: &mut *self.crank, task, program, actor, name }.run(cause, None)?;
+        let end =
+            Writer { crank: &mut *self.crank, task, program, actor, name }.run(cause, None)?;
         let end = match end {
             _ if self.crank.work.scope.is_interrupted() => return Ok(end.map(drop)),
             Ok(None) => self.pass_on_forward(),
@@ -177,7 +197,11 @@ impl Writer<'_, '_> {
 
 impl Crank<'_> {
     /// Drops what a handler has done. If it has asked for that, it succeeds after all.
-    pub(super) fn take_back(&mut self, beginning: Beginning, failure: Failure) -> Result<(), Failure> {
+    pub(super) fn take_back(
+        &mut self,
+        beginning: Beginning,
+        failure: Failure,
+    ) -> Result<(), Failure> {
         if self.work.scope.is_interrupted() {
             return Err(failure);
         }
@@ -205,7 +229,8 @@ impl Crank<'_> {
     /// What the transaction's handlers may yet spend.
     fn fuel_left(&self) -> u64 {
         let scope = &self.work.scope;
-        (CRANK_FUEL * u64::from(scope.record.terms.fuel_factor)).saturating_sub(scope.run.thread.fuel)
+        (CRANK_FUEL * u64::from(scope.record.terms.fuel_factor))
+            .saturating_sub(scope.run.thread.fuel)
     }
 
     /// Takes note that the running handler has spent so much in all.
@@ -219,7 +244,8 @@ impl Crank<'_> {
     /// Has the result of making the calls one after another.
     fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
         // One for an unknown type fails here.
-        let vats = calls.iter().map(|it| self.state.apps.vat_of(it.envelope.to).unwrap_or(it.caller_vat));
+        let vats =
+            calls.iter().map(|it| self.state.apps.vat_of(it.envelope.to).unwrap_or(it.caller_vat));
         let vats = SmallVec::<[_; 2]>::from_iter(vats);
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
@@ -228,7 +254,8 @@ impl Crank<'_> {
         if far > 0 && scope.run.is_leaf {
             return Err(self.set_back(Setback::NotALeaf));
         }
-        if far > 1 && !scope.record.terms.lessons.calls_in_turn && bytes() <= SIDE_BY_SIDE_BYTES_MAX {
+        if far > 1 && !scope.record.terms.lessons.calls_in_turn && bytes() <= SIDE_BY_SIDE_BYTES_MAX
+        {
             return self.call_side_by_side(calls, &vats);
         }
         let mut outcomes = Outcomes::with_capacity(calls.len());
@@ -253,7 +280,9 @@ impl Crank<'_> {
         }
         self.work.scope.run.is_leaf = false;
         let (mut near, mut far) = (near.into_iter(), self.call_away(&far, true)?.into_iter());
-        let next = |vat: &VatId| if self.kernel_of(*vat) == self.state.id { near.next() } else { far.next() };
+        let next = |vat: &VatId| {
+            if self.kernel_of(*vat) == self.state.id { near.next() } else { far.next() }
+        };
         Ok(vats.iter().filter_map(next).collect())
     }
 
@@ -282,8 +311,12 @@ impl Crank<'_> {
             Err(Failure { kind: FailureKind::Migration, message }) => {
                 Err(self.fail_whole(FailureKind::Error, named(&format!("cannot run: {message}"))))
             }
-            _ if self.fuel_left() == 0 || matches!(&outcome, Err(it) if it.kind == FailureKind::OutOfFuel) => {
-                let words = named("has used up its transaction's fuel; the method that begins it can ask for more");
+            _ if self.fuel_left() == 0
+                || matches!(&outcome, Err(it) if it.kind == FailureKind::OutOfFuel) =>
+            {
+                let words = named(
+                    "has used up its transaction's fuel; the method that begins it can ask for more",
+                );
                 Err(self.fail_whole(FailureKind::OutOfFuel, words))
             }
             outcome => Ok(outcome),
@@ -294,20 +327,23 @@ impl Crank<'_> {
         &mut self,
         call: &Call<'_>,
         is_from_afar: bool,
-    ) -> Result<Result<(std::sync::Arc<Program>, Role, VatId), Failure>, Halt> {
+    ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
         let start = Start::new(Caller::Actor(call.caller), call.envelope, Manner::OneWay);
         let start = Start { written_for: call.written_for, ..start };
         if is_from_afar && self.state.lacks_code(call.caller, &start).is_some() {
             let code = Some((actor_id(call.caller), actor_id(to), call.written_for));
-            let vat = self.state.apps.vat_of(to).unwrap_or(self.state.mail.slots.vat_on(self.state.id));
+            let vat =
+                self.state.apps.vat_of(to).unwrap_or(self.state.mail.slots.vat_on(self.state.id));
             return Err(self.stuck_at(Obstacle { vat, code }, to));
         }
         let found = match method {
             ESCROW => {
                 let program = self.state.apps.with_escrow(to.actor_type).cloned();
                 let found = program.zip(self.state.apps.vat_of(to));
-                found.map(|(it, vat)| (it, Role::Escrow, vat)).ok_or_else(|| unknown_type(to.actor_type))
+                found
+                    .map(|(it, vat)| (it, Role::Escrow, vat))
+                    .ok_or_else(|| unknown_type(to.actor_type))
             }
             _ => self.state.route(&start, &mut self.fuel).and_then(|target| {
                 let role = match target.kind {
@@ -321,7 +357,8 @@ impl Crank<'_> {
         };
         // The caller's kernel did not know the type as this one does.
         let is_here = |it: &(_, _, VatId)| self.kernel_of(it.2) == self.state.id;
-        Ok(found.and_then(|it| if is_here(&it) { Ok(it) } else { Err(unknown_type(to.actor_type)) }))
+        Ok(found
+            .and_then(|it| if is_here(&it) { Ok(it) } else { Err(unknown_type(to.actor_type)) }))
     }
 
     fn run_callee(
@@ -343,7 +380,11 @@ impl Crank<'_> {
         let writer = Writer { crank: self, task, program, actor, name };
         let end = match role {
             Role::Escrow => writer.change_for(call.caller, argument)?,
-            _ => writer.run_whole(&Cause::Start { caller: Caller::Actor(call.caller), method, argument })?,
+            _ => writer.run_whole(&Cause::Start {
+                caller: Caller::Actor(call.caller),
+                method,
+                argument,
+            })?,
         };
         let mut buffer = Vec::new();
         let mut handover = Handover::default();
@@ -352,7 +393,8 @@ impl Crank<'_> {
             handover = self.work.scope.run.frame.undos.hand_over(Some(&mut buffer), true);
         }
         let own = self.work.effects.begin_callee();
-        let result = || read_result(&own.answer).expect("a handler that ends well has returned").to_vec();
+        let result =
+            || read_result(&own.answer).expect("a handler that ends well has returned").to_vec();
         let outcome = end.map(|()| Success::new(result(), handover));
         self.note_callee_end(outcome.as_ref().map(|it| &it.result[..]));
         Ok(outcome)
@@ -371,7 +413,11 @@ impl Crank<'_> {
     }
 
     /// Makes calls to other kernels, each with its callee's vat, and takes the replies from the tape.
-    fn call_away(&mut self, calls: &[(Call<'_>, VatId)], are_side_by_side: bool) -> Result<Outcomes, Halt> {
+    fn call_away(
+        &mut self,
+        calls: &[(Call<'_>, VatId)],
+        are_side_by_side: bool,
+    ) -> Result<Outcomes, Halt> {
         let mut kernels = Kernels::new();
         for &(call, vat) in calls {
             if self.is_past_tape() {
@@ -391,8 +437,15 @@ impl Crank<'_> {
             for &kernel in &kernels {
                 let own = calls.iter().filter(|it| self.kernel_of(it.1) == kernel);
                 let vat = own.clone().next().expect("it has a call").1;
-                let (terms, thread) = (self.work.scope.record.terms.clone(), self.work.scope.run.thread.clone());
-                let calls = Calls { terms, thread, number, are_side_by_side, calls: own.map(|it| it.0).collect() };
+                let (terms, thread) =
+                    (self.work.scope.record.terms.clone(), self.work.scope.run.thread.clone());
+                let calls = Calls {
+                    terms,
+                    thread,
+                    number,
+                    are_side_by_side,
+                    calls: own.map(|it| it.0).collect(),
+                };
                 self.vat = calls.calls[0].caller_vat;
                 let message = self.txn_message(side_vat(vat), &TxnMessage::Calls(calls));
                 self.work.scope.run.outgoing.push(message);
@@ -407,7 +460,8 @@ impl Crank<'_> {
             replies.iter_mut().find(|it| it.0 == kernel)?.1.pop()
         };
         let outcomes: Option<_> = calls.iter().map(next).collect();
-        outcomes.ok_or_else(|| self.fail_whole(FailureKind::Violation, "a reply is malformed".into()))
+        outcomes
+            .ok_or_else(|| self.fail_whole(FailureKind::Violation, "a reply is malformed".into()))
     }
 
     /// Notes on the tape that control leaves with this, and says whether that is news. Otherwise it has left just so before.
@@ -467,7 +521,8 @@ impl Crank<'_> {
 
     /// Goes on from where control has been, and drops what this part has done for handlers that have failed since.
     fn take_control(&mut self, thread: Thread) {
-        if let Some(savepoint) = start_of_dropped(&self.work.scope.run.served, &thread.path.dropped) {
+        if let Some(savepoint) = start_of_dropped(&self.work.scope.run.served, &thread.path.dropped)
+        {
             self.roll_back_to(savepoint);
         }
         self.work.scope.run.thread = thread;
@@ -503,8 +558,12 @@ impl Crank<'_> {
         run.served.push((number, savepoint));
         run.thread.has_sent |= effects.messages.len() + effects.alarms.len() > 0;
 
-        let results = Vec::from_iter(outcomes.iter().map(|it| it.as_ref().map(|it| serde_bytes::Bytes::new(&it.result))));
-        let bytes = outcomes.iter().map(|it| it.as_ref().map_or_else(|it| it.message.len(), |it| it.result.len() + it.undos.len()));
+        let results = Vec::from_iter(
+            outcomes.iter().map(|it| it.as_ref().map(|it| serde_bytes::Bytes::new(&it.result))),
+        );
+        let bytes = outcomes.iter().map(|it| {
+            it.as_ref().map_or_else(|it| it.message.len(), |it| it.result.len() + it.undos.len())
+        });
         if are_side_by_side && bytes.sum::<usize>() > SIDE_BY_SIDE_BYTES_MAX {
             return Err(self.set_back(Setback::NotALeaf));
         }
@@ -516,8 +575,11 @@ impl Crank<'_> {
             Ok(Returned { result: &success.result, handover: success.handover() })
         };
         let (id, thread) = (self.work.scope.record.terms.id, self.work.scope.run.thread.clone());
-        let replies = Replies { id, thread, number, replies: outcomes.iter().map(returned).collect() };
-        let (Sender::Vat(caller), to) = (message.lane.from, message.lane.to) else { return Err(not_for_a_tape()) };
+        let replies =
+            Replies { id, thread, number, replies: outcomes.iter().map(returned).collect() };
+        let (Sender::Vat(caller), to) = (message.lane.from, message.lane.to) else {
+            return Err(not_for_a_tape());
+        };
         self.vat = side_vat(to);
         let reply = self.txn_message(caller, &TxnMessage::Replies(replies));
         self.work.scope.run.outgoing.push(reply);

@@ -28,12 +28,13 @@ impl Crank<'_> {
         match content {
             TxnMessage::Calls(calls) => self.take_calls(message, sender, calls),
             TxnMessage::Replies(replies) => self.take_reply_to_part(message, sender, &replies),
-            TxnMessage::Retry(txn) => {
-                self.run_if(txn, |wait| matches!(wait, Wait::Turn | Wait::Lock { is_woken: true, .. }))
-            }
-            TxnMessage::Rights(ticket) => {
-                self.state.txns.awaiting_rights(ticket).map_or(Ok(()), |txn| self.run_if(txn, |_| true))
-            }
+            TxnMessage::Retry(txn) => self
+                .run_if(txn, |wait| matches!(wait, Wait::Turn | Wait::Lock { is_woken: true, .. })),
+            TxnMessage::Rights(ticket) => self
+                .state
+                .txns
+                .awaiting_rights(ticket)
+                .map_or(Ok(()), |txn| self.run_if(txn, |_| true)),
             TxnMessage::Wake(txn) => self.run_if(txn, |wait| matches!(wait, Wait::Wake)),
             TxnMessage::Probe(txn, obstacle) => self.take_probe(txn, &obstacle),
             TxnMessage::Commit(commit) => {
@@ -46,8 +47,12 @@ impl Crank<'_> {
                 false => self.abort_at([sender], id),
             },
             TxnMessage::Awaited(id) => self.take_awaited(sender, id),
-            TxnMessage::JoinLines(txn, since, need) => self.change_places((txn, since), &need, true),
-            TxnMessage::LeaveLines(txn, since, need) => self.change_places((txn, since), &need, false),
+            TxnMessage::JoinLines(txn, since, need) => {
+                self.change_places((txn, since), &need, true)
+            }
+            TxnMessage::LeaveLines(txn, since, need) => {
+                self.change_places((txn, since), &need, false)
+            }
             TxnMessage::Flush(batch) => self.signal_kernel(sender, &TxnMessage::Flushed(batch)),
             TxnMessage::Flushed(batch) => {
                 self.take_flush(sender, batch);
@@ -77,10 +82,16 @@ impl Crank<'_> {
         if self.work.scope.record.root.is_some() { self.deliver_again() } else { self.run_part() }
     }
 
-    fn take_calls(&mut self, message: &Message, sender: KernelId, calls: Calls<'_>) -> Result<(), Fault> {
+    fn take_calls(
+        &mut self,
+        message: &Message,
+        sender: KernelId,
+        calls: Calls<'_>,
+    ) -> Result<(), Fault> {
         let Calls { terms, thread, calls, .. } = calls;
         let (id, own) = (terms.id, self.state.id);
-        if !calls.iter().all(is_valid) || terms.fuel_factor > FUEL_FACTOR_MAX || id.txn.number == 0 {
+        if !calls.iter().all(is_valid) || terms.fuel_factor > FUEL_FACTOR_MAX || id.txn.number == 0
+        {
             return Ok(());
         }
         if let Some(earlier) = id.attempt.checked_sub(1) {
@@ -102,7 +113,12 @@ impl Crank<'_> {
         self.run_loaded()
     }
 
-    fn take_reply_to_part(&mut self, message: &Message, sender: KernelId, replies: &Replies<'_>) -> Result<(), Fault> {
+    fn take_reply_to_part(
+        &mut self,
+        message: &Message,
+        sender: KernelId,
+        replies: &Replies<'_>,
+    ) -> Result<(), Fault> {
         let Replies { id, thread, number, .. } = replies;
         let is_awaited = |it: &Record| {
             matches!(&it.wait, Wait::Replies { number: own, missing } if own == number && missing.contains(&sender))
@@ -112,7 +128,9 @@ impl Crank<'_> {
             return self.abort_at(thread.visited.iter().copied().chain([sender]), *id);
         }
         self.note_arrival(message, thread);
-        let Wait::Replies { missing, .. } = &mut self.work.scope.record.wait else { unreachable!("it was checked") };
+        let Wait::Replies { missing, .. } = &mut self.work.scope.record.wait else {
+            unreachable!("it was checked")
+        };
         missing.retain(|kernel| *kernel != sender);
         if missing.is_empty() {
             return self.run_loaded();
@@ -136,12 +154,18 @@ impl Crank<'_> {
         if self.load(id.txn, has_ended) { self.drop_part() } else { Ok(()) }
     }
 
-    fn abort_at(&mut self, kernels: impl IntoIterator<Item = KernelId>, id: AttemptId) -> Result<(), Fault> {
+    fn abort_at(
+        &mut self,
+        kernels: impl IntoIterator<Item = KernelId>,
+        id: AttemptId,
+    ) -> Result<(), Fault> {
         let mut kernels = Vec::from_iter(kernels);
         kernels.sort_unstable();
         kernels.dedup();
         kernels.retain(|it| self.state.is_peer(*it) && *it != self.kernel_of(id.txn.vat));
-        kernels.into_iter().try_for_each(|kernel| self.signal_kernel(kernel, &TxnMessage::Abort(id)))
+        kernels
+            .into_iter()
+            .try_for_each(|kernel| self.signal_kernel(kernel, &TxnMessage::Abort(id)))
     }
 
     /// The root may not know of that part yet. It must, if a kernel between the two is down when it aborts.
@@ -158,8 +182,14 @@ impl Crank<'_> {
     fn take_probe(&mut self, txn: TxnId, obstacle: &Obstacle) -> Result<(), Fault> {
         if let Some((caller, callee, written_for)) = &obstacle.code {
             let (caller, to) = (caller.address(), callee.address());
-            let start = Start::new(Caller::Actor(caller), Envelope { to, method: "", argument: &[] }, Manner::OneWay);
-            if let Some(failure) = self.state.lacks_code(caller, &Start { written_for: *written_for, ..start }) {
+            let start = Start::new(
+                Caller::Actor(caller),
+                Envelope { to, method: "", argument: &[] },
+                Manner::OneWay,
+            );
+            if let Some(failure) =
+                self.state.lacks_code(caller, &Start { written_for: *written_for, ..start })
+            {
                 self.hold_back(to, &failure);
                 return Ok(());
             }
@@ -170,7 +200,9 @@ impl Crank<'_> {
     fn take_flush(&mut self, sender: KernelId, batch: BatchIndex) {
         for txn in self.state.txns.awaiting_flush(sender, batch) {
             let mut record = self.state.txns.take(txn).expect("it waits");
-            let Wait::Flush { kernels, .. } = &mut record.wait else { unreachable!("it waits for that") };
+            let Wait::Flush { kernels, .. } = &mut record.wait else {
+                unreachable!("it waits for that")
+            };
             kernels.retain(|kernel| *kernel != sender);
             let is_last = kernels.is_empty();
             self.state.txns.put(record);
@@ -187,7 +219,11 @@ impl Crank<'_> {
             return Ok(());
         }
         let record = &mut self.work.scope.record;
-        let missing = if let Wait::Replies { missing, .. } = &record.wait { missing.clone() } else { Default::default() };
+        let missing = if let Wait::Replies { missing, .. } = &record.wait {
+            missing.clone()
+        } else {
+            Default::default()
+        };
         let (id, mut deadline) = (record.terms.id, record.deadline.clone());
         let gone = missing.iter().find(|it| self.state.mail.is_gone(**it, now)).copied();
         let callee = gone.or(missing.first().copied()).and_then(|it| self.callee_on(it));
@@ -207,7 +243,11 @@ impl Crank<'_> {
                 return Ok(());
             }
         };
-        if self.work.scope.record.root.is_some() { self.start_again(why) } else { self.give_up_part(why) }
+        if self.work.scope.record.root.is_some() {
+            self.start_again(why)
+        } else {
+            self.give_up_part(why)
+        }
     }
 
     /// An actor on that kernel which the record in the scope has called, with its vat.
@@ -230,5 +270,7 @@ fn is_open_root(record: &Record, id: AttemptId) -> bool {
 
 fn is_valid(Call { caller, envelope, .. }: &Call<'_>) -> bool {
     let method = if envelope.method == ESCROW { "" } else { envelope.method };
-    [envelope.to, *caller].into_iter().all(|to| check_envelope(Envelope { to, method, argument: &[] }).is_ok())
+    [envelope.to, *caller]
+        .into_iter()
+        .all(|to| check_envelope(Envelope { to, method, argument: &[] }).is_ok())
 }

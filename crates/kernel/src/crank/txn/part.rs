@@ -18,11 +18,14 @@ impl Crank<'_> {
             self.work.scope.run.is_atomic = true;
             let failure = self.serve_all().into_failure()?;
             let interrupt = self.work.scope.run.interrupt.take();
-            let interrupt = match interrupt.unwrap_or(Interrupt::Setback(Setback::Failed(failure))) {
-                Interrupt::Wait(wait @ (Wait::Decision | Wait::Replies { .. })) => match self.save_changes()? {
-                    Ok(()) => Interrupt::Wait(wait),
-                    Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
-                },
+            let interrupt = match interrupt.unwrap_or(Interrupt::Setback(Setback::Failed(failure)))
+            {
+                Interrupt::Wait(wait @ (Wait::Decision | Wait::Replies { .. })) => {
+                    match self.save_changes()? {
+                        Ok(()) => Interrupt::Wait(wait),
+                        Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
+                    }
+                }
                 other => other,
             };
             self.roll_back();
@@ -42,7 +45,10 @@ impl Crank<'_> {
     /// It ends only by leaving, or by being interrupted otherwise.
     fn serve_all(&mut self) -> Halt {
         loop {
-            match self.next_arrival().and_then(|message| self.serve(&message).map(|it| it.is_none())) {
+            match self
+                .next_arrival()
+                .and_then(|message| self.serve(&message).map(|it| it.is_none()))
+            {
                 Ok(true) => {}
                 Ok(false) => return self.set_back(Setback::Diverged),
                 Err(halt) => return halt,
@@ -53,14 +59,17 @@ impl Crank<'_> {
     /// Saves what the run has done, unless there is no room for it. This is the last moment at which the part can refuse.
     fn save_changes(&mut self) -> Result<Result<(), Failure>, Fault> {
         if self.may_lack_room() {
-            let task = self.callee_task(self.vat, self.work.scope.record.terms.origin, Default::default());
+            let task =
+                self.callee_task(self.vat, self.work.scope.record.terms.origin, Default::default());
             if let Some(shortage) = self.shortage(&task, None) {
                 return Ok(Err(shortage.failure));
             }
         }
         self.work.scope.record.prepared = self.prepare()?;
         if self.work.scope.record.bytes() > PART_BYTES_MAX {
-            let words = format!("a transaction may change at most {PART_BYTES_MAX} bytes on a kernel where it has not begun");
+            let words = format!(
+                "a transaction may change at most {PART_BYTES_MAX} bytes on a kernel where it has not begun"
+            );
             return Ok(Err(Failure::new(FailureKind::Violation, words)));
         }
         Ok(Ok(()))
@@ -74,7 +83,10 @@ impl Crank<'_> {
     }
 
     /// Applies what the part in the scope has saved.
-    pub(super) fn commit_part(&mut self, Commit { dropped, is_leg, .. }: &Commit) -> Result<(), Fault> {
+    pub(super) fn commit_part(
+        &mut self,
+        Commit { dropped, is_leg, .. }: &Commit,
+    ) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
         let (mut prepared, origin) = (std::mem::take(&mut record.prepared), record.terms.origin);
         prepared.drop_calls(dropped);

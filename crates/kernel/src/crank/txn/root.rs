@@ -26,8 +26,10 @@ impl Crank<'_> {
     #[inline(always)]
     pub fn deliver_first(&mut self, message: &Message) -> Result<(), Fault> {
         let (txns, terms) = (&mut self.state.txns, &mut self.work.scope.record.terms);
-        (terms.id.txn.vat, terms.is_from_message) = (self.vat, matches!(message.lane.from, Sender::Vat(_)));
-        terms.began = if terms.is_from_message { message.sent() } else { txns.tick(self.state.head.time) };
+        (terms.id.txn.vat, terms.is_from_message) =
+            (self.vat, matches!(message.lane.from, Sender::Vat(_)));
+        terms.began =
+            if terms.is_from_message { message.sent() } else { txns.tick(self.state.head.time) };
         txns.see(terms.began);
         self.dispatch(message)?;
         if self.work.scope.run.is_used { self.end_run(message) } else { Ok(()) }
@@ -112,10 +114,13 @@ impl Crank<'_> {
                 match start.manner {
                     Manner::Request(_, claim, _) => {
                         let waiter = Waiter::Client(claim.digest);
-                        (handle, is_admitted) = (Some(Handle { vat: message.lane.to, waiter }), false);
+                        (handle, is_admitted) =
+                            (Some(Handle { vat: message.lane.to, waiter }), false);
                     }
                     // To drop any other would lose what came before it.
-                    Manner::Call(own) if !start.is_escrows() && !start.handover.has_effects => handle = Some(own),
+                    Manner::Call(own) if !start.is_escrows() && !start.handover.has_effects => {
+                        handle = Some(own)
+                    }
                     _ => {}
                 }
             }
@@ -124,7 +129,15 @@ impl Crank<'_> {
                 self.state.mail.block(message.lane, Some(message.sent()));
             }
             let message = message.clone();
-            record.root = Some(Root { message, handle, is_admitted, blocks_lane, waits: 0, doom: None, needs: Vec::new() });
+            record.root = Some(Root {
+                message,
+                handle,
+                is_admitted,
+                blocks_lane,
+                waits: 0,
+                doom: None,
+                needs: Vec::new(),
+            });
         }
         Ok(record.root.as_mut().expect("it has one now"))
     }
@@ -141,7 +154,8 @@ impl Crank<'_> {
                 }
                 Some(Interrupt::Wait(wait)) => {
                     let root = self.root(message)?;
-                    root.waits = root.waits.saturating_add(matches!(wait, Wait::Lock { .. }).into());
+                    root.waits =
+                        root.waits.saturating_add(matches!(wait, Wait::Lock { .. }).into());
                     // It could otherwise wait for one lock after another, for ever.
                     self.work.scope.record.takes_locks |= root.waits >= WAITS_BEFORE_LOCKING;
                     self.suspend(wait)?;
@@ -150,7 +164,9 @@ impl Crank<'_> {
                     self.root(message)?;
                     self.start_again(why)?;
                 }
-                None if self.held_back.is_some() && self.work.scope.record.root.is_some() => self.hold_back_again()?,
+                None if self.held_back.is_some() && self.work.scope.record.root.is_some() => {
+                    self.hold_back_again()?
+                }
                 None => self.end_transaction()?,
             }
             self.work.scope.run.clear();
@@ -181,7 +197,9 @@ impl Crank<'_> {
             let thread = mem::take(&mut scope.run.thread);
             let commit = Commit { id: scope.record.terms.id, dropped: thread.path.dropped, is_leg };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
-            for kernel in thread.visited.into_iter().filter(|it| self.state.is_peer(*it)).collect::<Vec<_>>() {
+            for kernel in
+                thread.visited.into_iter().filter(|it| self.state.is_peer(*it)).collect::<Vec<_>>()
+            {
                 self.signal_kernel(kernel, &TxnMessage::Commit(commit.clone()))?;
                 let frame = self.state.mail.streams.position_with(kernel).sent;
                 self.state.txns.decisions.add(kernel, frame, commit.clone());
@@ -205,9 +223,11 @@ impl Crank<'_> {
     /// Drops the present attempt of the record in the scope, here and on the kernels that it knows of.
     pub(super) fn end_attempt(&mut self) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
-        let (id, peers, holds) = (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
+        let (id, peers, holds) =
+            (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
         record.tape.clear();
-        (record.prepared, record.flushed, record.deadline, record.told_root) = (Default::default(), Vec::new(), None, Told::Nothing);
+        (record.prepared, record.flushed, record.deadline, record.told_root) =
+            (Default::default(), Vec::new(), None, Told::Nothing);
         self.state.txns.release_locks(record);
         for kernel in peers {
             if self.state.is_peer(kernel) && kernel != self.kernel_of(id.txn.vat) {
@@ -275,9 +295,15 @@ impl Crank<'_> {
     }
 
     /// Fails the open transaction that is to answer a request or a call, and says whether there is one. Its root has not decided, so it leaves nothing.
-    pub fn fail_transaction(&mut self, handle: Handle, failure: impl FnOnce() -> Failure) -> Result<bool, Fault> {
+    pub fn fail_transaction(
+        &mut self,
+        handle: Handle,
+        failure: impl FnOnce() -> Failure,
+    ) -> Result<bool, Fault> {
         let found = self.state.txns.answering(handle);
-        let Some(record) = found.and_then(|txn: TxnId| self.state.take_record(txn)) else { return Ok(false) };
+        let Some(record) = found.and_then(|txn: TxnId| self.state.take_record(txn)) else {
+            return Ok(false);
+        };
         let own = mem::replace(&mut self.work.scope.record, record);
         self.start_again(Setback::Failed(failure()))?;
         self.work.scope.record = own;
@@ -337,13 +363,21 @@ impl Crank<'_> {
     }
 
     /// Precedes the commit of a transaction's root, which is `is_alone` if a client has begun it.
-    pub fn decide_to_commit(&mut self, task: &mut Task, own: &ActorName, is_alone: bool) -> Result<(), Fault> {
+    pub fn decide_to_commit(
+        &mut self,
+        task: &mut Task,
+        own: &ActorName,
+        is_alone: bool,
+    ) -> Result<(), Fault> {
         if self.work.scope.record.terms.keeps_undos {
-            let (mut undos, mut buffer) = (mem::take(&mut self.work.scope.run.frame.undos), Vec::new());
+            let (mut undos, mut buffer) =
+                (mem::take(&mut self.work.scope.run.frame.undos), Vec::new());
             task.undos.receive(undos.hand_over(Some(&mut buffer), true), Status::Received);
         }
         let effects = &self.work.effects;
-        let goes_on = self.work.scope.run.thread.has_sent || effects.has_fallible_send || !effects.alarms.is_empty();
+        let goes_on = self.work.scope.run.thread.has_sent
+            || effects.has_fallible_send
+            || !effects.alarms.is_empty();
         let is_leg = self.settle_callees(Some(own))? || goes_on || !is_alone;
         self.work.scope.run.committed_as_leg = Some(is_leg);
         if is_leg { self.add_to_imbalance() } else { Ok(()) }
@@ -366,8 +400,12 @@ impl Crank<'_> {
         if !must_be_admitted && waits_at.is_none() {
             return None;
         }
-        self.work.effects.located.extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
-        let is_full = self.state.txns.bytes() > OPEN_BYTES_MAX || must_be_admitted && self.is_restrained();
+        self.work
+            .effects
+            .located
+            .extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
+        let is_full =
+            self.state.txns.bytes() > OPEN_BYTES_MAX || must_be_admitted && self.is_restrained();
         let detail = "this kernel has too much unfinished work of this kind; try again shortly";
         self.overload()
             .or_else(|| is_full.then(|| Problem::new(Code::Overloaded, detail)))

@@ -36,14 +36,24 @@ impl Writer<'_, '_> {
         Ok(EFFECT_FUEL)
     }
 
-    fn move_amounts(&mut self, parties: &[Party], deadline_ms: Option<u64>, answer: &mut Vec<u8>) -> Result<(), Halt> {
-        let addresses = Vec::from_iter(parties.iter().map(|it| Address { actor_type: &it.actor_type, id: &it.id }));
+    fn move_amounts(
+        &mut self,
+        parties: &[Party],
+        deadline_ms: Option<u64>,
+        answer: &mut Vec<u8>,
+    ) -> Result<(), Halt> {
+        let addresses = Vec::from_iter(
+            parties.iter().map(|it| Address { actor_type: &it.actor_type, id: &it.id }),
+        );
         let (beginning, now) = (self.crank.beginning(), self.crank.work.scope.record.terms.now);
         let deadline = deadline_ms.map(|at| self.deadline(Time(at), addresses[0])).transpose()?;
         if let Some(deadline) = &deadline {
             if deadline.at < now {
                 let (party, lacks) = (deadline.party.address(), deadline.lacks.as_deref());
-                append(answer, &lacks.map_or(Progress::Late(party), |it| Progress::PartyShort(party, it)));
+                append(
+                    answer,
+                    &lacks.map_or(Progress::Late(party), |it| Progress::PartyShort(party, it)),
+                );
                 return Ok(());
             }
             let earliest = &mut self.crank.work.scope.run.thread.deadline;
@@ -56,10 +66,13 @@ impl Writer<'_, '_> {
             (*to, HomeChange { changes, asker: Asker::Transfer, minds_lines, is_undoable: true })
         });
         let rulings = self.ask_homes(&Vec::from_iter(asks))?;
-        let refusals = Vec::from_iter(addresses.into_iter().zip(&rulings).filter(|it| !matches!(it.1, Ruling::Done)));
+        let refusals = Vec::from_iter(
+            addresses.into_iter().zip(&rulings).filter(|it| !matches!(it.1, Ruling::Done)),
+        );
         // Funds cannot mend a party that is absent or full.
         let is_short = |it: &&(_, &Ruling)| matches!(it.1, Ruling::Refused(Refusal::Short(_), _));
-        let Some(&(party, ruling)) = refusals.iter().find(|it| !is_short(it)).or(refusals.first()) else {
+        let Some(&(party, ruling)) = refusals.iter().find(|it| !is_short(it)).or(refusals.first())
+        else {
             append(answer, &Progress::Done);
             return Ok(());
         };
@@ -90,7 +103,9 @@ impl Writer<'_, '_> {
         let ruling = self.ask_home_now(changes, None, (true, kind == ChangeKind::ApplyUndoable))?;
         let may_wait = self.crank.work.scope.record.terms.now < deadline.at;
         match ruling {
-            Ruling::Refused(Refusal::Short(_), _) if may_wait => Err(self.wait_for_funds(&[(home, &ruling)], deadline)),
+            Ruling::Refused(Refusal::Short(_), _) if may_wait => {
+                Err(self.wait_for_funds(&[(home, &ruling)], deadline))
+            }
             ruling => Ok(ruling),
         }
     }
@@ -104,12 +119,27 @@ impl Writer<'_, '_> {
         let waits = &mut scope.run.thread.path.waits;
         *waits = waits.saturating_add(1);
         let wait = xxh3_64_with_seed(home_id(self.actor.id).as_bytes(), (*waits).into());
-        let first = scope.record.terms.lessons.deadlines.iter().find(|it| it.wait == wait && it.at <= asked);
-        Ok(first.cloned().unwrap_or_else(|| Deadline { wait, at: asked, party: actor_id(party), lacks: None }))
+        let first = scope
+            .record
+            .terms
+            .lessons
+            .deadlines
+            .iter()
+            .find(|it| it.wait == wait && it.at <= asked);
+        Ok(first.cloned().unwrap_or_else(|| Deadline {
+            wait,
+            at: asked,
+            party: actor_id(party),
+            lacks: None,
+        }))
     }
 
     #[cold]
-    fn wait_for_funds(&mut self, refusals: &[(Address<'_>, &Ruling)], mut deadline: Deadline) -> Halt {
+    fn wait_for_funds(
+        &mut self,
+        refusals: &[(Address<'_>, &Ruling)],
+        mut deadline: Deadline,
+    ) -> Halt {
         let mut needs = Vec::new();
         for &(party, ruling) in refusals.iter().rev() {
             if let Ruling::Refused(Refusal::Short(asset), need) = ruling {
@@ -131,17 +161,27 @@ impl Crank<'_> {
     }
 
     /// Takes a transaction's places at a party or, if it `joins` none, gives them up.
-    pub(super) fn change_places(&mut self, (txn, since): (TxnId, Time), need: &Need, joins: bool) -> Result<(), Fault> {
+    pub(super) fn change_places(
+        &mut self,
+        (txn, since): (TxnId, Time),
+        need: &Need,
+        joins: bool,
+    ) -> Result<(), Fault> {
         let party = need.party.address();
         let is_valid = party.id.len() <= NAME_BYTES_MAX
             && home_id(party.id) == party.id
             && need.changes.iter().all(|it| crate::crank::parts::asks::check_asset(&it.0).is_ok());
-        let vat = self.state.apps.vat_of(party).filter(|it| is_valid && self.kernel_of(*it) == self.state.id);
+        let vat = self
+            .state
+            .apps
+            .vat_of(party)
+            .filter(|it| is_valid && self.kernel_of(*it) == self.state.id);
         let Some(name) = &vat.map(|vat| ActorName::new(vat, party)) else { return Ok(()) };
         let changes = &borrow_all(&need.changes);
         let birth = Some(birth_of(txn, since));
         // Another's commit would overwrite a new place. The transaction then runs again, and waits for that lock.
-        let may_join = !self.state.txns.locks.is_held_against(Lock::of(name, Item::Escrow), Mode::Shared, txn);
+        let may_join =
+            !self.state.txns.locks.is_held_against(Lock::of(name, Item::Escrow), Mode::Shared, txn);
         let sleeps = self.with_part(name, TaskId(0), |part| match joins {
             true => may_join && part.side(changes, birth).join_lines(),
             false => {

@@ -33,7 +33,11 @@ impl Crank<'_> {
     /// Takes the lock that a message between the parts of an actor needs.
     ///
     /// A branch gives back rights, and closes, only once no part has holds there. A transaction may be waiting for that, so it wounds them all.
-    pub fn lock_for_message(&mut self, part: &ActorName, message: &escrow::Message) -> Result<(), Halt> {
+    pub fn lock_for_message(
+        &mut self,
+        part: &ActorName,
+        message: &escrow::Message,
+    ) -> Result<(), Halt> {
         let item = match message {
             _ if !self.minds_locks() => return Ok(()),
             escrow::Message::Recall { asset, .. } => Item::Asset(asset),
@@ -155,7 +159,8 @@ impl Crank<'_> {
         // A callee that is down must not keep others waiting for what this has locked or held.
         let holds_any =
             record.root.is_none() || !record.locks.is_empty() || !thread.visited.is_empty();
-        let may_block = matches!(&wait, Wait::Replies { missing, .. } if holds_any || missing.len() > 1);
+        let may_block =
+            matches!(&wait, Wait::Replies { missing, .. } if holds_any || missing.len() > 1);
         record.deadline = thread.deadline.filter(|_| !matches!(wait, Wait::Decision));
         record.wait = wait;
         self.keep_record(record, may_block);
@@ -166,7 +171,8 @@ impl Crank<'_> {
     pub(super) fn keep_record(&mut self, mut record: Record, checks_callees: bool) {
         let deadline = record.deadline.as_ref().map(|it| Time(it.at.0.saturating_add(1)));
         let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
-        (record.check_at, record.last_crank) = (deadline.into_iter().chain(soon).min(), Some(self.id));
+        (record.check_at, record.last_crank) =
+            (deadline.into_iter().chain(soon).min(), Some(self.id));
         self.state.put_record(record);
     }
 
@@ -247,7 +253,9 @@ impl State {
     pub fn wake_claimants(&mut self) {
         while self.txns.has_freed_locks() {
             for txn in self.txns.take_claimants() {
-                if let Some(Wait::Lock { is_woken: false, .. }) = self.txns.get(txn).map(|it| &it.wait) {
+                if let Some(Wait::Lock { is_woken: false, .. }) =
+                    self.txns.get(txn).map(|it| &it.wait)
+                {
                     self.wake(txn);
                 }
             }

@@ -54,7 +54,11 @@ impl Crank<'_> {
 
     pub(super) fn beginning(&self) -> Beginning {
         let thread = &self.work.scope.run.thread;
-        Beginning { savepoint: self.savepoint(), calls: thread.path.calls, deadline: thread.deadline.clone() }
+        Beginning {
+            savepoint: self.savepoint(),
+            calls: thread.path.calls,
+            deadline: thread.deadline.clone(),
+        }
     }
 
     /// Drops all that has been done since, on any kernel. Locks and holds stay, since what was read may have decided this.
@@ -83,7 +87,8 @@ impl Crank<'_> {
         &mut self,
         work: impl FnOnce(&mut Self) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        let (journal, effects) = (self.state.actors.set_journal_aside(), mem::take(&mut self.work.effects));
+        let (journal, effects) =
+            (self.state.actors.set_journal_aside(), mem::take(&mut self.work.effects));
         let result = work(self)?;
         self.commit_effects()?;
         self.state.actors.restore_journal(journal);
@@ -103,7 +108,11 @@ impl Crank<'_> {
             writes,
             messages: effects.messages.drain(..).collect(),
             alarms: effects.alarms.drain(..).collect(),
-            events: effects.events.iter().map(|it| (Stored::new(it.bytes()), it.is_addressed())).collect(),
+            events: effects
+                .events
+                .iter()
+                .map(|it| (Stored::new(it.bytes()), it.is_addressed()))
+                .collect(),
             lives: mem::take(&mut run.lives),
             sums: mem::take(&mut run.sums),
             served: mem::take(&mut run.served),

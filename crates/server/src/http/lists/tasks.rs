@@ -121,6 +121,10 @@ fn describe(pass: &Pass, kernel: u64, task: &ListedTask, callees: &Callees) -> V
             Awaited::Condition => ("condition", None),
             Awaited::Escrow => ("escrow", None),
             Awaited::Transfer => ("transfer", None),
+            Awaited::Lock => ("lock", None),
+            Awaited::Kernels(_) => ("kernels", None),
+            Awaited::Callee => ("callee", None),
+            Awaited::Decision(_) => ("decision", None),
             Awaited::Funds(actor, asset) => {
                 // Who is short is no business of another party's client.
                 let lack = pass.meets(Need::Watch).is_ok().then(|| (actor.to_string(), asset));

@@ -1,0 +1,205 @@
+//! What a client's read shows of the parts that are open at its actor.
+//!
+//! A part that has voted may be committed at its root, and its client may have the answer. So the read asks those roots, as it
+//! would ask branches: each kernel says which commits it has decided and not had acknowledged, and is then fenced until the home has
+//! been read. The view sees the state of that moment together with exactly those parts. It waits for no transaction, and holds none up.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use crank_abi::{Address, Rows};
+use serde::{Deserialize, Serialize};
+
+use crate::actors::{ActorName, Actors, Place, RowName, Span};
+use crate::collections::encoding::{append, take};
+use crate::crank::parts::branches::Branches;
+use crate::escrow::{Part, Sums};
+use crate::guest::Halt;
+use crate::messages::txn::{AttemptId, Commit, Dropped};
+use crate::state::State;
+use crate::txn::locks::{Item, Lock};
+use crate::txn::prepared::start_of_dropped;
+use crate::txn::record::{Record, Wait};
+use crate::{Fault, KernelId};
+
+/// What one part that has voted would add to an escrow. Each change has the number of its call.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OpenChanges {
+    id: AttemptId,
+    changes: Vec<(u32, String, i64)>,
+}
+
+/// What follows a branch's [`Part`] in its result. Either list may be missing, if it is empty.
+#[derive(Default)]
+pub(crate) struct Outlook {
+    pub open: Vec<OpenChanges>,
+    pub decided: Vec<Commit>,
+}
+
+/// The values that decided parts have written, over those of one actor.
+#[derive(Default)]
+pub(crate) struct Overlay(BTreeMap<Place, Option<Vec<u8>>>);
+
+impl Outlook {
+    /// Reads a whole result.
+    pub fn read(result: &[u8]) -> Option<(Part<&str>, Self)> {
+        if result.is_empty() {
+            return Some(Default::default());
+        }
+        let (part, rest) = postcard::take_from_bytes(result).ok()?;
+        let (open, rest) = take(rest).unwrap_or_default();
+        Some((part, Self { open, decided: take(rest).map(|it| it.0).unwrap_or_default() }))
+    }
+}
+
+impl OpenChanges {
+    pub fn root(&self, state: &State) -> KernelId {
+        state.mail.slots.owner(self.id.txn.vat)
+    }
+
+    /// Adds them to an actor's sums, if their root has committed.
+    pub fn add_to(&self, sums: &mut Sums, decided: &BTreeMap<AttemptId, Dropped>) {
+        let Some(dropped) = decided.get(&self.id) else { return };
+        for (_, asset, change) in self.changes.iter().filter(|it| !dropped.contains(it.0)) {
+            sums.add(0, &[(asset, *change)]);
+        }
+    }
+}
+
+impl State {
+    /// The parts that hold this lock and have voted. Any other transaction is certainly undecided.
+    fn voters(&self, actor: &ActorName, item: Item<'_>) -> impl Iterator<Item = &Record> {
+        let holders = match self.txns.locks.is_empty() {
+            true => &[][..],
+            false => self.txns.locks.holders(Lock::of(actor, item)),
+        };
+        holders
+            .iter()
+            .filter_map(|it| self.txns.get(it.txn))
+            .filter(|it| matches!(it.wait, Wait::Decision))
+    }
+
+    /// What those parts would add to one asset of a home or a branch, or to all.
+    pub fn open_changes(&self, part: Address<'_>, only: Option<&str>) -> Vec<OpenChanges> {
+        let Some(name) = &self.apps.vat_of(part).map(|vat| ActorName::new(vat, part)) else {
+            return Vec::new();
+        };
+        let of = |record: &Record| {
+            let own = record
+                .holds
+                .iter()
+                .filter(|it| it.0 == name && only.is_none_or(|only| only == it.1));
+            let assets = BTreeMap::from_iter(own.map(|(_, asset, hold)| (hold.number, asset)));
+            let changes = record.prepared.changes();
+            let changes = changes.filter_map(|(call, hold, change)| {
+                Some((call, (*assets.get(&hold)?).into(), change))
+            });
+            Some(OpenChanges { id: record.terms.id, changes: changes.collect() })
+                .filter(|it| !it.changes.is_empty())
+        };
+        self.voters(name, Item::Escrow).filter_map(of).collect()
+    }
+
+    /// The commits that this kernel has decided, and that some part may lack.
+    pub fn decided(&self) -> Vec<&Commit> {
+        let by_id = BTreeMap::from_iter(self.txns.decisions.iter().map(|it| (it.id, it)));
+        by_id.into_values().collect()
+    }
+
+    /// Ends a branch's result with what it knows of open transactions.
+    pub fn add_outlook(&self, result: &mut Vec<u8>, branch: Address<'_>, only: Option<&str>) {
+        append(result, &self.open_changes(branch, only));
+        append(result, &self.decided());
+    }
+
+    /// The result of a kernel that is asked only what it has decided.
+    pub fn result_of_root(&self) -> Vec<u8> {
+        let mut result = Vec::new();
+        append(&mut result, &(Part::<&str>::default(), [0_u8; 0].as_slice(), self.decided()));
+        result
+    }
+
+    /// What a client's view must see besides an actor's stored values. It ends the run if roots must be asked first.
+    pub fn overlay(&self, actor: &ActorName, branches: &Branches<'_>) -> Result<Overlay, Halt> {
+        let has_locked = |it: &&Record| it.holds.is_locked(actor);
+        let voters = self
+            .voters(actor, Item::State)
+            .chain(self.voters(actor, Item::Escrow).filter(has_locked));
+        let (voters, mut overlay) = (Vec::from_iter(voters), Overlay::default());
+        branches.read_roots(self, voters.iter().map(|it| self.mail.slots.owner(it.id().vat)))?;
+        for record in voters {
+            let Some(dropped) = branches.decided(self)?.get(&record.terms.id) else { continue };
+            if has_locked(&record) {
+                // It makes or destroys the actor, so its commit is on the way and nothing else is.
+                return Err(branches.read_roots_again(self));
+            }
+            let writes = &record.prepared.writes;
+            let end = start_of_dropped(&record.prepared.served, dropped)
+                .map_or(writes.len(), |it| it.writes);
+            for (_, place, value) in writes[..end].iter().filter(|it| it.0 == *actor) {
+                let value = value.as_ref().map(|it| it.read().map(|it| it.to_vec())).transpose()?;
+                overlay.0.insert(place.clone(), value);
+            }
+        }
+        Ok(overlay)
+    }
+}
+
+impl Overlay {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The value in a place where the store has this one.
+    pub fn over<'a>(&'a self, place: &Place, stored: Option<&'a [u8]>) -> Option<&'a [u8]> {
+        self.0.get(place).map_or(stored, Option::as_deref)
+    }
+
+    /// The rows of a span. Like the store, it may give fewer than were asked for.
+    pub fn range<'a>(
+        &'a self,
+        actors: &'a Actors,
+        actor: &ActorName,
+        span: &Span<'_>,
+    ) -> Result<Rows<'a>, Fault> {
+        let row = |key| Place::Row(RowName::new(span.map, key));
+        let (from, until) =
+            (row(span.from), span.until.map_or_else(|| Place::Row(RowName::end_of(span.map)), row));
+        if until <= from {
+            return Ok(Rows::default());
+        }
+        let written = self.0.range((Bound::Included(from), Bound::Excluded(until)));
+        let written = written.filter_map(|(place, value)| match place {
+            Place::Row(row) => Some((row.map_and_key().1, value.as_deref())),
+            _ => None,
+        });
+        let mut rows = BTreeMap::from_iter(written);
+        // Stored rows are read until one of them stays, so that the reader can go on after it.
+        let (mut rest_from, mut rest_until) = (span.from.to_vec(), span.until);
+        let last = loop {
+            let stored =
+                actors.range(actor, &Span { from: &rest_from, until: rest_until, ..*span })?;
+            let mut has_any = false;
+            for &(key, value) in &stored.rows {
+                has_any |= rows.entry(key).or_insert(Some(value)).is_some();
+            }
+            match stored.rows.last().filter(|_| stored.more) {
+                Some(&(last, _)) if !has_any && span.reverse => rest_until = Some(last),
+                Some(&(last, _)) if !has_any => rest_from = [last, &[0]].concat(),
+                last => break last.map(|it| it.0),
+            }
+        };
+        let is_reached = |key: &[u8]| {
+            last.is_none_or(|last| if span.reverse { key >= last } else { key <= last })
+        };
+        let mut rows =
+            Vec::from_iter(rows.into_iter().filter_map(|(key, value)| Some((key, value?))));
+        rows.retain(|row| is_reached(row.0));
+        if span.reverse {
+            rows.reverse();
+        }
+        let more = last.is_some() || rows.len() > span.limit as usize;
+        rows.truncate(span.limit as usize);
+        Ok(Rows { rows, more })
+    }
+}
