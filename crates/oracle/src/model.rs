@@ -90,13 +90,17 @@ impl Model {
 
     /// The model without this timer or message, and its cell and job. Nothing, unless it waits and may be delivered next.
     pub fn deliver(&self, path: &str) -> Option<(Self, String, Job)> {
-        let lane = self.lanes.iter().find(|(_, jobs)| jobs[0].path == path).map(|it| it.0);
+        let place = |jobs: &VecDeque<Job>| {
+            let place = jobs.iter().position(|job| job.path == path)?;
+            jobs.range(..place).all(may_be_passed).then_some(place)
+        };
+        let lane = self.lanes.iter().find_map(|(lane, jobs)| Some((lane, place(jobs)?)));
         if lane.is_none() && !self.timers.contains_key(path) {
             return None;
         }
         let mut rest = self.clone();
         let (cell, job) = match lane {
-            Some(lane) => (lane.1.clone(), rest.lanes.get_mut(lane)?.pop_front()?),
+            Some((lane, place)) => (lane.1.clone(), rest.lanes.get_mut(lane)?.remove(place)?),
             None => rest.timers.remove(path)?,
         };
         rest.lanes.retain(|_, jobs| !jobs.is_empty());
@@ -218,7 +222,8 @@ impl<'a> Run<'a> {
     fn call(&mut self, caller: &str, step: &Step, job: &Job) -> Ending {
         let (Op::Call(_, id) | Op::Forward(id)) = &step.op else { unreachable!("that is no call") };
         let lane = self.before.lanes.get(&(caller.into(), id.clone()));
-        self.passed.extend(lane.into_iter().flatten().map(|job| job.path.clone()));
+        let ahead = lane.into_iter().flatten().filter(|job| !may_be_passed(job));
+        self.passed.extend(ahead.map(|job| job.path.clone()));
         self.method(id, job)
     }
 
@@ -285,6 +290,18 @@ pub(crate) fn net(legs: &[Leg]) -> BTreeMap<&str, i128> {
         *changes.entry(&**to).or_default() += i128::from(*amount);
     }
     changes
+}
+
+/// A message that waits for funds lets the rest of its lane go on, since those may bring them.
+fn may_be_passed(message: &Job) -> bool {
+    fn may_wait(program: &Program) -> bool {
+        program.0.iter().any(|step| match step.op {
+            Op::Add(_, wait_ms) | Op::Transfer(_, wait_ms) => wait_ms.is_some(),
+            Op::Send(_) | Op::Timer(_) => false,
+            _ => may_wait(&step.body),
+        })
+    }
+    may_wait(&message.program.parse().expect("that is a program"))
 }
 
 fn reason(change: i128) -> &'static str {

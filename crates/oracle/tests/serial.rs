@@ -39,6 +39,14 @@ fn every_interleaving_of_each_case_has_a_serial_order() {
 }
 
 #[test]
+fn the_stories_that_once_failed_pass() {
+    let app = App::build();
+    for (name, story) in stories("stories") {
+        story.run(&app, false).unwrap_or_else(|violation| panic!("{name}: {violation}"));
+    }
+}
+
+#[test]
 fn a_story_is_read_as_it_is_written() {
     for seed in 0..200 {
         let story = Story::draw(seed, &Feature::all(), None);

@@ -36,7 +36,7 @@ pub(crate) struct Record {
     pub prepared: Prepared,
     /// The kernels that must hear of an abort from here.
     pub peers: Kernels,
-    /// The assets that it may refuse without asking the roots of other parts again.
+    /// The assets that it may refuse without asking the roots of other parts again, and the lanes whose locks it has waited for.
     pub flushed: Vec<Lock>,
     /// The earliest deadline of its transfers that is known here.
     pub deadline: Option<Box<Deadline>>,

@@ -4,7 +4,7 @@
 //! whole attempt ends. The root then takes places in that party's lines, and starts again when it is woken or the deadline has passed.
 
 use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Progress, home_id};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
 use crate::api::id::TaskId;
@@ -118,7 +118,8 @@ impl Writer<'_, '_> {
         }
         let waits = &mut scope.run.thread.path.waits;
         *waits = waits.saturating_add(1);
-        let wait = xxh3_64_with_seed(home_id(self.actor.id).as_bytes(), (*waits).into());
+        // As a seed, so small a number would collide with a change to the last letter of a short id.
+        let wait = xxh3_64(home_id(self.actor.id).as_bytes()).wrapping_add((*waits).into());
         let first = scope
             .record
             .terms

@@ -93,8 +93,8 @@ impl Crank<'_> {
         lane: Lane,
         left: Option<LogicalTime>,
     ) -> Result<(), Halt> {
-        if !self.state.txns.locks.is_empty() {
-            self.pass_lock(Lock::of_lane(lane), Mode::Shared, lane.to)?;
+        if self.minds_locks() {
+            self.follow_unsent_messages(lane)?;
         }
         let Some(oldest) = self.state.mail.oldest_in(lane) else { return Ok(()) };
         let terms = &self.work.scope.record.terms;
@@ -107,6 +107,22 @@ impl Crank<'_> {
             || lane.from.kernel(self.state.mail.slots) == Some(self.kernel_of(terms.id.txn.vat))
             || terms.lessons.renewed_for.contains(&lane);
         if is_certain { Ok(()) } else { Err(self.set_back(Setback::YoungerAhead(lane))) }
+    }
+
+    /// Waits for the parts that have a message for this lane, since their roots may have decided already.
+    ///
+    /// Once is enough. The lock is not kept, so to wait for it in every run could let younger ones take it and the next in turns.
+    fn follow_unsent_messages(&mut self, lane: Lane) -> Result<(), Halt> {
+        let lock = Lock::of_lane(lane);
+        if self.work.scope.record.flushed.contains(&lock) {
+            return Ok(());
+        }
+        self.pass_lock(lock, Mode::Shared, lane.to)?;
+        let record = &mut self.work.scope.record;
+        if matches!(record.wait, Wait::Lock { lock: awaited, .. } if awaited == lock) {
+            record.flushed.push(lock);
+        }
+        Ok(())
     }
 
     /// Precedes the refusal of a change. Another part's credit or hold may have been decided at its root already, and its
