@@ -9,6 +9,7 @@ use crate::api::rules::Rules;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::writer::Writer;
+use crate::guest::Halt;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Life, Premise, Start};
 use crate::parts::ESCROW;
@@ -18,6 +19,7 @@ use crate::tasks::isolation::{self, Isolation};
 use crate::tasks::lives::{CrankLife, Making};
 use crate::tasks::task::{Phase, Task, open_start};
 use crate::tasks::undo::Status;
+use crate::txn::locks::{Item, Mode};
 use crate::{Fault, Incident, Invocation};
 
 impl State {
@@ -196,7 +198,11 @@ impl Writer<'_, '_> {
         &mut self,
         undo: Lineage,
         status: Status,
-    ) -> Result<Option<Premise>, Fault> {
+    ) -> Result<Option<Premise>, Halt> {
+        // An actor's first undo gives it a life.
+        if self.crank.minds_locks() && self.crank.state.tasks.lives().of(self.name).is_none() {
+            self.lock(Item::Life, Mode::Exclusive)?;
+        }
         let (state, life) = (&mut *self.crank.state, &mut self.crank.work.effects.life);
         if !state.head.rules()?.tells_successors_apart || matches!(status, Status::Old(_)) {
             return Ok(None);

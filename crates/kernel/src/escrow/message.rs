@@ -31,6 +31,8 @@ pub(crate) enum Action {
     Apply,
     /// Set aside what they need.
     Hold,
+    /// The same for a transaction, which ends it by `settle`. It counts as no open hold, since nobody can see it.
+    Reserve,
 }
 
 /// Why changes cannot be made. It is exact: the actor as a whole lacks it, counting what holds have set aside.
@@ -201,6 +203,9 @@ pub(crate) enum Message {
     Withdraw {
         birth: Birth,
     },
+
+    /// To the home, from itself: a transaction that has asked for a split has committed.
+    Split,
 }
 
 impl<Name: std::fmt::Display> std::fmt::Display for Refusal<Name> {
