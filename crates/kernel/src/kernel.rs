@@ -125,7 +125,6 @@ impl Kernel {
     /// The keys of the calls to the outside that are open or withheld.
     pub fn open_calls(&self) -> Result<Vec<crate::FetchKey>, Fault> {
         self.state.fetches.keys()
-||||||| 61596a4b
     }
 
     /// How many transactions it has a part in that have not ended.
