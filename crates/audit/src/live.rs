@@ -43,6 +43,10 @@ impl<'a> Live<'a> {
         Ok(Self { origin, settings, kernels })
     }
 
+    pub(crate) fn source(&self, id: KernelId) -> Result<&Source<'a>, Finding> {
+        Ok(&self.surveyed(id)?.0)
+    }
+
     fn surveyed(&self, id: KernelId) -> Result<&(Source<'a>, Outline), Finding> {
         let absent = || Finding::in_file(id, BatchIndex(0), "", "there is no such kernel");
         let kernel = self.kernels.get(id.0 as usize).ok_or_else(absent)?;

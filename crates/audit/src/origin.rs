@@ -29,6 +29,15 @@ pub trait Origin: Sync {
     /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is `NotFound`.
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
 
+    /// The inventory, and the node's log if it has one.
+    fn holding(
+        &self,
+        node: NodeId,
+        kernel: KernelId,
+    ) -> io::Result<(Bytes, Vec<crank_node::Entry>)> {
+        Ok((self.inventory(node, kernel)?, Vec::new()))
+    }
+
     /// Another way to the same cluster, for a kernel to keep, if that can be had.
     fn duplicate(&self) -> Option<Box<dyn Origin + Send>> {
         None

@@ -33,6 +33,11 @@ impl Auditor<'_> {
 }
 
 impl Sequel {
+    /// The sequel of a recovery, which has finished all deploys.
+    pub fn of_recovery(mark: u32) -> Self {
+        Self { mark, released: Releases::default() }
+    }
+
     /// The next batch of a kernel that stands at the end of the history. It runs no crank.
     pub fn batch_for(&self, kernel: &Kernel) -> Batch {
         let mut commands = self.released.commands_for(kernel);

@@ -107,12 +107,30 @@ impl Options {
 }
 
 /// The shared store or the export at a [`location`].
-fn copy_at(location: &str) -> Result<Box<dyn Origin>> {
+pub fn copy_at(location: &str) -> Result<Box<dyn Origin>> {
     let store = Arc::new(ObjectStore::open(location)?);
     Ok(match Export::open(store.clone()) {
-        Err(IndexError::Absent) => Box::new(SharedStore::open(store)?),
+        Err(IndexError::Absent) => {
+            Box::new(SharedStore::open(latest_generation(location).unwrap_or(store))?)
+        }
         export => Box::new(export?),
     })
+}
+
+/// The store of the last generation that has archived under the first one's, if there is any.
+fn latest_generation(first: &str) -> Option<Arc<ObjectStore>> {
+    let is_used = |store: &ObjectStore| SharedStore::is_in(store).unwrap_or(false);
+    let open =
+        |number| ObjectStore::open(crank_server::store_of(first, number)).ok().filter(is_used);
+    let mut latest = None;
+    // A generation may have ended before it could reach the store.
+    while let Some(later) = (1..=4)
+        .map(|step| latest.as_ref().map_or(0, |(number, _)| *number) + step)
+        .find_map(|number| Some((number, open(number)?)))
+    {
+        latest = Some(later);
+    }
+    latest.map(|(_, store)| Arc::new(store))
 }
 
 /// Where a history is, or is to be: an `s3://` URL, or a folder's absolute path.
@@ -167,7 +185,7 @@ impl Nodes {
         Ok(nodes)
     }
 
-    fn fetch(&self, node: NodeId, path: &str) -> io::Result<Bytes> {
+    pub fn fetch(&self, node: NodeId, path: &str) -> io::Result<Bytes> {
         let endpoint = self.endpoints.get(&node).ok_or(io::ErrorKind::AddrNotAvailable)?;
         let response = async { tokio::time::timeout(FETCH_LIMIT, endpoint.get(path)).await };
         let response = self.runtime.block_on(response)?.map_err(io::Error::other)?;

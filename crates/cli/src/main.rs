@@ -20,6 +20,7 @@ mod operate;
 mod paths;
 mod progress;
 mod project;
+mod recover;
 mod remote;
 mod report;
 mod security;
@@ -115,6 +116,8 @@ enum Command {
     Audit(audit::Audit),
     /// Rebuild a halted replica from its peers
     Repair(intervene::Replica),
+    /// Go on from what survives, after a kernel has lost most of its disks
+    Recover(recover::Options),
     /// Inject a fault, on nodes that run with --allow-faults
     #[command(subcommand)]
     Fault(Fault),
@@ -199,6 +202,7 @@ impl Command {
             Self::Lookup(lookup) => block_on(lookup.run(report)),
             Self::Status(options) => block_on(options.run(report)),
             Self::Operate(command) => block_on(command.run(report)),
+            Self::Recover(options) => options.run(report),
             Self::History(History::Export(options)) => options.run(report),
             Self::History(History::Parquet(parquet)) => parquet.run(report),
             Self::History(History::Keys(keys)) => block_on(keys.run(report)),

@@ -228,7 +228,7 @@ pub fn trouble(kernel: u32, replica: &Replica) -> Option<String> {
     match state {
         ReplicaState::Serving | ReplicaState::Unreachable => None,
         ReplicaState::CatchingUp if reason.as_ref().is_some_and(|it| it.starts_with("shut")) => {
-            Some(format!("{words}\n  see what is left with: crank vouch --kernel {kernel}"))
+            Some(format!("{words}\n  see what is left with: crank recover --plan"))
         }
         ReplicaState::CatchingUp => Some(words),
         ReplicaState::Halted => Some(format!(

@@ -16,6 +16,7 @@
 mod balance;
 mod copies;
 mod founding;
+mod generation;
 mod group;
 mod layout;
 mod map;

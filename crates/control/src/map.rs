@@ -62,6 +62,20 @@ impl Map {
         Self { charter, version, nodes, groups, policy, notes }
     }
 
+    /// One whose facts are all of this version.
+    pub(crate) fn of_facts(
+        charter: Charter,
+        version: Version,
+        facts: impl Iterator<Item = Fact>,
+    ) -> Self {
+        let mut map = Self::empty(charter);
+        map.apply(Delta {
+            after: Version::default(),
+            facts: facts.map(|fact| (version, fact)).collect(),
+        });
+        map
+    }
+
     /// What the cluster was founded with.
     pub fn charter(&self) -> &Charter {
         &self.charter
@@ -167,9 +181,11 @@ impl Map {
         Delta { after, facts: facts.collect() }
     }
 
-    /// Whether a delta has news for this copy, and leaves no gap.
+    /// Whether a delta has news for this copy, leaves no gap, and is not of another generation.
     pub fn is_moved_by(&self, delta: &Delta) -> bool {
+        let is_foreign = |(_, fact): &(Version, Fact)| matches!(fact, Fact::Note(name, value) if name == Self::GENERATION && value.as_ref() != self.note(name));
         (delta.after..delta.version()).contains(&self.version)
+            && (self.version == Version::default() || !delta.facts.iter().any(is_foreign))
     }
 
     /// Takes in a delta, if it [has news](Self::is_moved_by). No delta undoes a removal or a revocation.
@@ -271,6 +287,10 @@ impl Delta {
     /// The version that it leads to.
     pub fn version(&self) -> Version {
         self.facts.iter().map(|(version, _)| *version).fold(self.after, Version::max)
+    }
+
+    pub(crate) fn into_facts(self) -> impl Iterator<Item = Fact> {
+        self.facts.into_iter().map(|(_, fact)| fact)
     }
 
     /// The nodes that it says were removed.

@@ -92,7 +92,7 @@ impl Map {
                 "without node {node}, kernel {kernel} might never have a majority again (it {group}). \
                  Wait until its other replicas serve and any move has ended, or drain the node. If most \
                  of its machines are down, bring one back; if they are gone for good, start empty nodes \
-                 at their addresses and run `crank vouch --kernel {kernel}`"
+                 at their addresses and run `crank recover`"
             )),
         }
     }

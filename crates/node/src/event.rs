@@ -68,6 +68,8 @@ pub enum Event {
     Intervene(KernelId, Intervention),
     /// A kernel's replicas are wanted somewhere else, or under another leader. Every shard is to hear it.
     Place(KernelId, Wanted),
+    /// A recovery has begun. From now on no replica votes, runs or serves, and the logs stay as they are.
+    Seal,
     /// The node is about to stop: hand over every leadership, and take none.
     Drain,
     /// The node is about to stop: answer every client now, as at the end of its patience.

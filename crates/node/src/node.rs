@@ -33,6 +33,7 @@ pub struct Node {
     next_wake: Instant,
     next_tick: Instant,
     next_tidy: Instant,
+    is_sealed: bool,
 }
 
 impl Node {
@@ -56,6 +57,7 @@ impl Node {
             next_wake: now.steady,
             next_tick: now.steady,
             next_tidy: now.steady + TIDY_INTERVAL,
+            is_sealed: false,
         }
     }
 
@@ -68,6 +70,16 @@ impl Node {
     pub fn handle(&mut self, now: Now, event: Event) {
         self.cx.set_time(now);
         match event {
+            Event::Client { ticket, .. } if self.is_sealed => {
+                let detail = "the cluster is being recovered; retry later";
+                let problem = crank_kernel::Problem::new(crank_kernel::Code::Unavailable, detail);
+                self.cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));
+            }
+            _ if self.is_sealed => {}
+            Event::Seal => {
+                self.is_sealed = true;
+                self.door.dismiss_clients(&mut self.cx);
+            }
             Event::Client { ticket, kernel, operation, age, patience } => {
                 if let Some(replica) = self.replicas.get_mut(kernel)
                     && let Some(problem) = replica.refuse_early(&mut self.cx, &operation, patience)
@@ -145,6 +157,9 @@ impl Node {
     /// Acts on the events so far and on the time, and appends what is to be done.
     pub fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.cx.set_time(now);
+        if self.is_sealed {
+            return effects.append(&mut self.cx.effects);
+        }
         self.keep_time();
         loop {
             while let Some(message) = self.cx.loopback.pop_front() {
@@ -169,6 +184,9 @@ impl Node {
 
     /// When to poll if nothing happens before.
     pub fn deadline(&self) -> Instant {
+        if self.is_sealed {
+            return self.cx.now.steady + TIDY_INTERVAL;
+        }
         let beat = self.cx.beat.deadline(self.cx.now.steady);
         let others =
             [beat, self.cx.routes.deadline(), self.door.deadline(), self.cx.outbox.deadline()];
@@ -178,7 +196,7 @@ impl Node {
     /// Whether a busy node is between two beats. Until the deadline it then has no use for clients' operations,
     /// or for messages that [are inputs](Message::is_input).
     pub fn awaits_beat(&self) -> bool {
-        self.cx.beat.deadline(self.cx.now.steady).is_some()
+        !self.is_sealed && self.cx.beat.deadline(self.cx.now.steady).is_some()
     }
 
     /// Until when its driver had better let events gather after a poll. Unless it is busy, that is the time of the poll.
@@ -198,6 +216,12 @@ impl Node {
             if let Some(reason) = status.reason.as_mut().filter(|_| self.cx.disk_full) {
                 *reason += " (this node's disk is short of room)";
             }
+            if self.is_sealed && status.state != crate::ReplicaState::Halted {
+                let reason = "sealed, until `crank recover` is run again with --accept".to_owned();
+                (status.state, status.leader, status.reason) =
+                    (crate::ReplicaState::CatchingUp, None, Some(reason));
+                (status.answers, status.shut) = (false, true);
+            }
             status
         };
         self.replicas.values().filter(|it| !it.is_retired()).map(status).collect()
@@ -205,7 +229,8 @@ impl Node {
 
     /// Whether a step of a clean stop is over, which it was told to take.
     pub fn has_done(&self, step: Stop) -> bool {
-        self.replicas.values().all(|replica| replica.is_prepared_to_stop(&self.cx, step))
+        self.is_sealed
+            || self.replicas.values().all(|replica| replica.is_prepared_to_stop(&self.cx, step))
     }
 
     /// What it has counted since it started.

@@ -187,7 +187,13 @@ impl Reader {
                     };
 
                     let (request, first) = (request.clone(), (attempt, batch.seed));
-                    let redo = Redo { request, admitted: id.batch, first, outcome: None };
+                    let redo = Redo {
+                        request,
+                        admitted: id.batch,
+                        first,
+                        began: (time, ran.batch.seed),
+                        outcome: None,
+                    };
                     let action =
                         Action::Request(Box::new(Retry { id, redo, first: None, tries: 0 }));
                     self.places.insert(id, self.steps.len());

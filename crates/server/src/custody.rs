@@ -25,7 +25,7 @@ use crate::timeouts::custody::{MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
 
 /// The map's note of the shared store's id.
-const STORE_NOTE: &str = "store";
+pub const STORE_NOTE: &str = "store";
 
 /// Uploaders at work at once. Each holds a thread and a whole file.
 static TRIPS: Semaphore = Semaphore::const_new(4);

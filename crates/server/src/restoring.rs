@@ -24,6 +24,8 @@ use crate::fence::Predecessor;
 use crate::{Settings, StartError, snapshot_notes};
 
 const NOTE: &str = "origin";
+/// The hash of the report of the recovery that began this generation.
+const ACCEPTED_NOTE: &str = "accepted";
 
 #[derive(Serialize, Deserialize)]
 struct Origin {
@@ -55,9 +57,20 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
     Ok(map)
 }
 
-/// Whether the cluster was founded on an export.
+/// What a recovery adds to the next generation's map. That generation claims a store of its own.
+pub fn facts_of_recovery(accepted: Hash) -> Vec<Fact> {
+    let accepted = Fact::Note(ACCEPTED_NOTE.into(), Some(accepted.0.to_vec().into()));
+    vec![accepted, Fact::Note(crate::custody::STORE_NOTE.into(), None)]
+}
+
+/// Whether a map's generation began with the recovery whose report has this hash.
+pub fn was_accepted(map: &Map, report: Hash) -> bool {
+    map.note(ACCEPTED_NOTE).is_some_and(|it| **it == report.0)
+}
+
+/// Whether the cluster was founded on an export, or has been recovered.
 pub fn is_restored(map: &Map) -> bool {
-    map.note(NOTE).is_some()
+    map.note(NOTE).is_some() || map.generation().number > 0
 }
 
 /// The cluster that this node must tell to stop. The founder has decided that, and the control kernel's nodes see to it.
@@ -80,13 +93,47 @@ pub fn restore(
         is_founder && kernel != map.control() && log.label.is_none() && !log.damaged
     };
     let mut due: Vec<_> = saved.iter_mut().filter(is_due).collect();
+    let generation = map.generation();
+    let installed = crate::generations::export_of(&settings.data_dir, generation);
+    let is_installed = generation.number > 0 && installed.exists();
     // The map learns only later that a kernel has run, so an earlier disk may have confirmed requests.
-    due.iter_mut().for_each(|(_, log)| log.damaged = own.is_replacement);
+    let may_have_run = if generation.number > 0 { !is_installed } else { own.is_replacement };
+    due.iter_mut().for_each(|(_, log)| log.damaged = may_have_run);
+    let source = match generation.number {
+        _ if due.is_empty() => None,
+        0 => founding_export(settings, map)?,
+        _ if is_installed => Some(open(&installed.display().to_string(), settings)?),
+        _ => None,
+    };
+    let Some(export) = source else { return Ok(()) };
+    let _until_done = exit_on_signals()?;
+    tracing::info!("restoring {} kernels", due.len());
+    let (custody, progress) = (custody.with_certain_store(settings), Progress::default());
+    let sequel = match is_installed {
+        true => Ok(crank_audit::Sequel::of_recovery(generation.id as u32)),
+        false => Auditor::new(&export, sandbox, &progress).sequel(map.charter().id as u32),
+    };
+    let sequel = sequel.map_err(StartError::storage)?;
+    due.into_par_iter().try_for_each(|(&kernel, log)| {
+        let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
+        let (tuning, settings) = (settings.archiving.tuning, settings.kernel.clone());
+        let config = ArchiveConfig { kernel, settings, sandbox: sandbox.clone(), tuning };
+        let (archive, _) = custody.archive(config, Arc::clone(&store));
+        let restored = export.restore_into(kernel, &store, archive, sandbox);
+        let (era, batch) =
+            restored.and_then(|it| it.begin(&sequel)).map_err(StartError::storage)?;
+        tracing::info!("kernel {kernel}: restored up to batch {batch}");
+        log.label = SavedLog::beginning_after(era, batch, founders(kernel)).label;
+        Ok(())
+    })
+}
+
+/// The export that the cluster was founded on, if there is one.
+fn founding_export(settings: &Settings, map: &Map) -> Result<Option<Export>, StartError> {
     let (origin, given) = (map.note(NOTE), settings.archiving.restore.as_ref());
     let origin: Origin = match origin.and_then(|note| serde_json::from_slice(note).ok()) {
-        _ if due.is_empty() => return Ok(()),
         Some(origin) => origin,
-        None if given.is_none() => return Ok(()),
+        None if given.is_none() => return Ok(None),
         None => {
             let words = "--restore is given, but the first seed founded the cluster without it";
             return Err(StartError::Settings(words.into()));
@@ -98,28 +145,7 @@ pub fn restore(
         let words = format!("{location} is not the export that the cluster was founded on");
         return Err(StartError::Settings(words));
     }
-    let _until_done = exit_on_signals()?;
-    if let Some(Err(error)) =
-        predecessor(settings, map, custody.node).map(Predecessor::fence_promptly)
-    {
-        tracing::warn!("cannot tell the old cluster to stop, and will keep trying: {error}");
-    }
-    tracing::info!("restoring {} kernels from {location}", due.len());
-    let (custody, progress) = (custody.with_certain_store(settings), Progress::default());
-    let sequel = Auditor::new(&export, sandbox, &progress).sequel(map.charter().id as u32);
-    let sequel = sequel.map_err(StartError::storage)?;
-    due.into_par_iter().try_for_each(|(&kernel, log)| {
-        let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
-        let (tuning, settings) = (settings.archiving.tuning, settings.kernel.clone());
-        let config = ArchiveConfig { kernel, settings, sandbox: sandbox.clone(), tuning };
-        let (archive, _) = custody.archive(config, Arc::clone(&store));
-        let restored = export.restore_into(kernel, &store, archive, sandbox);
-        let (era, batch) =
-            restored.and_then(|it| it.begin(&sequel)).map_err(StartError::storage)?;
-        tracing::info!("kernel {kernel}: restored up to batch {batch} from {location}");
-        log.label = SavedLog::beginning_after(era, batch, founders(kernel)).label;
-        Ok(())
-    })
+    Ok(Some(export))
 }
 
 /// A restore can take hours, and begins again at the next start. So until this is dropped, a signal ends the process.

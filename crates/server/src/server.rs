@@ -71,8 +71,8 @@ pub enum StartError {
     /// The node was removed from its cluster, was replaced, or is too old. It may have been serving.
     #[error("{0}")]
     Dismissed(String),
-    /// The node has had another disk at this address. A new process finds out which of the two is here now.
-    #[error("another disk has had this node's place, so it must start again")]
+    /// The node has had another disk at this address, or its generation has ended. A new process goes on.
+    #[error("this node must start again")]
     Again,
     /// This machine cannot run WebAssembly.
     #[error("{0}")]
@@ -108,6 +108,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
 
     // The folder comes before the ports: of two copies of one node, it is what the second is told.
     let claim = Claim::new(&settings.data_dir).map_err(StartError::storage)?;
+    crate::generations::move_on(&claim, &settings.data_dir)?;
     if settings.security.join_secret.is_some() {
         crate::privacy::close(&settings.data_dir)?;
     }
@@ -130,6 +131,8 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         let port = (&peer_listener, trust.as_ref());
         let (mut membership, folder) =
             Membership::establish(&mut settings, profile, claim, port, &mut http_socket).await?;
+        let (store, number) = (settings.archiving.store.take(), membership.map.generation().number);
+        settings.archiving.store = store.map(|first| crate::store_of(&first, number));
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
@@ -159,11 +162,17 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&api)));
 
     let ended = tokio::select! {
-        () = stop => Ok(()),
-        why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
-        never = crate::fence::keep_looking(api.custody.store().cloned()) => never,
-        successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
-    };
+            () = stop => Ok(()),
+    () = api.control.generations().until_decided() => {
+    // Whoever has ordered this is still to be answered.
+    sleep(HANDOVER_POLL).await;
+    std::mem::forget(folder);
+    return Err(StartError::Again);
+    }
+            why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
+            never = crate::fence::keep_looking(api.custody.store().cloned()) => never,
+            successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
+        };
     tracing::info!("stopping: handing over");
     api.phase.send_replace(Phase::Draining);
     tokio::select! {
@@ -242,6 +251,8 @@ fn start(
     let incarnations = Incarnations::new(me, own, latest, inbox.clone());
     let control =
         Arc::new(Control::new(map, incarnations, inbox.clone(), settings.request_timeout));
+    let generations = crate::generations::Generations::open(&settings.data_dir, inbox.clone())?;
+    control.generations.get_or_init(|| generations);
     if let Some(watch) = store_watch.clone() {
         tokio::spawn(watch.keep_looking(inbox.clone(), Arc::clone(&control)));
     }
@@ -382,7 +393,7 @@ async fn hand_over(api: &ApiState) {
         let is_lone = map.group(replica.kernel).is_some_and(|group| group.holders().eq([me]));
         is_lone || replica.leader.is_some_and(|id| id != me)
     };
-    while !api.inbox.status().await.iter().all(is_done) {
+    while !api.control.generations().is_sealed() && !api.inbox.status().await.iter().all(is_done) {
         sleep(HANDOVER_POLL).await;
     }
 }

@@ -105,6 +105,47 @@ impl Claim {
         Memo(self.path.clone())
     }
 
+    /// Whose it is, unless it is blank.
+    pub fn identity(&self) -> Option<&Identity> {
+        self.found.as_ref().map(|found| &found.identity)
+    }
+
+    /// Moves the log, the archives and some other files into a folder that can be read like this one, and begins an empty log.
+    /// It can be cut short and done again.
+    pub fn set_data_aside(&self, aside: &Path, others: &[&str]) -> io::Result<()> {
+        create_durably(aside)?;
+        let is_due = |name: &&str| self.path.join(name).exists() && !aside.join(name).exists();
+        for name in IDENTITY_FILES.into_iter().chain(memo::FILES).filter(is_due) {
+            fs::copy(self.path.join(name), aside.join(name))?;
+            File::open(aside.join(name))?.sync_all()?;
+        }
+        let data = [log::LOG, KERNELS]
+            .into_iter()
+            .chain(crate::places::FILES)
+            .chain(others.iter().copied());
+        for name in data.filter(is_due) {
+            fs::rename(self.path.join(name), aside.join(name))?;
+        }
+        sync(aside)?;
+        if let Some(found) = self.found.as_ref().filter(|_| !self.path.join(log::LOG).exists()) {
+            log::create(&self.path, found.salt, &[]).map_err(io::Error::other)?;
+        }
+        sync(&self.path)
+    }
+
+    /// Makes a blank folder of one whose data has been set aside.
+    pub fn forget_identity(&self, others: &[&str]) -> io::Result<()> {
+        let unless_absent = |removed: io::Result<()>| {
+            removed
+                .or_else(|it| if it.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(it) })
+        };
+        unless_absent(fs::remove_dir_all(self.path.join(log::LOG)))?;
+        for name in memo::FILES.iter().chain(others).chain(&IDENTITY_FILES) {
+            unless_absent(fs::remove_file(self.path.join(name)))?;
+        }
+        sync(&self.path)
+    }
+
     /// Checks its identity, or gives it this one.
     pub fn open(self, identity: &Identity) -> Result<Folder, FolderError> {
         let Self { path, found, lock } = self;

@@ -6,7 +6,7 @@ use std::path::Path;
 use crate::envelope::{self, Kind};
 use crate::memo::{read_either, write_both};
 
-const FILES: [&str; 2] = ["stores", "stores.copy"];
+pub(crate) const FILES: [&str; 2] = ["stores", "stores.copy"];
 const KIND: Kind = *b"CWPL";
 
 /// So many are remembered, in case a node was started with a wrong one in between.

@@ -69,7 +69,7 @@ pub struct Incident {
 pub struct Repair {
     #[command(flatten)]
     incident: Incident,
-    /// After a vouch or a restore: make the repair even if it may repeat what the lost batches did
+    /// After a recovery or a restore: make the repair even if it may repeat what the lost batches did
     #[arg(long)]
     accept_repeat: bool,
 }

@@ -107,7 +107,7 @@ impl Orders {
                     bail!(
                         "kernel {id} has no majority that can change its members; `crank status` says \
                          why. Bring its nodes back. If their machines are gone for good, start empty \
-                         nodes at their addresses and run `crank vouch --kernel {id}`"
+                         nodes at their addresses and run `crank recover`"
                     );
                 }
                 leaderless.insert(id, (since, is_lost));

@@ -11,7 +11,7 @@ use crank_kernel::KernelId;
 use crank_storage::{Moment, ObjectStore, SharedStore};
 
 use crate::backups::{is_refused, readdress};
-use crate::lost_disks::{vouch, wait_until_shut};
+use crate::lost_disks::{recover, wait_until_shut};
 use crate::stage::{is_open, open_firm_on, setup, try_to_open};
 
 fn with_store(nodes: u32) -> (Cluster, tempfile::TempDir) {
@@ -75,7 +75,7 @@ fn a_move_is_recorded_though_the_node_restarts_before_the_operator_vouches() {
     std::thread::sleep(std::time::Duration::from_secs(3));
     cluster.terminate(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
     wait_until_shut(&mut cluster, 1);
-    vouch(&mut cluster, "0");
+    recover(&mut cluster, &[]);
     cluster.kill(&[1]).unwrap();
     is_refused(&cluster, &line, "has moved to");
 }
@@ -181,7 +181,7 @@ fn force_a_recovery(cluster: &mut Cluster) {
         (is_shut(&described.kernels[0]) && is_shut(&described.control?)).then_some(())
     };
     cluster.wait_for("both kernels to be shut", are_shut).unwrap();
-    vouch(cluster, "0,1");
+    recover(cluster, &[]);
 }
 
 /// The two sides have the same addresses, so they run in turn. The first disks serve until the store shows what the others did.

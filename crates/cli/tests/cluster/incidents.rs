@@ -4,7 +4,6 @@ use crank_client::api::Outcome::{Refused, Stalled};
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use crate::lost_disks::{vouch, wait_until_shut};
 use crate::stage::{CALM, body, crank, fresh_id, post, problem, setup};
 
 fn listed(cluster: &Cluster, node: u64, path: &str) -> Value {
@@ -83,49 +82,4 @@ fn a_stalled_request_is_finished_by_hand_and_its_client_learns_the_outcome() {
     let last = logbook["logbook"].as_array().unwrap().last().unwrap();
     assert_eq!((&last["command"], &last["note"]), (&json!("decide"), &json!("ticket 41")));
     cluster.audit(&cluster.folder().join("export")).unwrap();
-}
-
-#[test]
-fn a_repair_that_may_repeat_a_lost_payment_shows_it_and_needs_consent() {
-    // Kernel 0 alone has both nodes 1 and 3.
-    let mut cluster = setup(5, 5).start().unwrap();
-    let probe = std::fs::read(crank_forge::app_path("probe")).unwrap();
-    cluster.with_client(async |client| client.deploy(probe).await).unwrap();
-    let [payer, payee] = [0, 1].map(|kernel| fresh_id(&cluster, kernel, "puppet"));
-    let perform = |cluster: &Cluster, script: Value| {
-        crank(cluster, &["call", &format!("puppet/{payer}"), "perform", &script.to_string()])
-    };
-    let pay = json!([{"Add": i64::MAX}, {"Call": [payee, [{"Add": 5}]]}]);
-    perform(&cluster, json!([{"Add": 1}, {"Send": [payer, pay]}]));
-    let letter =
-        |cluster: &Cluster| crank(cluster, &["incidents", "list"])["dead_letters"].get(0).cloned();
-    let is_closed = |cluster: &Cluster| letter(cluster).is_none().then_some(());
-    let name = format!("0:{}", cluster.wait_for("a dead letter", letter).unwrap()["number"]);
-    let mended = perform(&cluster, json!([{"Add": -1}]));
-
-    // The retry pays, and then the batches that had it are lost.
-    cluster.hash_at(2, 0, mended["batch"].as_u64().unwrap()).unwrap();
-    cluster.terminate(&[2]).unwrap();
-    perform(&cluster, json!([{"Call": [payee, []]}]));
-    let retry = ["incidents", "retry", &name];
-    crank(&cluster, &retry);
-    cluster.wait_for("the retry", is_closed).unwrap();
-    cluster.kill(&[1, 3]).unwrap();
-    [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    cluster.restart(&[1, 2, 3]).unwrap();
-    wait_until_shut(&mut cluster, 2);
-    vouch(&mut cluster, "0");
-
-    let payment = format!(r#"still stands: puppet/{payee} perform [{{"Add":5}}] (incident 1:"#);
-    let shows_payment = |cluster: &Cluster| {
-        let refused = cluster.crank().args(retry).output().unwrap();
-        let said = String::from_utf8_lossy(&refused.stderr);
-        assert!(refused.status.code() == Some(1) && said.contains("--accept-repeat"), "{said}");
-        said.contains(&payment).then_some(())
-    };
-    cluster.wait_for("the payment to be listed", shows_payment).unwrap();
-    crank(&cluster, &["incidents", "retry", &name, "--accept-repeat"]);
-    cluster.wait_for("the retry", is_closed).unwrap();
-    let logbook = crank(&cluster, &["logbook"]);
-    assert_eq!(logbook["logbook"].as_array().unwrap().last().unwrap()["of"]["accept_repeat"], true);
 }

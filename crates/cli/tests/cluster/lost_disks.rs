@@ -1,9 +1,8 @@
-//! A kernel that has lost too many disks stays shut and says why, until an operator vouches for it.
+//! A kernel that has lost too many disks stays shut and says why, until an operator recovers the cluster.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use crank_client::api::{Outcome, Replica, ReplicaState};
 use crank_harness::Cluster;
@@ -11,27 +10,27 @@ use serde_json::{Value, json};
 use tidewater::actors::{self, Balance, Trade};
 
 use crate::stage::{
-    Trading, expect_notices, fresh_id, hosts, is_open, open_firm_on, problem, replica, setup,
-    start, try_to_open,
+    Trading, body, expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, replica,
+    setup, start, try_to_open,
 };
 
-/// Runs `crank vouch`, and returns what it found for each kernel.
-pub fn vouch(cluster: &mut Cluster, kernels: &str) -> Vec<Value> {
-    let is_up = |cluster: &Cluster| {
-        let nodes = cluster.describe().ok()?.nodes;
-        (nodes.iter().filter(|node| node.up).count() == cluster.running().len()).then_some(())
-    };
-    cluster.wait_for("the nodes", is_up).unwrap();
-    let line = ["vouch", "--json", "--timeout-ms", "180000", "--kernel", kernels];
-    let asked = cluster.crank().args(line).output().unwrap();
-    let warned = String::from_utf8_lossy(&asked.stderr).contains("is given up for good");
-    assert!(asked.status.code() == Some(1) && warned, "{asked:?}");
+/// Runs `crank recover` with these flags, and gives its JSON or its error.
+fn try_to_recover(cluster: &Cluster, flags: &[&str]) -> Result<Value, String> {
+    let line = ["recover", "--json", "--timeout-ms", "180000"];
+    let ran = cluster.crank().args(line).args(flags).output().unwrap();
+    match ran.status.success() {
+        true => Ok(serde_json::from_slice(&ran.stdout).unwrap()),
+        false => Err(String::from_utf8_lossy(&ran.stderr).into()),
+    }
+}
 
-    let vouched = cluster.crank().args(line).arg("--accept-loss").output().unwrap();
-    assert!(vouched.status.success(), "{vouched:?}");
+/// Seals the cluster, accepts the report, and gives that.
+pub fn recover(cluster: &mut Cluster, flags: &[&str]) -> Value {
+    let report = try_to_recover(cluster, flags).unwrap();
+    let accept = [flags, &["--accept", report["hash"].as_str().unwrap()]].concat();
+    assert_eq!(try_to_recover(cluster, &accept).unwrap()["installed"], true);
     cluster.wait_until_serving().unwrap();
-    let report: Value = serde_json::from_slice(&vouched.stdout).unwrap();
-    report["kernels"].as_array().unwrap().iter().map(|it| it["recovery"].clone()).collect()
+    report
 }
 
 pub fn wait_until_shut(cluster: &mut Cluster, node: u64) {
@@ -73,8 +72,8 @@ fn wait_for_checkpoint(cluster: &mut Cluster, nodes: &[u64]) {
     }
 }
 
-/// Ruins these nodes' disks, and requires the kernel to shut, reopen, and still know an early firm.
-fn shuts_and_reopens(nodes: &[u64], ruin: impl Fn(&mut Cluster, u64)) {
+/// Ruins these nodes' disks, and requires the kernel to shut, be recovered, and still know an early firm.
+fn shuts_and_is_recovered(nodes: &[u64], ruin: impl Fn(&mut Cluster, u64)) {
     let mut cluster = start(3, 1);
     cluster.send(&actors::open_firm("early", 7, &BTreeMap::new())).unwrap();
     let trading = Trading::begin(&mut cluster);
@@ -93,10 +92,7 @@ fn shuts_and_reopens(nodes: &[u64], ruin: impl Fn(&mut Cluster, u64)) {
     };
     cluster.wait_for("every replica to say that it is shut", all_shut).unwrap();
 
-    let vouched =
-        cluster.crank().args(["vouch", "--kernel", "0", "--accept-loss"]).output().unwrap();
-    assert!(vouched.status.success(), "{vouched:?}");
-    cluster.wait_until_serving().unwrap();
+    recover(&mut cluster, &[]);
     assert_eq!(cluster.result::<Balance>(&actors::balance("early")).unwrap().cash, 7);
     open_firm_on(&cluster, 0);
     cluster.audit(&cluster.folder().join("export")).unwrap();
@@ -104,39 +100,14 @@ fn shuts_and_reopens(nodes: &[u64], ruin: impl Fn(&mut Cluster, u64)) {
 
 #[test]
 fn with_two_disks_wiped_it_goes_on_from_the_third() {
-    shuts_and_reopens(&[1, 2], |cluster, node| cluster.wipe(node).unwrap());
+    shuts_and_is_recovered(&[1, 2], |cluster, node| cluster.wipe(node).unwrap());
 }
 
 #[test]
 fn with_every_log_lost_it_goes_on_from_a_checkpoint() {
-    shuts_and_reopens(&[1, 2, 3], |cluster, node| {
+    shuts_and_is_recovered(&[1, 2, 3], |cluster, node| {
         std::fs::remove_dir_all(cluster.node(node).data_dir.join("log")).unwrap();
     });
-}
-
-/// Each piece of the survivor's checkpoint is a named pipe, so the load never ends.
-#[test]
-fn a_vouch_waits_for_a_checkpoint_that_takes_longer_than_its_timeout_to_load() {
-    let mut cluster = start(3, 1);
-    let holdings = (0..600).map(|symbol| (format!("{symbol:0100}"), 1)).collect();
-    while replica(&cluster, 0, 3).is_none_or(|it| it.checkpoint == Some(0)) {
-        cluster.send(&actors::open_firm(&fresh_id(&cluster, 0, "firm"), 1, &holdings)).unwrap();
-    }
-    cluster.kill(&cluster.all()).unwrap();
-    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    let pieces = std::fs::read_dir(cluster.node(3).data_dir.join("kernels/0/pieces")).unwrap();
-    for piece in pieces.map(|it| it.unwrap().path()).collect::<Vec<_>>() {
-        std::fs::remove_file(&piece).unwrap();
-        assert!(Command::new("mkfifo").arg(piece).status().unwrap().success());
-    }
-    cluster.restart(&cluster.all()).unwrap();
-    (1..=3).for_each(|node| wait_until_shut(&mut cluster, node));
-
-    let line = ["vouch", "--accept-loss", "--timeout-ms", "5000", "--kernel", "0"];
-    let mut vouch = cluster.crank().args(line).stderr(Stdio::piped()).spawn().unwrap();
-    let said = BufReader::new(vouch.stderr.take().unwrap()).lines().next();
-    vouch.kill().and_then(|()| vouch.wait()).unwrap();
-    assert_eq!(said.unwrap().unwrap(), "still waiting for node 3, which is loading a checkpoint");
 }
 
 /// The disks are as a crash leaves them after segments were written, and before their manifest was.
@@ -170,234 +141,159 @@ fn segments_beyond_the_checkpoint_that_it_goes_on_from_are_not_exported() {
     }
     cluster.restart(&cluster.all()).unwrap();
     (1..=3).for_each(|node| wait_until_shut(&mut cluster, node));
-    vouch(&mut cluster, "0");
+    recover(&mut cluster, &[]);
     open_firm_on(&cluster, 0);
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
+/// Kernel 0 goes back to before a firm was opened there, which has since paid a firm on kernel 1.
 #[test]
-fn from_a_survivor_that_was_behind_it_reports_the_gap_and_its_streams_go_on() {
+fn a_trade_that_rests_on_a_lost_request_is_revoked_and_all_others_stand() {
     // Kernel 0 alone has both nodes 1 and 3.
     let mut cluster = start(5, 5);
     assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
-    let (here, there) = (open_firm_on(&cluster, 0), open_firm_on(&cluster, 1));
-    let (inwards, outwards) = ((1, here.as_str()), (0, there.as_str()));
-    // A round trip after each exchange carries its acks.
-    let exchange = |cluster: &mut Cluster, [sent_in, had_in, sent_out, had_out]: [u64; 4]| {
-        notify(cluster, inwards, sent_in, had_in);
-        notify(cluster, outwards, sent_out, had_out);
-        let (caller, callee) = (fresh_id(cluster, 1, "drill"), fresh_id(cluster, 0, "drill"));
-        cluster.send(&actors::relay(&caller, &[callee], false)).unwrap();
-    };
-    exchange(&mut cluster, [100, 100, 100, 100]);
+    let [early, late, seller] = [0, 0, 1].map(|kernel| fresh_id(&cluster, kernel, "firm"));
+    let [funded, unfunded] = [1, 1].map(|kernel| fresh_id(&cluster, kernel, "contract"));
+    cluster.send(&actors::open_firm(&early, 100, &BTreeMap::new())).unwrap();
+    cluster.send(&actors::open_firm(&seller, 0, &[("ACME".to_owned(), 9)].into())).unwrap();
+    cluster.send(&actors::open_contract(&funded, &early, &seller, "ACME")).unwrap();
+    cluster.send(&actors::open_contract(&unfunded, &late, &seller, "ACME")).unwrap();
+    notify(&mut cluster, (1, &early), 100, 100);
     let committed = replica(&cluster, 0, cluster.describe().unwrap().kernels[0].leader.unwrap());
     cluster.hash_at(2, 0, committed.unwrap().committed.unwrap()).unwrap();
     cluster.terminate(&[2]).unwrap();
-    exchange(&mut cluster, [50, 150, 70, 170]);
-    let forgotten = open_firm_on(&cluster, 0);
 
+    cluster.send(&actors::open_firm(&late, 100, &BTreeMap::new())).unwrap();
+    let settle = |cluster: &Cluster, contract: &str| {
+        let path = format!("contract/{contract}/settle");
+        post(cluster, 4, &path, "the-trade", r#"{"qty": 2, "price": 10}"#)
+    };
+    let [stands, revoked] = [&funded, &unfunded].map(|it| body(&settle(&cluster, it), 200));
+    notify(&mut cluster, (1, &early), 50, 150);
     cluster.kill(&[1, 3]).unwrap();
     [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart(&[1, 2, 3]).unwrap();
     wait_until_shut(&mut cluster, 2);
-    problem(
-        &try_to_open(&cluster, 2, &fresh_id(&cluster, 0, "firm")).unwrap(),
-        503,
-        Outcome::Refused,
+
+    let plan = try_to_recover(&cluster, &["--plan"]).unwrap();
+    open_firm_on(&cluster, 1);
+    let wrong = try_to_recover(&cluster, &["--accept", &"0".repeat(64)]).unwrap_err();
+    assert!(wrong.contains("not the hash"), "{wrong}");
+    let meanwhile = open_firm_on(&cluster, 1);
+    let sealed = try_to_recover(&cluster, &[]).unwrap();
+    // A seal outlasts a restart.
+    cluster.kill(&[4]).and_then(|()| cluster.restart(&[4])).unwrap();
+    let report = recover(&mut cluster, &[]);
+    assert_eq!((&report["hash"], &report["changed"]), (&sealed["hash"], &plan["changed"]));
+    let [changed] = &report["changed"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!((&changed["request"], &changed["key"]), (&revoked["request"], &json!("the-trade")));
+    assert_eq!(
+        (&changed["before"]["result"], &changed["after"]["outcome"]),
+        (&revoked["result"], &json!("revoked"))
     );
-    let meanwhile = fresh_id(&cluster, 1, "drill");
-    cluster.send(&actors::flood(&meanwhile, &here, 30, 0)).unwrap();
 
-    // The notices, and the relay's call and reply.
-    let gap = json!({"peer": 1, "lost": 51, "orphaned": 71, "in_doubt": 30});
-    assert_eq!(vouch(&mut cluster, "0")[0]["gaps"], json!([gap]));
-    assert!(!is_open(&cluster, &forgotten));
-    expect_notices(&mut cluster, &meanwhile, &here, 130);
-    exchange(&mut cluster, [9, 140, 30, 200]);
-    settles_between(&cluster, 0, 1);
+    problem(&settle(&cluster, &unfunded), 410, Outcome::Revoked);
+    let path = format!("/v1/requests/{}", revoked["request"].as_str().unwrap());
+    problem(&cluster.get(5, &path).unwrap(), 410, Outcome::Revoked);
+    let again = body(&settle(&cluster, &funded), 200);
+    assert_eq!((&again["request"], &again["result"]), (&stands["request"], &stands["result"]));
+    let balance = |firm| cluster.result::<Balance>(&actors::balance(firm)).unwrap();
+    assert_eq!(
+        (balance(&early).cash, balance(&seller).cash, balance(&early).notices),
+        (80, 20, 150)
+    );
+    assert!(is_open(&cluster, &meanwhile) && !is_open(&cluster, &late));
 
+    // To give either command again does no harm.
+    try_to_recover(&cluster, &["--accept", report["hash"].as_str().unwrap()]).unwrap();
+    assert!(try_to_recover(&cluster, &[]).unwrap_err().contains("nothing to recover"));
     cluster.kill(&cluster.all()).and_then(|()| cluster.restart(&cluster.all())).unwrap();
-    exchange(&mut cluster, [10, 150, 10, 210]);
+    settles_between(&cluster, 0, 1);
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
 #[test]
-fn when_nothing_was_lost_after_all_trading_goes_on_with_its_books_whole() {
-    let mut cluster = start(3, 3);
+fn when_the_survivor_has_everything_no_kernel_moves_back_and_trading_goes_on() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let place = store.path().to_str().unwrap();
+    let mut cluster = setup(3, 3).flags(["--archive", place]).start().unwrap();
     let trading = Trading::begin(&mut cluster);
-    // Whatever is committed from now on is on node 3.
-    cluster.kill(&[1]).unwrap();
-    trading.goes_on(&mut cluster);
-    cluster.kill(&[3]).and_then(|()| cluster.kill(&[2])).unwrap();
-    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    cluster.restart(&cluster.all()).unwrap();
-    wait_until_shut(&mut cluster, 3);
-
-    for recovery in vouch(&mut cluster, "0,1,2") {
-        assert_eq!((&recovery["gaps"], &recovery["written_off"]), (&json!([]), &json!(0)));
-    }
-    trading.goes_on(&mut cluster);
-    trading.finish();
-    cluster.audit(&cluster.folder().join("export")).unwrap();
-}
-
-/// Node 2 is away while its kernel is reopened from an earlier batch than its own. It comes back,
-/// after `ruin`, either soon or when the others have cut their logs beyond all that it has.
-fn one_that_was_left_out_halts(comes_back_late: bool, ruin: impl Fn(&Cluster)) {
-    let mut cluster = start(3, 1);
-    cluster.wait_until_serving().unwrap();
-    cluster.terminate(&[3]).unwrap();
-    let forgotten = open_firm_on(&cluster, 0);
-    let trading = Trading::begin(&mut cluster);
-    wait_for_checkpoint(&mut cluster, &[2]);
-    trading.finish();
-    cluster.kill(&[1, 2]).and_then(|()| cluster.wipe(1)).unwrap();
-    cluster.restart(&[1, 3]).unwrap();
-    vouch(&mut cluster, "0");
-    if comes_back_late {
-        let trading = Trading::begin(&mut cluster);
-        (0..3).for_each(|_| trading.goes_on(&mut cluster));
-        trading.finish();
-    }
-
-    ruin(&cluster);
     for _ in 0..2 {
-        cluster.restart(&[2]).unwrap();
-        let halted = |cluster: &Cluster| {
-            replica(cluster, 0, 2).filter(|it| it.state == ReplicaState::Halted)
-        };
-        let Replica { reason, .. } = cluster.wait_for("node 2 to halt", halted).unwrap();
-        assert!(reason.as_ref().unwrap().contains("reopened without it"), "{reason:?}");
-        let repair = cluster.crank().args(["repair", "--node", "2", "--kernel", "0"]).output();
-        assert_eq!(repair.unwrap().status.code(), Some(1));
-        assert!(!is_open(&cluster, &forgotten));
-        open_firm_on(&cluster, 0);
-        cluster.terminate(&[2]).unwrap();
+        // Whatever is committed from now on is on node 3.
+        cluster.kill(&[1]).unwrap();
+        trading.goes_on(&mut cluster);
+        cluster.kill(&[3]).and_then(|()| cluster.kill(&[2])).unwrap();
+        [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+        cluster.restart(&cluster.all()).unwrap();
+        wait_until_shut(&mut cluster, 3);
+
+        let report = recover(&mut cluster, &[]);
+        assert_eq!(
+            (&report["changed"], &report["redone"], &report["warnings"]),
+            (&json!([]), &json!(0), &json!([]))
+        );
+        trading.goes_on(&mut cluster);
     }
-    cluster.wipe(2).and_then(|()| cluster.restart(&[2])).unwrap();
+    trading.finish();
     cluster.audit(&cluster.folder().join("export")).unwrap();
+
+    // The store of the last generation is enough for a restore.
+    let (firm, restored) = (open_firm_on(&cluster, 0), cluster.folder().join("restored"));
+    let batch =
+        replica(&cluster, 0, cluster.describe().unwrap().kernels[0].leader.unwrap()).unwrap().batch;
+    let flags = ["--from", place, "--to", restored.to_str().unwrap()];
+    let has_it = |cluster: &Cluster| {
+        (try_to_recover(cluster, &flags).ok()?["kernels"][0]["batch"].as_u64() >= batch)
+            .then_some(())
+    };
+    cluster.wait_for("the store to have the firm", has_it).unwrap();
+    cluster.kill(&cluster.all()).unwrap();
+    let report = try_to_recover(&cluster, &flags).unwrap();
+    try_to_recover(
+        &cluster,
+        &[&flags[..], &["--accept", report["hash"].as_str().unwrap()]].concat(),
+    )
+    .unwrap();
+    let next = setup(3, 3).flags(["--restore", flags[3]]).start().unwrap();
+    assert!(is_open(&next, &firm));
 }
 
 #[test]
-fn a_disk_that_was_left_out_halts_when_it_returns_soon() {
-    one_that_was_left_out_halts(false, |_| {});
-}
-
-#[test]
-fn a_disk_that_was_left_out_halts_when_it_returns_late() {
-    one_that_was_left_out_halts(true, |_| {});
-}
-
-#[test]
-fn a_checkpoint_that_was_left_out_halts_even_without_its_log() {
-    one_that_was_left_out_halts(false, |cluster| {
-        std::fs::remove_dir_all(cluster.node(2).data_dir.join("log")).unwrap();
-    });
-}
-
-#[test]
-fn a_checkpoint_beyond_the_surviving_log_is_what_it_goes_on_from() {
+fn a_dead_nodes_folder_is_a_source_and_that_node_cannot_serve_again() {
     let mut cluster = start(3, 1);
     cluster.wait_until_serving().unwrap();
     cluster.terminate(&[3]).unwrap();
-    let kept = open_firm_on(&cluster, 0);
-    let trading = Trading::begin(&mut cluster);
-    wait_for_checkpoint(&mut cluster, &[2]);
-    trading.finish();
-    cluster.kill(&[1, 2]).and_then(|()| cluster.wipe(1)).unwrap();
-    std::fs::remove_dir_all(cluster.node(2).data_dir.join("log")).unwrap();
-    cluster.restart(&cluster.all()).unwrap();
-    wait_until_shut(&mut cluster, 3);
+    let firm = open_firm_on(&cluster, 0);
+    cluster.kill(&[1]).and_then(|()| cluster.wipe(1)).and_then(|()| cluster.pause(&[2])).unwrap();
+    cluster.restart(&[3]).and_then(|()| cluster.restart(&[1])).unwrap();
+    let paused = try_to_recover(&cluster, &["--dead", "2"]).unwrap_err();
+    assert!(paused.contains("node 2 is not dead"), "{paused}");
 
-    vouch(&mut cluster, "0");
-    assert!(is_open(&cluster, &kept));
-    settles_between(&cluster, 0, 0);
-    cluster.audit(&cluster.folder().join("export")).unwrap();
+    cluster.kill(&[2]).unwrap();
+    let folder = cluster.node(2).data_dir.clone();
+    recover(&mut cluster, &["--dead", "2", "--from", folder.to_str().unwrap()]);
+    assert!(is_open(&cluster, &firm));
+    open_firm_on(&cluster, 0);
+    assert!(cluster.describe().unwrap().nodes.iter().all(|node| node.id != 2));
 }
 
 #[test]
-fn a_surviving_log_without_its_checkpoint_is_named_and_can_be_left_out() {
+fn a_disk_from_before_a_recovery_is_set_aside_and_its_node_catches_up() {
     let mut cluster = start(3, 1);
-    let trading = Trading::begin(&mut cluster);
-    // By then the log no longer begins at the first batch.
-    (0..3).for_each(|_| trading.goes_on(&mut cluster));
-    wait_for_checkpoint(&mut cluster, &[3]);
-    trading.finish();
-    let given_up = replica(&cluster, 0, 3).unwrap().checkpoint;
-    cluster.kill(&cluster.all()).unwrap();
+    cluster.wait_until_serving().unwrap();
+    crate::old_disks::back_up(&mut cluster, &[3]);
+    cluster.kill(&[1, 2]).unwrap();
     [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    std::fs::remove_dir_all(cluster.node(3).data_dir.join("kernels")).unwrap();
-    cluster.restart(&cluster.all()).unwrap();
-    wait_until_shut(&mut cluster, 3);
-
-    let line = ["vouch", "--timeout-ms", "5000", "--kernel", "0"];
-    for consent in [None, Some("--accept-loss")] {
-        let asked = cluster.crank().args(line).args(consent).output().unwrap();
-        let said = String::from_utf8_lossy(&asked.stderr);
-        assert!(said.contains("cannot reopen until node 3 has loaded the checkpoint"), "{said}");
-        assert_eq!(asked.status.code(), Some(1));
-    }
+    cluster.restart(&[1, 2]).unwrap();
+    wait_until_shut(&mut cluster, 1);
+    recover(&mut cluster, &[]);
+    let firm = open_firm_on(&cluster, 0);
 
     cluster.kill(&[3]).unwrap();
-    let reopened_at = vouch(&mut cluster, "0")[0]["batch"].as_u64().unwrap();
-    assert!(reopened_at < given_up.unwrap(), "{reopened_at} is no new start");
-}
-
-#[test]
-fn batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store() {
-    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let flags = ["--checkpoint-bytes", "200000", "--local-batches", "1", "--archive"];
-    let mut cluster = setup(5, 1).flags(flags).flags([store.path()]).start().unwrap();
-    assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
-    // The size of the requests decides where the segments end.
-    let open_firms = |cluster: &Cluster, count: usize, kilobytes: usize| {
-        let holdings = (0..kilobytes * 10).map(|symbol| (format!("{symbol:0100}"), 1)).collect();
-        for _ in 0..count {
-            cluster.send(&actors::open_firm(&fresh_id(cluster, 0, "firm"), 1, &holdings)).unwrap();
-        }
-    };
-    let wait_until_stored = |cluster: &mut Cluster, node, batch| {
-        let is_stored =
-            |cluster: &Cluster| (replica(cluster, 0, node)?.stored? >= batch).then_some(());
-        cluster.wait_for("the store", is_stored).unwrap();
-    };
-    open_firms(&cluster, 4, 60);
-    wait_until_stored(&mut cluster, 2, 1);
-    cluster.terminate(&[2]).unwrap();
-    let lost = cluster.send(&actors::open_firm("lost", 1, &BTreeMap::new())).unwrap().batch;
-    open_firms(&cluster, 12, 60);
-    wait_until_stored(&mut cluster, 1, lost.unwrap());
-
-    cluster.kill(&[1, 3]).unwrap();
-    [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    cluster.restart(&[1, 2, 3]).unwrap();
-    wait_until_shut(&mut cluster, 2);
-    let reopened_at = vouch(&mut cluster, "0")[0]["batch"].as_u64();
-    open_firms(&cluster, 40, 20);
-    // The first batch of the segment that a warning names.
-    let named = |cluster: &Cluster| {
-        let logs: String = (1..=3).map(|node| cluster.log(node).unwrap()).collect();
-        logs.split_once("keep trying: its history/")?.1.get(..16)?.parse::<u64>().ok()
-    };
-    let is_settled = |cluster: &Cluster| {
-        let is_stored = replica(cluster, 0, 2)
-            .is_some_and(|it| it.stored == it.checkpoint && it.checkpoint > reopened_at);
-        (is_stored || named(cluster).is_some()).then_some(())
-    };
-    cluster.wait_for("the store, or a warning", is_settled).unwrap();
-    cluster.audit(&cluster.folder().join("export")).unwrap();
-
-    // Segments go last, since the nodes go on as soon as those are gone.
-    let given_up = named(&cluster).unwrap();
-    for folder in ["checkpoints", "history"] {
-        let files = std::fs::read_dir(store.path().join("kernels/0").join(folder)).unwrap();
-        for file in files.map(Result::unwrap).collect::<Vec<_>>() {
-            let last = file.file_name().to_str().unwrap().rsplit('-').next().unwrap().parse();
-            if last.is_ok_and(|last: u64| last >= given_up) {
-                std::fs::remove_file(file.path()).unwrap();
-            }
-        }
-    }
-    wait_until_stored(&mut cluster, 2, given_up);
-    cluster.audit(&cluster.folder().join("second")).unwrap();
+    crate::old_disks::put_back(&mut cluster, &[3]);
+    cluster.wait_until_serving().unwrap();
+    let kept = std::fs::read_dir(cluster.node(3).data_dir.join("generations")).unwrap();
+    assert!(kept.flatten().any(|it| it.path().join("before/log").exists()));
+    cluster.kill(&[1]).unwrap();
+    assert!(is_open(&cluster, &firm));
 }

@@ -2,10 +2,10 @@
 
 use crank_harness::{Cluster, Setup};
 
-use crate::lost_disks::{vouch, wait_until_shut};
+use crate::lost_disks::{recover, wait_until_shut};
 use crate::stage::{crank, open_firm_on, replica};
 
-/// Sets a quota and deletes these nodes' logs. The kernel must shut, and work again after a vouch. Says whether the quota has survived.
+/// Sets a quota and deletes these nodes' logs. The kernel must shut, and work again after a recovery. Says whether the quota has survived.
 fn survives_the_loss_of(logs: &[u64]) -> bool {
     // A deploy would bring on a checkpoint.
     let setup = Setup::new(env!("CARGO_BIN_EXE_crank")).inside(env!("CARGO_TARGET_TMPDIR"));
@@ -25,7 +25,7 @@ fn survives_the_loss_of(logs: &[u64]) -> bool {
     }
     cluster.restart(&cluster.all()).unwrap();
     [1, 2, 3].into_iter().for_each(|node| wait_until_shut(&mut cluster, node));
-    vouch(&mut cluster, "0");
+    recover(&mut cluster, &[]);
 
     crank(&cluster, &["deploy", crank_forge::app_path("tidewater").to_str().unwrap()]);
     open_firm_on(&cluster, 0);

@@ -91,7 +91,7 @@ fn a_replaced_disk_that_is_put_back_cannot_say_that_nothing_was_lost() {
 }
 
 #[test]
-fn a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing() {
+fn a_lost_disk_that_is_found_again_lets_a_recovery_lose_nothing() {
     let mut cluster = start(3, 1);
     cluster.wait_until_serving().unwrap();
     cluster.kill(&[1]).unwrap();
@@ -111,13 +111,12 @@ fn a_lost_disk_that_is_found_again_lets_a_vouch_lose_nothing() {
         (reason?.starts_with("shut") && committed? > 0).then_some(())
     };
     cluster.wait_for("the disk to be back", is_back).unwrap();
-    crate::lost_disks::vouch(&mut cluster, "0,1");
+    crate::lost_disks::recover(&mut cluster, &[]);
     cluster.wait_until_serving().unwrap();
     assert!(is_open(&cluster, &firm));
 }
 
-/// Its number has 13 digits.
-fn a_node_joins_after_a_vouch_for_the_control_kernel(mut cluster: Cluster) {
+fn a_node_joins_after_a_recovery(mut cluster: Cluster) {
     let firm = open_firm_on(&cluster, 0);
     cluster.kill(&[2, 3]).and_then(|()| cluster.wipe(2)).and_then(|()| cluster.wipe(3)).unwrap();
     cluster.restart(&[2, 3]).unwrap();
@@ -127,14 +126,13 @@ fn a_node_joins_after_a_vouch_for_the_control_kernel(mut cluster: Cluster) {
         cluster.describe().ok()?.all_kernels().all(is_shut).then_some(())
     };
     cluster.wait_for("the kernels to say that they are shut", is_shut).unwrap();
-    crate::lost_disks::vouch(&mut cluster, "0,1");
+    crate::lost_disks::recover(&mut cluster, &[]);
 
     cluster.add_node(&[]).unwrap();
     let find = |cluster: &Cluster| {
         cluster.describe().ok()?.nodes.iter().find(|it| it.id > 3 && it.up).map(|it| it.id)
     };
     let newcomer = cluster.wait_for("the newcomer to be up", find).unwrap();
-    assert!(newcomer > u64::from(u32::MAX));
     crank(&cluster, &["nodes", "drain", "3"]);
     let serves = |cluster: &Cluster| {
         let is_it = |it: &Replica| it.node == newcomer && it.state == ReplicaState::Serving;
@@ -145,14 +143,14 @@ fn a_node_joins_after_a_vouch_for_the_control_kernel(mut cluster: Cluster) {
 }
 
 #[test]
-fn a_node_with_a_long_number_serves() {
-    a_node_joins_after_a_vouch_for_the_control_kernel(start(3, 1));
+fn a_node_can_join_a_recovered_cluster() {
+    a_node_joins_after_a_recovery(start(3, 1));
 }
 
 #[test]
-fn a_node_with_a_long_number_serves_in_a_secure_cluster() {
+fn a_node_can_join_a_recovered_secure_cluster() {
     let cluster = setup(3, 1).flags(["--secure"]).start().unwrap();
-    a_node_joins_after_a_vouch_for_the_control_kernel(cluster);
+    a_node_joins_after_a_recovery(cluster);
 }
 
 #[test]
@@ -204,11 +202,11 @@ fn no_removal_is_accepted_where_a_kernel_has_lost_its_majority() {
     assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
     cluster.kill(&[2, 3]).unwrap();
     let expelled = cluster.http(8, (Method::POST, "/v1/nodes/2/expel"), &[], "").unwrap();
-    assert!(problem(&expelled, 409, Outcome::Refused).detail.contains("crank vouch --kernel 0"));
+    assert!(problem(&expelled, 409, Outcome::Refused).detail.contains("crank recover"));
     for force in [None, Some("--force")] {
         let ran = cluster.crank().args(["nodes", "remove", "2", "3"]).args(force).output().unwrap();
         let said = String::from_utf8_lossy(&ran.stderr);
-        assert!(ran.status.code() == Some(1) && said.contains("crank vouch --kernel 0"), "{said}");
+        assert!(ran.status.code() == Some(1) && said.contains("crank recover"), "{said}");
     }
 
     cluster.restart(&[2, 3]).unwrap();

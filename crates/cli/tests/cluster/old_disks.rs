@@ -6,7 +6,7 @@ use std::process::Command;
 use crank_harness::Cluster;
 use tidewater::actors;
 
-use crate::lost_disks::{vouch, wait_until_shut};
+use crate::lost_disks::{recover, wait_until_shut};
 use crate::stage::{crank, expect_notices, fresh_id, hosts, open_firm_on, replica, setup, start};
 
 pub fn back_up(cluster: &mut Cluster, nodes: &[u64]) {
@@ -42,7 +42,8 @@ fn another_kernel_shows_the_loss_even_after_it_has_restarted() {
     cluster.leader(1).unwrap();
     put_back(&mut cluster, &ours);
     wait_until_shut(&mut cluster, ours[0]);
-    assert_eq!(vouch(&mut cluster, "0")[0]["gaps"][0]["peer"], 1);
+    let kernel = &recover(&mut cluster, &[])["kernels"][0];
+    assert!(kernel["known"].as_u64() > kernel["batch"].as_u64(), "{kernel}");
 }
 
 #[test]
@@ -62,7 +63,7 @@ fn the_shared_store_shows_the_loss() {
     cluster.kill(&[1]).unwrap();
     put_back(&mut cluster, &[1]);
     wait_until_shut(&mut cluster, 1);
-    vouch(&mut cluster, "0");
+    recover(&mut cluster, &[]);
     // What was given up shuts it no more.
     cluster.kill(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
     cluster.wait_until_serving().unwrap();
@@ -126,7 +127,7 @@ fn a_lone_replica_whose_log_ends_before_its_checkpoint_does_not_serve() {
     fs::rename(folder.with_extension("old").join("log"), folder.join("log")).unwrap();
     cluster.restart(&[1]).unwrap();
     wait_until_shut(&mut cluster, 1);
-    vouch(&mut cluster, "0");
+    recover(&mut cluster, &[]);
     assert!(crate::stage::is_open(&cluster, &firm));
     open_firm_on(&cluster, 0);
 }

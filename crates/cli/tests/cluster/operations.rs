@@ -264,8 +264,8 @@ fn wiped_seeds_wait_for_the_last_disk_and_come_back_as_themselves() {
         assert_eq!(identity(&cluster, node), (json!(node), founded.clone()));
     }
 
-    // The control kernel has lost its majority like the other, and is reopened like it.
-    crank(&cluster, &["vouch", "--kernel", "0,1", "--accept-loss"]);
+    // The control kernel has lost its majority like the other.
+    crate::lost_disks::recover(&mut cluster, &[]);
     crank(&cluster, &["move", "leader", "--kernel", "0", "--to", "2"]);
     assert!(is_open(&cluster, &firm));
 }

@@ -68,6 +68,8 @@ pub struct Redo {
     pub admitted: BatchIndex,
     /// Where it first came in, and that batch's seed, so that its calls to the outside keep their keys.
     pub first: (Attempt, u64),
+    /// The time and the seed of the batch that first admitted it. A transaction is told the same again.
+    pub began: (Time, u64),
     /// The answer that its key is to keep, if it must not run.
     pub outcome: Option<Outcome>,
 }

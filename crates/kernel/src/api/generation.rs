@@ -20,3 +20,16 @@ impl fmt::Display for Generation {
         write!(formatter, "{}-{:016x}", self.number, self.id)
     }
 }
+
+impl std::str::FromStr for Generation {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(number, id): (&str, &str)| {
+            Some(Self { number: number.parse().ok()?, id: u64::from_str_radix(id, 16).ok()? })
+        };
+        text.split_once('-')
+            .and_then(parse)
+            .ok_or("a generation is a number, a dash and hex digits")
+    }
+}

@@ -13,7 +13,7 @@ use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
 use crate::txn::scope::Scope;
-use crate::{Admissions, Batch, EventLog, Fetch, Memory, Notice, Packet};
+use crate::{Admissions, Batch, EventLog, Fetch, Memory, Notice};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;
@@ -36,8 +36,6 @@ pub(crate) struct Work {
     pub admitted: Admissions,
     pub events: EventLog,
     pub fetches: Vec<Fetch>,
-    /// Packets that were made before the end of the batch.
-    pub packets: Vec<Packet>,
     /// What operators' remedies have sent, each with its incident's number.
     pub remedies: Vec<(u64, Message)>,
     /// What cancels have set aside, and is to go back into its lanes after this turn.
@@ -77,7 +75,6 @@ impl Work {
             returning: _,
             events,
             fetches,
-            packets,
             remedies,
             effects,
             scope: _,
@@ -90,7 +87,7 @@ impl Work {
             floods,
             account,
         } = &mut *self;
-        let left = claims.len() + notices.len() + events.len() + fetches.len() + packets.len();
+        let left = claims.len() + notices.len() + events.len() + fetches.len();
         assert!(
             left == 0 && live.is_empty(),
             "a batch takes all its inputs, and gives all its outputs"

@@ -20,8 +20,8 @@ pub(crate) struct Restores {
     pub withholding: Withholding,
     /// The first batch after the cut of the last recovery.
     pub recovered_in: BatchIndex,
-    /// The batch that first admitted each request that is being redone, until that is admitted again.
-    pub first_batches: BTreeMap<KeyDigest, BatchIndex>,
+    /// The batch that first admitted each request that is being redone, with its time and seed, until that is admitted again.
+    pub first_batches: BTreeMap<KeyDigest, (BatchIndex, (Time, u64))>,
 }
 
 /// Whether a kernel [withholds](crate::outside::withheld_calls) the calls to the outside that lost batches may have made.

@@ -124,10 +124,14 @@ pub fn describe_invocation(Invocation { actor, method, argument }: &Invocation) 
     described
 }
 
+/// An outcome as JSON.
 pub fn describe_outcome(outcome: &Outcome) -> Value {
     let (outcome, failure) = match outcome {
         Outcome::Returned(result) => {
             return json!({"outcome": "returned", "result": as_json(result)});
+        }
+        Outcome::Failed(failure) if failure.kind == crank_abi::FailureKind::Revoked => {
+            ("revoked", failure)
         }
         Outcome::Failed(failure) => ("failed", failure),
         Outcome::Stalled(failure) => ("stalled", failure),

@@ -107,7 +107,7 @@ async fn endorse(
             let signature = api.custody.signer.sign(&statement).to_string();
             Ok(Json(json!({"as_of": as_of, "signature": signature})))
         }
-        _ => Err(ApiError::not_found(format!("this node cannot vouch for batch {batch} yet"))),
+        _ => Err(ApiError::not_found(format!("this node cannot sign for batch {batch} yet"))),
     }
 }
 
@@ -144,7 +144,7 @@ fn history_of(api: &ApiState, kernel: KernelId) -> Result<Reader, ApiError> {
     api.histories.get(kernel).ok_or_else(|| no_replica(api.me, kernel))
 }
 
-async fn on_disk<T: Send + 'static, E: std::fmt::Display + Send + 'static>(
+pub(super) async fn on_disk<T: Send + 'static, E: std::fmt::Display + Send + 'static>(
     read: impl FnOnce() -> Result<T, E> + Send + 'static,
 ) -> Result<T, ApiError> {
     let turn = READS.acquire().await;

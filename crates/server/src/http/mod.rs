@@ -42,6 +42,7 @@ mod preferences;
 mod probes;
 mod readership;
 mod receipt;
+mod recovery;
 mod referrals;
 mod relay;
 mod request_scope;
@@ -66,6 +67,7 @@ use tokio::sync::watch;
 
 pub use self::author::Author;
 pub use self::connections::serve;
+pub use self::directives::describe_outcome;
 use self::error::ApiError;
 pub use self::events::Tails;
 pub(crate) use self::explain::gentle_child;
@@ -147,6 +149,7 @@ fn routes() -> impl Iterator<Item = Route> {
         overview::routes,
         portraits::routes,
         probes::routes,
+        recovery::routes,
         snapshots::routes,
         stream::routes,
         tokens::routes,

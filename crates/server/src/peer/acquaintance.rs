@@ -137,7 +137,18 @@ impl Peers {
 
     /// Ends a handshake: takes in what the peer has said, and fails unless messages may pass.
     pub(super) async fn admit(&self, theirs: &Hello) -> Result<(), PeerError> {
-        let Hello { node, incarnation, to, knows, .. } = theirs;
+        let Hello { node, incarnation, to, knows, generation, .. } = theirs;
+        if *generation != self.hello.generation {
+            if generation.number > self.hello.generation.number {
+                let (control, later) = (self.desk.control.clone(), *generation);
+                let decided =
+                    tokio::task::spawn_blocking(move || control.generations().move_on_to(later));
+                if let Ok(Err(error)) = decided.await {
+                    tracing::error!("cannot leave a generation that has ended: {error}");
+                }
+            }
+            return Err(PeerError::Stranger(format!("it is of generation {generation}")));
+        }
         let incarnations = &self.desk.control.incarnations;
         incarnations.meet(*node, incarnation);
         // A copy that is turned away may know of a copy of this node.

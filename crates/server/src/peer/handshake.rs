@@ -55,6 +55,7 @@ pub enum Greeting {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Hello {
     pub charter: Charter,
+    pub generation: crank_kernel::Generation,
     pub node: NodeId,
     /// Which start of that node it is, and where it can be dialled.
     pub incarnation: Incarnation,

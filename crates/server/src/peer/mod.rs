@@ -125,6 +125,7 @@ impl Peers {
         let peers = Arc::new(Self {
             hello: Hello {
                 charter,
+                generation: desk.control.map().generation(),
                 node,
                 incarnation,
                 to,

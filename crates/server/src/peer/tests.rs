@@ -39,7 +39,17 @@ fn hello(name: &str, node: u64) -> Hello {
     let (charter, channel, (incarnation, knows)) =
         (charter(name), Channel::Urgent, Default::default());
     let (node, to) = (NodeId(node), NodeId(0));
-    Hello { charter, node, incarnation, to, knows, secret: 0, channel, dismisses: false }
+    Hello {
+        generation: Default::default(),
+        charter,
+        node,
+        incarnation,
+        to,
+        knows,
+        secret: 0,
+        channel,
+        dismisses: false,
+    }
 }
 
 pub fn settings() -> Settings {

@@ -61,6 +61,7 @@ impl Sharded {
             Event::PeerSending(peer) => return to_all(&|| Event::PeerSending(*peer)),
             Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
+            Event::Seal => return to_all(&|| Event::Seal),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
             Event::Rules(version) => return to_all(&|| Event::Rules(*version)),
             Event::Memory(memory) => return to_all(&|| Event::Memory(*memory)),

@@ -22,7 +22,7 @@ use crank_kernel::{Batch, BatchIndex, KernelId};
 use crank_node::{Entry, Write};
 
 pub use engine::{LogSizes, catches_panics};
-pub(crate) use recovery::{create, open};
+pub(crate) use recovery::{LOG, create, open};
 pub(crate) use stamp::Salt;
 
 use crate::Damage;

@@ -24,7 +24,7 @@ use super::{Log, LogError, LogSizes, OnDamage, engine};
 use crate::store::is_bad_sector;
 use crate::{Damage, folder};
 
-const LOG: &str = "log";
+pub(crate) const LOG: &str = "log";
 const DRAFT: &str = "log.draft";
 /// Only the latest is kept, so a failing disk does not fill itself with evidence.
 const SET_ASIDE: &str = "log.damaged";

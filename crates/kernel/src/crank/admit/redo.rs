@@ -3,8 +3,9 @@
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::origin::Account;
 use crate::crank::work::Work;
+use crate::messages::message::Manner;
 use crate::state::State;
-use crate::{Attempt, Fault, Notice, Redo};
+use crate::{Attempt, Fault, Notice, Redo, Time};
 
 impl State {
     pub fn take_redo(
@@ -34,10 +35,16 @@ impl State {
             return Ok(());
         }
         match self.queue_request((attempt, Some(redo.first)), claim, &redo.request, work) {
-            Ok(()) => _ = self.restores.first_batches.insert(claim.digest, admitted),
+            Ok(()) => _ = self.restores.first_batches.insert(claim.digest, (admitted, redo.began)),
             Err(problem) => work.notices.push(Notice::Refused(attempt, problem)),
         }
         Ok(())
+    }
+
+    /// The time and the seed that a transaction had at first, if a recovery is redoing its request.
+    pub fn first_beginning(&self, manner: Manner) -> Option<(Time, u64)> {
+        let Manner::Request(_, claim, _) = manner else { return None };
+        self.restores.first_batches.get(&claim.digest).map(|(_, began)| *began)
     }
 
     /// Gives the redone requests that this batch has admitted the ids that their clients know.
@@ -48,12 +55,12 @@ impl State {
         for notice in notices {
             if let Notice::Saved(_, request) | Notice::Finished(crate::Finished { request, .. }) =
                 notice
-                && let Some(&first) = self.restores.first_batches.get(&request.key)
+                && let Some(&(first, _)) = self.restores.first_batches.get(&request.key)
             {
                 request.batch = first;
             }
         }
         let keys = &mut self.keys;
-        self.restores.first_batches.retain(|&digest, first| !keys.backdate(digest, *first));
+        self.restores.first_batches.retain(|&digest, (first, _)| !keys.backdate(digest, *first));
     }
 }

@@ -54,11 +54,11 @@ impl Crank<'_> {
     #[inline]
     pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
         let MethodKind::Transaction { fuel_factor } = kind else { return };
-        let scope = &mut self.work.scope;
+        let (first, scope) = (self.state.first_beginning(start.manner), &mut self.work.scope);
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
         let terms = &mut scope.record.terms;
         if scope.record.tape.len() == 0 {
-            (terms.now, terms.seed) = (self.state.head.time, self.work.seed);
+            (terms.now, terms.seed) = first.unwrap_or((self.state.head.time, self.work.seed));
         }
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));

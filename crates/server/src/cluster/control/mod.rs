@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::incarnations::{Incarnation, Incarnations, Latest};
 pub use self::rounds::{Rounds, sightings};
+use crate::generations::Generations;
 use crate::http::Author;
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::control::{SAVE_AGAIN_PAUSE, SAVE_PATIENCE};
@@ -34,6 +35,8 @@ const RETRY_PAUSE_MS: u64 = 100;
 /// The map, as far as this node knows it.
 pub struct Control {
     pub incarnations: Arc<Incarnations>,
+    /// Set as the server starts.
+    pub generations: std::sync::OnceLock<Generations>,
     map: watch::Sender<Arc<Map>>,
     /// The newest that is on the disk, or that the disk would not take in time.
     kept: watch::Sender<Arc<Map>>,
@@ -63,6 +66,7 @@ impl Control {
         let kept = watch::Sender::new(Arc::clone(&map.borrow()));
         Self {
             incarnations: Arc::new(incarnations),
+            generations: Default::default(),
             map,
             kept,
             inbox,
@@ -70,6 +74,10 @@ impl Control {
             amending,
             last_read,
         }
+    }
+
+    pub fn generations(&self) -> &Generations {
+        self.generations.get().expect("the server has started")
     }
 
     /// The newest map that has reached this node.

@@ -92,6 +92,7 @@ impl Membership {
                 let (node, knows, channel) =
                     (self.me, self.latest.get(&to).cloned(), Channel::Urgent);
                 let hello = Hello {
+                    generation: self.map.generation(),
                     charter,
                     node,
                     incarnation,

@@ -34,6 +34,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::lease::Lease;
+pub use self::renewal::IDENTITY_FILE;
 pub use self::revocation::{Revoked, Triggers};
 pub use self::security::Security;
 pub use self::testimony::Clocks;

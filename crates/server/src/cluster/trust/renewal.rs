@@ -16,7 +16,7 @@ use super::issuing::{Issued, Petition};
 
 use crate::timeouts::trust_renewal::{PAUSE_MAX, PAUSE_MIN, RETRY_PAUSE_MIN};
 
-const IDENTITY_FILE: &str = "identity.pem";
+pub const IDENTITY_FILE: &str = "identity.pem";
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 

@@ -386,6 +386,7 @@ fn a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_rem
         let knows = Some(Incarnation { disk, address, ..incarnation.clone() });
         let (charter, node, channel) = (charter.clone(), NodeId(node), Channel::Urgent);
         let hello = Hello {
+            generation: Default::default(),
             charter,
             node,
             incarnation,

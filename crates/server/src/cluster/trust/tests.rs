@@ -98,6 +98,7 @@ impl Seed {
         let (charter, node, to) = (self.map.charter().clone(), NodeId(node), NodeId(1));
         let (channel, (incarnation, knows)) = (Channel::Bulk, Default::default());
         Greeting::Peer(Hello {
+            generation: Default::default(),
             charter,
             node,
             incarnation,

@@ -1,0 +1,189 @@
+//! Gathers what survives of a cluster, has it [cut and redone](crank_redo), and writes the result as an export.
+
+mod continued;
+mod folder;
+mod sources;
+
+use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
+use crank_node::Entry;
+use crank_node::archive::Recorded;
+use crank_redo::{Recovered, Report, Surviving, Survivors};
+use crank_storage::Store;
+use rayon::prelude::*;
+
+use self::continued::Continued;
+pub use self::folder::OfflineFolder;
+pub use self::sources::Sources;
+use crate::{Auditor, ExportError, Exported, Finding, History, Live, Progress};
+
+/// The history that a cluster can go on from.
+pub struct Recovery<'a> {
+    remains: Remains<'a>,
+    recovered: Recovered,
+}
+
+/// Why a recovery has no result. It has changed nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// A source cannot be read, or does not belong with the others.
+    #[error("{0}: {1}")]
+    Source(String, String),
+    /// The history is damaged in all sources.
+    #[error(transparent)]
+    History(#[from] Finding),
+    /// It cannot be run.
+    #[error(transparent)]
+    Redo(#[from] crank_redo::Error),
+    /// The result cannot be written.
+    #[error(transparent)]
+    Export(#[from] ExportError),
+}
+
+/// Each kernel's furthest history, and the furthest log that goes on from that.
+struct Remains<'a> {
+    history: Live<'a>,
+    sandbox: &'a Sandbox,
+    progress: &'a Progress,
+    /// A consistent cut through the histories.
+    floors: Vec<BatchIndex>,
+    tails: Vec<Tail>,
+}
+
+#[derive(Default)]
+struct Tail {
+    batches: Vec<Surviving>,
+    /// The requests of a log that cannot be run, since no source has the batches before it.
+    stranded: Vec<Request>,
+}
+
+impl<'a> Recovery<'a> {
+    /// Reads the sources, and changes none. `on_step` hears how far the redo has come.
+    pub fn plan(
+        sources: &'a Sources,
+        (sandbox, progress): (&'a Sandbox, &'a Progress),
+        on_step: &dyn Fn(usize, usize),
+    ) -> Result<Self, RecoveryError> {
+        let history = Live::open(sources)?;
+        sources.check_against(&history)?;
+        let floors = Auditor::new(&history, sandbox, progress).latest_cut()?;
+        let tail = |(id, &floor)| {
+            let kernel = KernelId(id as u32);
+            Tail::of(&history, (kernel, floor), sources.logs(kernel))
+        };
+        let tails = floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
+        let remains = Remains { history, sandbox, progress, floors, tails };
+        let mut recovered = crank_redo::recover(&remains, on_step)?;
+        recovered.kernels.clear();
+        Ok(Self { remains, recovered })
+    }
+
+    /// What the operator must accept.
+    pub fn report(&self) -> &Report {
+        &self.recovered.report
+    }
+
+    /// The requests that a log holds but that are lost all the same, since the batches before them are.
+    pub fn stranded(&self) -> impl Iterator<Item = &Request> {
+        self.remains.tails.iter().flat_map(|tail| &tail.stranded)
+    }
+
+    /// Writes the new history as an export, with the batches beyond the cut under `dropped/`.
+    pub fn write(&self, store: &dyn Store) -> Result<Exported, RecoveryError> {
+        let continued = Continued::of(&self.remains, &self.recovered)?;
+        continued.write_dropped(store).map_err(ExportError::from)?;
+        Ok(crate::export(&continued, store, self.remains.progress)?)
+    }
+}
+
+impl Tail {
+    fn of<'l>(
+        history: &Live<'_>,
+        (kernel, floor): (KernelId, BatchIndex),
+        logs: impl Iterator<Item = &'l [Entry]>,
+    ) -> Result<Self, Finding> {
+        let end = history.outline(kernel)?.end();
+        let recorded =
+            read(history, kernel, BatchIndex(floor.0.min(end.0.saturating_sub(1))), end)?;
+        // A log that contradicts the history is a deposed leader's, and none of its later batches was committed.
+        let agrees = |log: &&[Entry]| {
+            let first = log[0].position.index.0;
+            let own = |it: &Recorded| log.get(it.index.0.checked_sub(first)? as usize);
+            recorded.iter().all(|it| own(it).is_none_or(|entry| entry.batch == it.batch))
+        };
+        let last = |log: &&[Entry]| log.last().map(|entry| entry.position);
+        let logs = logs.filter(|log| last(log).is_some_and(|it| it.index > end)).filter(agrees);
+        let (joining, apart): (Vec<_>, Vec<_>) =
+            logs.partition(|log| log[0].position.index <= end.next());
+
+        let after_floor = recorded.iter().filter(|it| it.index > floor);
+        let mut batches = Vec::from_iter(
+            after_floor.map(|it| Surviving { batch: it.batch.clone(), hash: Some(it.hash) }),
+        );
+        let mut reached = end;
+        if let Some(log) = joining.into_iter().max_by_key(last) {
+            let beyond = log.iter().filter(|it| it.position.index > end);
+            for entry in beyond.take_while(|it| Batch::is_intact(&it.batch)) {
+                batches.push(Surviving { batch: entry.batch.clone(), hash: None });
+                reached = entry.position.index;
+            }
+            // What follows a damaged batch is stranded too.
+            if last(&log).is_some_and(|it| it.index > reached) {
+                return Ok(Self { batches, stranded: requests_after(log, reached) });
+            }
+        }
+        let stranded = apart.into_iter().max_by_key(last).map(|log| requests_after(log, reached));
+        Ok(Self { batches, stranded: stranded.unwrap_or_default() })
+    }
+}
+
+fn requests_after(log: &[Entry], reached: BatchIndex) -> Vec<Request> {
+    let batches =
+        log.iter().filter(|it| it.position.index > reached).flat_map(|it| Batch::decode(&it.batch));
+    let request = |input| if let Input::Request(request) = input { Some(request) } else { None };
+    batches.flat_map(|batch| batch.inputs).filter_map(request).collect()
+}
+
+/// The batches after one, up to and including another. Those from before an upgrade are left out.
+fn read(
+    history: &Live<'_>,
+    kernel: KernelId,
+    after: BatchIndex,
+    through: BatchIndex,
+) -> Result<Vec<Recorded>, Finding> {
+    let (outline, mut batches) = (history.outline(kernel)?, Vec::new());
+    let after = after.max(outline.seam);
+    for span in outline.spans.into_iter().filter(|it| it.last > after && it.first <= through) {
+        let damaged = |damage| Finding::in_file(kernel, span.first, &span.name(), damage);
+        let all = history.segment(kernel, span)?.batches().map_err(damaged)?;
+        batches.extend(all.into_iter().filter(|it| it.index > after && it.index <= through));
+    }
+    Ok(batches)
+}
+
+impl Survivors for Remains<'_> {
+    fn kernels(&self) -> u32 {
+        self.history.settings().kernels
+    }
+
+    fn at_floor(&self, kernel: KernelId) -> Result<Kernel, crank_redo::Error> {
+        let auditor = Auditor::new(&self.history, self.sandbox, self.progress);
+        let cursor = auditor.cursor_after(kernel, self.floors[kernel.0 as usize]);
+        cursor.map(|cursor| cursor.kernel).map_err(unreadable)
+    }
+
+    fn tail(&self, kernel: KernelId) -> &[Surviving] {
+        &self.tails[kernel.0 as usize].batches
+    }
+
+    fn earlier(&self, kernel: KernelId, batch: BatchIndex) -> Result<Batch, crank_redo::Error> {
+        let found = read(&self.history, kernel, BatchIndex(batch.0.saturating_sub(1)), batch)
+            .map_err(unreadable)?;
+        let absent =
+            || unreadable(format!("batch {batch} of kernel {kernel} is from before an upgrade"));
+        Batch::decode(&found.first().ok_or_else(absent)?.batch).map_err(unreadable)
+    }
+}
+
+fn unreadable(error: impl ToString) -> crank_redo::Error {
+    crank_redo::Error::Unreadable(error.to_string())
+}

@@ -1,0 +1,130 @@
+//! Nodes, folders, stores and exports, as the replicas of one origin.
+
+use std::io;
+
+use bytes::Bytes;
+use crank_kernel::{BatchIndex, KernelId};
+use crank_node::{Entry, NodeId};
+use rayon::prelude::*;
+
+use super::RecoveryError;
+use crate::source::Source;
+use crate::{ExportError, Live, Origin};
+
+/// Every place that holds some of a cluster's history. Each was asked once, and none that failed is left out in silence.
+pub struct Sources {
+    origins: Vec<(String, Box<dyn Origin>)>,
+    /// By kernel. A copy's place in its list is its number as a replica, from 1.
+    copies: Vec<Vec<Copy>>,
+}
+
+/// What one source has of one kernel.
+struct Copy {
+    origin: usize,
+    node: NodeId,
+    inventory: Bytes,
+    log: Vec<Entry>,
+}
+
+/// The copies of one source alone.
+struct Only<'a>(&'a Sources, usize);
+
+impl Sources {
+    /// Asks each named source what it has.
+    pub fn gather(origins: Vec<(String, Box<dyn Origin>)>) -> Result<Self, RecoveryError> {
+        let kernels = origins.first().map_or(0, |(_, origin)| origin.kernels());
+        if let Some((name, other)) = origins.iter().find(|(_, it)| it.kernels() != kernels) {
+            let words =
+                format!("it has {} kernels, and the cluster has {kernels}", other.kernels());
+            return Err(RecoveryError::Source(name.clone(), words));
+        }
+        let copies_of = |kernel| {
+            let mut copies = Vec::new();
+            for (origin, (name, source)) in origins.iter().enumerate() {
+                for node in source.replicas(kernel) {
+                    let failed = |error| {
+                        RecoveryError::Source(name.clone(), format!("kernel {kernel}: {error}"))
+                    };
+                    let (inventory, log) = source.holding(node, kernel).map_err(failed)?;
+                    copies.push(Copy { origin, node, inventory, log });
+                }
+            }
+            Ok(copies)
+        };
+        let copies = (0..kernels)
+            .into_par_iter()
+            .map(KernelId)
+            .map(copies_of)
+            .collect::<Result<_, RecoveryError>>()?;
+        Ok(Self { origins, copies })
+    }
+
+    pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &[Entry]> {
+        self.copies[kernel.0 as usize].iter().map(|copy| &copy.log[..])
+    }
+
+    /// Fails if a source is of another cluster or generation than the history that was put together.
+    pub(super) fn check_against(&self, history: &Live<'_>) -> Result<(), RecoveryError> {
+        (0..self.kernels()).into_par_iter().map(KernelId).try_for_each(|kernel| {
+            let whole = history.source(kernel)?;
+            for (place, (name, _)) in self.origins.iter().enumerate() {
+                let only = Only(self, place);
+                let Ok(own) = Source::survey(&only, kernel, BatchIndex(0)) else { continue };
+                let ours = match whole.digest(own.end().min(whole.end())) {
+                    Err(ExportError::Missing(..)) => continue,
+                    ours => ours?,
+                };
+                if own.digest(own.end())? != ours {
+                    let words = format!(
+                        "its history of kernel {kernel} is not that of the other sources; leave out \
+                         whatever is of another cluster, or from before an earlier recovery"
+                    );
+                    return Err(RecoveryError::Source(name.clone(), words));
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn copy(&self, NodeId(number): NodeId, kernel: KernelId) -> &Copy {
+        &self.copies[kernel.0 as usize][number as usize - 1]
+    }
+}
+
+impl Origin for Sources {
+    fn kernels(&self) -> u32 {
+        self.copies.len() as u32
+    }
+
+    fn replicas(&self, kernel: KernelId) -> Vec<NodeId> {
+        (1..=self.copies[kernel.0 as usize].len() as u64).map(NodeId).collect()
+    }
+
+    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        Ok(self.copy(node, kernel).inventory.clone())
+    }
+
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        let copy = self.copy(node, kernel);
+        self.origins[copy.origin].1.file(copy.node, kernel, name)
+    }
+}
+
+impl Origin for Only<'_> {
+    fn kernels(&self) -> u32 {
+        self.0.kernels()
+    }
+
+    fn replicas(&self, kernel: KernelId) -> Vec<NodeId> {
+        let all = self.0.replicas(kernel).into_iter();
+        all.filter(|&node| self.0.copy(node, kernel).origin == self.1).collect()
+    }
+
+    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        self.0.inventory(node, kernel)
+    }
+
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        self.0.file(node, kernel, name)
+    }
+}

@@ -1,0 +1,285 @@
+//! The nodes of a cluster that is being recovered. Each must answer at its own address, or be named as dead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use crank_audit::{ObjectStore, Origin};
+use crank_client::api::{Cluster, ReplicaState};
+use crank_client::{Endpoint, Method};
+use crank_control::Map;
+use crank_kernel::{Generation, KernelId};
+use crank_node::{Entry, NodeId};
+use crank_server::{FIRST_MAP, Holding, NodeState};
+use crank_storage::Store;
+use futures_util::future::join_all;
+use tokio::net::TcpStream;
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
+
+use crate::export::Nodes;
+use crate::remote::Remote;
+
+const POLL_PAUSE: Duration = Duration::from_millis(200);
+/// For a node to say where it stands, or for its port to take a connection.
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+/// For one file to reach a node's disk.
+const UPLOAD_LIMIT: Duration = Duration::from_secs(120);
+/// For the nodes to load the new history, unless the user has set a limit.
+const LOAD_LIMIT: Duration = Duration::from_secs(3600);
+
+/// All nodes that are not dead, in one generation.
+pub struct Members<'a> {
+    remote: &'a Remote,
+    runtime: &'a Runtime,
+    cluster: Cluster,
+    endpoints: BTreeMap<NodeId, Endpoint>,
+    states: Vec<NodeState>,
+}
+
+/// The same, as a source. Any node may hold something of any kernel, even one that it has left.
+pub struct MembersOrigin {
+    nodes: Nodes,
+    all: Vec<NodeId>,
+}
+
+impl<'a> Members<'a> {
+    /// Waits a while for nodes that are starting, as they do after an install.
+    pub fn reach(
+        remote: &'a Remote,
+        runtime: &'a Runtime,
+        dead: &BTreeSet<NodeId>,
+    ) -> Result<Self> {
+        let began = Instant::now();
+        let members = loop {
+            match Self::ask(remote, runtime, dead) {
+                Err(error) if began.elapsed() > remote.timeout() => return Err(error),
+                Err(_) => std::thread::sleep(POLL_PAUSE),
+                Ok(members) => break members,
+            }
+        };
+        for &node in dead {
+            let member =
+                members.map().node(node).with_context(|| format!("there is no node {node}"))?;
+            if members.map().nodes().any(|it| it.0 == node) {
+                // A process that is paused answers nothing, but its port still takes connections. It would confirm requests as it woke.
+                let address = &member.profile.peer;
+                let connected = runtime
+                    .block_on(async { timeout(ANSWER_LIMIT, TcpStream::connect(address)).await });
+                ensure!(
+                    !matches!(connected, Ok(Ok(_))),
+                    "node {node} is not dead: something listens at {address}; stop it for good, or leave it out of --dead"
+                );
+            }
+        }
+        Ok(members)
+    }
+
+    fn ask(remote: &'a Remote, runtime: &'a Runtime, dead: &BTreeSet<NodeId>) -> Result<Self> {
+        let mut cluster: Cluster = runtime.block_on(remote.survey("/v1/cluster"))?;
+        cluster.nodes.retain(|node| !dead.contains(&NodeId(node.id)));
+        cluster.nodes.iter_mut().for_each(|node| node.up = true);
+        let endpoints = runtime.block_on(remote.nodes(&cluster))?;
+        let endpoints = BTreeMap::from_iter(endpoints.into_iter().map(|(id, it)| (NodeId(id), it)));
+        let state = async |endpoint: &Endpoint| {
+            let answer = timeout(
+                ANSWER_LIMIT,
+                exchange(endpoint, Method::GET, "/v1/node/recovery", Bytes::new()),
+            );
+            anyhow::Ok(postcard::from_bytes::<NodeState>(&answer.await??)?)
+        };
+        let (mut states, mut silent) = (Vec::new(), Vec::new());
+        for (node, answer) in
+            endpoints.keys().zip(runtime.block_on(join_all(endpoints.values().map(state))))
+        {
+            match answer {
+                Ok(state) => states.push(state),
+                Err(error) => silent.push(format!("\n  node {node}: {error}")),
+            }
+        }
+        ensure!(
+            silent.is_empty(),
+            "every node must answer. Start these, or empty nodes in their places, or name them with --dead:{}",
+            silent.concat()
+        );
+        ensure!(!states.is_empty(), "every node is named as dead; to restore, see --to");
+        let members = Self { remote, runtime, cluster, endpoints, states };
+        let (map, is_known) =
+            (members.map(), |node| dead.contains(&node) || members.endpoints.contains_key(&node));
+        if let Some((node, _)) = map.nodes().find(|(node, _)| !is_known(*node)) {
+            bail!("the node that was asked does not know of node {node}; give another with --url");
+        }
+        if let Some(late) = members
+            .states
+            .iter()
+            .find(|it| it.is_moving_on || it.map.generation() != map.generation())
+        {
+            bail!("node {} has yet to start in the latest generation; try again", late.node);
+        }
+        Ok(members)
+    }
+
+    /// The newest that any of them has.
+    pub fn map(&self) -> &Map {
+        self.maps().max_by_key(|map| map.version()).expect("a node has answered")
+    }
+
+    pub fn maps(&self) -> impl Iterator<Item = &Map> {
+        self.states.iter().map(|state| &state.map)
+    }
+
+    pub fn stores(&self) -> BTreeSet<&str> {
+        self.states.iter().filter_map(|state| state.store.as_deref()).collect()
+    }
+
+    pub fn are_sealed(&self) -> bool {
+        self.states.iter().all(|state| state.is_sealed)
+    }
+
+    pub fn is_any_sealed(&self) -> bool {
+        self.states.iter().any(|state| state.is_sealed)
+    }
+
+    pub fn origin(&self) -> MembersOrigin {
+        let nodes = Nodes::at(self.cluster.clone(), self.endpoints.clone(), self.runtime);
+        MembersOrigin { nodes, all: self.endpoints.keys().copied().collect() }
+    }
+
+    /// Whether every kernel has a leader that serves, and the control plane has too.
+    pub fn is_serving(&self) -> Result<bool> {
+        let cluster: Cluster = self.runtime.block_on(self.remote.survey("/v1/cluster"))?;
+        Ok(cluster.all_kernels().all(|kernel| {
+            let serving = Vec::from_iter(
+                kernel.replicas.iter().filter(|it| it.state == ReplicaState::Serving),
+            );
+            serving.iter().any(|it| Some(it.node) == kernel.leader)
+                && 2 * serving.len() > kernel.replicas.len()
+        }))
+    }
+
+    pub fn seal(&self) -> Result<()> {
+        let next = Generation { number: self.map().generation().number + 1, id: 0 };
+        self.each(async |node| self.order(node, next, "seal", Bytes::new()).await)
+    }
+
+    /// Gives every node its files. The first node that is then told to install decides, and the others follow it even if this run is killed.
+    pub fn install(&self, export: &ObjectStore, map: &Map) -> Result<()> {
+        let generation = map.generation();
+        let mut files = vec![(None, "index.json".to_owned()), (None, "report.json".to_owned())];
+        for (kernel, _) in map.groups() {
+            for folder in ["kernels", "dropped"] {
+                files.extend(
+                    export
+                        .list(&format!("{folder}/{kernel}"))?
+                        .into_iter()
+                        .map(|name| (Some(kernel), name)),
+                );
+            }
+        }
+        eprintln!("sending {} files to {} nodes", files.len(), self.endpoints.len());
+        for (kernel, name) in files {
+            let file = export.get(&name)?.context("the new history has lost a file")?;
+            let needs = |node| kernel.is_none_or(|kernel| map.held_by(node).any(|it| it == kernel));
+            let path = format!("files/export/{name}");
+            self.each(async |node| match needs(node) {
+                true => self.order(node, generation, &path, file.clone()).await,
+                false => Ok(()),
+            })?;
+        }
+        let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));
+        self.each(async |node| self.order(node, generation, &path, file.clone()).await)?;
+        let install = async |node| self.order(node, generation, "install", Bytes::new()).await;
+        let first = *self.endpoints.keys().next().expect("a node has answered");
+        self.runtime.block_on(install(first))?;
+        // One that fails has heard of it from a peer, or will.
+        let _ = self.each(install);
+        Ok(())
+    }
+
+    pub fn until_serving(&self, generation: Generation) -> Result<()> {
+        let deadline = Instant::now() + self.remote.timeout_or(LOAD_LIMIT);
+        let is_ready = async |node| {
+            let ask = |path| {
+                timeout(
+                    ANSWER_LIMIT,
+                    exchange(&self.endpoints[&node], Method::GET, path, Bytes::new()),
+                )
+            };
+            let state: NodeState = postcard::from_bytes(&ask("/v1/node/recovery").await??)?;
+            ensure!(
+                state.map.generation() == generation,
+                "node {node} is in generation {}",
+                state.map.generation()
+            );
+            ask("/readyz").await??;
+            Ok(())
+        };
+        loop {
+            let ready = self.each(is_ready).and_then(|()| self.is_serving());
+            match ready {
+                Ok(true) => return Ok(()),
+                _ if Instant::now() < deadline => std::thread::sleep(POLL_PAUSE),
+                Ok(false) => bail!(
+                    "the recovery is installed, but not every kernel serves yet; see `crank status`"
+                ),
+                Err(error) => {
+                    return Err(error
+                        .context("the recovery is installed, but the cluster does not serve yet"));
+                }
+            }
+        }
+    }
+
+    fn each(&self, act: impl AsyncFn(NodeId) -> Result<()>) -> Result<()> {
+        self.runtime
+            .block_on(join_all(self.endpoints.keys().map(|&node| act(node))))
+            .into_iter()
+            .collect()
+    }
+
+    async fn order(&self, node: NodeId, next: Generation, order: &str, body: Bytes) -> Result<()> {
+        let path = format!("/v1/node/generations/{next}/{order}");
+        let answer =
+            timeout(UPLOAD_LIMIT, exchange(&self.endpoints[&node], Method::POST, &path, body))
+                .await;
+        answer
+            .map_err(Into::into)
+            .and_then(|it| it)
+            .map(drop)
+            .with_context(|| format!("node {node}; run this again"))
+    }
+}
+
+async fn exchange(endpoint: &Endpoint, method: Method, path: &str, body: Bytes) -> Result<Bytes> {
+    let response = endpoint.exchange(method, path, &[], body).await?;
+    if let (201.., Err(problem)) = (response.status, response.json::<serde_json::Value>()) {
+        bail!("{}", problem.detail);
+    }
+    Ok(response.body)
+}
+
+impl Origin for MembersOrigin {
+    fn kernels(&self) -> u32 {
+        self.nodes.kernels()
+    }
+
+    fn replicas(&self, _: KernelId) -> Vec<NodeId> {
+        self.all.clone()
+    }
+
+    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        Ok(self.holding(node, kernel)?.0)
+    }
+
+    fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, Vec<Entry>)> {
+        let answer = self.nodes.fetch(node, &format!("/v1/node/kernels/{kernel}/log"))?;
+        let Holding { inventory, log } = postcard::from_bytes(&answer).map_err(io::Error::other)?;
+        Ok((inventory, log))
+    }
+
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        self.nodes.file(node, kernel, name)
+    }
+}

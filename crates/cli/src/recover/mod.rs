@@ -1,0 +1,227 @@
+//! `crank recover`: seals a cluster that has lost too many disks, works out a whole history, and installs that once it is accepted.
+
+mod members;
+mod proposal;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use crank_audit::{ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, Sources};
+use crank_control::Map;
+use crank_kernel::{Generation, Hash, Optimize};
+use crank_node::NodeId;
+use crank_storage::Store;
+use tokio::runtime::Runtime;
+
+use self::members::Members;
+use self::proposal::Proposal;
+use crate::export::{copy_at, create_privately, location};
+use crate::remote::Remote;
+use crate::report::Report;
+
+/// The redo says how far it has come after so many steps.
+const STEPS_PER_LINE: usize = 50_000;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Only show what a recovery would do now. Nothing is sealed or changed
+    #[arg(long, conflicts_with = "accept")]
+    plan: bool,
+    /// The nodes that are gone for good. They are removed from the cluster
+    #[arg(long, value_name = "NODE,..", value_delimiter = ',')]
+    dead: Vec<u64>,
+    /// Also read a stopped node's data folder, a shared store or an export. May be repeated
+    #[arg(long, value_name = "SOURCE", value_parser = location)]
+    from: Vec<String>,
+    /// Install the recovery whose report has this hash
+    #[arg(long, value_name = "HASH")]
+    accept: Option<Hash>,
+    /// Ask no cluster, and write the result here, as an export for `crank node --restore`
+    #[arg(long, value_name = "DEST", value_parser = location, requires = "from", conflicts_with = "dead")]
+    to: Option<String>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+/// The sources to read, and the copies of the map that were found among them.
+#[derive(Default)]
+struct Found {
+    origins: Vec<(String, Box<dyn Origin>)>,
+    maps: Vec<Map>,
+    warnings: Vec<String>,
+}
+
+impl Options {
+    pub fn run(self, report: Report) -> Result<()> {
+        match &self.to {
+            Some(destination) => self.restore(destination, report),
+            None => self.recover(&Runtime::new()?, report),
+        }
+    }
+
+    /// Without a cluster there is nothing to seal.
+    fn restore(&self, destination: &str, report: Report) -> Result<()> {
+        self.with_recovery(self.find(Found::default(), None)?, |recovery, proposal, _| {
+            if !self.is_accepted(proposal, report)? {
+                return Ok(());
+            }
+            warn_of_gaps(recovery.write(&create_privately(destination)?)?.short);
+            proposal.show(
+                report,
+                true,
+                &format!("Now start a new cluster with --restore {destination}"),
+            );
+            Ok(())
+        })
+    }
+
+    fn recover(&self, runtime: &Runtime, report: Report) -> Result<()> {
+        let dead = BTreeSet::from_iter(self.dead.iter().copied().map(NodeId));
+        let members = Members::reach(&self.remote, runtime, &dead)?;
+        if let Some(hash) =
+            self.accept.filter(|&hash| crank_server::was_accepted(members.map(), hash))
+        {
+            let installed =
+                serde_json::json!({"ok": true, "hash": hash.to_string(), "installed": true});
+            members.until_serving(members.map().generation())?;
+            report.result(&installed, "That recovery is installed, and the cluster serves.");
+            return Ok(());
+        }
+        if !self.plan && !members.are_sealed() {
+            ensure!(
+                members.is_any_sealed() || !self.from.is_empty() || !members.is_serving()?,
+                "every kernel serves, so there is nothing to recover; see `crank status`"
+            );
+            // A source that cannot be read, or a hash that is wrong, must not stop the kernels that serve.
+            let found = self.find(Found::default(), Some(&members))?;
+            if self.accept.is_some() && !members.is_any_sealed() {
+                self.with_recovery(found, |_, proposal, _| {
+                    self.is_accepted(proposal, report).map(drop)
+                })?;
+            }
+            eprintln!(
+                "sealing every node: the cluster serves nothing until a recovery is accepted"
+            );
+            members.seal()?;
+        }
+        self.with_recovery(
+            self.find(Found::default(), Some(&members))?,
+            |recovery, proposal, maps| {
+                if !self.is_accepted(proposal, report)? {
+                    return Ok(());
+                }
+                let old = Map::union(maps.iter()).expect("a node has answered");
+                // Two runs that would install other maps must not be taken for one.
+                let id = Hash::of(&postcard::to_allocvec(&(proposal.hash(), &old))?).short();
+                let generation = Generation { number: old.generation().number + 1, id };
+                let work =
+                    tempfile::tempdir().context("cannot make a folder for the new history")?;
+                let export = ObjectStore::create(work.path())?;
+                eprintln!("writing the new history");
+                warn_of_gaps(recovery.write(&export)?.short);
+                export.put("report.json", proposal.json(true).to_string().into())?;
+                let facts = crank_server::facts_of_recovery(proposal.hash());
+                members.install(&export, &old.succeeded_by(generation, &dead, facts))?;
+                eprintln!("installed; waiting for the nodes to load it");
+                members.until_serving(generation)?;
+                proposal.show(
+                    report,
+                    true,
+                    &format!("The cluster serves again, in generation {generation}."),
+                );
+                Ok(())
+            },
+        )
+    }
+
+    /// Shows the report if no hash was given, and fails if another was.
+    fn is_accepted(&self, proposal: &Proposal, report: Report) -> Result<bool> {
+        let hash = proposal.hash();
+        match self.accept {
+            Some(accepted) if accepted == hash => return Ok(true),
+            Some(_) => bail!(
+                "that is not the hash of this recovery's report; run it without --accept, and read the report"
+            ),
+            None if self.plan => proposal.show(
+                report,
+                false,
+                "Nothing was changed. To go ahead, run this without --plan.",
+            ),
+            None => proposal.show(
+                report,
+                false,
+                &format!("To go on from there, run this again with --accept {hash}"),
+            ),
+        }
+        Ok(false)
+    }
+
+    fn find(&self, mut found: Found, members: Option<&Members<'_>>) -> Result<Found> {
+        if let Some(members) = members {
+            found.origins.push(("the nodes".into(), Box::new(members.origin())));
+            found.maps.extend(members.maps().cloned());
+            for place in members.stores() {
+                match open_store(place) {
+                    Ok(store) if store.cluster() == members.map().charter().to_string() => {
+                        found.origins.push((place.to_owned(), Box::new(store)));
+                    }
+                    Ok(_) => found.warnings.push(format!("{place} is another cluster's store here, and was not read")),
+                    Err(error) => found.warnings.push(format!(
+                        "the shared store was not read, and may hold more; give it with --from ({place}: {error})"
+                    )),
+                }
+            }
+        }
+        for place in &self.from {
+            let own = members.map(Members::map);
+            let origin = found.open(place, own).with_context(|| format!("cannot read {place}"))?;
+            found.origins.push((place.clone(), origin));
+        }
+        Ok(found)
+    }
+
+    fn with_recovery(
+        &self,
+        found: Found,
+        then: impl FnOnce(&Recovery<'_>, &Proposal, &[Map]) -> Result<()>,
+    ) -> Result<()> {
+        eprintln!("reading what survives");
+        let sources = Sources::gather(found.origins)?;
+        let (sandbox, progress) =
+            (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
+        let on_step = |done: usize, total| {
+            if done.is_multiple_of(STEPS_PER_LINE) {
+                eprintln!("redoing: {done} of {total}");
+            }
+        };
+        let recovery = Recovery::plan(&sources, (&sandbox, &progress), &on_step)?;
+        then(&recovery, &Proposal::of(&recovery, &self.dead, found.warnings), &found.maps)
+    }
+}
+
+impl Found {
+    fn open(&mut self, place: &str, own: Option<&Map>) -> Result<Box<dyn Origin>> {
+        let Some(folder) = OfflineFolder::open(Path::new(place))? else { return copy_at(place) };
+        if let Some((_, map)) = folder.memo.read::<(NodeId, Map)>()? {
+            let is_ours =
+                |own: &Map| (own.charter(), own.generation()) == (map.charter(), map.generation());
+            ensure!(
+                own.or(self.maps.first()).is_none_or(is_ours),
+                "it is of another cluster or generation"
+            );
+            self.maps.push(map);
+        }
+        Ok(Box::new(folder))
+    }
+}
+
+fn open_store(place: &str) -> Result<SharedStore> {
+    let store: Arc<dyn Store> = Arc::new(ObjectStore::open(place)?);
+    Ok(SharedStore::open(store)?)
+}
+
+fn warn_of_gaps(gaps: Vec<String>) {
+    gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
+}
