@@ -44,6 +44,8 @@ pub(crate) struct Cluster<'a> {
 
 struct Member {
     kernel: Kernel,
+    /// The same as a replica that had just restarted would have it.
+    twin: Option<Kernel>,
     /// Each input with the time from which a batch may take it.
     inbox: Vec<(u64, Purpose, Input)>,
     down_until: u64,
@@ -74,7 +76,7 @@ impl<'a> Cluster<'a> {
         let member = |kernel| Member {
             kernel,
             inbox: Vec::new(),
-            down_until: 0,
+            twin: None, down_until: 0,
             last_dead_letter: 0,
             silence: BTreeMap::new(),
         };
@@ -214,8 +216,8 @@ impl<'a> Cluster<'a> {
         if !outputs.notices.is_empty() || !outputs.events.is_empty() {
             self.last_news = (now, 0);
         }
-        if story.has_restores && (outputs.fuel_used > 0 || !batch.inputs.is_empty()) {
-            self.restore(index)?;
+        if story.has_restores {
+            self.check_twin(index, &batch, &outputs)?;
         }
 
         outputs.packets.into_iter().for_each(|packet| self.network.send(packet, now));
@@ -243,18 +245,20 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    /// Replaces a kernel with one that is restored from its records, which must not differ.
-    fn restore(&mut self, index: usize) -> Result<(), Violation> {
-        let restored =
-            self.app.restore(self.members[index].kernel.records(), index, self.members.len());
-        let live = &mut self.members[index].kernel;
-        if let Some(detail) = live.difference(&restored) {
-            return Err(Violation { rule: "a restored kernel differs", detail });
+    /// Has a kernel's twin run the same batch, which must come to the same. The next twin is restored from the records.
+    fn check_twin(&mut self, index: usize, batch: &Batch, outputs: &Outputs) -> Result<(), Violation> {
+        let kernels = self.members.len();
+        let Member { kernel, twin, .. } = &mut self.members[index];
+        let mut difference = twin.as_mut().and_then(|twin| {
+            let is_alike = twin.run(batch).is_ok_and(|own| own == *outputs);
+            (!is_alike).then(|| "its outputs differ".to_owned())
+        });
+        if outputs.fuel_used > 0 || !batch.inputs.is_empty() {
+            difference = difference.or_else(|| kernel.difference(twin.as_ref()?));
+            let restored = twin.insert(self.app.restore(kernel.records(), index, kernels));
+            difference = difference.or_else(|| kernel.difference(restored));
         }
-        if self.now.is_multiple_of(3) {
-            *live = restored;
-        }
-        Ok(())
+        difference.map_or(Ok(()), |detail| Err(Violation { rule: "a restored kernel differs", detail }))
     }
 
     /// Whom a kernel sends to again unasked, and after which number.

@@ -168,6 +168,7 @@ impl Shape {
     /// Has it keep every key for longer than any seed takes.
     pub(crate) fn keep_keys(&mut self) {
         self.settings.key_window_ms = 100 * LONG_WINDOW_MS;
+        self.rules = crank_kernel::RULES;
     }
 
     /// How many of a group make a majority.

@@ -191,6 +191,8 @@ impl Crank<'_> {
         let scope = &mut self.work.scope;
         if scope.record.id().number == 0 {
             scope.record.tape.clear();
+            // The next record would save them, but not on a replica that is restored meanwhile.
+            scope.record.terms = Default::default();
             return Ok(());
         }
         if let Some(is_leg) = scope.run.committed_as_leg {
