@@ -15,7 +15,6 @@ fn stories(folder: &str) -> Vec<(String, Story)> {
 }
 
 #[test]
-#[ignore = "the kernel has no transactions yet"]
 fn the_first_seeds_have_a_serial_order() {
     let app = App::build();
     for seed in 0..1_000 {
@@ -28,7 +27,6 @@ fn the_first_seeds_have_a_serial_order() {
 }
 
 #[test]
-#[ignore = "the kernel has no transactions yet"]
 fn every_interleaving_of_each_case_has_a_serial_order() {
     let app = App::build();
     for (name, story) in stories("cases") {
