@@ -76,7 +76,8 @@ impl<'a> Cluster<'a> {
         let member = |kernel| Member {
             kernel,
             inbox: Vec::new(),
-            twin: None, down_until: 0,
+            twin: None,
+            down_until: 0,
             last_dead_letter: 0,
             silence: BTreeMap::new(),
         };
@@ -246,7 +247,12 @@ impl<'a> Cluster<'a> {
     }
 
     /// Has a kernel's twin run the same batch, which must come to the same. The next twin is restored from the records.
-    fn check_twin(&mut self, index: usize, batch: &Batch, outputs: &Outputs) -> Result<(), Violation> {
+    fn check_twin(
+        &mut self,
+        index: usize,
+        batch: &Batch,
+        outputs: &Outputs,
+    ) -> Result<(), Violation> {
         let kernels = self.members.len();
         let Member { kernel, twin, .. } = &mut self.members[index];
         let mut difference = twin.as_mut().and_then(|twin| {
@@ -258,7 +264,8 @@ impl<'a> Cluster<'a> {
             let restored = twin.insert(self.app.restore(kernel.records(), index, kernels));
             difference = difference.or_else(|| kernel.difference(restored));
         }
-        difference.map_or(Ok(()), |detail| Err(Violation { rule: "a restored kernel differs", detail }))
+        difference
+            .map_or(Ok(()), |detail| Err(Violation { rule: "a restored kernel differs", detail }))
     }
 
     /// Whom a kernel sends to again unasked, and after which number.
