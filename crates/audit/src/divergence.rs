@@ -118,9 +118,11 @@ impl StepView {
     fn of(step: Step, delivery: &Delivery, legend: &Legend) -> Self {
         let words = match step {
             Step::Wrote { row, value } => {
-                let actor = delivery.handler.as_ref().map(|handler| &handler.actor);
+                let owner = delivery.writes.iter().find(|it| it.row == row).map(|it| &it.actor);
+                let owner = owner.or(delivery.handler.as_ref().map(|handler| &handler.actor));
+                let actor = owner.cloned().unwrap_or_else(|| crank_kernel::ActorId::new("", ""));
                 let write =
-                    WriteView::of(&Write { row, before: None, after: value }, actor, legend);
+                    WriteView::of(&Write { actor, row, before: None, after: value }, None, legend);
                 return Self::Wrote { map: write.map, key: write.key, value: write.value.after };
             }
             Step::Timer { set: true } => "set a timer".into(),

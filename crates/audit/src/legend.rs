@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crank_abi::Manifest;
-use crank_kernel::{Delivery, Kernel};
+use crank_kernel::{Delivery, Kernel, Write};
 use serde_json::Value;
 
 use crate::Json;
@@ -36,9 +36,11 @@ impl Legend {
 
     /// Learns the maps that a delivery wrote to, if they are new, from the kernel that ran it.
     pub fn learn(&mut self, delivery: &Delivery, kernel: &Kernel) {
-        let maps = delivery.handler.as_ref().and_then(|it| self.0.get(&*it.actor.actor_type));
-        let mut written = delivery.writes.iter().filter_map(|write| write.row.as_ref());
-        if !written.all(|(map, _)| maps.is_some_and(|maps| maps.contains_key(map))) {
+        let knows = |write: &Write| {
+            let maps = self.0.get(&*write.actor.actor_type);
+            write.row.as_ref().is_none_or(|(map, _)| maps.is_some_and(|it| it.contains_key(map)))
+        };
+        if !delivery.writes.iter().all(knows) {
             self.add(Self::of(kernel));
         }
     }

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 
-use crank_abi::VatId;
 use crank_kernel::{ActorId, BatchIndex, Delivery, Glimpse, KernelId, Observer};
 use serde::Serialize;
 
@@ -43,15 +42,15 @@ pub struct Page {
 #[derive(Clone)]
 struct Sieve<'a> {
     paging: Paging,
-    changing: Option<(VatId, &'a ActorId)>,
+    changing: Option<&'a ActorId>,
     kept: VecDeque<Delivery>,
 }
 
 impl Auditor<'_> {
     /// The deliveries that changed an actor's state.
     pub fn changes(&self, actor: &ActorId, paging: Paging) -> Result<Page, AuditError> {
-        let (vat, kernel) = self.locate(actor)?;
-        self.page(kernel, Sieve { paging, changing: Some((vat, actor)), kept: VecDeque::new() })
+        let (_, kernel) = self.locate(actor)?;
+        self.page(kernel, Sieve { paging, changing: Some(actor), kept: VecDeque::new() })
     }
 
     /// A kernel's deliveries.
@@ -140,12 +139,10 @@ impl Sieve<'_> {
 impl Observer for Sieve<'_> {
     fn wants(&mut self, crank: &Glimpse<'_>) -> bool {
         crank.id.batch > self.paging.period.after
-            && self.changing.is_none_or(|(vat, _)| vat == crank.vat)
     }
 
     fn delivery(&mut self, delivery: Delivery) {
-        let changed = delivery.handler.as_ref().filter(|_| !delivery.writes.is_empty());
-        if self.changing.is_none_or(|(_, actor)| changed.is_some_and(|it| it.actor == *actor)) {
+        if self.changing.is_none_or(|actor| delivery.writes.iter().any(|it| it.actor == *actor)) {
             self.extend([delivery]);
         }
     }

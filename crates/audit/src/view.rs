@@ -3,7 +3,7 @@
 use crank_abi::{Failure, LogLevel};
 use crank_kernel::{
     ActorId, Alarm, BatchIndex, Content, Delivery, DeliveryId, Event, Invocation, KernelId,
-    Outcome, Sent, Source, Time, Write,
+    NestedCall, Outcome, Sent, Source, Time, Write,
 };
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -36,9 +36,15 @@ pub struct DeliveryView {
     pub caller: Option<String>,
     /// The handler that it started or went on with. None if there was nobody left to get the message.
     pub handler: Option<CallView>,
+    /// The calls of a transaction that ran inside it, in the order in which they began.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub calls: Vec<NestedCallView>,
+    /// How many earlier attempts that transaction has had.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub attempt: u32,
     /// The actor's root value.
     pub state: Change,
-    /// The rows of its maps that changed.
+    /// The rows of its maps that changed, and all that a transaction has changed in other actors.
     pub writes: Vec<WriteView>,
     /// The messages that it sent, replies and undo calls included.
     pub sends: Vec<SentView>,
@@ -67,6 +73,22 @@ pub struct CallView {
     pub method: String,
     /// Its argument.
     pub argument: Json,
+}
+
+/// A call inside a transaction.
+#[derive(Debug, Clone, Serialize)]
+pub struct NestedCallView {
+    /// What was called.
+    #[serde(flatten)]
+    pub handler: CallView,
+    /// How many handlers waited around it.
+    pub depth: u8,
+    /// How it ended, unless it was still waiting at the end of the crank.
+    pub outcome: Option<OutcomeView>,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 /// What a message says.
@@ -117,6 +139,9 @@ pub struct Change {
 /// A change to one stored value.
 #[derive(Debug, Clone, Serialize)]
 pub struct WriteView {
+    /// Whose it is, as `type/id`, unless that is the actor of the delivery's handler.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub actor: Option<String>,
     /// The map, or none for the root value.
     pub map: Option<String>,
     /// The row's key.
@@ -219,11 +244,17 @@ impl DeliveryView {
     pub(crate) fn of(delivery: Delivery, legend: &Legend) -> Self {
         let mut writes = Write::net(delivery.writes);
         let root = delivery.root.as_deref().map(Json::of);
-        let state = match writes.first().is_some_and(|write| write.row.is_none()) {
-            true => Change::of(&writes.remove(0)),
-            false => Change { before: root.clone(), after: root },
-        };
         let actor = delivery.handler.as_ref().map(|handler| &handler.actor);
+        let state = match writes.iter().position(|it| it.row.is_none() && Some(&it.actor) == actor)
+        {
+            Some(place) => Change::of(&writes.remove(place)),
+            None => Change { before: root.clone(), after: root },
+        };
+        let call = |it: &NestedCall| NestedCallView {
+            handler: (&it.handler).into(),
+            depth: it.depth,
+            outcome: it.outcome.as_ref().map(Into::into),
+        };
         let log = |(level, text)| LogView { level, text };
         Self {
             id: delivery.id,
@@ -238,6 +269,8 @@ impl DeliveryView {
             message: (&delivery.content).into(),
             caller: delivery.caller,
             handler: delivery.handler.as_ref().map(Into::into),
+            calls: delivery.calls.iter().map(call).collect(),
+            attempt: delivery.attempt,
             state,
             writes: writes.iter().map(|write| WriteView::of(write, actor, legend)).collect(),
             sends: delivery.sends.iter().map(Into::into).collect(),
@@ -265,11 +298,12 @@ impl Change {
 
 impl WriteView {
     pub(crate) fn of(write: &Write, actor: Option<&ActorId>, legend: &Legend) -> Self {
-        let actor_type = actor.map_or("", |actor| &actor.actor_type);
+        let actor_type = &write.actor.actor_type;
         let name =
             |(map, key): &(String, bytes::Bytes)| (map.clone(), legend.key(actor_type, map, key));
         let (map, key) = write.row.as_ref().map(name).unzip();
-        Self { map, key, value: Change::of(write) }
+        let actor = (actor != Some(&write.actor)).then(|| write.actor.to_string());
+        Self { actor, map, key, value: Change::of(write) }
     }
 }
 
@@ -286,7 +320,9 @@ impl From<&Content> for MessageView {
             Content::Reply(outcome) => Self::Reply(outcome.into()),
             Content::Wake => Self::Wake,
             Content::Cancel(step) => Self::Cancel { step: step.clone() },
-            Content::Transaction(step) => Self::Transaction { step: step.clone() },
+            Content::Transaction(step) | Content::Signal(step) => {
+                Self::Transaction { step: step.clone() }
+            }
         }
     }
 }

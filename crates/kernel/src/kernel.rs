@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crank_sandbox::Sandbox;
 
 use crate::checkpoint::{Listing, Part};
+use crate::crank::txn::reads::Decisions;
 use crate::state::State;
 use crate::{
     Batch, BatchIndex, Delta, Fault, Hash, KernelId, Mark, Observer, Outputs, Pressure, Restorer,
@@ -125,6 +126,21 @@ impl Kernel {
     /// How many transactions it has a part in that have not ended.
     pub fn open_transactions(&self) -> usize {
         self.state.txns.unordered().count()
+    }
+
+    /// Whether it has a part in a transaction that another kernel may have committed.
+    pub fn awaits_decisions(&self) -> bool {
+        self.state.txns.unordered().any(|it| it.root.is_none())
+    }
+
+    /// What such kernels must know of this one.
+    pub fn decisions(&self) -> Decisions {
+        Decisions(self.state.decided().into_iter().cloned().collect())
+    }
+
+    /// Gives a kernel in which every transaction is whole that one of these has committed. It is for reading, since no log leads to it.
+    pub fn with_decisions(mut self, decisions: &[Decisions]) -> Result<Self, Fault> {
+        self.state.apply_decisions(decisions).map(|()| self)
     }
 
     /// What the last batch left to do.

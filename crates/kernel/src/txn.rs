@@ -92,6 +92,15 @@ impl Transactions {
         *self.clock = time.max(*self.clock);
     }
 
+    pub fn clock(&self) -> LogicalTime {
+        *self.clock
+    }
+
+    /// Takes back the ticks of a run that must leave no mark.
+    pub fn set_clock(&mut self, time: LogicalTime) {
+        *self.clock = time;
+    }
+
     /// About how much memory the records take.
     pub fn bytes(&self) -> u64 {
         self.index.bytes

@@ -222,6 +222,7 @@ mod tests {
             events: Vec::new(),
             emitted: Default::default(),
             admitted: Default::default(),
+            rolled_back: Vec::new(),
             fetches: Vec::new(),
             deliveries: 1,
             fuel_used: flood_fuel + others_fuel,

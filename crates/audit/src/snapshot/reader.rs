@@ -49,7 +49,12 @@ impl SnapshotReader {
             let (kernels, mut results) = ((0..read.branches).map(KernelId), Vec::new());
             let mut known = indexed(&actor, read.branches).into_iter();
             for kernel in kernels.clone() {
-                if let Some(books) = known.next().flatten()
+                let books = known.next().flatten();
+                if !read.needs(kernel.0) {
+                    results.push(Default::default());
+                    continue;
+                }
+                if let Some(books) = books
                     && let (batch, hash) = books.end()
                     && snapshot.ends_with(kernel, batch, hash)
                     && let Some(result) = books.result(&actor, &read)

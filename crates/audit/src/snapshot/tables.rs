@@ -91,15 +91,29 @@ impl Auditor<'_> {
     ) -> Result<SnapshotRows, AuditError> {
         let (kernels, first) = (self.kernels(None), KernelId(0));
         let checkpoint = self.history.outline(first)?.checkpoint_by(snapshot.batch(first));
-        let written = in_turns(&kernels, self.seats(first, checkpoint), |&id| {
-            let kernel = self.kernel_at(snapshot, id)?;
+        let write = |id: KernelId, kernel: Kernel| {
             let is_lossy = as_earlier && kernel.pressure().rules <= LAST_LOSSY_RULES;
             let mut files = Files::create(folder, &format!("{:04}", id.0), is_lossy)?;
             let remainder = files.add_kernel(id, &kernel)?;
             Ok::<_, AuditError>((files.close()?, remainder))
+        };
+        // A kernel with parts of others' transactions is read again, once it is known which of those had committed.
+        let seats = self.seats(first, checkpoint);
+        let first_pass = in_turns(&kernels, seats, |&id| {
+            let kernel = self.kernel_at(snapshot, id)?;
+            let (decisions, is_whole) = (kernel.decisions(), !kernel.awaits_decisions());
+            Ok::<_, AuditError>((decisions, is_whole.then(|| write(id, kernel)).transpose()?))
         });
-        let (counts, remainders): (Vec<_>, Vec<Remainder>) =
-            written.into_iter().collect::<Result<_, _>>()?;
+        let (decisions, early): (Vec<_>, Vec<_>) =
+            first_pass.into_iter().collect::<Result<_, _>>()?;
+        let left = kernels.iter().zip(&early).filter(|it| it.1.is_none()).map(|it| *it.0);
+        let late = in_turns(&Vec::from_iter(left), seats, |&id| {
+            let kernel = self.kernel_at(snapshot, id)?.with_decisions(&decisions);
+            write(id, kernel.map_err(|fault| Finding::in_file(id, snapshot.batch(id), "", fault))?)
+        });
+        let mut late = late.into_iter();
+        let written = early.into_iter().filter_map(|it| it.map(Ok).or_else(|| late.next()));
+        let (counts, remainders): (Vec<_>, Vec<Remainder>) = written.collect::<Result<_, _>>()?;
         self.check_time(
             snapshot,
             remainders.iter().map(|it| it.time).max().unwrap_or_default(),

@@ -129,18 +129,16 @@ impl Files {
         let [deliveries, writes, events] = &mut self.0;
         let actor = delivery.handler.as_ref().map(|handler| handler.actor.clone());
         let answered = delivery.finished.map(|request| request.to_string());
+        let emitters = Vec::from_iter(delivery.events.iter().map(|it| it.actor.clone()));
         let it = DeliveryView::of(delivery, legend);
         let id = it.id.to_string();
-        let branch = actor.as_ref().and_then(|actor| parse_branch_id(&actor.id));
-        let common: &[Cell<'_>] = &[
+        let actor = actor.as_ref().map(|actor| (&*actor.actor_type, &*actor.id));
+        let when: [Cell<'_>; _] = [
             id.as_str().into(),
             u64::from(it.kernel.0).into(),
             it.batch.0.into(),
             it.id.position.into(),
             it.time_ms.0.into(),
-            actor.as_ref().map(|actor| &*actor.actor_type).into(),
-            actor.as_ref().map(|actor| home_id(&actor.id)).into(),
-            Cell::OptionalNumber(branch.map(|(_, kernel)| kernel.into())),
         ];
         let (kind, reply) = match &it.message {
             MessageView::Start(_) => ("start", None),
@@ -176,22 +174,38 @@ impl Files {
             key.into(),
             answered.as_deref().into(),
         ];
-        deliveries.add(common.iter().chain(&own))?;
+        deliveries.add(when.iter().chain(&whose(actor)).chain(&own))?;
 
-        let root = it.state.is_change().then_some((None, None, &it.state));
-        let rows = it.writes.iter().map(|row| (row.map.as_deref(), row.key.as_ref(), &row.value));
-        for (map, key, value) in root.into_iter().chain(rows) {
+        let root = it.state.is_change().then_some((actor, None, None, &it.state));
+        let rows = it.writes.iter().map(|row| {
+            let other = row.actor.as_deref().and_then(|it| it.split_once('/'));
+            (other.or(actor), row.map.as_deref(), row.key.as_ref(), &row.value)
+        });
+        for (actor, map, key, value) in root.into_iter().chain(rows) {
             let (before, after) = (json(value.before.as_ref()), json(value.after.as_ref()));
-            writes.add(common.iter().chain(&[map.into(), json(key), before, after]))?;
+            writes.add(when.iter().chain(&whose(actor)).chain(&[
+                map.into(),
+                json(key),
+                before,
+                after,
+            ]))?;
         }
-        for (number, event) in (0_u64..).zip(&it.events) {
+        for ((number, event), emitter) in (0_u64..).zip(&it.events).zip(&emitters) {
             let recipients = (!event.recipients.is_empty()).then(|| Json::plain(&event.recipients));
             let (topic, data) = (event.topic.as_str().into(), json(Some(&event.data)));
             let own = [number.into(), topic, data, json(recipients.as_ref())];
-            events.add(common.iter().chain(&own))?;
+            let emitter = whose(Some((&emitter.actor_type, &emitter.id)));
+            events.add(when.iter().chain(&emitter).chain(&own))?;
         }
         Ok(())
     }
+}
+
+/// The columns that name an actor, from its type and id.
+fn whose<'a>(actor: Option<(&'a str, &'a str)>) -> [Cell<'a>; 3] {
+    let (actor_type, id) = actor.unzip();
+    let branch = id.and_then(parse_branch_id).map(|(_, kernel)| kernel.into());
+    [actor_type.into(), id.map(home_id).into(), Cell::OptionalNumber(branch)]
 }
 
 pub(crate) fn json(value: Option<&Json>) -> Cell<'_> {

@@ -31,6 +31,8 @@ pub(super) enum Awaited {
     Cancels(RequestId),
     /// One of those.
     Cancel(Attempt),
+    /// Whatever next happens to a transaction that was left open, unless another lead brings it.
+    Signal,
 }
 
 pub(super) enum Way {
@@ -76,6 +78,7 @@ impl Lead {
     pub fn message(&self) -> Option<MessageView> {
         match &self.awaited {
             Awaited::Message(Content::Reply(_)) if self.loser == Some(self.kernel) => None,
+            Awaited::Signal => Some(MessageView::Transaction { step: "what it waits for".into() }),
             _ if self.repeat.is_some() => None,
             Awaited::Message(content) => Some(content.into()),
             Awaited::Answer(fetch) => Some(MessageView::Fetch(fetch.into())),
@@ -102,8 +105,12 @@ impl Lead {
 
     pub fn all_of(delivery: &Delivery, before: &Place) -> Vec<Self> {
         let cause @ DeliveryId { kernel: from, batch, .. } = delivery.id;
-        let messages =
-            delivery.sends.iter().map(|it| Self::sent(cause, it.clone(), before, delivery.time));
+        let foreseen = delivery.sends.iter().filter(|it| !matches!(it.content, Content::Signal(_)));
+        let messages = foreseen.map(|it| Self::sent(cause, it.clone(), before, delivery.time));
+        let signal = delivery.leaves_open.then(|| {
+            let lead = Self::new(cause, from, delivery.vat, Awaited::Signal, Way::Local(batch));
+            Self { repeat: Some(cause), ..lead }
+        });
         let remedies = delivery.incidents.iter().map(|&number| {
             let (awaited, way) = (Awaited::Remedies(number), Way::Local(batch.next()));
             Self::new(cause, from, delivery.vat, awaited, way)
@@ -135,6 +142,7 @@ impl Lead {
             .chain(alarms)
             .chain(answers)
             .chain(remedies)
+            .chain(signal)
             .chain(again)
             .chain(first_run)
             .collect()

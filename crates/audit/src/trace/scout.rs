@@ -59,6 +59,8 @@ struct Window {
     cancelled: BTreeMap<u64, bool>,
     /// The cranks whose waits for funds were given up.
     ended_waits: BTreeSet<DeliveryId>,
+    /// By the crank that left a transaction open, the source and name of the next. Nothing if that was no signal.
+    resumed: BTreeMap<DeliveryId, Option<(Source, DeliveryId)>>,
 }
 
 /// Keeps what a batch sends to mend one incident.
@@ -120,6 +122,7 @@ impl<'a> Scout<'a> {
             Awaited::Message(content) => (Source::Delivery(lead.cause), Some(content)),
             Awaited::Cancel(attempt) => (Source::Request(*attempt), None),
             Awaited::Cancels(request) => return self.follow_cancels(lead, *request),
+            Awaited::Signal => return self.follow_signal(lead),
             Awaited::Answer(fetch) => return self.follow_answer(lead, fetch),
             Awaited::Remedies(incident) => return self.follow_remedies(lead.cause, *incident),
         };
@@ -168,6 +171,23 @@ impl<'a> Scout<'a> {
             self.window.take_if(|window| window.count > WINDOW_DELIVERIES_MAX);
         }
         Ok(end)
+    }
+
+    fn follow_signal(&mut self, lead: &Lead) -> Result<Wait, Finding> {
+        let next = |scout: &Self| scout.window.as_ref()?.resumed.get(&lead.cause).copied();
+        if next(self).is_none() {
+            self.approach(&lead.way)?;
+        }
+        loop {
+            if let Some(signal) = next(self) {
+                let found = signal.and_then(|(source, id)| self.claim(source, |it| it.id == id));
+                return Ok(found.map_or(Wait::Cancelled, |it| Wait::Delivered(it.into())));
+            }
+            self.window.take_if(|window| window.count > WINDOW_DELIVERIES_MAX);
+            if !self.watch()? {
+                return Ok(Wait::Pending);
+            }
+        }
     }
 
     /// Reads the history after a batch for some commands. Gives the place of each, and its batch's time.
@@ -268,19 +288,23 @@ impl<'a> Scout<'a> {
     /// Runs one batch into the window. Says whether there was one.
     fn watch(&mut self) -> Result<bool, Finding> {
         let cursor = self.cursor.as_mut().expect("it has approached");
-        let (deliveries, count, cancelled, ended_waits) = Default::default();
+        let (deliveries, count, cancelled, ended_waits, resumed) = Default::default();
         let open = || Window {
             opened: Place::of(&cursor.kernel),
             deliveries,
             count,
             cancelled,
             ended_waits,
+            resumed,
         };
         let (window, before) = (self.window.get_or_insert_with(open), Place::of(&cursor.kernel));
         let outputs = cursor.step(Some(&mut |delivery: Delivery| {
             let leads = Lead::all_of(&delivery, &before);
             window.cancelled.extend(delivery.cancelled.iter().map(|it| (it.number, it.has_rung)));
             window.ended_waits.extend(delivery.ended_wait);
+            let is_signal = matches!(delivery.content, Content::Signal(_));
+            let signal = is_signal.then_some((delivery.source, delivery.id));
+            window.resumed.extend(delivery.resumed.iter().map(|it| (*it, signal)));
             window.deliveries.entry(delivery.source).or_default().push(Found { delivery, leads });
             window.count += 1;
         }))?;

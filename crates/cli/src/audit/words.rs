@@ -41,7 +41,13 @@ pub fn headline(delivery: &DeliveryView, when: &str) -> String {
 
 /// What a delivery did, a line for each thing.
 pub fn details(delivery: &DeliveryView) -> Vec<String> {
-    let mut lines = change("state", &delivery.state);
+    let mut lines = Vec::new();
+    for it in &delivery.calls {
+        let (indent, end) = ("  ".repeat(it.depth.saturating_sub(1).into()), it.outcome.as_ref());
+        let end = end.map_or("waits".into(), |it| outcome(it).replacen("   ", " ", 1));
+        lines.push(format!("calls   {indent}{}, which {end}", call(&it.handler)));
+    }
+    lines.extend(change("state", &delivery.state));
     lines.extend(delivery.writes.iter().flat_map(write));
     lines
         .extend(delivery.logs.iter().map(|log| format!("logs    {:?}: {:?}", log.level, log.text)));
@@ -98,8 +104,9 @@ pub fn event(EventView { topic, data, recipients }: &EventView) -> String {
     }
 }
 
-pub fn write(WriteView { map, key, value }: &WriteView) -> Vec<String> {
-    change(&place(map.as_deref(), key.as_ref()), value)
+pub fn write(WriteView { actor, map, key, value }: &WriteView) -> Vec<String> {
+    let whose = actor.as_ref().map_or_else(String::new, |actor| format!("{actor} "));
+    change(&(whose + &place(map.as_deref(), key.as_ref())), value)
 }
 
 pub fn place(map: Option<&str>, key: Option<&Json>) -> String {

@@ -76,7 +76,9 @@ fn cause(Delivery { content, caller, handler, .. }: &Delivery) -> String {
         }
         (Content::Reply(outcome), _) => format!("{task} hears {}", told(outcome)),
         (Content::Wake, _) => format!("{task} wakes, from a sleep or a timeout"),
-        (Content::Transaction(step), _) => format!("a transaction goes on: {step}"),
+        (Content::Transaction(step) | Content::Signal(step), _) => {
+            format!("a transaction goes on: {step}")
+        }
         (Content::Cancel(step), _) => format!("{task} hears of a cancel: {step}"),
     }
 }

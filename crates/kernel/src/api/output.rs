@@ -34,6 +34,8 @@ pub struct Outputs {
     pub emitted: EventLog,
     /// For the index too, and no part of the hash.
     pub admitted: Admissions,
+    /// The requests that have dropped their changes and answered all the same. It is no part of the hash either.
+    pub rolled_back: Vec<crate::KeyDigest>,
     /// Calls to make to the world outside.
     pub fetches: Vec<Fetch>,
     /// How many cranks ran.

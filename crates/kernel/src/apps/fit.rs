@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::{Access, ActorType, Manifest, Method};
+use crank_abi::{Access, ActorType, Manifest, Method, MethodKind};
 
 use super::program::places;
 use super::schema::{Demand, compare};
@@ -190,6 +190,15 @@ fn compare_interface(
         };
         if old.kind.is_view() != new.kind.is_view() {
             found.push(format!("{of}.{name} was a {:?}, and is now a {:?}", old.kind, new.kind));
+        }
+        if !old.grants.is_empty()
+            && matches!(
+                (old.kind, new.kind),
+                (MethodKind::Transaction { .. }, MethodKind::Workflow)
+            )
+        {
+            let advice = "other apps' transactions could no longer call it; add the workflow under a new name";
+            found.push(format!("{of}.{name} is now a workflow, so {advice}"));
         }
         let argument =
             compare(&old.argument_schema, &new.argument_schema, Demand::NoNarrower, notes);

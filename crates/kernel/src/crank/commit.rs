@@ -162,6 +162,11 @@ impl Crank<'_> {
         }
         let is_first_step = self.is_first_step(task);
         let is_atomic = self.work.scope.run.is_atomic;
+        if self.work.scope.run.has_rolled_back
+            && let Some(Handle { waiter: Waiter::Client(key), .. }) = task.handle
+        {
+            self.work.rolled_back.push(key);
+        }
         if is_atomic {
             self.decide_to_commit(task, run.name, is_first_step)?;
         }

@@ -112,7 +112,7 @@ impl Crank<'_> {
     pub fn note_resumed(&mut self, record: &Record) {
         self.observe(|trace| {
             trace.attempt = record.terms.id.attempt;
-            trace.ended_wait = record.last_crank.filter(|_| record.wait.vat().is_some());
+            trace.resumed.extend(record.last_crank);
         });
     }
 

@@ -7,9 +7,11 @@
 //!
 //! Each difference therefore stands alone. It is what the candidate would have done there, had
 //! everything before gone as it really did.
+//!
+//! A transaction is played in the crank that ends it, with the replies that other kernels gave. So only its root's kernel tries the candidate.
 
 use bytes::Bytes;
-use crank_abi::{Address, Ask, Cause, Failure, FailureKind, Manifest};
+use crank_abi::{Address, Ask, Cause, Envelope, Failure, FailureKind, Manifest, MethodKind};
 use crank_sandbox::{Image, Paused};
 
 use crate::actors::ActorName;
@@ -21,8 +23,11 @@ use crate::crank::lens::Lens;
 use crate::crank::old_writes::split_notes;
 use crate::crank::writer::Writer;
 use crate::messages::message::{Start, Waiter};
+use crate::messages::txn::Setback;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{Phase, Task, open_start};
+use crate::txn::record::Wait;
+use crate::txn::scope::Interrupt;
 use crate::{Alarm, Event, Fault, Invocation, Sent, Time, Write};
 
 /// What a candidate made of one delivery.
@@ -103,7 +108,14 @@ impl Crank<'_> {
             return Ok(None);
         };
         let (program, image) = (&*candidate.program().clone(), candidate.take_image(task.name()));
-        if image.is_none() && (candidate.is_retiring() || !matches!(task.phase, Phase::New)) {
+        let scope = &self.work.scope;
+        let is_new = matches!(task.phase, Phase::New) && !candidate.is_retiring();
+        // Locks and holds could not be taken back. And a method that becomes a transaction, or ceases to be one, has other cranks.
+        let can_play = !scope.record.takes_locks
+            && kind_of(program, open_start(&task.start)?.envelope).is_none_or(|it| {
+                matches!(it, MethodKind::Transaction { .. }) == scope.run.is_atomic
+            });
+        if image.is_none() && !is_new || !can_play {
             self.observe(|trace| trace.trial = Some(Trial::Skipped));
             return Ok(None);
         }
@@ -113,14 +125,32 @@ impl Crank<'_> {
             Phase::New => self.refusal(program, &open_start(&task.start)?),
             _ => None,
         };
+        let (clock, scope) = (self.state.txns.clock(), &mut self.work.scope);
+        let (record, run) = (scope.record.clone(), scope.run.fresh_copy());
+        scope.run.is_rehearsal = true;
         let writer = Writer { crank: self, task, program, actor, name };
         let end = match refusal {
             Some(failure) => Err(failure),
-            None => writer.run(cause, image.map(Paused::from))?,
+            None => writer.run_as_root(cause, image.map(Paused::from))?,
         };
+        let (interrupt, mut end) = (self.work.scope.run.interrupt.take(), end);
+        let calls_otherwise = matches!(
+            interrupt,
+            Some(Interrupt::Setback(Setback::Diverged) | Interrupt::Wait(Wait::Replies { .. }))
+        );
+        if calls_otherwise {
+            let words = "it does not make the same calls to other kernels, so its end is not known";
+            end = Err(Failure::new(FailureKind::Error, words));
+        }
         let conduct = self.conduct(task, &end)?;
         self.roll_back();
         (self.trace, self.fuel, *self.state.head) = before;
+        (self.work.scope.record, self.work.scope.run, self.vat) = (record, run, name.vat());
+        self.state.txns.set_clock(clock);
+        if interrupt.is_some() && !calls_otherwise {
+            self.observe(|trace| trace.trial = Some(Trial::Skipped));
+            return Ok(None);
+        }
         Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten().map(Paused::into_image) })))
     }
 
@@ -224,6 +254,14 @@ impl Crank<'_> {
             ..conduct
         })
     }
+}
+
+/// What kind of method a program has for a message.
+pub(super) fn kind_of(
+    program: &Program,
+    Envelope { to, method, .. }: Envelope<'_>,
+) -> Option<MethodKind> {
+    Some(program.manifest.actor_type(to.actor_type)?.method(method)?.kind)
 }
 
 impl Trial {

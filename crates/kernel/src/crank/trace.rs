@@ -18,7 +18,8 @@ use crate::messages::message::{Body, Message, Verdict};
 use crate::messages::txn::TxnMessage;
 use crate::parts::rows::{shown_name, shown_value};
 use crate::{
-    DeliveryId, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Source, Time, Trial,
+    ActorId, DeliveryId, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Source,
+    Time, Trial,
 };
 
 /// What a message says.
@@ -32,8 +33,10 @@ pub enum Content {
     Wake,
     /// One step in cancelling a request, in words.
     Cancel(String),
-    /// One step of a transaction that has waited or has crossed kernels, in words.
+    /// A transaction's calls to another kernel, their replies, or its commit, in words.
     Transaction(String),
+    /// Anything else that is said of an open transaction, in words. Whoever has something to say sends it, so it is not foreseen.
+    Signal(String),
 }
 
 /// A call inside a transaction, which has run in its caller's crank or in that of a part.
@@ -100,6 +103,8 @@ pub struct Repeated {
 /// One change to an actor's state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
+    /// Whose state it is. A transaction's crank may write several actors.
+    pub actor: ActorId,
     /// The map and the row's key, or nothing for the root value.
     pub row: Option<(String, Bytes)>,
     /// The value before.
@@ -135,6 +140,10 @@ pub struct Delivery {
     pub calls: Vec<NestedCall>,
     /// How many earlier attempts its transaction has had.
     pub attempt: u32,
+    /// The cranks that had left the transactions open which this one has gone on with, or has ended.
+    pub resumed: Vec<DeliveryId>,
+    /// Whether it has left one open.
+    pub leaves_open: bool,
     /// The writes that were kept.
     pub writes: Vec<Write>,
     /// The messages that were sent, replies and undo calls included.
@@ -199,6 +208,8 @@ impl Delivery {
             root: None,
             calls: Vec::new(),
             attempt: 0,
+            resumed: Vec::new(),
+            leaves_open: false,
             writes: Vec::new(),
             sends: Vec::new(),
             located: Vec::new(),
@@ -242,7 +253,7 @@ impl Alarm {
 impl Write {
     /// Nothing for a timer's entry, which is the kernel's own.
     pub(crate) fn of(
-        Written { place, before, after, .. }: &Written<'_>,
+        Written { actor, place, before, after }: &Written<'_>,
     ) -> Result<Option<Self>, Fault> {
         if let Place::Timer(_) = place {
             return Ok(None);
@@ -250,14 +261,16 @@ impl Write {
         let map = if let Place::Row(row) = place { row.map() } else { "" };
         let copy = |value: Value<'_>| value.read().map(|it| shown_value(map, it));
         let [before, after] = [before, after].map(|value| value.map(copy).transpose());
-        Ok(Some(Self { row: row_of(place), before: before?, after: after? }))
+        let actor = actor.address().ok_or_else(|| Fault::Damaged("an actor's name".into()))?;
+        let actor = ActorId::new(actor.actor_type, actor.id);
+        Ok(Some(Self { actor, row: row_of(place), before: before?, after: after? }))
     }
 
-    /// What some writes come to in all: the root value first, then each row that changed, in order.
+    /// What some writes come to in all: for each actor the root value first, then each row that changed, in order.
     pub fn net(mut writes: Vec<Self>) -> Vec<Self> {
-        writes.sort_by(|a, b| a.row.cmp(&b.row));
+        writes.sort_by(|a, b| (&a.actor, &a.row).cmp(&(&b.actor, &b.row)));
         writes.dedup_by(|later, earlier| {
-            let same_place = later.row == earlier.row;
+            let same_place = (&later.actor, &later.row) == (&earlier.actor, &earlier.row);
             if same_place {
                 earlier.after = later.after.take();
             }
@@ -281,9 +294,12 @@ impl Content {
             Body::Reply(_, verdict) => Self::Reply(verdict.into()),
             Body::Wake(..) => Self::Wake,
             Body::Cancel(cancel) => Self::Cancel(cancel.to_string()),
-            Body::Txn(_, bytes) => Self::Transaction(
-                TxnMessage::read(bytes).map(|it| it.to_string()).unwrap_or_default(),
-            ),
+            Body::Txn(_, bytes) => match TxnMessage::read(bytes) {
+                Some(
+                    it @ (TxnMessage::Calls(_) | TxnMessage::Replies(_) | TxnMessage::Commit(_)),
+                ) => Self::Transaction(it.to_string()),
+                other => Self::Signal(other.map(|it| it.to_string()).unwrap_or_default()),
+            },
         })
     }
 }

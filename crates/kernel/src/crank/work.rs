@@ -13,7 +13,7 @@ use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
 use crate::txn::scope::Scope;
-use crate::{Admissions, Batch, EventLog, Fetch, Memory, Notice, Packet};
+use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice, Packet};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;
@@ -34,6 +34,7 @@ pub(crate) struct Work {
     pub chain: Chain,
     pub notices: Vec<Notice>,
     pub admitted: Admissions,
+    pub rolled_back: Vec<KeyDigest>,
     pub events: EventLog,
     pub fetches: Vec<Fetch>,
     /// Packets that were made before the end of the batch.
@@ -74,6 +75,7 @@ impl Work {
             chain: _,
             notices,
             admitted: _,
+            rolled_back: _,
             returning: _,
             events,
             fetches,

@@ -32,6 +32,10 @@ pub(crate) struct RunState {
     pub interrupt: Option<Interrupt>,
     /// Once the root has committed: whether that may be one leg of a longer trade.
     pub committed_as_leg: Option<bool>,
+    /// Whether the first handler has dropped its changes, and has answered all the same.
+    pub has_rolled_back: bool,
+    /// Whether a [candidate](crate::Candidate) plays its own actors, and all is taken back afterwards.
+    pub is_rehearsal: bool,
 
     pub frame: Frame,
     /// The actors of the handlers that wait around it, and whether each has been called back.
@@ -127,6 +131,12 @@ impl Scope {
 }
 
 impl RunState {
+    /// A copy of one whose first handler has yet to run.
+    pub fn fresh_copy(&self) -> Self {
+        let frame = Frame { role: self.frame.role, ..Frame::default() };
+        Self { is_used: self.is_used, is_atomic: self.is_atomic, frame, ..Self::default() }
+    }
+
     /// Forgets everything, but keeps the buffers that most transactions need.
     pub fn clear(&mut self) {
         let (mut callers, mut sums) =

@@ -18,6 +18,7 @@ use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, decode, encode};
 use crate::crank::Crank;
 use crate::crank::conflicts;
+use crate::crank::rehearsal::kind_of;
 use crate::crank::txn::write_set::Beginning;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
@@ -209,6 +210,7 @@ impl Crank<'_> {
         let run = &mut self.work.scope.run;
         let result = run.frame.rolled_back.take().ok_or(failure)?;
         run.frame.undos = Default::default();
+        run.has_rolled_back = run.frame.depth == 0;
         drop(self.work.effects.begin_callee());
         self.answer_instead(&result);
         Ok(())
@@ -352,7 +354,12 @@ impl Crank<'_> {
                     MethodKind::Update if !target.program.is_old => Role::Plain,
                     _ => return Err(not_a_transaction(to, method)),
                 };
-                Ok((target.program.clone(), role, target.vat))
+                let understudy = self.state.candidate.as_ref().filter(|it| {
+                    self.work.scope.run.is_rehearsal
+                        && it.plays(to)
+                        && kind_of(it.program(), call.envelope) == Some(target.kind)
+                });
+                Ok((understudy.map_or(target.program, |it| it.program()).clone(), role, target.vat))
             }),
         };
         // The caller's kernel did not know the type as this one does.

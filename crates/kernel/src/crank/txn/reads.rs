@@ -15,12 +15,16 @@ use crate::collections::encoding::{append, take};
 use crate::crank::parts::branches::Branches;
 use crate::escrow::{Part, Sums};
 use crate::guest::Halt;
-use crate::messages::txn::{AttemptId, Commit, Dropped};
+use crate::messages::txn::{AttemptId, Commit, Dropped, TxnMessage};
 use crate::state::State;
 use crate::txn::locks::{Item, Lock};
 use crate::txn::prepared::start_of_dropped;
 use crate::txn::record::{Record, Wait};
 use crate::{Fault, KernelId};
+
+/// The commits that a kernel has decided, and that other kernels may not have applied yet.
+#[derive(Debug, Default)]
+pub struct Decisions(pub(crate) Vec<Commit>);
 
 /// What one part that has voted would add to an escrow. Each change has the number of its call.
 #[derive(Serialize, Deserialize)]
@@ -104,6 +108,16 @@ impl State {
     pub fn decided(&self) -> Vec<&Commit> {
         let by_id = BTreeMap::from_iter(self.txns.decisions.iter().map(|it| (it.id, it)));
         by_id.into_values().collect()
+    }
+
+    /// Has this kernel's parts in these commits told of them.
+    pub fn queue_commits<'a>(&mut self, commits: impl Iterator<Item = &'a Commit>) {
+        for commit in commits {
+            if let Some(source) = self.txns.get(commit.id.txn).map(Record::source) {
+                let own = self.mail.slots.vat_on(self.id);
+                self.signal_for(source, own, &TxnMessage::Commit(commit.clone()));
+            }
+        }
     }
 
     /// Ends a branch's result with what it knows of open transactions.

@@ -304,6 +304,7 @@ impl Crank<'_> {
         let Some(record) = found.and_then(|txn: TxnId| self.state.take_record(txn)) else {
             return Ok(false);
         };
+        self.note_resumed(&record);
         let own = mem::replace(&mut self.work.scope.record, record);
         self.start_again(Setback::Failed(failure()))?;
         self.work.scope.record = own;

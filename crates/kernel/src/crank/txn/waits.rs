@@ -7,12 +7,12 @@ use crate::api::rules::{CHECK_MS, GLANCE_FUEL, LOCK_FUEL, WAITING_MAX};
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::message::Lane;
-use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage};
 use crate::state::State;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Kernels, Record, Told, Wait};
 use crate::txn::scope::Interrupt;
-use crate::{Content, Fault, Sent, Source, Time, escrow};
+use crate::{Fault, Source, Time, escrow};
 
 impl Crank<'_> {
     /// Whether this run takes locks, or could meet one.
@@ -168,10 +168,6 @@ impl Crank<'_> {
             }
             _ => {}
         }
-        if let (Some(vat), Some(trace)) = (wait.vat(), &mut self.trace) {
-            let content = Content::Transaction(TxnMessage::Retry(record.id()).to_string());
-            trace.sends.push(Sent { vat: side_vat(vat), kernel: self.state.id, content });
-        }
         // A callee that is down must not keep others waiting for what this has locked or held.
         let holds_any =
             record.root.is_none() || !record.locks.is_empty() || !thread.visited.is_empty();
@@ -189,6 +185,7 @@ impl Crank<'_> {
         let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
         (record.check_at, record.last_crank) =
             (deadline.into_iter().chain(soon).min(), Some(self.id));
+        self.observe(|trace| trace.leaves_open = true);
         self.state.put_record(record);
     }
 
@@ -223,7 +220,7 @@ impl Crank<'_> {
 
 impl Record {
     /// What is sent for it by another's crank still belongs in its own trace.
-    fn source(&self) -> (Source, crate::api::origin::Account) {
+    pub(super) fn source(&self) -> (Source, crate::api::origin::Account) {
         let crank = self.last_crank.expect("a record is kept by a crank");
         (Source::Delivery(crank), self.terms.origin.account)
     }
