@@ -123,6 +123,11 @@ impl Kernel {
         self.state.head.deliveries
     }
 
+    /// The keys of the calls to the outside that are open or withheld.
+    pub fn open_calls(&self) -> Result<Vec<crate::FetchKey>, Fault> {
+        self.state.fetches.keys()
+    }
+
     /// How many transactions it has a part in that have not ended.
     pub fn open_transactions(&self) -> usize {
         self.state.txns.unordered().count()
