@@ -13,7 +13,7 @@ use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
 use crate::txn::scope::Scope;
-use crate::{Admissions, Batch, EventLog, Fetch, Memory, Notice};
+use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice, Packet};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;
@@ -34,6 +34,7 @@ pub(crate) struct Work {
     pub chain: Chain,
     pub notices: Vec<Notice>,
     pub admitted: Admissions,
+    pub rolled_back: Vec<KeyDigest>,
     pub events: EventLog,
     pub fetches: Vec<Fetch>,
     /// What operators' remedies have sent, each with its incident's number.
@@ -72,6 +73,7 @@ impl Work {
             chain: _,
             notices,
             admitted: _,
+            rolled_back: _,
             returning: _,
             events,
             fetches,
