@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Batch, BatchIndex, Command, Input, Kernel, KernelId, Notice, Outcome, Request, RequestId,
+    Batch, BatchIndex, Command, Input, Kernel, KernelId, Notice, Outcome, Request, RequestId, Settings, Time,
 };
 use crank_redo::{Error, Report, Surviving, Survivors};
 use probe_actors::Step::*;
@@ -16,15 +16,16 @@ use crate::network::Weather::{Calm, Stormy};
 
 const FIRMS: usize = 6;
 
-struct Logs<'a>(&'a Cluster, Vec<Vec<Surviving>>);
+/// The settings and the time of a cluster, and what is left of each kernel's log.
+struct Logs((Settings, Time), Vec<Vec<Surviving>>);
 
-impl Survivors for Logs<'_> {
+impl Survivors for Logs {
     fn kernels(&self) -> u32 {
-        self.0.settings.kernels
+        self.0.0.kernels
     }
 
     fn at_floor(&self, kernel: KernelId) -> Result<Kernel, Error> {
-        Ok(Kernel::new(kernel, self.0.settings.clone(), SANDBOX.clone()))
+        Ok(Kernel::new(kernel, self.0.0.clone(), SANDBOX.clone()))
     }
 
     fn tail(&self, kernel: KernelId) -> &[Surviving] {
@@ -36,9 +37,9 @@ impl Survivors for Logs<'_> {
     }
 }
 
-impl<'a> Logs<'a> {
+impl Logs {
     /// All batches, but of kernel 0 only the first so many.
-    fn losing(cluster: &'a Cluster, survive: usize) -> Self {
+    fn losing(cluster: &Cluster, survive: usize) -> Self {
         let log = |member: &crate::cluster::Member| {
             Vec::from_iter(
                 member
@@ -49,12 +50,12 @@ impl<'a> Logs<'a> {
         };
         let mut logs = Vec::from_iter(cluster.members.iter().map(log));
         logs[0].truncate(survive);
-        Self(cluster, logs)
+        Self((cluster.settings.clone(), cluster.time), logs)
     }
 
     fn recover(&self) -> (Cluster, Report) {
         let recovered = crank_redo::recover(self, &|_, _| {}).unwrap();
-        let mut cluster = Cluster::of_kernels(recovered.kernels, self.0.time);
+        let mut cluster = Cluster::of_kernels(recovered.kernels, self.0.1);
         cluster.drain();
         (cluster, recovered.report)
     }

@@ -15,7 +15,8 @@ use serde_json::{Value, json};
 use super::error::ApiError;
 use super::history::on_disk;
 use super::route::{Route, number, object};
-use super::{ApiState, Need, Shared, body, relay};
+use super::guard::Need;
+use super::{ApiState, Shared, body, relay};
 use crate::generations::{Holding, NodeState};
 
 /// More than any segment or piece of a checkpoint.
