@@ -29,6 +29,7 @@ use self::first_run::FirstRun;
 pub use self::releases::Releases;
 pub use self::report::{Changed, DroppedCall, DroppedCommand, KernelEnd, Report};
 use self::script::Script;
+pub use self::script::is_same;
 use self::stage::Stage;
 
 /// What survives of all kernels. Each is given from its *floor* on, and the floors are a consistent cut of true history.

@@ -58,3 +58,4 @@ pub use sweep::Sweep;
 pub use trace::Tracing;
 pub use workload::{Action, Aftermath, Call, Ended, Reading, Times, Workload};
 pub use world::{Death, Disk, Server, World};
+pub use world::Recovered;

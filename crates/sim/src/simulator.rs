@@ -157,7 +157,8 @@ impl Run {
         if !self.nemesis.shut.is_empty() {
             self.stay_shut();
             self.world.judge.adjourned = true;
-            return self.clients.abandon();
+            self.clients.abandon();
+return self.world.recover().iter().for_each(|it| self.clients.check_recovered(it));
         }
         self.clients.operator.restore(&self.world);
         self.clients.plan(&self.world, 4, ms(500));

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use super::error::ApiError;
 use super::history::on_disk;
 use super::route::{Route, number, object};
-use super::guard::Need;
+use crank_trust::Need;
 use super::{ApiState, Shared, body, relay};
 use crate::generations::{Holding, NodeState};
 

@@ -309,6 +309,11 @@ impl Clients {
         }
     }
 
+    /// Has every workload judge a recovered cluster.
+pub fn check_recovered(&self, recovered: &crate::Recovered<'_>) {
+self.workloads.iter().for_each(|it| it.workload.check_recovered(recovered));
+}
+
     fn begin(&mut self, world: &mut World) {
         let workload = self.chance.index(self.workloads.len());
         let action = self.workloads[workload].workload.next(&mut self.chance);

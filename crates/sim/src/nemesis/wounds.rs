@@ -57,7 +57,7 @@ impl Wounds {
     }
 
     pub fn wound(&mut self, world: &World, kernel: KernelId, node: NodeId) {
-        // After a vouch the true log is no longer known, and may never be as long again.
+        // After a loss the true log is no longer known, and may never be as long again.
         let frontier = (!world.has_lost_batches()).then(|| world.judge.frontier(kernel));
         self.0.entry((kernel, node)).or_default().frontier = frontier.unwrap_or_default();
     }

@@ -14,6 +14,7 @@ mod network;
 mod outside;
 mod persistence;
 mod placing;
+mod recovery;
 mod shards;
 mod store;
 mod survey;
@@ -29,6 +30,7 @@ use crank_node::{
     Effect, Event, NodeId, Operation, Remark, ReplicaStatus, Reply, Run, Ticket, Usage,
 };
 
+pub use self::recovery::Recovered;
 use crate::agenda::Agenda;
 use crate::judge::Judge;
 use crate::probe::{NEVER, Probe, Site};

@@ -1,0 +1,158 @@
+//! The operator's `crank recover`, on what the simulated disks still hold, and the judgement of its result.
+//!
+//! The cut and the redo are the real ones. Sealing and installing are the server's, and real clusters test those.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use crank_kernel::{
+    Answer, Batch, BatchIndex, Input, Kernel, KernelId, KeyDigest, Notice, Outcome, Request,
+    RequestId, Sandbox, Settings,
+};
+use crank_redo::{Error, Surviving, Survivors};
+use serde_json::Value;
+
+use super::World;
+use crate::probe::Probe;
+use crate::workload::{branch_query, combination, decode};
+use crate::{App, Call};
+
+/// Each kernel's furthest log, after the true history that it goes on from.
+struct Logs {
+    settings: Settings,
+    sandbox: Sandbox,
+    tails: Vec<Vec<Surviving>>,
+}
+
+/// A recovered cluster in which every request has ended.
+pub struct Recovered<'a> {
+    app: &'a App,
+    kernels: Vec<Kernel>,
+    returned: Vec<(Call, Value)>,
+}
+
+/// What became of the requests of some histories.
+#[derive(Default)]
+struct Fates {
+    requests: BTreeMap<KeyDigest, Request>,
+    saved: BTreeSet<RequestId>,
+    ended: BTreeMap<RequestId, Outcome>,
+}
+
+impl World {
+    /// Panics unless the new history replays, and keeps or lists every answer that a disk still holds.
+    pub(crate) fn recover(&mut self) -> Option<Recovered<'_>> {
+        let tails = self.shape.placement.kernels().map(|kernel| self.furthest_log(kernel)).collect();
+        let logs = Logs { settings: self.shape.settings.clone(), sandbox: self.app.sandbox.clone(), tails };
+        let crank_redo::Recovered { batches, kernels, report, .. } =
+            crank_redo::recover(&logs, &|_, _| {}).unwrap_or_else(|error| panic!("no recovery: {error}"));
+        let (mut first, mut now) = (Fates::default(), Fates::default());
+        for (kernel, (tail, batches)) in self.shape.placement.kernels().zip(logs.tails.iter().zip(&batches)) {
+            first.replay(&logs, kernel, tail.iter().map(|it| &it.batch));
+            let replayed = now.replay(&logs, kernel, batches.iter().map(|it| &it.0));
+            assert_eq!(Some(replayed.hash()), batches.last().map(|it| it.1), "promise 2: the redo of kernel {kernel} does not replay");
+        }
+        let is_listed = |request| report.changed.iter().any(|it| it.request == request);
+        for &request in first.saved.iter().filter(|&&it| !is_listed(it)) {
+            assert!(now.saved.contains(&request), "a recovery loses {request} in silence");
+            let (before, after) = (first.ended.get(&request), now.ended.get(&request));
+            let is_kept = before.is_none_or(|before| after.is_some_and(|after| crank_redo::is_same(before, after)));
+            assert!(is_kept, "a recovery changes {request} from {before:?} to {after:?} in silence");
+        }
+        self.probes.reach_if(report.redone > 0, Probe::RequestsRedone);
+        self.probes.reach_if(!report.changed.is_empty(), Probe::AnswersChanged);
+
+        // A vat may be paused, or a request may wait.
+        let is_at_rest = now.saved.iter().all(|it| now.ended.contains_key(it))
+            && kernels.iter().all(|it| !it.pressure().runnable && it.pressure().unacknowledged == 0);
+        self.probes.reach_if(is_at_rest, Probe::RecoveredBooksJudged);
+        let returned = now.ended.iter().filter_map(|(id, outcome)| {
+            let (Outcome::Returned(result), Request { actor, method, argument, .. }) = (outcome, &now.requests[&id.key]) else {
+                return None;
+            };
+            let argument = serde_cbor_2::from_slice(argument).ok()?;
+            Some((Call { actor: actor.clone(), method: method.clone(), argument }, decode(result)))
+        });
+        is_at_rest.then(|| Recovered { app: &self.app, kernels, returned: returned.collect() })
+    }
+
+    fn furthest_log(&self, kernel: KernelId) -> Vec<Surviving> {
+        let truth = Vec::from_iter(self.judge.true_log(kernel).map(|(_, batch)| batch));
+        let held = self.shape.node_ids().filter_map(|node| {
+            let kept = self.status(node, kernel)?.checkpoint.0 as usize;
+            let mut log = self.machines[&node].process.as_ref()?.node.of(kernel).entries(kernel);
+            log.truncate(log.iter().take_while(|it| Batch::is_intact(&it.batch)).count());
+            let base = log.first().map_or(kept, |it| it.position.index.0 as usize - 1);
+            let before = truth.get(..base)?.iter().map(|&batch| batch.clone());
+            let batches = Vec::from_iter(before.chain(log.iter().map(|it| it.batch.clone())));
+            Some((log.last().map(|it| it.position), batches))
+        });
+        let furthest = held.max_by_key(|(last, batches)| (*last, batches.len())).unwrap_or_default();
+        furthest.1.into_iter().map(|batch| Surviving { batch, hash: None }).collect()
+    }
+}
+
+impl Fates {
+    fn replay<'b>(&mut self, logs: &Logs, id: KernelId, batches: impl Iterator<Item = &'b Bytes>) -> Kernel {
+        let mut kernel = logs.at_floor(id).expect("a new kernel is no trouble");
+        for batch in batches.map(|it| Batch::decode(it).expect("it is intact")) {
+            for notice in kernel.run(&batch).expect("it has run before").notices {
+                match notice {
+                    Notice::Saved(_, request) => _ = self.saved.insert(request),
+                    Notice::Finished(it) => _ = self.ended.insert(it.request, it.outcome),
+                    Notice::Refused(..) | Notice::Done(_) => {}
+                }
+            }
+            for input in batch.inputs {
+                let request = match input {
+                    Input::Request(request) => request,
+                    Input::Redo(redo) => redo.request,
+                    _ => continue,
+                };
+                // A later one with this key and another argument is refused.
+                self.requests.entry(request.digest()).or_insert(request);
+            }
+        }
+        kernel
+    }
+}
+
+impl Survivors for Logs {
+    fn kernels(&self) -> u32 {
+        self.settings.kernels
+    }
+
+    fn at_floor(&self, kernel: KernelId) -> Result<Kernel, Error> {
+        Ok(Kernel::new(kernel, self.settings.clone(), self.sandbox.clone()))
+    }
+
+    fn tail(&self, kernel: KernelId) -> &[Surviving] {
+        &self.tails[kernel.0 as usize]
+    }
+
+    fn earlier(&self, _: KernelId, _: BatchIndex) -> Result<Batch, Error> {
+        unreachable!("the floor is before the first batch")
+    }
+}
+
+impl Recovered<'_> {
+    /// Every call that has a result in the new history.
+    pub fn returned(&self) -> &[(Call, Value)] {
+        &self.returned
+    }
+
+    /// A view's result, unless it fails.
+    pub fn read(&self, view: &Call) -> Option<Value> {
+        let ask = |kernel: &Kernel, query| kernel.query(&query).expect("no kernel is damaged");
+        let home = &self.kernels[self.app.home(&view.actor, self.kernels.len() as u32).0 as usize];
+        let answer = match ask(home, view.view()) {
+            Answer::NeedsBranches(read) => {
+                let branch = branch_query(&view.actor, &read);
+                let answers = self.kernels.iter().take(read.branches as usize).map(|it| ask(it, branch.clone()));
+                ask(home, combination(&view.view(), read, answers))
+            }
+            answer => answer,
+        };
+        if let Answer::View(Ok(result)) = answer { Some(decode(&result)) } else { None }
+    }
+}
