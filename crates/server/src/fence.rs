@@ -40,15 +40,6 @@ impl Predecessor {
         Ok(found.map(|(cluster, store)| Self { cluster, store, successor }))
     }
 
-    /// Fences it, or gives up waiting. The store of a cluster that was lost may well hang.
-    pub fn fence_promptly(self) -> Result<(), StoreError> {
-        let (done, fenced) = std::sync::mpsc::channel();
-        let _ = std::thread::Builder::new()
-            .name("fence".to_owned())
-            .spawn(move || done.send(self.fence()));
-        let is_silent = |_| Err(StoreError::Failed("its store does not answer".into()));
-        fenced.recv_timeout(RAISE_PATIENCE).unwrap_or_else(is_silent)
-    }
 
     /// Tells it to stop, unless another cluster has that place by now.
     fn fence(&self) -> Result<(), StoreError> {

@@ -37,8 +37,6 @@ pub mod fence {
     pub const FROZEN_MIN: Duration = Duration::from_secs(2);
     /// How long it then waits for the shared store to say so.
     pub const LOOK_PATIENCE: Duration = Duration::from_secs(1);
-    /// How long a restore waits for the old cluster's store. It goes on trying afterwards.
-    pub const RAISE_PATIENCE: Duration = Duration::from_secs(10);
 }
 
 /// For `catalog.rs`.

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
 
-use crank_client::api::{Outcome, Replica, ReplicaState};
+use crank_client::api::{Outcome, Replica, };
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 use tidewater::actors::{self, Balance, Trade};
 
 use crate::stage::{
     Trading, body, expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, replica,
-    setup, start, try_to_open,
+    setup, start, 
 };
 
 /// Runs `crank recover` with these flags, and gives its JSON or its error.
@@ -166,7 +166,7 @@ fn a_trade_that_rests_on_a_lost_request_is_revoked_and_all_others_stand() {
     cluster.send(&actors::open_firm(&late, 100, &BTreeMap::new())).unwrap();
     let settle = |cluster: &Cluster, contract: &str| {
         let path = format!("contract/{contract}/settle");
-        post(cluster, 4, &path, "the-trade", r#"{"qty": 2, "price": 10}"#)
+        post(cluster, 4, &path, &[("Idempotency-Key", "the-trade")], r#"{"qty": 2, "price": 10}"#)
     };
     let [stands, revoked] = [&funded, &unfunded].map(|it| body(&settle(&cluster, it), 200));
     notify(&mut cluster, (1, &early), 50, 150);
