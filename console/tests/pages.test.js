@@ -211,7 +211,7 @@ test("a dead letter is discarded, and a stalled task is mended and closed", asyn
     };
     await shows(page.getByRole("navigation"), "Incidents 2");
 
-    // Only a vouch makes a kernel refuse this way, so the first answer is made up.
+    // Only a recovery makes a kernel refuse this way, so the first answer is made up.
     const json = { code: "may_repeat", outcome: "refused", detail: "puppet/c perform stands" };
     await page.route("**/resolve", (route) => route.fulfill({ status: 409, json }), { times: 1 });
     await letters.getByRole("button", { name: "Retry" }).click();

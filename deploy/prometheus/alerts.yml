@@ -97,7 +97,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Kernel {{ $labels.kernel }} is shut: confirmed requests may exist only on lost disks"
-          action: "Bring one back if you can. Otherwise `crank vouch` says what may be lost."
+          action: "Bring one back if you can. Otherwise `crank recover --plan` says what may be lost."
 
       - alert: CrankKernelLeaderless
         expr: max by (job, kernel) (crank_replica_leads) == 0

@@ -23,14 +23,14 @@ def _export(stage):
 
 
 def export_and_replay(stage):
-    """It must bear out every receipt that any client had when it began. Only a vouch across a gap may leave messages unproved."""
+    """It must bear out every receipt that any client had when it began."""
     cluster, record = stage.cluster, stage.record
     since, receipts = time.monotonic(), list(stage.client.receipts)
     export, keys = _export(stage)
     proof = cluster.crank("replay", export, "--keys", keys, "--receipts", _write(cluster.folder / "receipts.ndjson", receipts))
     record.add("replay", until=None, since=since, **proof)
     signed = [{"kernel": kernel} for kernel in stage.groups]
-    record.observe("signed", "keys and receipts bear it out", {"exit": 0, "report": {"receipts": len(receipts), "signed": signed, "streams": {} if stage.has_gap else {"unproved": []}}}, proof)
+    record.observe("signed", "keys and receipts bear it out", {"exit": 0, "report": {"receipts": len(receipts), "signed": signed}}, proof)
     return export
 
 

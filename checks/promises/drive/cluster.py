@@ -139,6 +139,11 @@ class Cluster:
     def urls(self):
         return ",".join(self.nodes[id]["url"] for id in self.ids)
 
+    def recover(self, *flags):
+        """Seals the cluster and accepts the report. It gives what the last command said."""
+        said = self.crank("recover", *flags)
+        return said if said["exit"] else self.crank("recover", *flags, "--accept", said["report"]["hash"])
+
     def crank(self, *arguments, program=None):
         """Runs a command, and gives its exit status with what it reported."""
         done = subprocess.run(

@@ -202,15 +202,11 @@ def lose_most_disks(stage):
         for kernel in stage.groups:
             for node in stage.nodes:
                 stage.wait("lost-disks", f"node {node} says that kernel {kernel} is shut", lambda: "shut" in (stage.replica(node, kernel).get("reason") or ""))
-        said = stage.cluster.crank("vouch", "--kernel", 0)
-        stage.record.observe("lost-disks", "vouch alone says what may be lost", {"warns": True}, said | {"warns": "los" in str(said)})
+        said = stage.cluster.crank("recover", "--plan")
+        stage.record.observe("lost-disks", "a plan says what may be lost", {"exit": 0, "report": {"installed": False}}, said)
         stage.stays_shut("lost-disks", stage.nodes, list(stage.groups))
-    for kernel in stage.groups:
-        stage.record.observe("lost-disks", "vouch --accept-loss", {"exit": 0}, stage.cluster.crank("vouch", "--kernel", kernel, "--accept-loss"))
+    stage.record.observe("lost-disks", "a recovery redoes nothing", {"exit": 0, "report": {"redone": 0, "changed": []}}, stage.cluster.recover())
     stage.recovered("lost-disks")
-    for kernel in stage.groups:
-        found = stage.client.ask("GET", f"/v1/kernels/{kernel}/recoveries")
-        stage.record.observe("lost-disks", "one reopening, which found no gap", {"recoveries": [{"gaps": [], "written_off": 0}]}, found["body"])
     for node in stage.nodes * 4:
         stage.traffic.trade(node)
     stage.traffic.stop()
@@ -219,7 +215,7 @@ def lose_most_disks(stage):
 
 
 def leave_a_disk_out(stage):
-    """A kernel is reopened without the only disk that has its last batches, and then that disk returns.
+    """A kernel is recovered without the only disk that has its last batches, and then that disk returns.
 
     Batch numbers are now used twice, so this comes last, and only its observations are recorded.
     """
@@ -246,20 +242,13 @@ def leave_a_disk_out(stage):
         _replace(stage, node)
     cluster.start(*others)
     stage.wait("lost-disks", "the rest see each other", lambda: all(sum(each["up"] for each in (client.get(node, "/v1/cluster") or {}).get("nodes", [])) == len(others) for node in others))
-    observe("lost-disks", "vouch without one node", {"exit": 0}, cluster.crank("vouch", "--kernel", ",".join(map(str, stage.groups)), "--accept-loss"))
+    observe("lost-disks", "a recovery without one node", {"exit": 0}, cluster.recover("--dead", left_out))
     kept = open_firm()
-
-    def shows_the_new_past(when):
+    cluster.start(left_out)
+    process = cluster.processes[left_out]
+    stage.wait("lost-disks", "the node that was named as dead stops", lambda: process.poll() is not None)
+    del cluster.processes[left_out]
+    for node in others:
         for firm, status in [(forgotten, 422), (kept, 200)]:
-            seen = client.insist(lambda _: client.exchange(left_out, "GET", f"/v1/actors/{firm}/balance"))
-            observe("lost-disks", f"{when}, its node shows only the new past", {"status": status}, seen)
-
-    cluster.start(left_out)
-    stage.wait("lost-disks", "the disk that was left out halts", lambda: replica(left_out).get("state") == "halted")
-    observe("lost-disks", "it cannot be repaired", {"exit": 1}, cluster.crank("repair", "--node", left_out, "--kernel", 0))
-    shows_the_new_past("while it is halted")
-    cluster.kill(left_out)
-    _replace(stage, left_out)
-    cluster.start(left_out)
-    stage.wait("lost-disks", "it serves again from an empty folder", lambda: replica(left_out).get("state") == "serving")
-    shows_the_new_past("when it is rebuilt")
+            seen = client.insist(lambda _: client.exchange(node, "GET", f"/v1/actors/{firm}/balance"))
+            observe("lost-disks", "every node shows only the new past", {"status": status}, seen)

@@ -258,7 +258,7 @@ def _spoils_sagas(type, *rules):
         return _changed(next(each for each in history.of["tally"] if each["actor"].startswith(type) and each["tally"] == [1, 1]), "tally", to=[1, 0])
 
 
-_spoils_sagas("teller", "sagas", "vouches")
+_spoils_sagas("teller", "sagas", "recoveries")
 _spoils_sagas("clerk", "typescript")
 
 
@@ -269,7 +269,7 @@ def _under_way(history, to):
 
 
 @forges("losses")
-def a_step_runs_again_after_a_vouch(history):
+def a_step_runs_again_after_a_recovery(history):
     return _under_way(history, [2, 0])
 
 

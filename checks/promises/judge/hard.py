@@ -179,27 +179,21 @@ def commands_once(history):
             yield None
 
 
-def after_a_vouch(history):
-    """All that is asked after a reopening is as right as ever, whatever the lost batches have left behind."""
-    if any(each["was_vouched"] for each in history.of["end"]):
+def after_a_recovery(history):
+    """All that is asked after a recovery is as right as ever, whatever the lost batches have left behind."""
+    if any(each["was_recovered"] for each in history.of["end"]):
         for rule in (sagas("teller"), sagas("clerk"), split_books):
             yield from rule(history)
 
 
 def under_way(history):
-    """Across a vouch no step is done or undone twice, and a saga that is neither whole nor undone is named by an incident.
-
-    A peer keeps only its last messages, and lists earlier ones by their numbers. That covers the sagas with a step on the kernel that it names.
-    """
+    """Across a recovery no step is done or undone twice, and a saga that is neither whole nor undone is named by an incident."""
     for scene in history.of["under way"]:
         listed = set(re.findall(r"\bt\d+\b", json.dumps(scene["incidents"])))
-        in_bulk = {int(each["detail"].split()[1]) for each in scene["incidents"] if "too old to be listed" in each["detail"]}
         for saga in scene["sagas"]:
-            is_in_bulk = any(scene["kernel_of"][teller] in in_bulk for teller, _ in _steps(saga["actor"], saga["args"]))
             tallies = {plan["tag"]: scene["tallies"][teller].get(plan["tag"], ABSENT) for teller, plan in _steps(saga["actor"], saga["args"])}
             is_sound = all(each == ONCE for each in tallies.values()) or all(each in (ABSENT, [1, 1]) for each in tallies.values())
-            # Any key but a UUIDv7 may be forgotten with the lost batches, and its repeat then runs again.
-            if not saga["key"].startswith("key-") and any(max(each) > 1 for each in tallies.values()):
+            if any(max(each) > 1 for each in tallies.values()):
                 yield f"a step ran twice: {tallies} of {saga}"
             else:
-                yield None if is_sound or is_in_bulk or listed & set(tallies) else f"it is cut in two, and not listed: {tallies} of {saga}"
+                yield None if is_sound or listed & set(tallies) else f"it is cut in two, and not listed: {tallies} of {saga}"

@@ -100,7 +100,7 @@ pub fn recover(
             break stage;
         }
     };
-    let report = Report::of(survivors, (&runs, &cut), &script, &stage);
+    let report = Report::of((&runs, &cut), &script, &stage);
     let (kernels, batches) = stage.finish().unzip();
     let dropped = runs
         .iter()

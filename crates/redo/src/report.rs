@@ -1,5 +1,7 @@
 //! All that a recovery changes, for an operator to accept.
 
+use std::collections::BTreeSet;
+
 use crank_abi::HttpRequest;
 use crank_kernel::{
     ActorId, BatchIndex, Command, FetchKey, Hash, Input, KernelId, Key, Outcome, Request,
@@ -10,9 +12,6 @@ use crate::first_run::FirstRun;
 use crate::script::{Script, is_revoked, is_same};
 use crate::stage::Stage;
 use crate::{Survivors, cut};
-
-/// How many batches before its admission a request is looked for, to name its key.
-const QUEUED_BATCHES_MAX: u64 = 1000;
 
 /// Every request that survives and is not listed here keeps its first answer.
 #[derive(Debug, Clone)]
@@ -81,28 +80,26 @@ pub struct DroppedCommand {
 
 impl Report {
     pub(crate) fn of(
-        survivors: &dyn Survivors,
         (runs, cut): (&[FirstRun], &[BatchIndex]),
         script: &Script,
         stage: &Stage,
     ) -> Self {
         let name = |it: &Request| (it.actor.clone(), it.method.clone(), it.key.clone());
         let mut changed = Vec::new();
-        for (&request, before) in &script.under_way {
+        let scripted = BTreeSet::from_iter(script.requests().map(|it| it.id));
+        for (&request, before) in script.under_way.iter().filter(|it| !scripted.contains(it.0)) {
             let after = stage.outcome(request);
             if after.is_none_or(|after| !is_same(before, after)) {
-                let call =
-                    find(survivors, &runs[request.kernel.0 as usize], request).as_ref().map(name);
                 changed.push(Changed {
                     request,
-                    call,
+                    call: None,
                     before: Some(before.clone()),
                     after: after.cloned(),
                 });
             }
         }
         for retry in script.requests() {
-            let after = retry.redo.outcome.as_ref().or(stage.outcome(retry.id));
+            let after = stage.outcome(retry.id);
             let is_kept = match (&retry.first, after) {
                 (Some(before), Some(after)) => is_same(before, after),
                 (Some(_), None) => false,
@@ -135,15 +132,4 @@ impl Report {
             commands: stage.dropped_commands.clone(),
         }
     }
-}
-
-/// The request that has an id.
-fn find(survivors: &dyn Survivors, run: &FirstRun, id: RequestId) -> Option<Request> {
-    let batches = (id.batch.0.saturating_sub(QUEUED_BATCHES_MAX).max(1)..=id.batch.0).rev();
-    batches.map_while(|index| run.batch(survivors, BatchIndex(index)).ok()).find_map(|batch| {
-        batch.inputs.iter().find_map(|input| match input {
-            Input::Request(request) if request.digest() == id.key => Some(request.clone()),
-            _ => None,
-        })
-    })
 }

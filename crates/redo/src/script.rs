@@ -14,6 +14,9 @@ use crate::{Error, Survivors, cut};
 /// A request that ran for longer has mostly waited. It is redone from where it began, and waits again.
 const PROMPT_MS: u64 = 1000;
 
+/// How many batches before its admission a request is looked for.
+const QUEUED_BATCHES_MAX: u64 = 1000;
+
 /// How often a request may answer otherwise before it is revoked.
 const TRIES_MAX: u32 = 3;
 
@@ -22,7 +25,7 @@ const TRIES_MAX: u32 = 3;
 pub struct Script {
     /// In the order in which they were decided, and then the requests that were put off.
     pub steps: Vec<Step>,
-    /// The first answers of the requests that were admitted before the cut and ended after it. They go on by themselves.
+    /// The first answers of the requests that were admitted before the cut and ended after it. Transactions among them are withdrawn and redone. For any other, its step is only a repeat of its key.
     pub under_way: BTreeMap<RequestId, Outcome>,
     /// What servers outside have answered.
     pub answers: BTreeMap<FetchKey, Fetched>,
@@ -194,14 +197,10 @@ impl Reader {
                         began: (time, ran.batch.seed),
                         outcome: None,
                     };
-                    let action =
-                        Action::Request(Box::new(Retry { id, redo, first: None, tries: 0 }));
-                    self.places.insert(id, self.steps.len());
-                    self.running.insert(id);
-                    self.steps.push(Some(Step { kernel, time, action }));
+                    self.begin(id, redo, time);
                 }
                 Notice::Finished(finished) if finished.batch == ran.index => {
-                    self.end(ran, finished)
+                    self.end(survivors, (run, ran), finished)
                 }
                 _ => {}
             }
@@ -209,11 +208,25 @@ impl Reader {
         Ok(())
     }
 
-    fn end(&mut self, ran: &Ran, Finished { request, outcome, .. }: &Finished) {
-        let Some(&place) = self.places.get(request) else {
+    fn begin(&mut self, id: RequestId, redo: Redo, time: Time) {
+        let action = Action::Request(Box::new(Retry { id, redo, first: None, tries: 0 }));
+        self.places.insert(id, self.steps.len());
+        self.running.insert(id);
+        self.steps.push(Some(Step { kernel: id.kernel, time, action }));
+    }
+
+    fn end(
+        &mut self,
+        survivors: &dyn Survivors,
+        (run, ran): (&FirstRun, &Ran),
+        Finished { request, outcome, .. }: &Finished,
+    ) {
+        if !self.places.contains_key(request) {
             self.script.under_way.insert(*request, outcome.clone());
-            return;
-        };
+            let Some(redo) = find(survivors, run, *request) else { return };
+            self.begin(*request, redo, ran.time);
+        }
+        let place = self.places[request];
         // A repeat of its key in the same batch has a notice too.
         if !self.running.remove(request) {
             return;
@@ -231,4 +244,29 @@ impl Reader {
             self.steps.push(step);
         }
     }
+}
+
+/// A request that was admitted before the cut, unless the batch that brought it in cannot be found.
+fn find(survivors: &dyn Survivors, run: &FirstRun, id: RequestId) -> Option<Redo> {
+    let began = run.batch(survivors, id.batch).ok().map(|it| (it.time, it.seed))?;
+    for index in
+        (id.batch.0.saturating_sub(QUEUED_BATCHES_MAX).max(1)..=id.batch.0).rev().map(BatchIndex)
+    {
+        let batch = run.batch(survivors, index).ok()?;
+        for (position, input) in (0..).zip(&batch.inputs) {
+            if let Input::Request(request) = input
+                && request.digest() == id.key
+            {
+                let first = (Attempt { batch: index, position }, batch.seed);
+                return Some(Redo {
+                    request: request.clone(),
+                    admitted: id.batch,
+                    first,
+                    began,
+                    outcome: None,
+                });
+            }
+        }
+    }
+    None
 }

@@ -97,11 +97,17 @@ impl Stage {
             self.dropped_commands.push(DroppedCommand { kernel, command, reason });
         }
         self.finish_deploys()?;
-        self.send_again()?;
+        for retry in script.requests().filter(|it| script.under_way.contains_key(&it.id)) {
+            let withdraw =
+                Command::Withdraw { request: retry.id, actor: retry.redo.request.actor.clone() };
+            self.members[retry.id.kernel.0 as usize].inbox.push(Input::Command(withdraw));
+        }
         // Work that was under way must not end before it hears of its cancel.
         let is_early = |step: &&Step| matches!(step.command(), Some(Command::Cancel { request, .. }) if script.under_way.contains_key(request));
         let (early, steps): (Vec<_>, Vec<_>) = steps.into_iter().partition(is_early);
         early.into_iter().for_each(|step| self.submit(step));
+        (0..self.members.len()).try_for_each(|place| self.run(place))?;
+        self.send_again()?;
         self.settle(AWAITING_ROUNDS_MAX, None)?;
         for (done, &step) in steps.iter().enumerate() {
             progress(done, steps.len());
@@ -214,7 +220,10 @@ impl Stage {
         let (kernel, index, inputs) =
             (member.id, member.kernel.batch().next(), std::mem::take(&mut member.inbox));
         for (position, input) in (0..).zip(&inputs) {
-            if matches!(input, Input::Redo(_) | Input::Command(_) | Input::Directive(_)) {
+            if !matches!(
+                input,
+                Input::Packet(_) | Input::Fetched(_) | Input::Command(Command::Withdraw { .. })
+            ) {
                 member.attempts.insert(Attempt { batch: index, position }, input.clone());
             }
         }

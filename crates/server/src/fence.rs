@@ -8,7 +8,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::timeouts::custody::ROUND;
-use crate::timeouts::fence::RAISE_PATIENCE;
 
 /// In an export: the store's cluster, and on the next line its place.
 const SOURCE: &str = "source";
@@ -39,7 +38,6 @@ impl Predecessor {
         let found = source.rsplit_once('\n').map(|(cluster, store)| (cluster.into(), store.into()));
         Ok(found.map(|(cluster, store)| Self { cluster, store, successor }))
     }
-
 
     /// Tells it to stop, unless another cluster has that place by now.
     fn fence(&self) -> Result<(), StoreError> {

@@ -57,5 +57,5 @@ pub use simulator::{Report, Simulator};
 pub use sweep::Sweep;
 pub use trace::Tracing;
 pub use workload::{Action, Aftermath, Call, Ended, Reading, Times, Workload};
-pub use world::{Death, Disk, Server, World};
 pub use world::Recovered;
+pub use world::{Death, Disk, Server, World};

@@ -158,7 +158,7 @@ impl Run {
             self.stay_shut();
             self.world.judge.adjourned = true;
             self.clients.abandon();
-return self.world.recover().iter().for_each(|it| self.clients.check_recovered(it));
+            return self.world.recover().iter().for_each(|it| self.clients.check_recovered(it));
         }
         self.clients.operator.restore(&self.world);
         self.clients.plan(&self.world, 4, ms(500));

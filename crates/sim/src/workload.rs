@@ -37,8 +37,8 @@ pub trait Workload {
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);
 
-/// Panics unless the books follow from the answers that stand, after a recovery.
-fn check_recovered(&self, _: &crate::Recovered<'_>) {}
+    /// Panics unless the books follow from the answers that stand, after a recovery.
+    fn check_recovered(&self, _: &crate::Recovered<'_>) {}
 }
 
 /// A method or view of an actor, with its argument.

@@ -85,8 +85,8 @@ fn a_loss_that_no_disk_of_its_group_shows_keeps_the_kernel_shut() {
 
 #[test]
 fn a_recovery_leaves_whole_books_and_keeps_or_lists_every_answer() {
-let simulator = Simulator { forced: [Fault::MajorityWipe].into(), ..SIMULATOR.clone() };
-assert_pass_and_reach(&simulator, 0..100, &["requests_redone", "recovered_books_judged"]);
+    let simulator = Simulator { forced: [Fault::MajorityWipe].into(), ..SIMULATOR.clone() };
+    assert_pass_and_reach(&simulator, 0..100, &["requests_redone", "recovered_books_judged"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from ..client import Client, call
-from ..hard import tools, vouches
+from ..hard import tools
 from ..hard.crowd import Crowd
 from ..market import FIRMS, Market, fresh_key, id_of
 from .desk import Desk, Event
@@ -15,7 +15,6 @@ from .purses import Purses
 PLAN_SENDERS, BORROWERS = 5, 3
 # A notice then costs its firm about 20 ms.
 SPIN = 20_000_000
-DISCARD = '{"remedy": "discard"}'
 
 
 class Members(Crowd):
@@ -72,18 +71,7 @@ class Members(Crowd):
         self.record.observe("cancels", "no task is left", {"tasks": []}, tasks)
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(self._feeds.read_to_the_end, self._firms() + self.sinks))
-        self._discard_what_went_on()
         self.record.wait("closes", "a day with no open trade closes", self._close_the_day)
-
-    def _discard_what_went_on(self) -> None:
-        """A vouch lists such requests, and no day closes until an operator has seen them."""
-        for kernel in self.cluster.kernels:
-            path, others = f"/v1/kernels/{kernel}", vouches.stalled_tasks(self.client, kernel)
-            while not others and (
-                page := self.client.ask("GET", f"{path}/stalled")["body"]["stalled"]
-            ):
-                for number in (each["number"] for each in page):
-                    self.client.ask("POST", f"{path}/incidents/{number}/resolve", DISCARD)
 
     def _firms(self) -> list[str]:
         actors = list(self.market.actors)

@@ -9,7 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from .. import changes, disks, divergence, outages
-from ..hard import meddling, tools, vouches
+from ..hard import meddling, tools, recoveries
 from ..hard import story as hard
 from ..hard.faults import active_module, insist_on
 from ..stage import Stage
@@ -71,7 +71,7 @@ FAULTS = (
     disks.roll_back_minority,
     divergence.diverge_leader,
     changes.move_amid_kills,
-    vouches.vouch_without_a_gap,
+    recoveries.recover_without_a_gap,
 )
 SPARSE = Story("sparse", 3, 3, 4, (leave_in_peace, *hard.ORDINARY))
 STORIES = (

@@ -1,4 +1,4 @@
-"""Vouches whose losses are chosen, what became of the sagas that were under way, and floods of large messages."""
+"""Recoveries whose losses are chosen, what became of the sagas that were under way, and floods of large messages."""
 
 import json
 import shutil
@@ -9,7 +9,7 @@ from urllib.parse import quote
 from ..changes import _restart
 from ..client import call
 from ..market import fresh_key, id_of
-from .vouches import _last_reopening, _reopen
+from .recoveries import _recover
 
 PARCEL_BYTES = 500_000
 SLEEPERS, SLEEP_S = 12, 8
@@ -62,10 +62,10 @@ def _keep_only(stage, survivor, wiped, copy=None):
         copy.rename(cluster.disk(survivor))
     stage.heal()
     cluster.start(survivor, *wiped)
-    _reopen(stage, "losses")
+    return _recover(stage, "losses")
 
 
-def vouch_after_a_large_loss(stage):
+def recover_after_a_large_loss(stage):
     """The lost batches woke sagas, and then sent every peer more than it keeps. Those that never left the kernel must go on."""
     crowd, cluster, (kernel, (survivor, *wiped)) = stage.traffic, stage.cluster, stage.cast()
     sender, at_home = (crowd.market.name_on("teller", kernel) for _ in range(2))
@@ -75,7 +75,7 @@ def vouch_after_a_large_loss(stage):
     for saga in [crowd.saga("teller") for _ in range(4 * SLEEPERS)]:
         sleepers.append((saga["actor"], saga["args"]))
     for teller, plan in sleepers:
-        # A retry after the vouch would begin it anew, so each is sent once.
+        # A retry after the recovery would begin it anew, so each is sent once.
         seen = crowd.submit(survivor, call(teller, "later", {"sleep_ms": SLEEP_S * 1000, "plan": plan}, fresh_key()) | {"async": True})
         if seen["status"] != 202 and plan in local:
             local.remove(plan)
@@ -90,15 +90,14 @@ def vouch_after_a_large_loss(stage):
     for receiver in receivers:
         tag = stage.wait("losses", "megabytes are sent", lambda: (poured := _pour(stage, sender, receiver, 16))[1]["status"] == 200 and poured[0])
         stage.wait("losses", "they arrive", lambda: _tally(stage, receiver, tag) == [16, 0])
-    _keep_only(stage, survivor, wiped, copy)
-    report = _last_reopening(stage, kernel)
-    stage.record.observe("losses", "peers hold messages of lost batches", {"has gap": True}, {"has gap": bool(report.get("gaps")), "report": report})
+    report = _keep_only(stage, survivor, wiped, copy)
+    stage.record.observe("losses", "peers hold messages of lost batches", {"has gap": True}, {"has gap": any(each["known"] > each["batch"] for each in report.get("kernels", [])), "report": report})
     for plan in local:
         stage.wait("losses", "a saga of which no peer had heard goes on", lambda: _tally(stage, at_home, plan["tag"]) != [0, 0])
         stage.record.observe("losses", "it runs once", [1, 0], _tally(stage, at_home, plan["tag"]))
 
 
-def vouch_for_a_deposed_leader(stage):
+def recover_from_a_deposed_leader(stage):
     """A leader is cut off from its followers alone, so that it still takes in calls and packets. They go on, and then only its disk is left."""
     crowd, (kernel, (leader, *followers)) = stage.traffic, stage.cast()
     own = [teller for teller in crowd.tellers["teller"] if crowd.market.kernel_of[teller] == kernel]
@@ -110,9 +109,8 @@ def vouch_for_a_deposed_leader(stage):
         time.sleep(0.02)
     stage.wait("losses", "its followers go on", lambda: crowd.touch(stage.chance.choice(followers), kernel)["status"] == 200)
     stage.linger()
-    _keep_only(stage, leader, followers)
-    report = _last_reopening(stage, kernel)
-    stage.record.observe("losses", "the reopening is reported", {"reported": True}, report)
+    report = _keep_only(stage, leader, followers)
+    stage.record.observe("losses", "the recovery is installed", {"installed": True}, report)
 
 
 def _incidents(client, kernel, list):

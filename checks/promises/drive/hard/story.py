@@ -13,7 +13,7 @@ from ..record import Record
 from ..stage import Stage
 from ..story import Story, ignore_interruptions, leave_on_interruption
 from ..network import SlowNetwork
-from . import faults, losses, meddling, sieges, tools, vouches
+from . import faults, losses, meddling, sieges, tools, recoveries
 from .crowd import KEY_WINDOW_S, Crowd
 
 ORDINARY = (outages.kill_minority, outages.kill_majority, outages.kill_all, outages.partition, outages.storm)
@@ -28,11 +28,11 @@ MIXED = (
 )
 STORIES = (
     Story("hard", 5, 3, 4, (*FAULTS, *ORDINARY), key_window_ms=KEY_WINDOW_S * 1000),
-    Story("mixed", 5, 3, 4, (*MIXED, vouches.vouch_without_a_gap), key_window_ms=KEY_WINDOW_S * 1000),
+    Story("mixed", 5, 3, 4, (*MIXED, recoveries.recover_without_a_gap), key_window_ms=KEY_WINDOW_S * 1000),
     Story("meddled", 5, 3, 4, (meddling.meddle_in_a_storm,), key_window_ms=KEY_WINDOW_S * 1000, secure=True, archived=True),
-    Story("vouched", 5, 3, 4, ORDINARY, key_window_ms=KEY_WINDOW_S * 1000, beforehand=(vouches.vouch_across_a_gap,)),
-    Story("bereft", 5, 3, 4, (losses.flood_with_large_messages,), key_window_ms=KEY_WINDOW_S * 1000, beforehand=(losses.vouch_after_a_large_loss,)),
-    Story("forked", 5, 3, 4, (outages.kill_all,), key_window_ms=KEY_WINDOW_S * 1000, beforehand=(losses.vouch_for_a_deposed_leader,) * 3),
+    Story("recovered", 5, 3, 4, ORDINARY, key_window_ms=KEY_WINDOW_S * 1000, beforehand=(recoveries.recover_across_a_gap,)),
+    Story("bereft", 5, 3, 4, (losses.flood_with_large_messages,), key_window_ms=KEY_WINDOW_S * 1000, beforehand=(losses.recover_after_a_large_loss,)),
+    Story("forked", 5, 3, 4, (outages.kill_all,), key_window_ms=KEY_WINDOW_S * 1000, beforehand=(losses.recover_from_a_deposed_leader,) * 3),
     Story("besieged", 6, 3, 4, (*sieges.FAULTS, sieges.trade_beside_a_dead_kernel, sieges.rush_beside_a_costly_flood), key_window_ms=KEY_WINDOW_S * 1000),
     Story("beset", 6, 5, 3, sieges.FAULTS, key_window_ms=KEY_WINDOW_S * 1000, secure=True),
 )
@@ -47,7 +47,7 @@ def close_books(stage):
     crowd.read_at_rest()
     for kernel in stage.groups:
         if not stage.has_gap:
-            stage.record.observe("incidents", f"nothing is stalled on kernel {kernel}", [], vouches.stalled_tasks(client, kernel))
+            stage.record.observe("incidents", f"nothing is stalled on kernel {kernel}", [], recoveries.stalled_tasks(client, kernel))
             stage.record.observe("incidents", f"nothing is parked on kernel {kernel}", {"parked": []}, client.ask("GET", f"/v1/kernels/{kernel}/parked")["body"])
         stage.record.add("logbook", kernel=kernel, logbook=client.ask("GET", f"/v1/kernels/{kernel}/logbook")["body"]["logbook"])
 
@@ -91,12 +91,12 @@ def tell(story, programs, folder, seed, clients=Crowd):
         cluster.move_behind_proxies()
         if story.beforehand:
             stage = act(story.beforehand, Record(folder / "beforehand.jsonl"))
-            for scene in (losses.note_what_was_under_way, vouches.close_incidents, vouches.trade_with_old_firms):
+            for scene in (losses.note_what_was_under_way, recoveries.close_incidents, recoveries.trade_with_old_firms):
                 play(scene, stage)
         stage = act(chance.sample(story.faults, len(story.faults)), record)
         for scene in (close_books, audit.export_and_replay):
             play(scene, stage)
-        record.add("end", was_vouched=bool(story.beforehand))
+        record.add("end", was_recovered=bool(story.beforehand))
     except Exception:
         record.add("trouble", what=traceback.format_exc())
     finally:

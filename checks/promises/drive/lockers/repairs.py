@@ -1,4 +1,4 @@
-"""A kernel loses batches that others have heard from, and is mended as the manual says."""
+"""A kernel loses batches that others have heard from, and the cluster is recovered as the manual says."""
 
 import shutil
 
@@ -34,7 +34,6 @@ def lose_batches_and_repair(desk: Desk) -> None:
     sent = desk.call(near, "post", stands)
     for parcel in (gone, stands):
         desk.await_count("repairs", parcel)
-    # The repeat of a UUIDv7 would just be refused.
     payment = desk.call(near, "pay", [desk.name("w"), cluster.witness], "payment")
     cluster.kill(node)
     shutil.rmtree(cluster.disk(node))
@@ -46,26 +45,23 @@ def lose_batches_and_repair(desk: Desk) -> None:
         lambda: str(desk.client.replicas(node).get(lost, {}).get("reason")).startswith("shut"),
         lambda: desk.client.replicas(node),
     )
-    desk.order("repairs", "vouch", "--kernel", lost, "--accept-loss")
+    desk.order("repairs", "recover", "--accept", desk.order("repairs", "recover")["hash"])
     desk.await_nodes()
 
+    desk.await_count("repairs", gone)
+    is_left = stands["word"] in desk.counts(stands["locker"])
+    observe("repairs", "a lost request leaves nothing", {"left": False}, {"left": is_left})
     desk.repeat(sent)
+    desk.await_count("repairs", stands)
     decide_on_payment(desk, "repairs", payment)
-    drop_in = {"type": "locker", "id": gone["locker"], "method": "drop_in", "args": gone["word"]}
-    for parcel, words, remedy, count in [
-        (gone, "what it did there is gone", {"call": drop_in}, 1),
-        (stalled, "", "retry", 0),
-        (stands, "this stands", None, 1),
-    ]:
-        word = parcel["word"]
-        listed = [each for each in desk.incidents(word) if words in each["detail"]]
-        observe("repairs", f"{word} is listed as `{words}`", {"times": 1}, {"times": len(listed)})
-        if remedy:
-            refused = desk.resolve(listed[0], {"remedy": remedy})
-            observe("repairs", "it needs consent", {"body": {"code": "may_repeat"}}, refused)
-            for _ in range(2):
-                desk.resolve(listed[0], {"remedy": remedy, "key": word, "accept_repeat": True})
-                desk.await_count("repairs", parcel, count)
+    word = stalled["word"]
+    listed = desk.incidents(word)
+    observe("repairs", f"{word} is listed", {"times": 1}, {"times": len(listed)})
+    refused = desk.resolve(listed[0], {"remedy": "retry"})
+    observe("repairs", "it needs consent", {"body": {"code": "may_repeat"}}, refused)
+    for _ in range(2):
+        desk.resolve(listed[0], {"remedy": "retry", "key": word, "accept_repeat": True})
+        desk.await_count("repairs", stalled, 0)
     for parcel, porter, count in [(gone, far, 1), (stalled, near, 0), (stands, near, 1)]:
         behind = parcel | {"word": desk.name("w")}
         desk.call(porter, "post", behind)

@@ -4,7 +4,7 @@ use crank_client::api::Outcome::{Refused, Stalled};
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use crate::stage::{CALM, body, crank,  post, problem, setup};
+use crate::stage::{CALM, body, crank, post, problem, setup};
 
 fn listed(cluster: &Cluster, node: u64, path: &str) -> Value {
     body(&cluster.get(node, &format!("/v1/kernels/0/{path}")).unwrap(), 200)

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
 
-use crank_client::api::{Outcome, Replica, };
+use crank_client::api::{Outcome, Replica};
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 use tidewater::actors::{self, Balance, Trade};
 
 use crate::stage::{
     Trading, body, expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, replica,
-    setup, start, 
+    setup, start,
 };
 
 /// Runs `crank recover` with these flags, and gives its JSON or its error.

@@ -274,6 +274,11 @@ impl Keys {
         self.ended.get_mut(&digest).map(|(running, ..)| running.admitted = admitted).is_some()
     }
 
+    /// Frees a key that has ended in this batch.
+    pub fn forget(&mut self, digest: KeyDigest) {
+        self.ended.remove(&digest);
+    }
+
     /// Gives a running key its outcome, and returns the batch that admitted it.
     pub fn end(
         &mut self,

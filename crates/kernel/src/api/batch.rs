@@ -180,6 +180,13 @@ pub enum Command {
     },
     /// Let these store no more for some seconds, since they take too much of a node's memory. It needs rules 3.
     Restrain(Vec<Storer>),
+    /// Abort a request's transaction and forget its key, so that a recovery can redo it in its turn. Any other request goes on.
+    Withdraw {
+        /// One of this kernel's.
+        request: RequestId,
+        /// Its receiver.
+        actor: ActorId,
+    },
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.

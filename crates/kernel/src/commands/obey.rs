@@ -37,6 +37,10 @@ impl State {
             work.notices.extend(queued.err().map(|problem| Notice::Refused(attempt, problem)));
             return Ok(());
         }
+        if let Command::Withdraw { request, actor } = command {
+            self.withdraw_request(attempt, (*request, actor), work);
+            return Ok(());
+        }
         let obeyed = match given {
             Some(directive) => self.carry_out_once(attempt, directive, work),
             None => self.carry_out(attempt, command, ("", ""), work),
@@ -121,7 +125,9 @@ impl State {
         check_author(principal, note)?;
         let (time, mut decided) = (self.head.time, None);
         match command {
-            Command::Cancel { .. } => unreachable!("a cancel is queued, and has its notice later"),
+            Command::Cancel { .. } | Command::Withdraw { .. } => {
+                unreachable!("a cancel is queued, and has its notice later")
+            }
             // These are the cluster's own business, or too large for the logbook.
             Command::Tick => return Ok(()),
             Command::Restrain(storers) => {

@@ -13,7 +13,7 @@ use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
 use crate::txn::scope::Scope;
-use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice, };
+use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;

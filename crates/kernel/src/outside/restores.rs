@@ -1,6 +1,6 @@
 //! What a kernel remembers of the last time that its cluster went on from an earlier point.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub(crate) struct Restores {
     pub recovered_in: BatchIndex,
     /// The batch that first admitted each request that is being redone, with its time and seed, until that is admitted again.
     pub first_batches: BTreeMap<KeyDigest, (BatchIndex, (Time, u64))>,
+    /// The requests whose transactions are being aborted, so that they can be redone.
+    pub withdrawn: BTreeSet<KeyDigest>,
 }
 
 /// Whether a kernel [withholds](crate::outside::withheld_calls) the calls to the outside that lost batches may have made.

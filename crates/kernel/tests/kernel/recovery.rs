@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Batch, BatchIndex, Command, Input, Kernel, KernelId, Notice, Outcome, Request, RequestId, Settings, Time,
+    Batch, BatchIndex, Command, Input, Kernel, KernelId, Notice, Outcome, Request, RequestId,
+    Settings, Time,
 };
 use crank_redo::{Error, Report, Surviving, Survivors};
 use probe_actors::Step::*;

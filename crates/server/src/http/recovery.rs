@@ -15,9 +15,9 @@ use serde_json::{Value, json};
 use super::error::ApiError;
 use super::history::on_disk;
 use super::route::{Route, number, object};
-use crank_trust::Need;
 use super::{ApiState, Shared, body, relay};
 use crate::generations::{Holding, NodeState};
+use crank_trust::Need;
 
 /// More than any segment or piece of a checkpoint.
 const FILE_BYTES_MAX: usize = 1 << 30;

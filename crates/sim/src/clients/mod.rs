@@ -310,9 +310,9 @@ impl Clients {
     }
 
     /// Has every workload judge a recovered cluster.
-pub fn check_recovered(&self, recovered: &crate::Recovered<'_>) {
-self.workloads.iter().for_each(|it| it.workload.check_recovered(recovered));
-}
+    pub fn check_recovered(&self, recovered: &crate::Recovered<'_>) {
+        self.workloads.iter().for_each(|it| it.workload.check_recovered(recovered));
+    }
 
     fn begin(&mut self, world: &mut World) {
         let workload = self.chance.index(self.workloads.len());

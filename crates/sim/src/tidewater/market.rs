@@ -181,22 +181,28 @@ impl Workload for Market {
     }
 
     fn check_recovered(&self, recovered: &crate::Recovered<'_>) {
-let settled = recovered.returned().iter().filter(|(_, result)| result["status"] == "settled");
-for (firm, opening) in &self.firms {
-// Its opening may be lost.
-let Some(balance) = recovered.read(&balance(firm)) else { continue };
-let legs = settled.clone().filter_map(|(call, _)| {
-let contract = self.contracts.iter().find(|it| it.id == call.actor.id)?;
-contract.needs(firm, call).filter(|_| contract.buyer != contract.seller)
-});
-let closing = legs.fold(*opening, |sum, leg| [CASH, SHARES].map(|it| sum[it] + leg[it]));
-assert_eq!(shown(&balance), closing, "after a recovery, firm/{firm} did not move by the trades that stand");
-assert_eq!(balance["open_holds"], 0, "a recovery leaves firm/{firm} with a hold");
-}
-self.reserve.iter().for_each(|reserve| reserve.check_recovered(recovered));
-}
+        let settled =
+            recovered.returned().iter().filter(|(_, result)| result["status"] == "settled");
+        for (firm, opening) in &self.firms {
+            // Its opening may be lost.
+            let Some(balance) = recovered.read(&balance(firm)) else { continue };
+            let legs = settled.clone().filter_map(|(call, _)| {
+                let contract = self.contracts.iter().find(|it| it.id == call.actor.id)?;
+                contract.needs(firm, call).filter(|_| contract.buyer != contract.seller)
+            });
+            let closing =
+                legs.fold(*opening, |sum, leg| [CASH, SHARES].map(|it| sum[it] + leg[it]));
+            assert_eq!(
+                shown(&balance),
+                closing,
+                "after a recovery, firm/{firm} did not move by the trades that stand"
+            );
+            assert_eq!(balance["open_holds"], 0, "a recovery leaves firm/{firm} with a hold");
+        }
+        self.reserve.iter().for_each(|reserve| reserve.check_recovered(recovered));
+    }
 
-fn check(&self, aftermath: &Aftermath<'_>) {
+    fn check(&self, aftermath: &Aftermath<'_>) {
         for Ended { call, result, .. } in aftermath.ended() {
             let is_objection = |outcome: &Outcome| {
                 let text = format!("{outcome:?}");

@@ -42,32 +42,52 @@ struct Fates {
 impl World {
     /// Panics unless the new history replays, and keeps or lists every answer that a disk still holds.
     pub(crate) fn recover(&mut self) -> Option<Recovered<'_>> {
-        let tails = self.shape.placement.kernels().map(|kernel| self.furthest_log(kernel)).collect();
-        let logs = Logs { settings: self.shape.settings.clone(), sandbox: self.app.sandbox.clone(), tails };
+        let tails =
+            self.shape.placement.kernels().map(|kernel| self.furthest_log(kernel)).collect();
+        let logs = Logs {
+            settings: self.shape.settings.clone(),
+            sandbox: self.app.sandbox.clone(),
+            tails,
+        };
         let crank_redo::Recovered { batches, kernels, report, .. } =
-            crank_redo::recover(&logs, &|_, _| {}).unwrap_or_else(|error| panic!("no recovery: {error}"));
+            crank_redo::recover(&logs, &|_, _| {})
+                .unwrap_or_else(|error| panic!("no recovery: {error}"));
         let (mut first, mut now) = (Fates::default(), Fates::default());
-        for (kernel, (tail, batches)) in self.shape.placement.kernels().zip(logs.tails.iter().zip(&batches)) {
+        for (kernel, (tail, batches)) in
+            self.shape.placement.kernels().zip(logs.tails.iter().zip(&batches))
+        {
             first.replay(&logs, kernel, tail.iter().map(|it| &it.batch));
             let replayed = now.replay(&logs, kernel, batches.iter().map(|it| &it.0));
-            assert_eq!(Some(replayed.hash()), batches.last().map(|it| it.1), "promise 2: the redo of kernel {kernel} does not replay");
+            assert_eq!(
+                Some(replayed.hash()),
+                batches.last().map(|it| it.1),
+                "promise 2: the redo of kernel {kernel} does not replay"
+            );
         }
         let is_listed = |request| report.changed.iter().any(|it| it.request == request);
         for &request in first.saved.iter().filter(|&&it| !is_listed(it)) {
             assert!(now.saved.contains(&request), "a recovery loses {request} in silence");
             let (before, after) = (first.ended.get(&request), now.ended.get(&request));
-            let is_kept = before.is_none_or(|before| after.is_some_and(|after| crank_redo::is_same(before, after)));
-            assert!(is_kept, "a recovery changes {request} from {before:?} to {after:?} in silence");
+            let is_kept = before
+                .is_none_or(|before| after.is_some_and(|after| crank_redo::is_same(before, after)));
+            assert!(
+                is_kept,
+                "a recovery changes {request} from {before:?} to {after:?} in silence"
+            );
         }
         self.probes.reach_if(report.redone > 0, Probe::RequestsRedone);
         self.probes.reach_if(!report.changed.is_empty(), Probe::AnswersChanged);
 
         // A vat may be paused, or a request may wait.
         let is_at_rest = now.saved.iter().all(|it| now.ended.contains_key(it))
-            && kernels.iter().all(|it| !it.pressure().runnable && it.pressure().unacknowledged == 0);
+            && kernels
+                .iter()
+                .all(|it| !it.pressure().runnable && it.pressure().unacknowledged == 0);
         self.probes.reach_if(is_at_rest, Probe::RecoveredBooksJudged);
         let returned = now.ended.iter().filter_map(|(id, outcome)| {
-            let (Outcome::Returned(result), Request { actor, method, argument, .. }) = (outcome, &now.requests[&id.key]) else {
+            let (Outcome::Returned(result), Request { actor, method, argument, .. }) =
+                (outcome, &now.requests[&id.key])
+            else {
                 return None;
             };
             let argument = serde_cbor_2::from_slice(argument).ok()?;
@@ -87,13 +107,19 @@ impl World {
             let batches = Vec::from_iter(before.chain(log.iter().map(|it| it.batch.clone())));
             Some((log.last().map(|it| it.position), batches))
         });
-        let furthest = held.max_by_key(|(last, batches)| (*last, batches.len())).unwrap_or_default();
+        let furthest =
+            held.max_by_key(|(last, batches)| (*last, batches.len())).unwrap_or_default();
         furthest.1.into_iter().map(|batch| Surviving { batch, hash: None }).collect()
     }
 }
 
 impl Fates {
-    fn replay<'b>(&mut self, logs: &Logs, id: KernelId, batches: impl Iterator<Item = &'b Bytes>) -> Kernel {
+    fn replay<'b>(
+        &mut self,
+        logs: &Logs,
+        id: KernelId,
+        batches: impl Iterator<Item = &'b Bytes>,
+    ) -> Kernel {
         let mut kernel = logs.at_floor(id).expect("a new kernel is no trouble");
         for batch in batches.map(|it| Batch::decode(it).expect("it is intact")) {
             for notice in kernel.run(&batch).expect("it has run before").notices {
@@ -148,7 +174,11 @@ impl Recovered<'_> {
         let answer = match ask(home, view.view()) {
             Answer::NeedsBranches(read) => {
                 let branch = branch_query(&view.actor, &read);
-                let answers = self.kernels.iter().take(read.branches as usize).map(|it| ask(it, branch.clone()));
+                let answers = self
+                    .kernels
+                    .iter()
+                    .take(read.branches as usize)
+                    .map(|it| ask(it, branch.clone()));
                 ask(home, combination(&view.view(), read, answers))
             }
             answer => answer,

@@ -1,11 +1,13 @@
 //! Requests that a recovery brings in again. Each keeps its id, and either runs or is only given its answer.
 
+use crank_abi::FailureKind;
+
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::origin::Account;
 use crate::crank::work::Work;
-use crate::messages::message::Manner;
+use crate::messages::message::{Handle, Manner, Waiter};
 use crate::state::State;
-use crate::{Attempt, Fault, Notice, Redo, Time};
+use crate::{ActorId, Attempt, Fault, Finished, Notice, Outcome, Redo, RequestId, Time};
 
 impl State {
     pub fn take_redo(
@@ -25,12 +27,8 @@ impl State {
             self.keys.admit(claim, (Account::default(), home), admitted);
             self.keys.end(claim.digest, attempt.batch, outcome.clone());
             let (request, outcome) = (self.request_id(claim.digest, admitted), outcome.clone());
-            let finished = crate::Finished {
-                request,
-                batch: attempt.batch,
-                hash: Default::default(),
-                outcome,
-            };
+            let finished =
+                Finished { request, batch: attempt.batch, hash: Default::default(), outcome };
             work.notices.extend([Notice::Saved(attempt, request), Notice::Finished(finished)]);
             return Ok(());
         }
@@ -39,6 +37,42 @@ impl State {
             Err(problem) => work.notices.push(Notice::Refused(attempt, problem)),
         }
         Ok(())
+    }
+
+    /// Has a request cancelled if it is a transaction that is open, which leaves nothing.
+    pub fn withdraw_request(
+        &mut self,
+        attempt: Attempt,
+        (request, actor): (RequestId, &ActorId),
+        work: &mut Work,
+    ) {
+        let handle = self
+            .apps
+            .vat_of(actor.address())
+            .map(|vat| Handle { vat, waiter: Waiter::Client(request.key) });
+        if handle.is_some_and(|it| self.txns.answering(it).is_some())
+            && self.queue_cancel((request, None), (attempt, None), work).is_ok()
+        {
+            self.restores.withdrawn.insert(request.key);
+        } else {
+            work.notices.push(Notice::Done(attempt));
+        }
+    }
+
+    /// Frees the keys of the requests that this batch has withdrawn. One that was decided first stands.
+    pub fn forget_withdrawn(&mut self, notices: &mut Vec<Notice>) {
+        if self.restores.withdrawn.is_empty() {
+            return;
+        }
+        notices.retain(|notice| {
+            let Notice::Finished(Finished { request, outcome, .. }) = notice else { return true };
+            let is_withdrawn = self.restores.withdrawn.remove(&request.key)
+                && matches!(outcome, Outcome::Failed(why) if why.kind == FailureKind::Cancelled);
+            if is_withdrawn {
+                self.keys.forget(request.key);
+            }
+            !is_withdrawn
+        });
     }
 
     /// The time and the seed that a transaction had at first, if a recovery is redoing its request.
@@ -53,8 +87,7 @@ impl State {
             return;
         }
         for notice in notices {
-            if let Notice::Saved(_, request) | Notice::Finished(crate::Finished { request, .. }) =
-                notice
+            if let Notice::Saved(_, request) | Notice::Finished(Finished { request, .. }) = notice
                 && let Some(&(first, _)) = self.restores.first_batches.get(&request.key)
             {
                 request.batch = first;

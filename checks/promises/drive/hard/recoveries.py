@@ -1,4 +1,4 @@
-"""The loss of most of a kernel's disks under load, and its reopening by an operator."""
+"""The loss of most of a kernel's disks under load, and its recovery by an operator."""
 
 import shutil
 
@@ -6,46 +6,37 @@ from ..client import read
 from ..market import CASH, SHARES, id_of
 
 
-def _reopen(stage, promise):
-    """Vouches for whatever is shut, once every node can be heard."""
+def _recover(stage, promise):
+    """Recovers the cluster once every node can be heard, and gives the report."""
+    said = {}
 
-    def is_reopened():
+    def is_recovered():
         found = stage.survey(stage.nodes).values()
-        if not found or any(each["state"] == "unreachable" for one in found for each in one["replicas"]):
+        replicas = [each for one in found for each in one["replicas"]]
+        if not found or any(each["state"] == "unreachable" for each in replicas):
             return False
-        if shut := [str(one["id"]) for one in found if any("shut" in (each.get("reason") or "") for each in one["replicas"])]:
-            stage.record.add("fault", what="vouch", kernels=shut, **stage.cluster.crank("vouch", "--kernel", ",".join(shut), "--accept-loss"))
-        return all(each["state"] == "serving" for one in found for each in one["replicas"])
+        if any((each.get("reason") or "").startswith(("shut", "sealed")) for each in replicas):
+            said.update(stage.cluster.recover())
+            stage.record.add("fault", what="recover", **said)
+        return all(each["state"] == "serving" for each in replicas)
 
     stage.linger(6)
-    stage.wait(promise, "every kernel is reopened", is_reopened)
+    stage.wait(promise, "every kernel is recovered", is_recovered)
     stage.recovered(promise)
-
-
-def _last_reopening(stage, kernel):
-    recoveries = stage.client.ask("GET", f"/v1/kernels/{kernel}/recoveries")["body"]["recoveries"]
-    return {"reported": bool(recoveries)} | (recoveries[-1] if recoveries else {})
+    return said.get("report") or {}
 
 
 def stalled_tasks(client, kernel):
-    """All that a kernel lists as stalled, but for the requests that it says go on, if it was reopened."""
     listed, query = [], ""
     while page := client.ask("GET", f"/v1/kernels/{kernel}/stalled{query}")["body"]["stalled"]:
         listed += page
         query = f"?after={page[-1]['number']}"
-    reopenings = client.ask("GET", f"/v1/kernels/{kernel}/recoveries")["body"]["recoveries"]
-
-    def goes_on(each):
-        is_bare = not any(each[name] for name in ("request", "holds", "undos", "failed_undos", "repairs"))
-        follows_a_reopening = any(each["time_ms"] >= one["time"] for one in reopenings)
-        return each["detail"].startswith("this goes on") and each["invocation"] and is_bare and follows_a_reopening
-
-    return [each for each in listed if not goes_on(each)]
+    return listed
 
 
-def vouch_without_a_gap(stage):
+def recover_without_a_gap(stage):
     """Two disks of a group are lost. One was down first, so the third holds every commit, and no rule may be broken."""
-    cluster, (kernel, group) = stage.cluster, stage.cast()
+    cluster, (_, group) = stage.cluster, stage.cast()
     first, second = stage.chance.sample(group, 2)
     cluster.kill(first)
     stage.goes_on(stage.others([first]))
@@ -54,13 +45,12 @@ def vouch_without_a_gap(stage):
     for node in (first, second):
         shutil.rmtree(cluster.disk(node))
     cluster.start(first, second)
-    _reopen(stage, "lost-disks")
-    stage.record.observe("lost-disks", "the reopening found no gap", {"reported": True, "gaps": [], "written_off": 0}, _last_reopening(stage, kernel))
+    stage.record.observe("lost-disks", "nothing is redone", {"redone": 0, "changed": []}, _recover(stage, "lost-disks"))
 
 
-def vouch_across_a_gap(stage):
+def recover_across_a_gap(stage):
     """A kernel's group loses two disks, and the third goes back by some seconds."""
-    cluster, (kernel, (survivor, *wiped)) = stage.cluster, stage.cast()
+    cluster, (_, (survivor, *wiped)) = stage.cluster, stage.cast()
     copy = cluster.folder / "old-copy"
     stage.linger(4)
     cluster.pause(survivor)
@@ -73,8 +63,7 @@ def vouch_across_a_gap(stage):
         shutil.rmtree(cluster.disk(node))
     copy.rename(cluster.disk(survivor))
     cluster.start(survivor, *wiped)
-    _reopen(stage, "vouches")
-    stage.record.observe("vouches", "the reopening is reported", {"reported": True}, _last_reopening(stage, kernel))
+    stage.record.observe("recoveries", "the recovery is installed", {"installed": True}, _recover(stage, "recoveries"))
 
 
 def trade_with_old_firms(stage):
@@ -90,7 +79,7 @@ def trade_with_old_firms(stage):
             shares = trade["args"]["qty"] * (answer["body"]["result"] == {"status": "settled"})
             cost = shares * trade["args"]["price"]
             moved = [[now["cash"] - was["cash"], now["holdings"].get(id_of(contract), 0) - was["holdings"].get(id_of(contract), 0)] for was, now in zip(before, map(balance, firms))]
-            stage.record.observe("vouches", f"{contract} between old firms", {"moved": [[-cost, shares], [cost, -shares]]}, {"moved": moved, "answer": answer})
+            stage.record.observe("recoveries", f"{contract} between old firms", {"moved": [[-cost, shares], [cost, -shares]]}, {"moved": moved, "answer": answer})
 
 
 def close_incidents(stage):
@@ -104,11 +93,11 @@ def close_incidents(stage):
                 client.ask("POST", f"/v1/kernels/{kernel}/incidents/{each['number']}/resolve", '{"remedy": "discard"}')
         return not any(each["open_holds"] for each in balances().values())
 
-    stage.record.wait("vouches", "no hold is left once the incidents are closed", is_free, balances)
+    stage.record.wait("recoveries", "no hold is left once the incidents are closed", is_free, balances)
     for firm, balance in balances().items():
         cash = CASH
         for symbol, is_buyer, trade in legs[firm]:
             held = balance["holdings"].get(symbol, 0)
             times = (held if is_buyer else SHARES - held) // trade["qty"] % 4
             cash += times * trade["qty"] * trade["price"] * (-1 if is_buyer else 1)
-        stage.record.observe("vouches", f"{firm} has made only whole legs", {"cash": cash}, balance)
+        stage.record.observe("recoveries", f"{firm} has made only whole legs", {"cash": cash}, balance)
