@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use crank_abi::HttpRequest;
 use crank_kernel::{
-    ActorId, BatchIndex, Command, FetchKey, Hash, Input, KernelId, Key, Outcome, Request,
-    RequestId, Time,
+    ActorId, BatchIndex, Command, FetchKey, Hash, KernelId, Key, Outcome, Request, RequestId, Time,
 };
 
+use crate::cut;
 use crate::first_run::FirstRun;
 use crate::script::{Script, is_revoked, is_same};
 use crate::stage::Stage;
-use crate::{Survivors, cut};
 
 /// Every request that survives and is not listed here keeps its first answer.
 #[derive(Debug, Clone)]
