@@ -203,12 +203,9 @@ tests:
   - name: an archive that stands still, one that trails, and one with nothing to do
     interval: 1m
     input_series:
-      - {series: 'crank_archive_lag_batches{job="crank", instance="a", kernel="0"}', values: 0+100x20}
-      - {series: 'crank_replica_stored{job="crank", instance="a", kernel="0"}', values: 7x20}
-      - {series: 'crank_archive_lag_batches{job="crank", instance="a", kernel="1"}', values: 500x20}
-      - {series: 'crank_replica_stored{job="crank", instance="a", kernel="1"}', values: 0+100x20}
-      - {series: 'crank_archive_lag_batches{job="crank", instance="a", kernel="2"}', values: 0x20}
-      - {series: 'crank_replica_stored{job="crank", instance="a", kernel="2"}', values: 7x20}
+      - {series: 'crank_archive_lag_seconds{job="crank", instance="a", kernel="0"}', values: 0+60x20}
+      - {series: 'crank_archive_lag_seconds{job="crank", instance="a", kernel="1"}', values: 1x20}
+      - {series: 'crank_archive_lag_seconds{job="crank", instance="a", kernel="2"}', values: 0x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 3m

@@ -149,14 +149,12 @@ groups:
           action: "Requests are served, but nothing heals, joins or moves, and no token can be revoked. Bring its nodes back."
 
       - alert: CrankArchiveStalled
-        expr: |
-          min by (job, kernel) (crank_archive_lag_batches) > 0
-          and max by (job, kernel) (changes(crank_replica_stored[5m])) == 0
+        expr: min by (job, kernel) (crank_archive_lag_seconds) > 30
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The history of kernel {{ $labels.kernel }} does not reach the shared store"
-          action: "Nothing is lost, but disks fill. Look for `cannot archive` in the log of its leader."
+          action: "A restore would lack its latest requests, and disks fill. Look for `cannot archive` in the log of its leader."
 
       - alert: CrankArchiveFailing
         expr: sum by (job) (rate(crank_archive_failures_total[2m])) > 0

@@ -44,11 +44,6 @@ pub trait Origin: Sync {
         Ok(None)
     }
 
-    /// The era of a kernel's last forced recovery, if a copy has heard of one.
-    fn reopened_in(&self, _: KernelId) -> io::Result<Option<Era>> {
-        Ok(None)
-    }
-
     /// A node's signature on [`Reader::cut_statement`](crank_storage::Reader::cut_statement), if it has a key.
     fn endorse(
         &self,
@@ -77,10 +72,6 @@ impl Origin for SharedStore {
 
     fn current_at(&self, kernel: KernelId) -> io::Result<Option<Time>> {
         self.current_at(kernel).map_err(io::Error::other)
-    }
-
-    fn reopened_in(&self, kernel: KernelId) -> io::Result<Option<Era>> {
-        Ok(self.reopenings().map_err(io::Error::other)?.get(&kernel).map(|it| it.0))
     }
 
     fn inventory(&self, _: NodeId, kernel: KernelId) -> io::Result<Bytes> {

@@ -35,9 +35,8 @@ pub(crate) fn shortfalls(
     let Some(lag_max_ms) = origin.lag_max_ms() else { return Ok(shortfalls) };
     let ends = sources.iter().map(Source::latest).collect::<Result<Vec<_>, _>>()?;
     for (kernel, end) in sources.iter().map(|it| it.kernel).zip(&ends) {
-        let noted = origin.reopened_in(kernel).map_err(|it| StoreError::Failed(it.to_string()))?;
-        let heard = ends.iter().filter_map(|it| Some(it.heard.get(&kernel)?.0));
-        if heard.chain(noted).any(|era| era > end.era) {
+        let mut heard = ends.iter().filter_map(|it| Some(it.heard.get(&kernel)?.0));
+        if heard.any(|era| era > end.era) {
             shortfalls.push(format!(
                 "the history of kernel {kernel} ends before its forced recovery, so its last batches may have been given up"
             ));

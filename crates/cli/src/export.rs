@@ -66,9 +66,6 @@ impl Options {
         let mut exported = showing_progress("exporting", |progress| {
             crank_audit::export_until(&*origin, &store, snapshot.as_ref(), progress)
         })?;
-        if let Some(from) = &self.from {
-            crank_server::note_source(&store, from)?;
-        }
         let cluster = (&self.remote, &runtime);
         let carried = crate::snapshot::carry_over(self.from.as_deref(), cluster, &self.destination);
         exported.short.extend(carried.err().map(|error| format!("it lacks a snapshot: {error:#}")));

@@ -61,7 +61,7 @@ pub struct Options {
     #[arg(long, env = "CRANK_PEER_LISTEN", value_name = "HOST:PORT")]
     #[arg(value_parser = address::listened)]
     peer_listen: Option<String>,
-    /// Where peers dial this node, and so who it is if its disk is lost [default: found out]
+    /// Where peers dial this node, and so who it is. `crank nodes move` changes it [default: found out]
     #[arg(long, env = "CRANK_ADVERTISE", value_name = "HOST:PORT", value_parser = address::dialled)]
     advertise: Option<String>,
     // Gains a way to peers through a proxy. Off because it needs the proxy's addresses. Set it when
@@ -78,11 +78,11 @@ pub struct Options {
     /// Keep the key that signs history here, so that it outlasts the disk [default: in the data folder]
     #[arg(long, env = "CRANK_SIGNING_KEY", value_name = "FILE")]
     signing_key: Option<PathBuf>,
-    // Gains a way on when that build is lost, or cannot run. Off because clients may then find that a
-    // confirmed answer has changed. See journal/restarts-and-builds.md.
-    /// Run the last batches even if their results differ from those that this build has released
-    #[arg(long, env = "CRANK_GIVE_UP_RESULTS_OF", value_name = "BUILD")]
-    give_up_results_of: Option<crank_node::Build>,
+    // Gains one copy for all nodes of a machine. Off because the copy belongs with the data, and nothing is
+    // deleted there. Set it where many nodes share a disk. See journal/identity.md.
+    /// Keep a copy of this program here, for a restart that needs its results [default: in the data folder]
+    #[arg(long, env = "CRANK_PROGRAMS", value_name = "DIR")]
+    programs: Option<PathBuf>,
     // Gains a way to rehearse a halt. Off because it lets an operator corrupt or stop a replica.
     // Turn it on for rehearsals and tests. No gain was measured, and there is no journal entry.
     /// Let operators inject faults
@@ -156,7 +156,7 @@ impl Options {
                 is_rehearsal: self.rehearsal,
                 ..self.tuning.archiving(self.signing_key)
             },
-            give_up_results_of: self.give_up_results_of,
+            programs: self.programs,
             allow_faults: self.allow_faults,
             outbound: self.limits.outbound()?,
             security: self.security.with(&self.limits),

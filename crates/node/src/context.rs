@@ -30,6 +30,8 @@ pub struct Context {
     pub rules: ClusterRules,
     /// The nodes that had been removed from the cluster when an operator last vouched.
     pub removed: BTreeSet<NodeId>,
+    /// The nodes whose disks an operator has given up, and that have not started since.
+    pub lost_disks: BTreeSet<NodeId>,
     pub disk_full: bool,
     pub memory: Memory,
     pub draining: bool,
@@ -59,6 +61,7 @@ impl Context {
             now,
             woke_at: None,
             removed: BTreeSet::new(),
+            lost_disks: BTreeSet::new(),
             disk_full: false,
             memory: Memory::Enough,
             draining: false,

@@ -33,6 +33,9 @@ pub enum Event {
     /// A later process has taken a node's place, and the earlier one may still run. What the node has
     /// promised so far no longer counts. The driver must pass on nothing that the earlier one says from now on.
     PeerSuperseded(NodeId),
+    /// An operator has given up a node's disk, so nobody is to wait for it until it is next superseded. The driver must
+    /// have saved that it bars the node's process, and must tell each peer so ahead of any later message.
+    DiskLost(NodeId),
     /// The door now refuses the tokens of all revocations up to this one. The numbers rise, alike on all nodes.
     Revoked(u64),
     /// Every node knows this version of the rules, and every kernel is to run under it. Every shard is to hear it.

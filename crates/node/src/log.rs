@@ -48,6 +48,4 @@ pub struct SavedLog {
     pub entries: Vec<Entry>,
     /// The disk is known to have lost writes that it had synced.
     pub damaged: bool,
-    /// The build whose results were [given up](Self::give_up_results_of) at this start. No disk says so.
-    pub given_up: Option<Build>,
 }

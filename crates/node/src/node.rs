@@ -93,7 +93,16 @@ impl Node {
                 }
             }
             Event::PeerSending(peer) => self.with_each(|replica, cx| replica.await_peer(cx, peer)),
-            Event::PeerSuperseded(peer) => self.with_each(|replica, cx| replica.doubt(cx, peer)),
+            Event::PeerSuperseded(peer) => {
+                if self.cx.lost_disks.remove(&peer) {
+                    self.with_each(Replica::follow_lost_disks);
+                }
+                self.with_each(|replica, cx| replica.doubt(cx, peer));
+            }
+            Event::DiskLost(peer) => {
+                self.cx.lost_disks.insert(peer);
+                self.with_each(Replica::follow_lost_disks);
+            }
             Event::Written(synced) => {
                 while let Some((id, kernel, _)) =
                     self.cx.unsynced.pop_front_if(|write| write.0 <= synced)
@@ -237,6 +246,11 @@ impl Node {
     /// that the archive holds by then, they make up all there is so far. Nothing, if some are damaged in memory.
     pub fn tail(&self, kernel: KernelId) -> Option<Vec<Recorded>> {
         self.replicas.get(kernel).map_or(Some(Vec::new()), Replica::tail)
+    }
+
+    /// Those of [`tail`](Self::tail) that follow a batch. Nothing, if the replica has no kernel to tell them by.
+    pub fn tail_after(&self, kernel: KernelId, batch: BatchIndex) -> Option<Vec<Recorded>> {
+        self.replicas.get(kernel)?.tail_after(batch)
     }
 
     /// A replica's log as it is in memory, for mending the copy on the disk.

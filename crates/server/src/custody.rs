@@ -3,32 +3,33 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crank_control::{Fact, Map};
 use crank_kernel::{KernelId, Time};
-use crank_node::NodeId;
+use crank_node::{NodeId, ReplicaState};
 use crank_storage::{
     Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, Scrub, SharedStore, Signer, Store,
     StoreError, Tuning, Uploader, UploaderError, former_places,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tracing::Level;
 
 use crate::http::ApiState;
 use crate::runtime::driver::Hands;
 use crate::runtime::pacer::Budget;
-use crate::timeouts::custody::{MAP_PATIENCE, PACKING_TIME, ROUND};
+use crate::tail_sending::{is_sender, keep_sending};
+use crate::timeouts::custody::{BUCKET_ID_LIFE, MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
 
 /// The map's note of the shared store's id.
 const STORE_NOTE: &str = "store";
 
 /// Uploaders at work at once. Each holds a thread and a whole file.
-static TRIPS: Semaphore = Semaphore::const_new(4);
+static TRIPS: Semaphore = Semaphore::const_new(8);
 
 /// What a server is told about its history.
 #[derive(Debug, Clone, Default)]
@@ -61,6 +62,8 @@ struct Trip {
     scrub: Scrub,
     /// Whether its last round failed.
     has_failed: bool,
+    /// Holds the task that sends the newest batches meanwhile.
+    _tail: JoinSet<()>,
 }
 
 /// Whether the store is ready to be written, once that has been tried.
@@ -71,8 +74,9 @@ impl Custody {
     pub fn open(
         settings: &Settings,
         node: NodeId,
-        (shared, former): Stores,
+        map: &Map,
     ) -> Result<Self, StartError> {
+        let (shared, former) = stores(settings, map)?;
         let key = settings.archiving.signing_key.clone();
         let key = key.unwrap_or_else(|| settings.data_dir.join(KEY_FILE));
         let signer = Signer::from_file(node, &key).map_err(|error| {
@@ -102,11 +106,6 @@ impl Custody {
         self.shared.as_ref()
     }
 
-    /// Where that store lay before it was moved.
-    pub fn former_stores(&self) -> &[SharedStore] {
-        &self.former
-    }
-
     /// Whether history is also kept off this node's disk.
     pub fn has_shared_store(&self) -> bool {
         self.shared.is_some()
@@ -119,9 +118,9 @@ impl Custody {
 }
 
 /// The shared store, and the same at each place where it lay before.
-pub type Stores = (Option<SharedStore>, Vec<SharedStore>);
+type Stores = (Option<SharedStore>, Vec<SharedStore>);
 
-pub fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
+fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
     let (shared, mut former) = (shared_store(settings, map)?, Vec::new());
     if let (Some(shared), Some(place)) = (&shared, &settings.archiving.store) {
         let warn = |error: &_| tracing::warn!("cannot tell where the shared store was: {error}");
@@ -134,10 +133,11 @@ pub fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
 
 fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
+    let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
     let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));
-    Ok(Some(shared))
+    Ok(Some(shared.trusting_id_for(id_life)))
 }
 
 /// Claims the store for a cluster that is being founded, if it can be reached, and gives the note that says so.
@@ -202,8 +202,6 @@ fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, St
 }
 
 /// Sends an uploader on a round for each replica here, every second, unless it is still on the last.
-///
-/// Only the process that the store has as [this node](crank_storage::Residence) may write there.
 pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     let Some(shared) = api.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
@@ -212,11 +210,9 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     loop {
         sleep(ROUND).await;
         let Some(prepared) = prepared.borrow().clone() else { continue };
-        let permission = hands.store_watch.as_ref().and_then(|it| it.permission());
-        let Some(prepared) = prepared.err().map(Err).or(permission) else { continue };
-        // What a halted replica holds may be wrong, and one that is loading has nothing new.
+        // What a halted replica holds may be wrong. Any other has only what a majority has agreed on.
         let mut replicas = api.inbox.status().await;
-        replicas.retain(|replica| replica.answers);
+        replicas.retain(|replica| replica.state != ReplicaState::Halted);
         trips.retain(|&kernel, trip| {
             !trip.is_finished() || replicas.iter().any(|it| it.kernel == kernel)
         });
@@ -237,21 +233,24 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
                     let local_batches = api.settings.archiving.tuning.local_batches;
                     let uploader = Uploader::new(&local, shared.clone(), local_batches);
                     let uploader = uploader.moved_from(api.custody.former.clone());
+                    let mut tail = JoinSet::new();
+                    tail.spawn(keep_sending(Arc::clone(&api), kernel, uploader.tail_sender()));
                     Box::new(Trip {
                         uploader,
                         scrub: Scrub::new(&local, shared),
                         has_failed: false,
+                        _tail: tail,
                     })
                 }
             };
             // A follower that lags would find all of its own batches in the store, and call that up to date.
             let is_level = api.inbox.inspect(kernel, move |node| node.is_level(kernel)).await;
-            let leader = replica.leader.filter(|_| is_level);
+            let duty = (is_sender(api.me, replica.leader), replica.leader.is_some() && is_level);
             let (api, hands, prepared) = (Arc::clone(&api), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;
                 let round = spawn_blocking(move || {
-                    go_round(trip, (kernel, leader), prepared, &api, &hands)
+                    go_round(trip, kernel, duty, prepared, &api, &hands)
                 });
                 round.await.expect("a panic ends the process")
             };
@@ -262,13 +261,14 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
 
 fn go_round(
     mut trip: Box<Trip>,
-    (kernel, leader): (KernelId, Option<NodeId>),
+    kernel: KernelId,
+    (leads, is_level): (bool, bool),
     prepared: Result<(), StoreError>,
     api: &ApiState,
     hands: &Hands,
 ) -> Box<Trip> {
     let (uploader, had_failed) = (&mut trip.uploader, trip.has_failed);
-    let (before, leads) = (uploader.stored(), leader == Some(api.custody.node));
+    let before = uploader.stored();
     let began = Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     // A leader whose tail is damaged resigns, and its successor sends one.
     let tail = api.inbox.inspect(kernel, move |node| node.tail(kernel).unwrap_or_default());
@@ -278,12 +278,12 @@ fn go_round(
     let round = |()| budget.spend(is_awaited, || uploader.round(leads, tail));
     let result = prepared.map_err(Into::into).and_then(round);
     // A round that reports an old gap has still sent all that is new.
-    let result = result.and(leader.map_or(Ok(()), |_| uploader.mark_current(began)));
+    let result = result.and(if is_level { uploader.mark_current(began) } else { Ok(()) });
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
     }
     // A store that is away has been waited for once already.
-    if leads && !matches!(result, Err(UploaderError::Store(_))) {
+    if leads && is_level && !matches!(result, Err(UploaderError::Store(_))) {
         for rot in trip.scrub.round(began.0).unwrap_or_default() {
             api.metrics.archive_damage.add(1);
             let words = format!(

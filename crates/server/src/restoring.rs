@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crank_audit::{Auditor, Export, ObjectStore, Progress};
 use crank_control::{Fact, Map};
 use crank_kernel::{Hash, KernelId, Sandbox};
-use crank_node::{NodeId, SavedLog};
+use crank_node::SavedLog;
 use crank_storage::{ArchiveConfig, Folder, Store};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,6 @@ use tokio::task::JoinSet;
 use crate::cluster::control::Incarnation;
 use crate::cluster::trust::Revoked;
 use crate::custody::{Custody, claim_store};
-use crate::fence::Predecessor;
 use crate::{Settings, StartError, snapshot_notes};
 
 const NOTE: &str = "origin";
@@ -29,8 +28,6 @@ const NOTE: &str = "origin";
 struct Origin {
     location: String,
     fingerprint: Hash,
-    /// A rehearsal has none.
-    predecessor: Option<Predecessor>,
 }
 
 /// Notes in a new map the export that the cluster is to go on from, if there is one.
@@ -40,10 +37,7 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
     let fingerprint = export.fingerprint();
     let store = ObjectStore::open(&location).map_err(StartError::storage)?;
     let snapshots = snapshot_notes::restored(&export, &store);
-    let source = Predecessor::of(&location, map.charter().to_string());
-    let predecessor =
-        source.map_err(StartError::storage)?.filter(|_| !settings.archiving.is_rehearsal);
-    let origin = Origin { location, fingerprint, predecessor };
+    let origin = Origin { location, fingerprint };
     let note = serde_json::to_vec(&origin).expect("it is plain data");
     // No export says which of the old cluster's tokens were revoked, least of all after it was made.
     let old_tokens = Revoked::everything(now_ms);
@@ -58,13 +52,6 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
 /// Whether the cluster was founded on an export.
 pub fn is_restored(map: &Map) -> bool {
     map.note(NOTE).is_some()
-}
-
-/// The cluster that this node must tell to stop. The founder has decided that, and the control kernel's nodes see to it.
-pub(crate) fn predecessor(settings: &Settings, map: &Map, me: NodeId) -> Option<Predecessor> {
-    let origin: Origin = serde_json::from_slice(map.note(NOTE)?).ok()?;
-    let is_ours = map.group(map.control())?.holds(me) && !settings.archiving.is_rehearsal;
-    origin.predecessor.filter(|_| is_ours)
 }
 
 /// Restores the replicas here whose groups are yet to be founded, and that have saved nothing.
@@ -99,11 +86,6 @@ pub fn restore(
         return Err(StartError::Settings(words));
     }
     let _until_done = exit_on_signals()?;
-    if let Some(Err(error)) =
-        predecessor(settings, map, custody.node).map(Predecessor::fence_promptly)
-    {
-        tracing::warn!("cannot tell the old cluster to stop, and will keep trying: {error}");
-    }
     tracing::info!("restoring {} kernels from {location}", due.len());
     let (custody, progress) = (custody.with_certain_store(settings), Progress::default());
     let sequel = Auditor::new(&export, sandbox, &progress).sequel(map.charter().id as u32);

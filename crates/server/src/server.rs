@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use crank_kernel::{KernelId, Optimize};
-use crank_node::{Config, Event, ReplicaStatus, Shards, Stop};
+use crank_node::{Build, Config, Event, ReplicaStatus, SavedLog, Shards, Stop};
 use crank_storage::{Claim, Folder, FolderError, LogError, OnDamage};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -29,7 +29,8 @@ use crate::listen::Backlog;
 use crate::metrics::Metrics;
 use crate::outbound::Calls;
 use crate::peer::Peers;
-use crate::restoring::{predecessor, restore};
+use crate::programs::Programs;
+use crate::restoring::restore;
 use crate::restraint::keep_room;
 use crate::runtime::archives::Archives;
 use crate::runtime::driver::{Driver, Hands};
@@ -37,7 +38,6 @@ use crate::runtime::inbox::Inbox;
 use crate::runtime::log_writer::LogWriter;
 use crate::runtime::runs::Runs;
 use crate::runtimes::Runtimes;
-use crate::store_watch::StoreWatch;
 use crate::timeouts::server::{
     CHECKPOINT_LIMIT, FAREWELL_LIMIT, HANDOVER_LIMIT, HANDOVER_POLL, LOG_CLOSE_LIMIT,
 };
@@ -71,7 +71,7 @@ pub enum StartError {
     /// The node was removed from its cluster, was replaced, or is too old. It may have been serving.
     #[error("{0}")]
     Dismissed(String),
-    /// The node has had another disk at this address. A new process finds out which of the two is here now.
+    /// The node has had another disk at this address, or its disk was given up. A new process may take the place back.
     #[error("another disk has had this node's place, so it must start again")]
     Again,
     /// This machine cannot run WebAssembly.
@@ -128,15 +128,15 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     }
     let enrol = async {
         let port = (&peer_listener, trust.as_ref());
-        let (mut membership, folder) =
+        let (membership, folder) =
             Membership::establish(&mut settings, profile, claim, port, &mut http_socket).await?;
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
-        let watch = membership.take_place(&settings, port).await?;
-        Ok::<_, StartError>((membership, watch, folder))
+        membership.take_place(&settings, port).await?;
+        Ok::<_, StartError>((membership, folder))
     };
-    let (membership, watch, folder) = tokio::select! {
+    let (membership, folder) = tokio::select! {
         enrolled = enrol => enrolled?,
         () = &mut stop => return Ok(()),
     };
@@ -148,7 +148,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     };
     let http_socket = http_socket.map_err(cannot_listen("clients", &http_at))?;
     let peer_port = (peer_listener, runtimes.greetings.each_ref().map(|it| it.handle().clone()));
-    let (api, log, rounds) = start(settings, (membership, watch), &folder, peer_port, trust)?;
+    let (api, log, rounds) = start(settings, membership, &folder, peer_port, trust)?;
     // Not before: reading the disk can take long, and a request must not wait unseen meanwhile.
     let http_listener = {
         let _among_clients = runtimes.clients.enter();
@@ -161,7 +161,6 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let ended = tokio::select! {
         () = stop => Ok(()),
         why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
-        never = crate::fence::keep_looking(api.custody.store().cloned()) => never,
         successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
     };
     tracing::info!("stopping: handing over");
@@ -194,7 +193,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
 /// Reads the log, and starts the node and all that works for it.
 fn start(
     settings: Settings,
-    (membership, store_watch): (Membership, Option<StoreWatch>),
+    membership: Membership,
     folder: &Folder,
     (peer_listener, greetings): (TcpListener, [Handle; 2]),
     trust: Option<Arc<Trust>>,
@@ -205,14 +204,10 @@ fn start(
     let is_lone = hosted.iter().any(|&kernel| placement.group(kernel) == [membership.me]);
     let on_damage = if is_lone { OnDamage::Refuse } else { OnDamage::SetAside };
     let (mut log, mut saved) = folder.open_log(&hosted, on_damage).map_err(StartError::storage)?;
-    membership.complete_comeback(&mut log, &mut saved)?;
-    let build = crank_node::Build(crank_code_cache::program_hash()?);
+    membership.mark_if_replaced(&mut log, &mut saved)?;
+    let build = Build(crank_code_cache::program_hash()?);
     tracing::info!("this program is build {build}");
-    for (kernel, log) in &mut saved {
-        if let Some(build) = settings.give_up_results_of.filter(|&it| log.give_up_results_of(it)) {
-            tracing::warn!("kernel {kernel}: results that build {build} has released may change");
-        }
-    }
+    keep_program(&settings, build, saved.values().flat_map(SavedLog::builds));
     let Membership { me, profile, map, own, latest, memo, .. } = membership;
     let boot = own.boot;
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
@@ -227,14 +222,8 @@ fn start(
     let metrics = Arc::new(Metrics::default());
     crate::memory::watch(inbox.clone(), Arc::clone(&metrics))?;
     crate::folder_watch::start(settings.data_dir.clone(), Arc::clone(&metrics))?;
-    let stores = store_watch.as_ref().map(StoreWatch::stores).unwrap_or_default();
-    let (custody, store_watch) = (Custody::open(&settings, me, stores)?, store_watch.map(Arc::new));
+    let custody = Custody::open(&settings, me, &map)?;
     restore((&settings, &map, &own), (folder, &custody), &sandbox, &mut saved)?;
-    // An export names the place that the store had then.
-    for former in custody.former_stores() {
-        tokio::spawn(crate::fence::keep_looking(Some(former.clone())));
-    }
-    tokio::spawn(crate::fence::keep_raising(predecessor(&settings, &map, me)));
     let (archives, histories) =
         Archives::start(&settings, &placement, (folder, &custody), &sandbox, &inbox, &metrics)?;
     let runs = Runs::start(settings.threads.runs, map.control(), &inbox)?;
@@ -242,9 +231,6 @@ fn start(
     let incarnations = Incarnations::new(me, own, latest, inbox.clone());
     let control =
         Arc::new(Control::new(map, incarnations, inbox.clone(), settings.request_timeout));
-    if let Some(watch) = store_watch.clone() {
-        tokio::spawn(watch.keep_looking(inbox.clone(), Arc::clone(&control)));
-    }
     let log = LogWriter::start(
         (log, folder.space()),
         control.watch(),
@@ -252,6 +238,7 @@ fn start(
         Arc::clone(&metrics),
     )?;
     tokio::spawn(Arc::clone(&control).keep(memo, saved_version));
+    tokio::spawn(Arc::clone(&control.incarnations).announce_lost());
     tokio::spawn(Arc::clone(&control).announce_revocations());
     tokio::spawn(keep_room(me, Arc::clone(&control), inbox.clone(), Arc::clone(&metrics)));
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
@@ -292,7 +279,6 @@ fn start(
             store: custody.store().cloned(),
             inbox: inbox.clone(),
         }),
-        store_watch,
         calls: Calls::new(settings.outbound.clone(), inbox.clone()),
         peers: Arc::clone(&peers),
         inbox: inbox.clone(),
@@ -362,14 +348,32 @@ fn start(
     Ok((api, log, rounds))
 }
 
-/// Saves that another process has taken this node's place, and says what follows.
+/// Keeps a copy of this build. Of the others, the node's own folder keeps only those that are `needed`.
+fn keep_program(settings: &Settings, build: Build, needed: impl Iterator<Item = Build>) {
+    let folder = settings.programs.clone().unwrap_or_else(|| settings.data_dir.join("programs"));
+    let programs = Programs::at(folder);
+    if settings.programs.is_none() {
+        programs.keep_only(needed.chain([build]));
+    }
+    // A node must start even on a full disk.
+    if let Err(error) = programs.copy_own(build) {
+        tracing::warn!("cannot keep a copy of this program, so keep build {build} yourself: {error}");
+    }
+}
+
+/// Saves that this process is barred, and says what follows.
 async fn give_way(api: &ApiState, successor: Incarnation) -> StartError {
-    tracing::warn!("a later start of this node, at {}, has taken its place", successor.address);
+    let address = &successor.address;
+    match successor.is_vacancy() {
+        true => tracing::warn!("an operator has barred this process; its node is to start at {address}"),
+        false => tracing::warn!("a later start of this node, at {address}, has taken its place"),
+    }
     let incarnations = &api.control.incarnations;
     let saved = incarnations.until_saved(api.me, |it| *it >= successor);
     match timeout(LOG_CLOSE_LIMIT, saved).await {
         Ok(()) if successor.address == incarnations.own.address => StartError::Again,
-        _ => dismissal(api.me, &successor),
+        Err(_) => io::Error::other("the disk has not saved that this process is barred").into(),
+        Ok(()) => dismissal(api.me, &api.settings, &successor),
     }
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crank_node::{Build, Limits, Timing};
+use crank_node::{Limits, Timing};
 use serde::{Deserialize, Serialize};
 
 /// Everything that a server needs besides its disk.
@@ -55,8 +55,8 @@ pub struct Settings {
     pub threads: Threads,
     /// What becomes of the history.
     pub archiving: crate::Archiving,
-    /// A build whose released results this node may change.
-    pub give_up_results_of: Option<Build>,
+    /// Where it keeps a copy of its program, if not in its data folder. Nothing is deleted there.
+    pub programs: Option<PathBuf>,
     /// Whether operators may inject faults.
     pub allow_faults: bool,
     /// Which servers actors may call.

@@ -29,18 +29,6 @@ pub mod inquiry {
     pub const SHELF_LIFE: Duration = Duration::from_millis(200);
 }
 
-/// For `fence.rs`.
-pub mod fence {
-    use super::Duration;
-
-    /// A node that has stood still for longer may have been taken for dead, and restored elsewhere.
-    pub const FROZEN_MIN: Duration = Duration::from_secs(2);
-    /// How long it then waits for the shared store to say so.
-    pub const LOOK_PATIENCE: Duration = Duration::from_secs(1);
-    /// How long a restore waits for the old cluster's store. It goes on trying afterwards.
-    pub const RAISE_PATIENCE: Duration = Duration::from_secs(10);
-}
-
 /// For `catalog.rs`.
 pub mod catalog {
     use super::Duration;
@@ -89,14 +77,6 @@ pub mod control_rounds {
     pub const NEGLECT: Duration = Duration::from_secs(5);
 }
 
-/// For `cluster/join/comeback.rs`.
-pub mod join_comeback {
-    use super::Duration;
-
-    /// How long a disk listens at another address than its successor's, in case the node has moved here since.
-    pub const ELSEWHERE_PATIENCE: Duration = Duration::from_secs(5);
-}
-
 /// For `cluster/join/knock.rs`.
 pub mod join_knock {
     use super::Duration;
@@ -115,18 +95,18 @@ pub mod join_lobby {
     pub const FOUNDING_PAUSE: Duration = Duration::from_millis(100);
 }
 
-/// For `cluster/join/original.rs` and `locate.rs`.
-pub mod join_original {
+/// For `cluster/join/identify.rs`, and a folder's question about its move.
+pub mod join_identify {
     use super::Duration;
 
-    /// How long a member waits for a node to say who it is. Its own answer must come within a handshake's limit.
+    /// How long a process has to say which it is. The asker's own answer must come within a handshake's limit.
     pub const IDENTIFY_LIMIT: Duration = Duration::from_secs(1);
-    /// For one answer to a roll call, with the connection and its handshake, over a slow link.
-    pub const ROLL_CALL_LIMIT: Duration = Duration::from_secs(5);
-    /// How long a start waits for further answers, once one member has confirmed its address.
-    pub const STRAGGLER_PATIENCE: Duration = Duration::from_millis(100);
-    /// Between the questions of a start whose address does not lead to it, or whose move lacks witnesses.
-    pub const ASK_AGAIN_PAUSE: Duration = Duration::from_millis(250);
+    /// Between the calls of a node whose address does not lead to it.
+    pub const CALL_AGAIN_PAUSE: Duration = Duration::from_secs(1);
+    /// How long a member that is asked about a move waits for the latest map.
+    pub const MAP_PATIENCE: Duration = Duration::from_secs(3);
+    /// For its answer, with the connection and its handshake, over a slow link.
+    pub const MOVE_PATIENCE: Duration = Duration::from_secs(8);
 }
 
 /// For `cluster/join/mod.rs`.
@@ -243,7 +223,11 @@ pub mod past_reads {
 pub mod custody {
     use super::Duration;
 
-    /// Between rounds of uploads. The shared store lags by about as much.
+    /// Between two writes of a kernel's newest batches. The shared store lags by this, and the time that one takes.
+    pub const TAIL_PERIOD: Duration = Duration::from_millis(800);
+    /// For how long a bucket's id is not read again. No mount can leave under a bucket, and each read is a round trip.
+    pub const BUCKET_ID_LIFE: Duration = Duration::from_secs(2);
+    /// Between rounds of uploads.
     pub const ROUND: Duration = Duration::from_secs(1);
     /// How long a node whose map names no store waits for a later map, before it uses the place that it was given.
     pub const MAP_PATIENCE: Duration = Duration::from_secs(3);

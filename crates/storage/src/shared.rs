@@ -4,14 +4,12 @@
 //! archive.json                    its format, whose it is, and the kernels' settings
 //! store-id                        what tells it from any other place, such as its empty mount point
 //! kernels/7/store-id, begun-7     the same for a kernel's folder, and the sign that it was given one
-//! superseded                      if it is there, another cluster was restored from it, and its own must stop
-//! reopened                        the kernels whose recovery was forced, each with its latest era
-//! nodes/3                         which process is that node, and which others have asked to be
 //! snapshots/ID.json               where every kernel stood at a snapshot
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
-//! kernels/7/tail, tails/N         the batches since the last segment, if that was a while ago
+//! kernels/7/tail, tails/N         the batches since the last segment
+//! kernels/7/beside/               a second history of the kernel, if the files above hold another
 //! current, kernels/7/current      when any kernel last uploaded, and how far this one has kept up
 //! ```
 //!
@@ -19,12 +17,11 @@
 //! operation reads that id before it begins and after it ends. A node that has not heard the id yet writes to the
 //! place that it was given, but relies on nothing there.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crank_kernel::{Hash, KernelId, Settings, Time};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
@@ -32,8 +29,6 @@ use crate::tail::Tail;
 use crate::{Inventory, Moment, Store, StoreError, envelope, mark, reader};
 
 const OWNER: &str = "archive.json";
-const FENCE: &str = "superseded";
-const REOPENED: &str = "reopened";
 const ID: &str = "store-id";
 
 /// A cluster's shared store.
@@ -43,6 +38,10 @@ pub struct SharedStore {
     owner: Owner,
     /// The id that the cluster has agreed on, once this node knows it.
     id: Arc<OnceLock<String>>,
+    /// For how long a read of the right id holds good.
+    id_life: Duration,
+    /// When the last such read began.
+    id_read_at: Arc<Mutex<Option<Instant>>>,
 }
 
 /// One kernel's folder. Every call fails unless it has reached the cluster's store.
@@ -68,7 +67,13 @@ struct OwnerFile {
 impl SharedStore {
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
-        Self { store, owner: Owner { cluster, settings }, id: Arc::default() }
+        let (id, id_life, id_read_at) = Default::default();
+        Self { store, owner: Owner { cluster, settings }, id, id_life, id_read_at }
+    }
+
+    /// The same, for a place that cannot change from one moment to the next. Nothing is pruned on that trust.
+    pub fn trusting_id_for(self, id_life: Duration) -> Self {
+        Self { id_life, ..self }
     }
 
     /// The store that some cluster has written.
@@ -151,27 +156,17 @@ impl SharedStore {
 
     /// Fails unless the place is the cluster's store at this moment.
     fn check(&self) -> Result<(), StoreError> {
-        self.id().map_or_else(|| self.check_owner(), |id| check_id(&*self.store, ID, id))
+        let Some(id) = self.id() else { return self.check_owner() };
+        let (read_at, now) = (|| self.id_read_at.lock().expect("it is only set"), Instant::now());
+        if read_at().is_some_and(|at| now - at < self.id_life) {
+            return Ok(());
+        }
+        check_id(&*self.store, ID, id).map(|()| *read_at() = Some(now))
     }
 
     /// Its cluster's name.
     pub fn cluster(&self) -> &str {
         &self.owner.cluster
-    }
-
-    /// Tells its cluster that another has taken its place.
-    pub fn fence(&self, successor: &str) -> Result<(), StoreError> {
-        self.store.put_new(FENCE, format!("{successor}\n").into()).map(drop)
-    }
-
-    /// Why its cluster must stop, if it was [fenced](Self::fence).
-    pub fn why_fenced(&self) -> Option<String> {
-        let file = self.store.get(FENCE).ok()?.filter(|_| self.check_owner().is_ok())?;
-        Some(format!(
-            "cluster {} was restored from this one's shared store, and has taken its place; if that \
-             was a mistake, stop that cluster and delete the file `{FENCE}` in the store",
-            String::from_utf8_lossy(&file).trim()
-        ))
     }
 
     /// What its kernels were born with.
@@ -184,42 +179,19 @@ impl SharedStore {
         Arc::new(KernelFolder { shared: self.clone(), prefix: format!("kernels/{kernel}/") })
     }
 
-    /// The latest batch of a kernel that it holds.
+    /// The latest batch of a kernel that it holds. If it holds two histories of that kernel, it proves nothing.
     pub fn reach(&self, kernel: KernelId) -> Result<Moment, StoreError> {
         let store = self.kernel(kernel);
+        if !store.list(crate::uploader::BESIDE)?.is_empty() {
+            return Ok(Moment::default());
+        }
         let tail = Tail::read(&*store, kernel)?.into_segment(kernel);
         let last =
             reader::spans(&*store)?.last().map(|span| store.get(&span.name())).transpose()?;
         let last =
             last.flatten().and_then(|file| crate::segment::Segment::decode(kernel, &file).ok());
         let ends = tail.iter().chain(&last).filter_map(|it| it.summary(it.span().last).ok());
-        let reopened = self.reopenings()?.remove(&kernel);
-        Ok(ends.map(|end| end.moment()).chain(reopened).max().unwrap_or_default())
-    }
-
-    /// For each kernel whose recovery was forced, a batch that it has committed since the last time.
-    pub fn reopenings(&self) -> Result<BTreeMap<KernelId, Moment>, StoreError> {
-        Ok(self.read_note(REOPENED)?.unwrap_or_default())
-    }
-
-    /// Adds to those. It does nothing if another node has just added some, so call it until they show.
-    pub fn note_reopening(&self, kernel: KernelId, reached: Moment) -> Result<(), StoreError> {
-        let before = self.reopenings()?;
-        let mut after = before.clone();
-        after.entry(kernel).and_modify(|it| *it = reached.max(*it)).or_insert(reached);
-        let is_unchanged = |file: &[u8]| {
-            envelope::unwrap_json(file).ok().is_none_or(|it: BTreeMap<_, _>| it == before)
-        };
-        self.root().replace_if(REOPENED, envelope::wrap_json(&after), &is_unchanged)
-    }
-
-    /// A small file at the top, unless it is missing or damaged.
-    pub(crate) fn read_note<T: DeserializeOwned>(
-        &self,
-        name: &str,
-    ) -> Result<Option<T>, StoreError> {
-        let Some(file) = self.store.get(name)? else { return Ok(None) };
-        self.check().map(|()| envelope::unwrap_json(&file).ok())
+        Ok(ends.map(|end| end.moment()).max().unwrap_or_default())
     }
 
     /// Its top folder.
@@ -247,7 +219,7 @@ impl SharedStore {
 
     /// The same store at a place where it lay before it was moved.
     pub fn at(&self, store: Arc<dyn Store>) -> Self {
-        Self { store, ..self.clone() }
+        Self { store, id_read_at: Arc::default(), ..self.clone() }
     }
 }
 

@@ -7,19 +7,21 @@
 //! Slots are the only files there that are ever replaced, and a deposed leader's write may arrive at any time. Two
 //! rules keep the tail whole without a lock:
 //!
-//! 1. A slot is replaced only by a part that ends later, or that ends there too and begins earlier.
+//! 1. A slot is replaced only by a part of the same history that ends later, or that ends there too and begins earlier.
 //! 2. A part is written only once the segments and the slots below it reach its first batch.
 //!
 //! A slot is made blank before it is needed and is never deleted, so one that is missing has been lost. Above the first slot,
 //! the highest part has a blank slot over it. The file `has-tails` shows that there are such slots, should their whole folder be lost.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
-use crank_kernel::{Hash, KernelId};
+use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::archive::Recorded;
 
 use crate::envelope::{self, Kind};
 use crate::segment::Segment;
-use crate::{Damage, Store, StoreError, Summary};
+use crate::{Damage, Moment, Store, StoreError, Summary};
 
 const FIRST: &str = "tail";
 const FOLDER: &str = "tails";
@@ -130,24 +132,69 @@ pub(crate) fn repair(store: &dyn Store, kernel: KernelId, slot: usize) -> Result
     store.replace_if(&name(slot), blank(), &|file| Segment::decode(kernel, file).is_err())
 }
 
-/// Sees that a slot is intact, and ends no earlier than this part. `earlier` is a digest that is known to be of the
-/// same history and no later, which spares unpacking the slot's file.
+/// How a slot stands after [`advance`].
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Advance {
+    /// It is intact, and ends no earlier than the part.
+    Done,
+    /// It begins after the part's end, so nothing tells whose it is.
+    Later,
+    /// It holds another history.
+    Rival,
+}
+
+/// Has a slot take a part that extends what it holds. `ours` are the batches since the store's last segment.
+/// `earlier` is a digest that is known to be of the same history and no later, which spares unpacking the slot's file.
 pub(crate) fn advance(
     store: &dyn Store,
     (kernel, slot): (KernelId, usize),
-    part: &Segment,
+    (part, ours): (&Segment, &[Recorded]),
     earlier: Option<Hash>,
-) -> Result<(), StoreError> {
-    let reach = |part: &Segment| {
-        let end = part.summary(part.span().last).ok()?;
-        Some(end.moment())
+) -> Result<Advance, StoreError> {
+    let outcome = Cell::new(Advance::Done);
+    let is_outdated = |file: &[u8]| {
+        outcome.set(Advance::Done);
+        let Ok(theirs) = Segment::decode(kernel, file) else { return true };
+        if theirs.digest() == part.digest() {
+            return part.span().first < theirs.span().first;
+        } else if Some(theirs.digest()) == earlier {
+            return true;
+        }
+        let is_behind = end_of(&theirs) < end_of(part);
+        let last_shared = ours.iter().rfind(|it| theirs.span().contains(it.index));
+        if last_shared.is_some_and(|it| is_rival(&theirs, part, (it.index, it.hash))) {
+            outcome.set(Advance::Rival);
+        } else if last_shared.is_none() && !is_behind {
+            outcome.set(Advance::Later);
+        }
+        is_behind && outcome.get() == Advance::Done
     };
-    let is_outdated = |file: &[u8]| match Segment::decode(kernel, file) {
-        Ok(theirs) if theirs.digest() == part.digest() => part.span().first < theirs.span().first,
-        Ok(theirs) => Some(theirs.digest()) == earlier || reach(&theirs) < reach(part),
-        Err(_) => true,
-    };
-    store.replace_if(&name(slot), part.encode(), &is_outdated)
+    store.replace_if(&name(slot), part.encode(), &is_outdated)?;
+    Ok(outcome.get())
+}
+
+/// Whether any slot holds another history than this segment.
+pub(crate) fn has_rival(
+    store: &dyn Store,
+    kernel: KernelId,
+    ours: &Segment,
+) -> Result<bool, StoreError> {
+    Ok(read_slots(store, kernel)?.iter().any(|slot| {
+        let Slot::Part(theirs) = slot else { return false };
+        let index = theirs.span().last.min(ours.span().last);
+        let hash = ours.hash(index).ok().flatten();
+        hash.is_some_and(|hash| is_rival(theirs, ours, (index, hash)))
+    }))
+}
+
+/// Whether a part gives one of our batches another hash, and no recovery explains that.
+fn is_rival(theirs: &Segment, ours: &Segment, (index, hash): (BatchIndex, Hash)) -> bool {
+    let era = |part| end_of(part).map(|end| end.0);
+    matches!(theirs.hash(index), Ok(Some(other)) if other != hash) && era(theirs) == era(ours)
+}
+
+fn end_of(part: &Segment) -> Option<Moment> {
+    Some(part.summary(part.span().last).ok()?.moment())
 }
 
 fn name(slot: usize) -> String {

@@ -22,6 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use crank_client::api::{Cluster, Kernel, ReplicaState};
 use crank_client::{Client, Config, CredentialFlags, Endpoint};
+use crank_node::NodeId;
 use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -91,6 +92,11 @@ impl Options {
         let _ = fs::remove_file(&description);
         let plan = Plan::for_run(&dir, &self)?;
         let launches = plan.launches(&dir, &self)?;
+        // Its ports may be others than at its last run.
+        let nodes = launches.iter().map(|it| (NodeId(it.id.into()), (&*it.data_dir, &*it.peer)));
+        crank_server::readdress(&nodes.collect())?;
+        let programs = crank_server::Programs::at(dir.join(plan::PROGRAMS));
+        programs.link_own().context("cannot keep a copy of this program")?;
         let admin = if plan.secure { keys::prepare(&dir)? } else { CredentialFlags::default() };
 
         let restored = (plan.secure && self.tuning.restore.is_some()).then_some(&*dir);

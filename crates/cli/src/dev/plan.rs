@@ -16,6 +16,9 @@ use super::{Options, write_json};
 use crate::node::default_replicas;
 use crate::report::Usage;
 
+/// The folder in which all nodes keep their program.
+pub const PROGRAMS: &str = "programs";
+
 const DEFAULT_PORT: u16 = 7401;
 const SEEDS: u16 = 5;
 /// Fewer, so that even a small cluster has a node that must ask for its certificate.
@@ -124,6 +127,7 @@ impl Plan {
                 ("--kernels", self.kernels.to_string()),
                 ("--replicas", self.replicas.to_string()),
                 ("--data-dir", data_dir.display().to_string()),
+                ("--programs", dir.join(PROGRAMS).display().to_string()),
                 ("--http", http(id)),
                 ("--advertise", peer(id)),
             ] {

@@ -1,4 +1,4 @@
-//! `crank nodes`: listing, draining and removing them.
+//! `crank nodes`: listing, moving, draining and removing them.
 
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,19 @@ pub enum Command {
     Drain(Nodes),
     /// Let drained nodes take replicas again
     Activate(Nodes),
+    /// Give a node another address. Its data folder then starts only there
+    Move {
+        /// Its number
+        #[arg(value_name = "N")]
+        node: u64,
+        /// Where peers will dial it: its next --advertise
+        #[arg(value_name = "HOST:PORT", value_parser = crate::address::dialled)]
+        peer: String,
+        #[command(flatten)]
+        orders: Orders,
+    },
+    /// Give up the disks of dead nodes, so that no kernel waits for them. A node that returns catches up
+    Lost(Nodes),
     /// Drain nodes, and then forget them. Any that still runs stops
     Remove {
         #[command(flatten)]
@@ -49,6 +62,19 @@ impl Command {
     pub async fn run(self, report: Report) -> Result<()> {
         let (nodes, order, done) = match &self {
             Self::List(remote) => return list(remote, report).await,
+            Self::Move { node, peer, orders } => {
+                orders.give(&format!("/v1/nodes/{node}/move"), json!({"peer": peer})).await?;
+                let words = format!("node {node} is moved; start it with --advertise {peer}");
+                report.result(&json!({"node": node, "peer": peer}), words);
+                return Ok(());
+            }
+            Self::Lost(Nodes { nodes, orders }) => {
+                orders.tell("/v1/nodes/lost", json!({"nodes": nodes})).await?;
+                let names: Vec<_> = nodes.iter().map(u64::to_string).collect();
+                let words = format!("no kernel waits for node {} any more", names.join(", "));
+                report.result(&json!({"nodes": nodes}), words);
+                return Ok(());
+            }
             Self::Drain(nodes) => (nodes, "drain", "drained"),
             Self::Activate(nodes) => (nodes, "activate", "active"),
             Self::Remove { nodes, force: false } => (nodes, "remove", "removed"),

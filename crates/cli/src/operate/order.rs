@@ -35,8 +35,13 @@ pub struct Orders {
 impl Orders {
     /// Returns the version of the map that has the order.
     pub async fn give(&self, path: &str, body: Value) -> Result<u64> {
-        let saved = self.remote.insist(Method::POST, path, &body.to_string()).await;
+        let saved = self.tell(path, body).await;
         saved.and_then(|it: Value| it["version"].as_u64().context("the answer names no version"))
+    }
+
+    /// Gives an order that the map does not hold.
+    pub async fn tell(&self, path: &str, body: Value) -> Result<Value> {
+        self.remote.insist(Method::POST, path, &body.to_string()).await
     }
 
     /// Fails if a kernel that an order would have to change has lost its majority.

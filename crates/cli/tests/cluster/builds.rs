@@ -31,8 +31,11 @@ fn start_all(cluster: &mut Cluster, program: &Path) {
 #[test]
 fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
     let mut cluster = setup(3, 1).flags(crate::stage::CALM).start().unwrap();
-    let new = cluster.folder().join("crank-new");
+    let (new, kept) = (cluster.folder().join("crank-new"), cluster.node(1).data_dir.join("programs"));
     write_new_build(&new);
+    // Node 1 keeps its programs as any node does that `crank dev` has not started.
+    cluster.terminate(&[1]).and_then(|()| cluster.remove_flag(1, "--programs")).unwrap();
+    cluster.restart(&[1]).and_then(|()| cluster.wait_until_serving()).unwrap();
     let open = |cluster: &Cluster, firm: &str, cash: u32| {
         let (path, terms) = (format!("firm/{firm}/open"), format!(r#"{{"cash": {cash}}}"#));
         post(cluster, 1, &path, &[("idempotency-key", firm)], &terms)
@@ -58,7 +61,7 @@ fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
     assert!(reason.contains(&format!("start the nodes on build {old_build}")), "{reason}");
 
     cluster.terminate(&cluster.all()).unwrap();
-    start_all(&mut cluster, Path::new(OLD));
+    start_all(&mut cluster, &kept.join(old_build));
     cluster.wait_until_serving().unwrap();
     cluster.terminate(&cluster.all()).unwrap();
     start_all(&mut cluster, &new);
@@ -69,6 +72,11 @@ fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
         let hash = cluster.hash_at(node, 0, receipt["batch"].as_u64().unwrap()).unwrap();
         assert_eq!(hash, receipt["hash"]);
     }
+
+    assert!(kept.join(old_build).exists());
+    cluster.terminate(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert_eq!((kept.join(old_build).exists(), fs::read_dir(&kept).unwrap().count()), (false, 1));
 
     // Neither build replays all of that history, but each proves its part.
     let export = cluster.folder().join("export").display().to_string();

@@ -155,7 +155,9 @@ fn what_was_recorded_in_this_format_is_read_exactly() {
     replay(&cluster, &export, &["--from-start"]);
 
     cluster.terminate(&[1]).unwrap();
-    cluster.set_flag(1, "--data-dir", &text(&copy.join("node"))).unwrap();
+    let (folder, peer) = (copy.join("node"), cluster.node(1).peer.clone());
+    crank_server::readdress(&[(crank_node::NodeId(1), (&*folder, &*peer))].into()).unwrap();
+    cluster.set_flag(1, "--data-dir", &text(&folder)).unwrap();
     cluster.set_flag(1, "--cluster", expected["cluster"].as_str().unwrap()).unwrap();
     cluster.set_flag(1, "--archive", &store).unwrap();
     let logged = cluster.log(1).unwrap().len();

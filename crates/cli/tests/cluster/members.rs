@@ -1,8 +1,7 @@
-//! Who is a member: disks that are replaced, move or come back, nodes that are removed, and wiped seeds.
+//! Who is a member: disks that are replaced or come back, nodes that are removed, and wiped seeds.
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Command;
 
 use crank_client::Method;
 use crank_client::api::{Kernel, Outcome, Replica, ReplicaState};
@@ -27,7 +26,7 @@ fn cluster_of(cluster: &Cluster, node: u64) -> Option<Value> {
 }
 
 #[test]
-fn a_disk_that_was_replaced_is_turned_away_even_by_peers_that_have_restarted() {
+fn a_disk_that_was_replaced_is_turned_away_at_another_address_even_by_peers_that_have_restarted() {
     let mut cluster = start(3, 1);
     let old = replace_node_three(&mut cluster);
     let firm = open_firm_on(&cluster, 0);
@@ -46,7 +45,7 @@ fn a_disk_that_was_replaced_is_turned_away_even_by_peers_that_have_restarted() {
     let is_turned_away = |cluster: &Cluster| {
         let ran = cluster.run(&line).unwrap();
         let said = String::from_utf8_lossy(&ran.stderr).into_owned();
-        assert!(ran.status.code() == Some(2) && said.contains("has taken the place"), "{said}");
+        assert!(ran.status.code() == Some(2) && said.contains("starts only there"), "{said}");
         said
     };
     is_turned_away(&cluster);
@@ -153,48 +152,6 @@ fn a_node_with_a_long_number_serves() {
 fn a_node_with_a_long_number_serves_in_a_secure_cluster() {
     let cluster = setup(3, 1).flags(["--secure"]).start().unwrap();
     a_node_joins_after_a_vouch_for_the_control_kernel(cluster);
-}
-
-#[test]
-fn of_two_copies_of_one_disk_the_one_that_ran_first_stops() {
-    let mut cluster = start(3, 1);
-    let (firm, copy) = (open_firm_on(&cluster, 0), cluster.folder().join("copy"));
-    // A copy starts only if it is of its original's latest start, and that does not answer.
-    cluster.pause(&[3]).unwrap();
-    let copied = Command::new("cp").arg("-R").args([&cluster.node(3).data_dir, &copy]).status();
-    assert!(copied.unwrap().success());
-    let moved = cluster.add_node(&[("--data-dir", &copy.display().to_string())]).unwrap();
-    let is_ready =
-        |cluster: &Cluster| cluster.get(moved, "/readyz").ok().filter(|it| it.status == 200);
-    cluster.wait_for("the copy to be heard", is_ready).unwrap();
-    cluster.resume(&[3]).unwrap();
-    cluster.expect_to_end(&[3]);
-    cluster.wait_until_ended(3).unwrap();
-    assert!(cluster.log(3).unwrap().contains("has taken its place"));
-    assert!(is_open(&cluster, &firm));
-}
-
-#[test]
-fn nodes_come_back_at_each_other_s_addresses() {
-    let mut cluster = start(3, 1);
-    let firm = open_firm_on(&cluster, 0);
-    cluster.terminate(&[1, 2, 3]).unwrap();
-    let addresses = [2, 3, 1].map(|node| cluster.node(node).peer.clone());
-    for (node, address) in (1..).zip(&addresses) {
-        cluster.set_flag(node, "--advertise", address).unwrap();
-    }
-    cluster.restart(&[1, 2, 3]).unwrap();
-    let is_listed = |cluster: &Cluster| {
-        let listed: Value = cluster.get(1, "/v1/nodes").ok()?.json().ok()?;
-        listed["nodes"].as_array()?.iter().map(|node| &node["peer"]).eq(&addresses).then_some(())
-    };
-    cluster.wait_for("the map to have the new addresses", is_listed).unwrap();
-    assert!(is_open(&cluster, &firm));
-
-    // An empty disk takes the place of the node that is at its address now.
-    cluster.wait_until_serving().unwrap();
-    cluster.kill(&[2]).and_then(|()| cluster.wipe(2)).and_then(|()| cluster.restart(&[2])).unwrap();
-    cluster.wait_until_serving().unwrap();
 }
 
 #[test]

@@ -300,25 +300,3 @@ fn another_key_window_is_refused_even_if_it_is_the_default() {
     let log = cluster.log(2).unwrap();
     assert!(log.contains("--key-window-ms 900000, and keeps that: no flag can change it"), "{log}");
 }
-
-#[test]
-fn a_cluster_finds_itself_again_after_every_address_has_changed() {
-    // Of the control kernel's five nodes, only one is a seed.
-    let mut cluster = setup(8, 1).flags(["--secure"]).start().unwrap();
-    let firm = open_firm_on(&cluster, 0);
-    cluster.kill(&cluster.all()).unwrap();
-    let moved = |node| cluster.node(node).peer.replace("127.0.0.1", "127.0.0.2");
-    let addresses: Vec<_> = cluster.all().into_iter().map(moved).collect();
-    for (node, address) in (1..).zip(&addresses) {
-        cluster.set_flag(node, "--advertise", address).unwrap();
-        cluster.set_flag(node, "--seeds", &addresses[2..4].join(",")).unwrap();
-    }
-    cluster.restart(&cluster.all()).unwrap();
-    let is_listed = |cluster: &Cluster| {
-        let listed: Value = cluster.get(1, "/v1/nodes").ok()?.json().ok()?;
-        let peers = listed["nodes"].as_array()?.iter().map(|node| &node["peer"]);
-        peers.eq(&addresses).then_some(())
-    };
-    cluster.wait_for("the map to have the new addresses", is_listed).unwrap();
-    assert!(is_open(&cluster, &firm));
-}

@@ -34,7 +34,8 @@ fn a_cursor_from_after_the_cut_has_expired_in_every_other_future() {
     old.kill(&[1]).unwrap();
 
     for _ in 0..2 {
-        let new = setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export]);
+        let drill = ["--restore", &export, "--archive", place];
+    let new = setup(1, 1).shape(1, 1, 1).without_app().flags(drill);
         let new = new.start().unwrap();
         emit(&new, &["first", "second"]);
         lost.iter().for_each(|cursor| {
@@ -153,7 +154,7 @@ fn a_rehearsal_in_a_folder_that_holds_another_cluster_is_refused() {
 }
 
 #[test]
-fn a_restore_from_its_store_stops_the_old_cluster_but_a_rehearsal_does_not() {
+fn a_drill_on_an_export_from_its_store_does_not_stop_a_cluster() {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let place = store.path().to_str().unwrap();
     let mut old = setup(1, 1).shape(1, 1, 1).flags(["--archive", place]).start().unwrap();
@@ -166,15 +167,7 @@ fn a_restore_from_its_store_stops_the_old_cluster_but_a_rehearsal_does_not() {
     old.wait_for("an export from the store", is_exported).unwrap();
     let new = setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export]);
     let mut new = new.start().unwrap();
-    old.kill(&[1])
-        .and_then(|()| old.restart(&[1]))
-        .and_then(|()| old.wait_until_serving())
-        .unwrap();
-
-    old.expect_to_end(&[1]);
-    new.kill(&[1]).and_then(|()| new.wipe(1)).unwrap();
-    new.remove_switch(1, "--rehearsal").and_then(|()| new.restart(&[1])).unwrap();
     new.wait_until_serving().unwrap();
-    old.wait_until_ended(1).unwrap();
-    assert!(old.log(1).unwrap().contains("has taken its place"));
+    old.kill(&[1]).and_then(|()| old.restart(&[1])).unwrap();
+    old.wait_until_serving().unwrap();
 }

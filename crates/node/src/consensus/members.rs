@@ -3,6 +3,7 @@
 //! It would rather change them itself, when an entry is applied. So it is never shown an entry that it
 //! would take for such a change, and is handed the result whenever the [`Roll`] has a new one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crank_kernel::{Batch, BatchIndex};
@@ -62,6 +63,14 @@ impl Consensus {
         self.track_members();
     }
 
+    /// Notes whose disks an operator has given up, so that no tie waits for them. See [`without_lost_half`].
+    pub fn count_without(&mut self, lost: &BTreeSet<NodeId>) {
+        if std::mem::replace(&mut self.lost, lost.clone()) != *lost {
+            self.tracked = Arc::default();
+            self.track_members();
+        }
+    }
+
     pub(super) fn tidings(&self, message: &mut RaftMessage) -> Tidings {
         let (named, is_current_append) = match &message.verb {
             Verb::Append { entries, .. } => (roll::named_in(entries), message.term >= self.term()),
@@ -96,7 +105,7 @@ impl Consensus {
         if !Arc::ptr_eq(&self.tracked, self.roll.latest()) {
             self.tracked = Arc::clone(self.roll.latest());
             let (me, last, raft) = (self.me(), self.last().index.0, &mut self.raw.raft);
-            *raft.mut_prs() = track(&self.tracked, me, raft.prs(), last);
+            *raft.mut_prs() = track(&self.tracked, &self.lost, me, raft.prs(), last);
             raft.post_conf_change();
         }
     }
@@ -115,11 +124,20 @@ impl Consensus {
     }
 }
 
+/// While a member is demoted, the voters are an even number. If exactly half of them are lost, Raft counts only the
+/// others, and needs all of those. They overlap every majority, so they can safely elect a leader, which promotes
+/// the demoted member. The gate still counts true majorities, so no result is released until then.
+fn without_lost_half(voters: &[NodeId], lost: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    let others = Vec::from_iter(voters.iter().copied().filter(|it| !lost.contains(it)));
+    // Of three or more, a majority would not be all.
+    if 2 * others.len() == voters.len() && others.len() <= 2 { others } else { voters.to_vec() }
+}
+
 /// The members in raft-rs's terms, with all that was known of each one's progress.
 ///
 /// raft-rs needs a voter, and a place for `me`. So it is alone if no members are known, and must then
 /// not campaign, and is a learner if they do not include it.
-fn track(members: &Members, me: NodeId, old: &ProgressTracker, last: u64) -> ProgressTracker {
+fn track(named: &Members, lost: &BTreeSet<NodeId>, me: NodeId, old: &ProgressTracker, last: u64) -> ProgressTracker {
     use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
     const SOUND: &str = "the members were checked";
     let single = |change_type, node: NodeId| ConfChangeSingle {
@@ -127,11 +145,13 @@ fn track(members: &Members, me: NodeId, old: &ProgressTracker, last: u64) -> Pro
         node_id: node.0,
         ..Default::default()
     };
+    let [voters, outgoing] = [&named.voters, &named.outgoing].map(|it| without_lost_half(it, lost));
+    let members = Members { voters, outgoing, ..named.clone() };
     let mut tracker = ProgressTracker::new(super::APPENDS_IN_FLIGHT);
     let before = members.halves().last().filter(|_| members.is_known());
     let voters = before.unwrap_or(std::slice::from_ref(&me)).iter();
     let learners =
-        members.all().chain([me]).filter(|&it| members.is_known() && !members.is_voter(it));
+        named.all().chain([me]).filter(|&it| members.is_known() && !members.is_voter(it));
     let additions = voters.map(|&node| single(AddNode, node));
     for addition in additions.chain(learners.map(|node| single(AddLearnerNode, node))) {
         let (configuration, added) = Changer::new(&tracker).simple(&[addition]).expect(SOUND);

@@ -9,7 +9,7 @@ mod roll;
 mod store;
 mod wire;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -63,6 +63,8 @@ pub struct Consensus {
     roll: Roll,
     /// The members that raft-rs was last given.
     tracked: Arc<Members>,
+    /// The nodes whose disks an operator has given up.
+    lost: BTreeSet<NodeId>,
     /// To be written, if anything is.
     changes: Option<Changes>,
     unsynced: VecDeque<Unsynced>,
@@ -112,6 +114,7 @@ impl Consensus {
             raw,
             roll,
             tracked,
+            lost: BTreeSet::new(),
             changes,
             unsynced,
             synced_term,

@@ -80,6 +80,8 @@ pub struct Rejoin {
     latest: Arc<Members>,
     /// Where its replicas are wanted. They are asked too, in case all that it remembers have gone.
     hints: Vec<NodeId>,
+    /// Nodes whose disks an operator has given up. Each counts as a witness with a blank disk.
+    lost: BTreeSet<NodeId>,
     /// Until it has caught up: the furthest entry that any witness has known to be committed.
     committed: Position,
     /// What was known to be committed when it last asked afresh because no log seemed to hold that.
@@ -117,6 +119,7 @@ impl Rejoin {
             floor: None,
             latest: Arc::default(),
             hints: Vec::new(),
+            lost: BTreeSet::new(),
             committed: Position::default(),
             sought: Position::default(),
             inquiry: Inquiry::default(),
@@ -152,6 +155,14 @@ impl Rejoin {
     /// Notes where the group is wanted. Nothing but time is lost if that is wrong.
     pub fn hint(&mut self, wanted: &[NodeId]) {
         self.hints = wanted.to_vec();
+    }
+
+    /// Notes whose disks an operator has given up. Their processes must be barred here, and at any witness before it next answers.
+    pub fn count_as_blank(&mut self, lost: &BTreeSet<NodeId>) {
+        if std::mem::replace(&mut self.lost, lost.clone()) != *lost && !self.has_reached_floor() {
+            // An earlier answer may be from a witness that has made promises to such a process since.
+            self.ask_afresh();
+        }
     }
 
     /// Greets a peer that has no replica to hear Raft's messages with.
@@ -316,7 +327,8 @@ impl Rejoin {
         let mut nodes: Vec<_> = self.latest.halves().flatten().chain(others).collect();
         nodes.sort();
         nodes.dedup();
-        nodes.into_iter().copied().filter(|&node| !self.roster.has_heard(node)).collect()
+        let is_heard = |node| self.roster.has_heard(node) || self.lost.contains(&node);
+        nodes.into_iter().copied().filter(|&node| !is_heard(node)).collect()
     }
 
     fn turn_to_members(&mut self, log: &Log) {
@@ -356,6 +368,8 @@ impl Rejoin {
             return;
         }
         let mut heard = self.roster.testimonies();
+        let lost = self.lost.iter().filter(|&&node| !self.roster.has_heard(node));
+        heard.extend(lost.map(|&node| (node, Testimony::default())));
         heard.push((self.roster.me(), self.testimony(log)));
         self.committed = verdict::furthest(&heard, |witness| witness.log.committed);
         let proven = self.inquiry.committed_beyond(verdict::furthest(&heard, |it| it.log.last));

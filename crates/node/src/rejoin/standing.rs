@@ -8,8 +8,8 @@ use super::verdict::{self, Loss};
 use crate::{NodeId, Position};
 
 /// What an operator does about a member that is needed and does not come back. It bars the old disk.
-pub const REMEDY: &str = "if a machine is gone for good, start an empty node in its place, \
-                          which loses nothing so long as most disks are intact";
+pub const REMEDY: &str = "if a node is gone for good, run `crank nodes lost N`, which loses \
+                          nothing so long as the other disks are intact";
 
 /// Where a replica stands. It prints as a sentence for the operator.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

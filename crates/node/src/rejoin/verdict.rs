@@ -60,8 +60,8 @@ pub struct Tip {
     pub members: Arc<Members>,
 }
 
-/// What a witness says of itself.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// What a witness says of itself. The default is that of a blank disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Testimony {
     /// Its log. `committed` includes hearsay, and so may lie beyond `last`.
     pub log: Log,

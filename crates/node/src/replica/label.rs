@@ -43,13 +43,10 @@ impl SavedLog {
         Write { id: WriteId(0), kernel, clear: false, cut: None, entries: Vec::new(), label }
     }
 
-    /// Forgets which results a build has released, so that they may change. Says whether they were that build's.
-    pub fn give_up_results_of(&mut self, build: Build) -> bool {
-        self.given_up = Some(build);
-        let Some(label) = self.label.as_deref().and_then(Label::decode) else { return false };
-        let Some(votes) = label.votes.without(build) else { return false };
-        self.label = Some(Label { votes, ..label }.encode());
-        true
+    /// The builds that the log may yet need. It names an earlier one until a checkpoint covers that one's batches,
+    /// or another has computed the same.
+    pub fn builds(&self) -> impl Iterator<Item = Build> + use<> {
+        self.label.as_deref().and_then(Label::decode).unwrap_or_default().votes.builds()
     }
 
     /// Notes that the log may lack what its node has promised. Returns the write that saves that, if one is needed.

@@ -41,6 +41,12 @@ impl Replica {
         }
     }
 
+    /// Stops waiting for the disks that an operator has given up, and for no others.
+    pub fn follow_lost_disks(&mut self, cx: &mut Context) {
+        self.rejoin.count_as_blank(&cx.lost_disks);
+        self.consensus.count_without(&cx.lost_disks);
+    }
+
     /// The placement is new to this replica.
     pub fn placed(&mut self, cx: &mut Context) {
         self.rejoin.hint(cx.config.placement.group(self.id));

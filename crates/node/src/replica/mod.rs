@@ -177,7 +177,7 @@ impl Replica {
         let (batch, hash) = label.halt.as_ref().map(|halt| halt.released).unwrap_or_default();
         let is_other_build = !label.votes.were_written_by(cx.config.build);
         let has_forgotten = label.disk != Disk::Whole;
-        let votes = Votes::new(cx.config.build, label.votes, has_forgotten, saved.given_up);
+        let votes = Votes::new(cx.config.build, label.votes, has_forgotten);
         let mut replica = Self {
             id,
             rejoin: Rejoin::after_restart(me, Boot(cx.config.boot), label.disk),
@@ -228,6 +228,7 @@ impl Replica {
             vouched_at: None,
             sources: Sources::default(),
         };
+        replica.follow_lost_disks(cx);
         replica.follow_members(cx);
         if !replica.check_log() {
             replica.discard_damaged(cx);

@@ -114,7 +114,8 @@ impl Replica {
         let reason = match earlier {
             Some(earlier) => format!(
                 "build {own} computes other results up to batch {batch} than build {earlier} has \
-                 released; start the nodes on build {earlier} again, and stop them all with \
+                 released; start the nodes on build {earlier} again, which they keep as \
+                 programs/{earlier}, and stop them all with \
                  SIGTERM before you change builds, or run `crank repair` if this kernel serves"
             ),
             None => format!(

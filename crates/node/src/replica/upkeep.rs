@@ -168,6 +168,11 @@ impl Replica {
         }
     }
 
+    pub fn tail_after(&self, batch: BatchIndex) -> Option<Vec<Recorded>> {
+        let released = self.executor.has_kernel().then(|| self.gate.released())?;
+        self.recorded(self.keeper.kept_batch().max(batch.min(released)), released)
+    }
+
     /// The log as it is in memory, unchecked.
     pub fn entries(&self) -> Vec<Entry> {
         self.consensus

@@ -62,22 +62,12 @@ pub struct Votes {
     other_voter: Option<Voter>,
     /// The process is about to end.
     is_closed: bool,
-    /// An operator has given up this build's results at this start. Peers that have yet to restart still name those.
-    given_up: Option<Build>,
 }
 
 impl SavedVotes {
-    /// What is left without the votes of a build. Nothing if it has cast none, and no peer's hash may be its.
-    pub fn without(self, build: Build) -> Option<Self> {
-        if self.voter == Some(build) {
-            return Some(Self { voter: self.possible_voter, ..Self::default() });
-        }
-        let possible_voter = self.possible_voter.filter(|&it| it != build);
-        // Nobody knows which build computed a peer's hash. A halt for it ends, as after a change of builds.
-        if self.witnessed.is_some() {
-            return Some(Self { writer: None, possible_voter, witnessed: None, ..self });
-        }
-        (possible_voter != self.possible_voter).then_some(Self { possible_voter, ..self })
+    /// The builds whose results a restart may have to compute again.
+    pub fn builds(&self) -> impl Iterator<Item = Build> + use<> {
+        [self.writer, self.voter, self.possible_voter].into_iter().flatten()
     }
 
     /// Whether this build was the last to write.
@@ -91,7 +81,6 @@ impl Votes {
         build: Build,
         saved: SavedVotes,
         has_forgotten: bool,
-        given_up: Option<Build>,
     ) -> Self {
         Self {
             build,
@@ -103,7 +92,6 @@ impl Votes {
             has_forgotten,
             other_voter: None,
             is_closed: false,
-            given_up,
         }
     }
 
@@ -170,9 +158,6 @@ impl Votes {
 
     /// A peer names the build that it has voted with.
     pub fn hear_peer(&mut self, voter: Voter) {
-        if self.given_up == Some(voter.build) {
-            return;
-        }
         if self.has_forgotten && self.earlier_build().is_none() {
             self.saved.voter = Some(voter.build);
         }
@@ -188,7 +173,7 @@ impl Votes {
     /// This needs no write of its own: it is saved no later than the entries that it speaks of.
     pub fn witness(&mut self, released: Outcome) {
         let known = self.saved.witnessed.or(self.saved.released);
-        if self.given_up.is_none() && known.is_none_or(|known| known.entry < released.entry) {
+        if known.is_none_or(|known| known.entry < released.entry) {
             self.saved.witnessed = Some(released);
         }
     }

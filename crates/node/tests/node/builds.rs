@@ -240,16 +240,6 @@ fn an_old_disk_and_a_replica_that_missed_a_batch_do_not_outvote_its_leader() {
 }
 
 #[test]
-fn an_operator_can_give_up_the_results_of_a_build_that_is_lost() {
-    let (mut group, _) = answered();
-    for disk in group.disks.values_mut() {
-        assert!(!disk.give_up_results_of(SAME_RULES) && disk.give_up_results_of(OLD));
-    }
-    start(&mut group, &NODES, OTHER_RULES);
-    wait_until_serving(&mut group, &NODES);
-}
-
-#[test]
 fn no_order_of_calls_crashes_stops_and_builds_changes_a_released_hash() {
     #[allow(clippy::disallowed_methods, reason = "it only says how far to search")]
     let seeds = std::env::var("CRANK_SEEDS").map_or(150, |it| it.parse().unwrap());
@@ -345,12 +335,8 @@ fn backups_from_before_an_upgrade_do_not_outvote_what_was_released_after_it() {
             released.watch(&mut group, 20_000);
         }
         assert_all_say(&group, &NODES[..2], ReplicaState::CatchingUp, &OTHER_RULES.to_string());
-        // Only the operator knows which build served last.
-        for node in &NODES[..2] {
-            assert!(group.disks.get_mut(node).unwrap().give_up_results_of(OLD));
-        }
         start(&mut group, &NODES, OTHER_RULES);
-        wait_until_serving(&mut group, &NODES);
+        released.watch(&mut group, 20_000);
         released.check(&group);
     }
 }
@@ -398,41 +384,4 @@ fn a_backup_on_a_third_build_heeds_both_its_own_and_that_of_its_peers() {
     start(&mut group, &NODES[2..], OLD);
     released.watch(&mut group, 20_000);
     assert_all_say(&group, &NODES, ReplicaState::CatchingUp, "may have released");
-}
-
-/// Starts these nodes on the other rules, as with `--give-up-results-of`.
-pub fn give_up_old_results(group: &mut Group, nodes: &[NodeId]) {
-    for node in nodes {
-        group.disks.get_mut(node).unwrap().give_up_results_of(OLD);
-    }
-    start(group, nodes, OTHER_RULES);
-    group.pass(Duration::from_secs(3));
-}
-
-#[test]
-fn results_can_be_given_up_on_one_node_at_a_time() {
-    let (mut group, mut released) = answered();
-    released.watch(&mut group, 1500);
-    start(&mut group, &NODES, OTHER_RULES);
-    group.pass(Duration::from_secs(5));
-    NODES.chunks(1).for_each(|node| give_up_old_results(&mut group, node));
-    wait_until_serving(&mut group, &NODES);
-    start(&mut group, &NODES, OTHER_RULES);
-    wait_until_serving(&mut group, &NODES);
-}
-
-#[test]
-fn a_replica_that_only_heard_of_results_gives_them_up_too() {
-    for at_once in [3, 1] {
-        let mut group = Group::start();
-        start(&mut group, &NODES[2..], OTHER_RULES);
-        wait_until_serving(&mut group, &NODES);
-        group.kill(NODES[2]);
-        assert_eq!(ask(&mut group, NODES[0]), Code::UnknownType);
-        group.pass(Duration::from_millis(1500));
-        start(&mut group, &NODES, OTHER_RULES);
-        group.pass(Duration::from_secs(20));
-        NODES.chunks(at_once).for_each(|nodes| give_up_old_results(&mut group, nodes));
-        wait_until_serving(&mut group, &NODES);
-    }
 }

@@ -4,7 +4,7 @@ mod builds;
 mod busy_archives;
 mod checkpoints;
 mod flips;
-mod given_up;
+mod halts;
 mod group;
 mod messages;
 mod overload;

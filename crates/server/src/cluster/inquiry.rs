@@ -160,14 +160,10 @@ impl Inquirer {
             let turn = LOOKS.acquire().await;
             spawn_blocking(move || {
                 let _turn = turn;
-                (store.why_fenced(), store.reach(kernel))
+                store.reach(kernel)
             })
             .await
         };
-        match timeout(STORE_PATIENCE, look).await.ok()?.ok()? {
-            // The node is about to stop, and must confirm nothing meanwhile.
-            (Some(_), _) => std::future::pending().await,
-            (None, reach) => reach.ok(),
-        }
+        timeout(STORE_PATIENCE, look).await.ok()?.ok()?.ok()
     }
 }

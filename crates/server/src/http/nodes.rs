@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use crank_control::{Fact, Map, Order, Policy};
-use crank_kernel::{KernelId, Problem};
+use crank_kernel::{Code, KernelId, Problem};
 use crank_node::NodeId;
 use crank_trust::Need;
 use serde::Deserialize;
@@ -19,7 +19,7 @@ use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Shared};
 use crate::cluster::control::issuers::{seeds, spare_last_issuer};
-use crate::cluster::control::{Unamended, sightings};
+use crate::cluster::control::{Unamended, sightings, vacancies};
 use crate::timeouts::http_nodes::EXPEL_PAUSE;
 
 /// How often, and how far apart, the nodes are asked before an expulsion is refused.
@@ -32,6 +32,18 @@ type Node = Result<Path<u64>, PathRejection>;
 struct Move {
     from: NodeId,
     to: NodeId,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Address {
+    peer: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Lost {
+    nodes: Vec<NodeId>,
 }
 
 #[derive(Deserialize)]
@@ -90,6 +102,16 @@ pub fn routes() -> Vec<Route> {
             "expel",
             "Shut a node out at once, if each of its kernels has a majority without it",
         ),
+        order(
+            Route::post("/v1/nodes/{node}/move", Need::Administer, readdress)
+                .takes(object(json!({"peer": text()}))),
+            "moveNode",
+            "Give a node another address, and bar its folder at the old one",
+        ),
+        Route::post("/v1/nodes/lost", Need::Administer, give_up)
+            .named("nodesLost", "Give up the disks of dead nodes, so that no kernel waits for them")
+            .takes(object(json!({"nodes": list_of(number())})))
+            .answers("This node has saved it.", object(json!({"nodes": list_of(number())}))),
         order(
             Route::post("/v1/kernels/{kernel}/move", Need::Operate, shift)
                 .takes(object(json!({"from": number(), "to": number()}))),
@@ -173,6 +195,33 @@ async fn expel(State(api): Shared, by: Author, node: Node) -> Answered {
         |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| map.expel(node, &survey));
     let map = api.control.amend_for(Some((&by, &format!("Expel({node:?})"))), decide).await?;
     Ok(Json(json!({"version": map.version()})))
+}
+
+async fn readdress(State(api): Shared, by: Author, node: Node, body: Body) -> Answered {
+    let (node, Address { peer }) = (NodeId(node?.0), api.read_json(body).await?);
+    let decide = |map: &Map| vacancies::move_node(map, &api.control.incarnations, node, &peer);
+    let words = format!("MoveNode({node:?}, {peer})");
+    let map = api.control.amend_for(Some((&by, &words)), decide).await?;
+    Ok(Json(json!({"version": map.version()})))
+}
+
+/// This changes no map, since the control kernel may be among those that wait.
+async fn give_up(State(api): Shared, body: Body) -> Answered {
+    let Lost { nodes } = api.read_json(body).await?;
+    let (survey, incarnations) = (api.survey_all().await, &api.control.incarnations);
+    let lost = vacancies::give_up(&api.control.map(), incarnations, &nodes, |it| survey.is_up(it))?;
+    tracing::warn!("an operator has given up the disks of nodes {nodes:?}");
+    incarnations.learn(lost.clone());
+    let saved = async {
+        for (&node, vacancy) in &lost {
+            incarnations.until_saved(node, |it| it >= vacancy).await;
+        }
+    };
+    let unsaved = |_| ApiError::unknown(Problem::new(Code::Timeout, "this node cannot save that"));
+    tokio::time::timeout(api.settings.request_timeout, saved).await.map_err(unsaved)?;
+    // Every connection carries the news ahead of its next message.
+    api.survey_all().await;
+    Ok(Json(json!({"nodes": nodes})))
 }
 
 async fn shift(State(api): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {

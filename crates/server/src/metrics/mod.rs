@@ -51,6 +51,7 @@ pub struct Metrics {
     pub memory: Mutex<(crank_kernel::Memory, crate::memory::Usage)>,
     pub archive_failures: Counter,
     pub archive_damage: Counter,
+    pub archived: Mutex<BTreeMap<KernelId, crate::tail_sending::Archived>>,
     pub files_fetched: Mutex<BTreeMap<KernelId, u64>>,
     pub peer_messages_dropped: Counter,
     pub peer_connections_refused: Counter,

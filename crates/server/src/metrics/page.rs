@@ -20,7 +20,7 @@ impl Page {
         &mut self,
         (name, label): (&str, &str),
         help: &str,
-        samples: impl IntoIterator<Item = (impl Display, u64)>,
+        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
     ) {
         self.begin(name, help);
         for (value, sample) in samples {

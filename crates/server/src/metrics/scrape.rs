@@ -12,6 +12,7 @@ use strum::VariantNames;
 use super::page::Page;
 use super::{Ending, Metrics, process};
 use crate::cluster::trust::Trust;
+use crate::tail_sending::is_sender;
 
 /// Counted from nought, so that Prometheus sees the first of each as a rise.
 const USUAL_STATUSES: [u16; 12] = [202, 400, 401, 403, 404, 409, 413, 422, 429, 500, 503, 504];
@@ -210,14 +211,27 @@ impl Scrape<'_> {
             it.stuck_streams.len() as u64
         });
 
-        // The control plane's history stays on its disks, and `stored` moves only from checkpoint to checkpoint.
+        // The control plane's history stays on its disks.
         let is_shared =
             |it: &&ReplicaStatus| self.has_shared_store && it.kernel != self.map.control();
-        let lag = |it: &ReplicaStatus| (it.kernel, it.checkpoint.0.saturating_sub(it.stored.0));
+        let senders = self.replicas.iter().filter(|it| is_shared(it) && is_sender(self.me, it.leader));
+        let archived = self.metrics.archived.lock().clone();
+        let lags = Vec::from_iter(senders.map(|it| {
+            let sent = archived.get(&it.kernel);
+            let held = sent.map_or(it.stored, |sent| sent.through.max(it.stored));
+            let batches = it.batch.0.saturating_sub(held.0);
+            let age = sent.filter(|_| batches > 0).map(|sent| sent.at.elapsed());
+            (it.kernel, batches, age.unwrap_or_default().as_millis() as u64)
+        }));
         page.labelled(
             ("crank_archive_lag_batches", "kernel"),
-            "Batches up to the newest checkpoint that the shared store is not known to have.",
-            self.replicas.iter().filter(is_shared).map(lag),
+            "Released batches that the shared store is not known to have, at the replica that sends them.",
+            lags.iter().map(|it| (it.0, it.1)),
+        );
+        page.labelled(
+            ("crank_archive_lag_seconds", "kernel"),
+            "The most that the oldest of those can have waited.",
+            lags.iter().map(|it| (it.0, it.2 as f64 / 1000.0)),
         );
     }
 

@@ -17,11 +17,11 @@ use crate::timeouts::peer_acquaintance::{CALL_LIMIT, CALL_PAUSE, RUMOUR_PAUSE};
 
 impl Peers {
     /// Keeps calling on the seeds that this node has no connection to, so that wiped ones join this cluster
-    /// and found no other. While the map lacks its address it calls on all, and hears who else has moved.
+    /// and found no other.
     pub async fn call_on_seeds(&self, profile: &Profile) -> ! {
         let (control, me) = (&self.desk.control, self.hello.node);
-        let (cluster, incarnation) = (self.hello.charter.id, self.hello.incarnation.clone());
-        let (shape, member) = (self.settings.shape(), Member { cluster, node: me, incarnation });
+        let member = Member { cluster: self.hello.charter.id, node: me };
+        let shape = self.settings.shape();
         let ours = Knock {
             shape,
             profile: profile.clone(),
@@ -33,12 +33,8 @@ impl Peers {
         let call = async |seed: &str| {
             let knocked =
                 knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours, |_| false);
-            match within(CALL_LIMIT, knocked).await {
-                Ok(Reception::Noted(latest)) => control.incarnations.learn(latest),
-                Ok(Reception::Refused(why)) => {
-                    tracing::warn!("the seed {seed} turns this node away: {why}");
-                }
-                _ => {}
+            if let Ok(Reception::Refused(why)) = within(CALL_LIMIT, knocked).await {
+                tracing::warn!("the seed {seed} turns this node away: {why}");
             }
         };
         let call_on = async |seed| {
@@ -46,14 +42,13 @@ impl Peers {
             let mut calls = FuturesUnordered::new();
             loop {
                 let map = control.map();
-                let has_moved = map.node(me).is_some_and(|it| it.profile.peer != profile.peer);
                 // A seed is called about as often in a large cluster as in a small one.
-                let squads = if has_moved { 1 } else { map.nodes().count().div_ceil(SQUAD) };
+                let squads = map.nodes().count().div_ceil(SQUAD);
                 let pause = CALL_PAUSE.mul_f64(squads as f64 * rand::random_range(0.5..1.0));
                 let answers = async { while calls.next().await.is_some() {} };
                 let _ = tokio::join!(sleep(pause), timeout(pause, answers));
                 let is_linked = |node| self.link(node, Channel::Urgent).is_open();
-                if has_moved || !control.incarnations.node_at(&map, seed).is_some_and(is_linked) {
+                if !control.incarnations.node_at(&map, seed).is_some_and(is_linked) {
                     calls.push(call(seed));
                 }
             }
@@ -139,7 +134,7 @@ impl Peers {
     pub(super) async fn admit(&self, theirs: &Hello) -> Result<(), PeerError> {
         let Hello { node, incarnation, to, knows, .. } = theirs;
         let incarnations = &self.desk.control.incarnations;
-        incarnations.meet(*node, incarnation);
+        incarnations.learn([(*node, incarnation.clone())]);
         // A copy that is turned away may know of a copy of this node.
         if incarnations.of(*node).as_ref() == Some(incarnation) {
             self.hear_news(*node, knows.iter().map(|it| (*to, it.clone())).collect());

@@ -10,7 +10,7 @@
 //! gave up long ago, and must not take any of them for a live one.
 //!
 //! A node that has yet to join begins with a [`Knock`] instead, and one that checks its map with an [`Inquiry`].
-//! One that starts first asks [where its number runs](crate::cluster::join::locate).
+//! Any node may ask [which process an address leads to](crate::cluster::join::identify).
 //!
 //! In a secure cluster TLS comes first, and a caller can only claim to be what
 //! its certificate says.
@@ -30,8 +30,7 @@ use super::{Channel, PeerError, Socket};
 use crate::cluster::control::Incarnation;
 use crate::cluster::join::check_newcomer;
 use crate::cluster::join::knock::{Knock, Reception};
-use crate::cluster::join::locate::NodeName;
-use crate::cluster::join::roll_call::RollCall;
+use crate::cluster::join::identify::Process;
 use crate::cluster::trust::{self, Inquiry, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";
@@ -44,11 +43,8 @@ pub enum Greeting {
     Peer(Hello),
     Knock(Knock),
     Inquiry(Inquiry),
-    /// Where does the caller's own number run?
-    Locate(NodeName),
-    /// Which node is this? The caller names itself.
-    Identify(NodeName),
-    RollCall(RollCall),
+    /// Which process is this? The caller names itself.
+    Identify(Process),
 }
 
 /// What a node says of itself.
@@ -100,14 +96,12 @@ pub async fn open(
         (
             Greeting::Peer(Hello { node, .. })
             | Greeting::Inquiry(Inquiry { node, .. })
-            | Greeting::Locate(NodeName { node, .. })
-            | Greeting::Identify(NodeName { node, .. })
-            | Greeting::RollCall(RollCall { caller: NodeName { node, .. }, .. }),
+            | Greeting::Identify(Process { node, .. }),
             _,
         ) if !caller.may_be(node) => {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))
         }
-        // A member may say where it is, which admits nobody.
+        // A member may call on a seed, which admits nobody.
         (Greeting::Knock(Knock { member, .. }), Some(why))
             if !member.as_ref().is_some_and(|member| caller.may_be(member.node)) =>
         {

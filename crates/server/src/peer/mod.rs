@@ -44,7 +44,6 @@ use self::table::Table;
 use crate::Settings;
 use crate::cluster::control::Latest;
 use crate::cluster::desk::{Desk, Question, Response};
-use crate::cluster::join::roll_call::Movers;
 use crate::cluster::survey::SQUAD;
 use crate::cluster::trust::{self, Trust};
 use crate::listen::open_files_max;
@@ -103,7 +102,6 @@ pub struct Peers {
     last_complaint: Mutex<Option<Instant>>,
     /// Where each peer last proved to be.
     hosts: Mutex<BTreeMap<NodeId, IpAddr>>,
-    movers: Movers,
     /// For each node, the boot of the last process that called in its name while it ran.
     copies: Mutex<BTreeMap<NodeId, u64>>,
 }
@@ -147,7 +145,6 @@ impl Peers {
             answering: Arc::new(Semaphore::new(QUESTIONS_MAX)),
             last_complaint: Mutex::default(),
             hosts: Mutex::default(),
-            movers: Movers::default(),
             copies: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&peers).listen(listener, greetings));

@@ -1,7 +1,7 @@
 //! Takes calls on the peer port, until the callers have said who they are.
 //!
 //! Anybody can call, and a handshake is costly. So the hosts of peers have an entrance of their own, which strangers cannot fill.
-//! Anybody with a copy of a node's folder can call under its number. So a caller takes a node's place only if
+//! A machine that was cloned with its address, on another network, can call under a node's number. So a caller takes a node's place only if
 //! the process that has it no longer answers at its address.
 
 use std::net::SocketAddr;
@@ -15,12 +15,10 @@ use tokio::sync::Semaphore;
 use super::handshake::{self, Greeting, Hello};
 use super::{NODE_MAX, PeerError, Peers, Socket, is_removed, within};
 use crate::cluster::control::Incarnation;
-use crate::cluster::join::knock::{self, Knock, Reception};
-use crate::cluster::join::locate::{Dialler, NodeName};
-use crate::cluster::join::roll_call::{RollCall, View};
+use crate::cluster::join::identify::Process;
+use crate::cluster::join::knock;
 use crate::listen::{accept, open_files_max};
 use crate::porch::Porch;
-use crate::timeouts::join_original::IDENTIFY_LIMIT;
 use crate::timeouts::peer::{COMPLAINT_PAUSE, HANDSHAKE_LIMIT};
 
 /// Callers at one entrance that have yet to say who they are, or to be told.
@@ -85,7 +83,7 @@ impl Peers {
         };
         match greeting {
             Greeting::Knock(knock) => {
-                knock::answer(&mut stream, &self.receive_knock(&knock).await).await;
+                knock::answer(&mut stream, &knock::receive(&self.desk.control, &knock).await).await;
                 Ok(None)
             }
             Greeting::Inquiry(inquiry) => {
@@ -94,21 +92,7 @@ impl Peers {
                 Ok(None)
             }
             Greeting::Identify(_) => {
-                let name = NodeName::of(&self.desk.control);
-                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &name)).await?;
-                Ok(None)
-            }
-            Greeting::Locate(caller) => {
-                let location = caller.locate(&self.desk.control, self.dialler()).await;
-                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &location)).await?;
-                Ok(None)
-            }
-            Greeting::RollCall(call) => {
-                let (control, own) = (&self.desk.control, &self.hello.incarnation);
-                let (map, (_, latest)) = (control.map(), control.incarnations.since(0));
-                let view = View { me: self.hello.node, own, map: &map, latest: &latest };
-                let roll = Some(self.movers.answer(call, view, false));
-                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &roll)).await?;
+                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &self.process())).await?;
                 Ok(None)
             }
             Greeting::Peer(theirs) if theirs.node > NODE_MAX => {
@@ -129,15 +113,6 @@ impl Peers {
         }
     }
 
-    async fn receive_knock(&self, knock: &Knock) -> Reception {
-        if let Some(member) = knock.member.as_ref().filter(|it| it.cluster == self.hello.charter.id)
-            && let Err(error) = self.check_place_is_free(member.node, &member.incarnation).await
-        {
-            return Reception::Refused(error.to_string());
-        }
-        knock::receive(&self.desk.control, knock).await
-    }
-
     /// Fails if a caller would displace a process that still answers.
     async fn check_place_is_free(
         &self,
@@ -151,10 +126,9 @@ impl Peers {
         if self.copies.lock().get(&node) == Some(&theirs.boot) {
             return Err(PeerError::Copy);
         }
-        let call = RollCall { caller: NodeName::of(control), moves_to: None };
-        let found = within(IDENTIFY_LIMIT, self.dialler().call_roll(&holder.address, call)).await;
-        let name = NodeName { node, ..NodeName::of(control) };
-        if !matches!(found, Ok(Some(roll)) if roll.name == name && roll.own.boot != theirs.boot) {
+        let (own, address) = (self.process(), self.settings.dial(&holder.address));
+        let caller = Process { node, boot: theirs.boot, ..own };
+        if !caller.has_double_at(address, own, self.trust.as_deref()).await {
             return Ok(());
         }
         // Or it would step in as soon as the node restarts. It is still heard if that address comes to lead to it.
@@ -162,8 +136,9 @@ impl Peers {
         Err(PeerError::Copy)
     }
 
-    fn dialler(&self) -> Dialler<'_> {
-        Dialler { settings: &self.settings, trust: self.trust.as_deref() }
+    fn process(&self) -> Process {
+        let Hello { charter, node, incarnation, .. } = &self.hello;
+        Process { cluster: charter.id, node: *node, boot: incarnation.boot }
     }
 
     fn complain(&self, caller: SocketAddr, error: &PeerError) {

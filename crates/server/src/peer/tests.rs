@@ -50,7 +50,7 @@ pub fn settings() -> Settings {
         seeds,
         founders: 3,
         auto_init: false,
-        give_up_results_of: None,
+        programs: None,
         advertise,
         via,
         url,
@@ -152,7 +152,7 @@ impl Member {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = runtime.unwrap();
-        let own = Incarnation::default().replaced(&listener.local_addr().unwrap().to_string());
+        let own = Incarnation::first_at(&listener.local_addr().unwrap().to_string());
         let incarnations = Incarnations::new(me, own, Latest::new(), inbox.clone());
         let control = Arc::new(Control::new(map, incarnations, inbox.clone(), PATIENCE));
         let incarnations = Arc::clone(&control.incarnations);

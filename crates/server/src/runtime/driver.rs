@@ -29,8 +29,6 @@ use crate::runtime::outlets::{LineReply, Outlets};
 use crate::runtime::pool::PATIENCE;
 use crate::runtime::runs::Runs;
 use crate::runtime::usage::UsageMeter;
-use crate::store_watch::StoreWatch;
-use crate::timeouts::fence::FROZEN_MIN;
 
 /// Clients can send far more than a node can take. The rest waits, so that peers, the log and the kernels are still heard.
 const ERRANDS_PER_ROUND: usize = 1024;
@@ -49,7 +47,6 @@ pub struct Hands {
     pub indexer: Arc<Indexer>,
     pub calls: Calls,
     pub inquirer: Arc<Inquirer>,
-    pub store_watch: Option<Arc<StoreWatch>>,
     pub peers: Arc<Peers>,
     /// For messages to the other shards.
     pub inbox: Inbox,
@@ -113,14 +110,13 @@ impl Driver {
 
     fn run(mut self, mail: &Mailbox<Mail>) {
         let (mut letters, mut effects) = (VecDeque::new(), Vec::new());
-        let (mut meter, mut last_round) = (UsageMeter::new(), now());
+        let mut meter = UsageMeter::new();
         loop {
             let sleep = self.node.deadline() - Instant(STARTED.elapsed());
             let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
             let sleep = if self.errands.is_empty() { sleep } else { Duration::ZERO };
             mail.take(sleep, self.node.awaits_beat(), &mut letters);
-            let now = self.wake(last_round);
-            last_round = now;
+            let now = now();
             if let Some(usage) = meter.read(*STARTED + now.steady.0) {
                 self.node.handle(now, Event::Usage(usage));
                 self.metrics.is_contended.store(self.node.is_contended(), Relaxed);
@@ -128,26 +124,12 @@ impl Driver {
             letters.drain(..).for_each(|letter| self.open(now, letter));
             self.begin_errands(now, ERRANDS_PER_ROUND);
             self.node.poll(now, &mut effects);
-            self.hands.store_watch.iter().for_each(|it| it.before_effects(&self.node));
             self.carry_out(&mut effects);
             self.metrics.rounds.add(1);
             if self.errands.is_empty() {
                 // Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
                 std::thread::sleep(self.node.rests_until() - Instant(STARTED.elapsed()));
             }
-        }
-    }
-
-    /// The time at which a round begins. After a freeze, that is once the node has looked at [the store](StoreWatch).
-    fn wake(&mut self, last_round: Now) -> Now {
-        let woke = now();
-        let by_wall = Duration::from_millis(woke.wall.0.saturating_sub(last_round.wall.0));
-        match &self.hands.store_watch {
-            Some(watch) if by_wall.max(woke.steady - last_round.steady) > FROZEN_MIN => {
-                watch.clone().look_on_waking().for_each(|event| self.node.handle(now(), event));
-                now()
-            }
-            _ => woke,
         }
     }
 

@@ -101,24 +101,66 @@ fn a_voter_is_removed_during_a_demotion() -> Stage {
     stage
 }
 
-/// See `journal/bugs/k68-forced-removal-shuts-a-kernel.md`.
 #[test]
-#[should_panic(expected = "the kernel waits")]
-fn a_kernel_goes_on_by_itself_though_a_voter_is_removed_during_a_demotion() {
+fn a_kernel_whose_voter_is_removed_during_a_demotion_goes_on_once_that_disk_is_given_up() {
     let mut stage = a_voter_is_removed_during_a_demotion();
-    stage.wait(ms(60_000));
-    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+    assert_eq!(stage.world.leader(KERNEL), None);
+    [1, 3, 4].into_iter().for_each(|it| stage.world.post(NodeId(it), Event::DiskLost(NODES[1])));
+    stage.wait(ms(30_000));
+    stage.assert_has_the_call();
 }
 
-/// See `journal/bugs/k116-kernel-waits-for-a-dead-node.md`.
+/// The demoted member may be down at the order, and either survivor may restart at any step that follows.
 #[test]
-#[should_panic(expected = "the kernel waits")]
-fn two_of_three_go_on_after_a_power_cut_from_which_the_third_never_returns() {
+fn a_lone_voter_releases_nothing_until_it_has_promoted_the_demoted_member() {
+    let app = tidewater();
+    for (step, victim) in (0..12).flat_map(|step| [(step, NODES[0]), (step, AWAY)]) {
+        let mut stage = Stage::after_an_absence(&app, true);
+        stage.world.stop(NODES[1], Death::Killed);
+        stage.world.stop(AWAY, Death::Killed);
+        let restart = |stage: &mut Stage, node| {
+            stage.world.start(node);
+            stage.world.post(node, Event::DiskLost(NODES[1]));
+        };
+        stage.world.post(NODES[0], Event::DiskLost(NODES[1]));
+        stage.wait(ms(5_000));
+        let opening = call("firm/b", "open", json!({"cash": 1}));
+        assert_ne!(stage.call(Node(NODES[0]), opening, None), "firm/b open: done");
+        restart(&mut stage, AWAY);
+        stage.wait(ms(step * step * 10));
+        stage.world.stop(victim, Death::PowerLoss);
+        restart(&mut stage, victim);
+        stage.wait(ms(15_000));
+        stage.assert_has_the_call();
+    }
+}
+
+#[test]
+fn two_of_three_go_on_after_a_power_cut_once_the_third_disk_is_given_up() {
+    // Node 2 misses the call, so only one of the disks that are left has it.
+    let mut stage = Stage::of_three(&tidewater());
+    stage.world.stop(NODES[1], Death::PowerLoss);
+    let opening = call("firm/a", "open", json!({"cash": 100}));
+    assert_eq!(stage.call(Node(AWAY), opening, None), "firm/a open: done");
+    [NODES[0], AWAY].into_iter().for_each(|node| stage.world.stop(node, Death::PowerLoss));
+    NODES[1..].iter().for_each(|&node| stage.world.start(node));
+    stage.wait(ms(60_000));
+    assert_eq!(stage.world.leader(KERNEL), None);
+    assert!(stage.status().contains("crank nodes lost"), "{}", stage.status());
+    NODES[1..].iter().for_each(|&node| stage.world.post(node, Event::DiskLost(NODES[0])));
+    stage.wait(ms(10_000));
+    stage.assert_has_the_call();
+}
+
+#[test]
+fn a_disk_that_is_given_up_and_a_wiped_one_are_too_many() {
     let mut stage = Stage::of_three(&tidewater());
     NODES.into_iter().for_each(|node| stage.world.stop(node, Death::PowerLoss));
+    stage.world.swap_disk(NODES[1], Disk::default());
     NODES[..2].iter().for_each(|&node| stage.world.start(node));
-    stage.wait(ms(60_000));
-    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+    NODES[..2].iter().for_each(|&node| stage.world.post(node, Event::DiskLost(AWAY)));
+    stage.wait(ms(30_000));
+    assert!(stage.world.status(NODES[0], KERNEL).unwrap().shut, "{}", stage.status());
 }
 
 #[test]

@@ -60,6 +60,7 @@ impl Sharded {
             Event::PeerLost(peer) => return to_all(&|| Event::PeerLost(*peer)),
             Event::PeerSending(peer) => return to_all(&|| Event::PeerSending(*peer)),
             Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
+            Event::DiskLost(peer) => return to_all(&|| Event::DiskLost(*peer)),
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
             Event::Removed(nodes) => return to_all(&|| Event::Removed(nodes.clone())),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),

@@ -9,11 +9,16 @@
 //! again in the round in which it lets its archive delete it. After a restart it begins again with the oldest
 //! segment on the disk.
 //! It shares nothing with the archive but the files, so a store that is slow or gone holds up nobody.
+//!
+//! The newest batches cannot wait for all that, so a [`TailSender`] sends those.
 
+mod beside;
 mod beyond;
 mod former;
+mod sender;
 mod tail_writer;
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -23,7 +28,11 @@ use crank_node::archive::{Order, Recorded};
 use crate::checkpoint::{Manifest, PieceId, landmark};
 use crate::segment::{self, Segment, Span};
 use crate::{ReadError, Reader, SharedStore, Store, StoreError, mark, reader, tail};
+use beside::Beside;
+pub(crate) use beside::FOLDER as BESIDE;
 use beyond::Beyond;
+use sender::SharedProgress;
+pub use sender::TailSender;
 use tail_writer::TailWriter;
 
 /// For how many rounds a follower leaves a segment to the leader.
@@ -33,7 +42,7 @@ const PATIENCE_ROUNDS: u32 = 15;
 /// are sent without it.
 const GAP_ROUNDS: u32 = 60;
 
-/// After so many rounds without a new segment, the latest batches are added to the tail.
+/// After so many rounds without a new segment, the tail is seen to.
 const TAIL_ROUNDS: u32 = 5;
 
 /// The most segments in a round, so that one kernel's backlog holds up no other.
@@ -74,6 +83,9 @@ pub struct Uploader {
     /// Whether it has sent a segment since it last saw to the marks.
     has_sent: bool,
     has_compared_tail: bool,
+    progress: SharedProgress,
+    /// There while the store holds another history.
+    beside: Option<Beside>,
 }
 
 /// What is wrong with the store. It will be tried again, and meanwhile the disk keeps all that is not stored.
@@ -88,6 +100,12 @@ pub enum UploaderError {
     /// The store has something else in a segment's place.
     #[error("its {} is damaged, or of another history; move that file away", .0.name())]
     Occupied(Span),
+    /// The store's tail has other batches than this replica.
+    #[error(
+        "its tail is of another history, so this one goes to beside/; stop whichever cluster is \
+         the copy, and move away its files"
+    )]
+    RivalTail,
     /// The store no longer has what it once had.
     #[error(
         "it has lost the segment that begins at batch {0}; put that back, unless a replica does"
@@ -137,7 +155,15 @@ impl Uploader {
             still: 0,
             is_carrying: false,
             pieces: BTreeSet::new(),
+            progress: SharedProgress::default(),
+            beside: None,
         }
+    }
+
+    /// What sends the newest batches between its rounds, once it has found where the store's segments end.
+    pub fn tail_sender(&self) -> TailSender {
+        let writer = TailWriter::new(self.kernel, Arc::clone(&self.store));
+        TailSender::new(self.local.clone(), self.progress.clone(), writer)
     }
 
     /// The store holds every batch up to this one, as this replica has it.
@@ -166,18 +192,28 @@ impl Uploader {
         self.is_current = false;
         if !self.is_identified && self.shared.id().is_some() {
             let anew = Self::new(&self.local, self.shared.clone(), self.local_batches);
-            *self = Self { is_identified: true, former: std::mem::take(&mut self.former), ..anew };
+            let (former, progress) = (std::mem::take(&mut self.former), self.progress.clone());
+            *self = Self { is_identified: true, former, progress, ..anew };
         }
         // A segment's landmark is written before the manifest is.
         let kept = self.local.manifest()?.unwrap_or_else(|| Manifest::genesis(self.kernel));
         let (spares, spans) = self.local.spans(kept.checkpoint.batch)?;
-        let mut tail = Some(tail);
-        let mut tail = || tail.take().map_or_else(Vec::new, |tail| tail());
-        if let Err(error) = self.carry(leads, &kept, &spans, &mut tail) {
+        let batches = LazyCell::new(tail);
+        let tail = || Vec::clone(&batches);
+        if let Err(error) = self.carry(leads, &kept, &spans, tail) {
             // After an outage the leader gets its head start again.
             (self.still, self.is_carrying) = (0, false);
+            if self.is_rivalled(&error) {
+                self.progress.lock().base = None;
+                let mut beside = self.beside.take().unwrap_or_default();
+                let history = (&kept.summary, &spans[..]);
+                let sent = if leads { self.carry_beside(&mut beside, history, tail) } else { Ok(()) };
+                self.beside = Some(beside);
+                sent?;
+            }
             return Err(error);
         }
+        self.beside = None;
         let next = self.reached().next();
         let is_lacking = next <= kept.checkpoint.batch && !spans.iter().any(|it| it.contains(next));
         let is_held_up = is_lacking && self.still > GAP_ROUNDS;
@@ -202,7 +238,9 @@ impl Uploader {
     /// Tells the store that it was up to date when the last round began, if that round found it so. Only a
     /// replica that had a leader then may call this.
     pub fn mark_current(&mut self, began: Time) -> Result<()> {
-        if std::mem::take(&mut self.has_sent) | self.tail.take_has_sent() {
+        // A busy sender would have the mark read in every round.
+        let by_sender = self.is_current && std::mem::take(&mut self.progress.lock().has_sent);
+        if std::mem::take(&mut self.has_sent) | self.tail.take_has_sent() | by_sender {
             mark::renew(&self.shared.root(), began)?;
         }
         if std::mem::take(&mut self.is_current) {
@@ -223,6 +261,7 @@ impl Uploader {
         if self.stored.is_none_or(|stored| stored.0 >= end.0 && stored != end)
             || self.is_put_back()?
         {
+            *self.progress.lock() = Default::default();
             self.shared.confirm()?;
             tail::create(&*self.store, 0)?;
             (self.stored, self.lost) = (Some(Default::default()), None);
@@ -241,9 +280,12 @@ impl Uploader {
         }
         if self.reached() == kept.checkpoint.batch {
             self.is_carrying = false;
-            if self.still >= TAIL_ROUNDS {
+            if self.still >= TAIL_ROUNDS || self.beside.is_some() {
                 self.still = 0;
-                self.is_current = self.carry_tail(leads, kept, tail)?;
+                self.is_current = self.carry_tail(leads || self.beside.is_some(), kept, tail)?;
+            }
+            if self.stored == Some(end) && self.is_identified {
+                self.progress.lock().base = Some(kept.summary.clone());
             }
         }
         Ok(())
@@ -261,7 +303,20 @@ impl Uploader {
         let (first, later) = if is_new { (tail(), None) } else { (Vec::new(), Some(tail)) };
         self.check_tail_unforked(&first)?;
         let tail = || later.map_or(first, |tail| tail());
-        Ok(self.tail.turn(leads, &kept.summary, tail)?)
+        let keeps_up = std::mem::take(&mut self.progress.lock().is_current) && self.beside.is_none();
+        let is_held = self.tail.turn((leads, keeps_up), &kept.summary, tail)?;
+        // What a leader cannot add to the tail may lie beyond a rival's segment.
+        self.has_compared_tail &= is_held || !leads;
+        Ok(is_held)
+    }
+
+    /// Whether an error means that the store holds another history, and not a damaged file.
+    fn is_rivalled(&self, error: &UploaderError) -> bool {
+        match error {
+            UploaderError::Forked { .. } | UploaderError::RivalTail => true,
+            UploaderError::Occupied(span) => matches!(self.digest_of(*span), Ok(Some(_))),
+            _ => false,
+        }
     }
 
     /// Looks, now and then, whether the store has what it had lost.
@@ -372,6 +427,11 @@ impl Uploader {
         } else if leads || self.is_carrying || self.still > PATIENCE_ROUNDS {
             self.shared.confirm_folder(self.kernel)?;
             self.check_unforked(span)?;
+            // Once the segment is there, the tail up to its end may be written over.
+            let is_tail_ours = self.progress.lock().sent >= span.first;
+            if !is_tail_ours && tail::has_rival(&*self.store, self.kernel, &segment)? {
+                return Err(UploaderError::RivalTail);
+            }
             self.deliver_landmark(span.last)?;
             self.is_carrying = self.store.put_new(&span.name(), segment.encode())?;
             self.has_sent = true;
@@ -382,6 +442,11 @@ impl Uploader {
             return Ok(false);
         }
         (self.stored, self.still) = (Some((span.last, segment.digest())), 0);
+        // A busy kernel may have kept its next checkpoint by the end of each round.
+        if leads && self.is_identified && self.progress.lock().base.is_some() {
+            let end = segment.summary(span.last).ok();
+            self.progress.lock().base = end;
+        }
         Ok(true)
     }
 

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::archive::Recorded;
 
+use super::{Result, UploaderError};
 use crate::segment::Segment;
-use crate::tail::{self, Slot};
-use crate::{Store, StoreError, Summary, reader};
+use crate::tail::{self, Advance, Slot};
+use crate::{Store, Summary, reader};
 
 /// Every so many turns the slots are read again. Only then may a follower write.
 const TURNS_BETWEEN_CHECKS: u64 = 3;
@@ -35,6 +36,7 @@ pub(super) struct TailWriter {
 }
 
 /// How much of our tail the store is known to hold.
+#[derive(Default)]
 struct Layout {
     /// The digest at the checkpoint after which the tail begins.
     base: Hash,
@@ -64,16 +66,16 @@ impl TailWriter {
     }
 
     /// Sends what the store lacks of the batches after `kept`, up to which it has the segments. Says whether
-    /// the store is known to hold them all.
+    /// the store is known to hold them all. While a [sender](super::TailSender) `keeps_up`, this only checks.
     pub fn turn(
         &mut self,
-        leads: bool,
+        (leads, keeps_up): (bool, bool),
         kept: &Summary,
         batches: impl FnOnce() -> Vec<Recorded>,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<bool> {
         self.turns += 1;
-        let is_check_due = self.turns.is_multiple_of(TURNS_BETWEEN_CHECKS);
-        let batches = if leads || is_check_due { batches() } else { Vec::new() };
+        let (is_check_due, sends) = (self.turns.is_multiple_of(TURNS_BETWEEN_CHECKS), leads && !keeps_up);
+        let batches = if sends || is_check_due { batches() } else { Vec::new() };
         let batches = reader::batches_after(kept, &batches)?;
         if batches.is_empty() {
             return Ok(leads || is_check_due);
@@ -85,14 +87,38 @@ impl TailWriter {
             Some(known) if !is_check_due || (!leads && held_before == batches.len()) => known,
             _ => self.read_layout(kept, batches)?,
         };
-        // A follower steps in only if the tail has stood still since it last looked.
-        if leads || layout.held(batches) <= held_before {
-            self.append(&mut layout, kept, batches)?;
+        // Anyone else steps in only if the tail has stood still since it last looked.
+        if sends || layout.held(batches) <= held_before {
+            if !self.append(&mut layout, kept, batches)? {
+                return Ok(false);
+            }
             for slot in std::mem::take(&mut layout.lost) {
                 tail::repair(&*self.store, self.kernel, slot)?;
             }
         }
-        Ok(self.layout.insert(layout).held(batches) == batches.len())
+        Ok(self.layout.insert(layout).held(batches) == batches.len() || keeps_up)
+    }
+
+    /// Sends what the store lacks of the batches that follow `base`, and reads the slots only if it must.
+    /// Says whether the store holds them all.
+    pub fn extend(&mut self, base: &Summary, batches: &[Recorded]) -> Result<bool> {
+        let batches = reader::batches_after(base, batches)?;
+        if batches.is_empty() {
+            return Ok(true);
+        }
+        let mut layout = match self.layout.take() {
+            Some(known) if known.is_of(base, batches) => known,
+            // The store has a new segment, so the tail begins again.
+            Some(Layout { slots, .. }) => Layout { base: base.digest, slots, ..Layout::default() },
+            None => self.read_layout(base, batches)?,
+        };
+        let is_held = self.append(&mut layout, base, batches)?;
+        self.layout = is_held.then_some(layout);
+        Ok(is_held)
+    }
+
+    pub fn forget_layout(&mut self) {
+        self.layout = None;
     }
 
     pub fn take_has_sent(&mut self) -> bool {
@@ -100,7 +126,7 @@ impl TailWriter {
     }
 
     /// Follows the slots for as long as each adds some of our batches.
-    fn read_layout(&mut self, kept: &Summary, batches: &[Recorded]) -> Result<Layout, StoreError> {
+    fn read_layout(&mut self, kept: &Summary, batches: &[Recorded]) -> Result<Layout> {
         let slots = tail::read_slots(&*self.store, self.kernel)?;
         let (mut starts, mut held) = (Vec::new(), 0);
         for (slot, found) in slots.iter().enumerate() {
@@ -131,15 +157,15 @@ impl TailWriter {
         })
     }
 
-    /// Writes one part that ends with our last batch, unless the store has that.
+    /// Writes one part that ends with our last batch, unless the store has that. Says whether it does now.
     fn append(
         &mut self,
         layout: &mut Layout,
         kept: &Summary,
         batches: &[Recorded],
-    ) -> Result<(), StoreError> {
+    ) -> Result<bool> {
         let held = layout.held(batches);
-        let Some(last) = batches[held..].last() else { return Ok(()) };
+        let Some(last) = batches[held..].last() else { return Ok(true) };
         let slot = layout.slot_for(batches);
         let start = layout.starts.get(slot).or(layout.end.as_ref()).cloned().unwrap_or_else(|| {
             let start = layout.starts.last().unwrap_or(kept);
@@ -163,12 +189,16 @@ impl TailWriter {
             self.has_noted_growth = true;
         }
         let earlier = self.seen.get(&slot).map(|&(digest, _)| digest);
-        tail::advance(&*self.store, (self.kernel, slot), &part, earlier)?;
+        match tail::advance(&*self.store, (self.kernel, slot), (&part, batches), earlier)? {
+            Advance::Done => {}
+            Advance::Later => return Ok(false),
+            Advance::Rival => return Err(UploaderError::RivalTail),
+        }
         self.seen.insert(slot, (part.digest(), last.hash));
         self.has_sent = true;
         layout.starts.splice(slot.., [start]);
         (layout.last, layout.end) = (Some((last.index, last.hash)), Some(end));
-        Ok(())
+        Ok(true)
     }
 }
 

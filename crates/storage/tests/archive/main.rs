@@ -7,7 +7,6 @@ mod halts;
 mod memory;
 mod panics;
 mod read_errors;
-mod residences;
 mod script;
 mod scrub;
 mod shared;

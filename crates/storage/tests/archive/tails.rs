@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use crank_kernel::{Batch, Command, Era, Hash, Input, KernelId, Time};
+use crank_kernel::{Batch, BatchIndex, Command, Era, Hash, Input, KernelId, Time};
 use crank_node::archive::Recorded;
 use crank_storage::segment::Segment;
-use crank_storage::{MemoryStore, Reader, SharedStore, Store, Summary, Uploader};
+use crank_storage::{MemoryStore, Reader, SharedStore, Store, Summary, Uploader, UploaderError};
 
 use crate::group::{Disk, KERNEL, SCRIPT};
 use crate::script::settings;
@@ -189,4 +189,59 @@ fn a_past_that_was_given_up_is_reported_before_the_next_checkpoint() {
     assert!(turn(&mut depot).unwrap_err().to_string().contains("another history"));
     depot.shared.kernel(KERNEL).delete(&given_up[0]).unwrap();
     turn(&mut depot).unwrap();
+}
+
+#[test]
+fn a_sender_keeps_the_tail_current_past_checkpoints_whose_segments_have_yet_to_be_sent() {
+    let mut depot = Depot::new(1);
+    let mut sender = depot.uploaders[0].tail_sender();
+    let mut send = |kept: usize, until: usize| {
+        let after = |batch: BatchIndex| Some(SCRIPT[kept.max(batch.0 as usize)..until].to_vec());
+        sender.send(after).unwrap().map(|it| it.0)
+    };
+    assert_eq!(send(0, 1), None, "nothing says yet where the store's segments end");
+    depot.round(0, true).unwrap();
+    for (kept, until) in [(0, 2), (0, 3), (8, 9), (12, 14)] {
+        depot.keep_until(kept as u64);
+        assert_eq!(send(kept, until), Some(until as u64));
+        assert_eq!(stored(&depot.shared), SCRIPT[..until]);
+    }
+    assert_eq!(depot.stored("history").len(), 0);
+    depot.round(0, true).unwrap();
+    assert_eq!(send(12, 15), Some(15));
+    assert_eq!(stored(&depot.shared), SCRIPT[12..15]);
+}
+
+/// These batches, but from one on with other hashes.
+fn diverging(at: usize, batches: &[Recorded]) -> Vec<Recorded> {
+    let mut batches = batches.to_vec();
+    batches[at..].iter_mut().for_each(|it| it.hash = Hash::of(&it.hash.0));
+    batches
+}
+
+#[test]
+fn another_history_replaces_nothing_and_is_written_beside_the_first() {
+    for until in [2, 3, 8] {
+        let mut tails = Tails::new();
+        tails.turn(0, true, &SCRIPT[..3]);
+        let other = diverging(1, &SCRIPT[..until]);
+        let mut round = || tails.uploaders[1].round(true, || other.clone());
+        assert!((0..ROUNDS_A_TURN).any(|_| round().is_err()));
+        assert!(matches!(round(), Err(UploaderError::RivalTail)));
+        assert_eq!(stored(&tails.shared), SCRIPT[..3]);
+        let folder = tails.shared.kernel(KERNEL);
+        let beside = folder.get(&folder.list("beside").unwrap()[0]).unwrap().unwrap();
+        assert_eq!(Segment::decode(KERNEL, &beside).unwrap().batches().unwrap(), other);
+        assert_eq!(tails.shared.reach(KERNEL).unwrap(), Default::default());
+    }
+}
+
+#[test]
+fn no_segment_is_put_over_the_tail_of_another_history() {
+    let mut depot = Depot::new(2);
+    let other = diverging(1, &SCRIPT[..3]);
+    (0..ROUNDS_A_TURN).for_each(|_| depot.uploaders[1].round(true, || other.clone()).unwrap());
+    depot.keep_until(4);
+    assert!(matches!(depot.round(0, true), Err(UploaderError::RivalTail)));
+    assert_eq!((depot.stored("history").len(), depot.stored("beside").len()), (0, 1));
 }

@@ -14,11 +14,15 @@
 //! with the earlier process in it holds a witness who bars that process, and who tells the leader so.
 //! `docs/internals/rejoin.md` has the whole argument.
 //!
+//! An operator's order to move a node, or to give up its disk, is a *vacancy*: an incarnation that no process has.
+//! It bars all earlier ones by the same rules, and any start at its address outranks it.
+//!
 //! In a secure cluster a peer may be heard before it is known not to have been removed. What it says of
 //! other nodes is then a *rumour*. That bars an earlier process here, which is all that the argument needs.
 //! But it is neither saved nor passed on, so a lie ends when the liar is found out.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::SystemTime;
 
@@ -30,17 +34,20 @@ use tokio::sync::watch;
 
 use crate::runtime::inbox::Inbox;
 
-/// One start of a node. A later disk outranks every start of an earlier disk.
+/// The `boot` of a vacancy whose disk an operator has given up.
+const DISK_LOST: u64 = 1;
+
+/// One start of a node, or a vacancy. A later disk outranks every start of an earlier disk.
 ///
 /// The numbers follow the clock, so that a start usually outranks even those that its disk has never
 /// heard of. Safety needs only that all nodes agree on the order.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
-    /// Rises whenever a disk takes the node's place, and by one when the node moves.
+    /// Rises whenever a disk takes the node's place, and with every vacancy.
     pub disk: u64,
-    /// Rises at every start.
+    /// Rises at every start. It is 0 in a vacancy.
     pub start: u64,
-    /// Random.
+    /// Random, except in a vacancy.
     pub boot: u64,
     /// Where its peers dial it.
     pub address: String,
@@ -70,26 +77,38 @@ pub struct Incarnations {
 }
 
 impl Incarnation {
-    /// The next start of the same data. At a new address it counts as the next disk, so that it outranks every
-    /// start of a folder that was left behind, but no disk that has replaced both.
-    pub fn restarted(&self, address: &str) -> Self {
-        let disk = self.disk.saturating_add((address != self.address).into());
-        let (start, address) = (later_than(self.start), address.to_owned());
-        Self { disk, start, boot: rand::random(), address, ..*self }
+    /// The first start of an empty disk.
+    pub fn first_at(address: &str) -> Self {
+        Self { address: address.to_owned(), ..Self::default() }.replaced()
     }
 
-    /// Whether the node has run at another address since this start. Even a move is then a folder that was left behind.
-    pub fn was_left_for(&self, other: &Self) -> bool {
-        other.address != self.address && other.start > self.start
+    /// The next start of the same disk.
+    pub fn restarted(&self) -> Self {
+        Self { start: later_than(self.start), boot: rand::random(), ..self.clone() }
     }
 
     /// The first start of a disk that takes this one's place.
-    pub fn replaced(&self, address: &str) -> Self {
-        Self {
-            disk: later_than(self.disk),
-            is_replacement: self.disk > 0,
-            ..self.restarted(address)
-        }
+    pub fn replaced(&self) -> Self {
+        Self { disk: later_than(self.disk), is_replacement: self.disk > 0, ..self.restarted() }
+    }
+
+    /// The vacancy that bars this start, and every other at its address.
+    pub fn moved_to(&self, address: &str) -> Self {
+        let boot = if self.is_lost() { DISK_LOST } else { 0 };
+        Self { disk: later_than(self.disk), start: 0, boot, address: address.to_owned(), ..*self }
+    }
+
+    /// The vacancy that bars this start, and tells replicas not to wait for the next.
+    pub fn given_up(&self) -> Self {
+        Self { boot: DISK_LOST, ..self.moved_to(&self.address) }
+    }
+
+    pub fn is_vacancy(&self) -> bool {
+        self.start == 0
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_vacancy() && self.boot == DISK_LOST
     }
 }
 
@@ -124,10 +143,23 @@ impl Incarnations {
         });
     }
 
-    /// Takes in what a process says of itself, unless it is a move that was given up before anyone had heard of it.
-    pub fn meet(&self, node: NodeId, theirs: &Incarnation) {
-        if !self.of(node).is_some_and(|known| theirs.was_left_for(&known)) {
-            self.learn([(node, theirs.clone())]);
+    /// Tells the node of each disk that was given up, once a crash would not take that back.
+    pub async fn announce_lost(self: Arc<Self>) {
+        let (mut saved, mut told) = (self.saved.subscribe(), Latest::new());
+        loop {
+            let mut lost = saved.borrow_and_update().clone();
+            lost.retain(|&node, it| it.is_lost() && node != self.me);
+            // Under this lock, no later start can be announced ahead of the loss.
+            self.known.send_if_modified(|known| {
+                for (&node, it) in &lost {
+                    if told.get(&node) != Some(it) && known[&node].1 == *it {
+                        self.inbox.announce(|| Event::DiskLost(node));
+                    }
+                }
+                false
+            });
+            told = lost;
+            let _ = saved.changed().await;
         }
     }
 
@@ -191,6 +223,12 @@ impl Incarnations {
         self.known.borrow().get(&node).map(|(_, it)| it.clone())
     }
 
+    /// The same for a member, even if it has never been heard.
+    pub fn of_member(&self, map: &Map, node: NodeId) -> Option<Incarnation> {
+        let address = map.node(node)?.profile.peer.clone();
+        Some(self.of(node).unwrap_or(Incarnation { address, ..Incarnation::default() }))
+    }
+
     /// Whether this process and that one are both the latest of their nodes.
     pub fn may_hear(&self, peer: NodeId, theirs: &Incarnation) -> bool {
         let known = self.known.borrow();
@@ -226,10 +264,9 @@ impl Incarnations {
         let _ = self.saved.subscribe().wait_for(|it| it.get(&node).is_some_and(&test)).await;
     }
 
-    /// Where a node is best dialled. The map hears of a move later, and only while its kernel is up.
+    /// Where a node is best dialled. This node's map may be too old to have heard of a move.
     pub fn address(&self, map: &Map, node: NodeId) -> Option<String> {
-        let listed = &map.node(node)?.profile.peer;
-        Some(self.of(node).map_or_else(|| listed.clone(), |it| it.address))
+        Some(self.of_member(map, node)?.address)
     }
 
     /// The node that was last to start at an address, of those that have not left it.
@@ -241,13 +278,12 @@ impl Incarnations {
 }
 
 #[test]
-fn a_move_is_ignored_by_a_member_that_knows_of_a_later_start_of_its_original() {
-    let (inbox, node) = (Inbox::new(crank_node::Shard::whole().shards).0, NodeId(2));
-    let first = Incarnation::default().replaced("here:1");
-    let moved = first.restarted("there:1");
-    let later = Incarnation { start: moved.start + 1, ..first };
-    let known =
-        Incarnations::new(NodeId(1), Incarnation::default(), [(node, later.clone())].into(), inbox);
-    known.meet(node, &moved);
-    assert!(moved > later && known.may_hear(node, &later));
+fn a_vacancy_outranks_every_start_of_the_old_folder_and_no_start_at_its_own_address() {
+    let first = Incarnation::first_at("here:1");
+    let (moved, lost) = (first.moved_to("there:1"), first.given_up());
+    for vacancy in [&moved, &lost] {
+        assert!(first.restarted().restarted() < *vacancy && *vacancy < vacancy.restarted());
+        assert!(!vacancy.restarted().is_vacancy());
+    }
+    assert!(!moved.is_lost() && lost.is_lost() && lost.moved_to("there:1").is_lost());
 }

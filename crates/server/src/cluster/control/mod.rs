@@ -10,6 +10,7 @@
 
 mod incarnations;
 pub mod issuers;
+pub mod vacancies;
 mod rounds;
 
 use std::sync::Arc;
@@ -122,6 +123,7 @@ impl Control {
             if is_news {
                 let rules = map.policy().rules;
                 Arc::make_mut(map).apply(delta);
+                self.incarnations.learn(vacancies::moves(map));
                 if map.policy().rules != rules {
                     self.inbox.announce(|| Event::Rules(map.policy().rules));
                 }

@@ -50,7 +50,7 @@ impl Rounds {
         }
     }
 
-    /// The node may have a new address, zone or release.
+    /// The node may have a new URL, zone or release.
     async fn keep_profile(&self) -> String {
         let renew = |map: &Map| map.renew(self.me, &self.profile);
         let mut maps = self.control.watch();

@@ -13,12 +13,14 @@ use crank_kernel::Code;
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWrite;
+use tokio::time::timeout;
 
 use crate::Shape;
-use crate::cluster::control::{Control, Incarnation, Latest, Unamended};
+use crate::cluster::control::{Control, Incarnation, Unamended};
 use crate::cluster::trust::{self, Trust};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, PeerError, Socket, connect, is_removed, within};
+use crate::timeouts::join_identify::MAP_PATIENCE;
 use crate::timeouts::join_knock::PATIENCE;
 
 /// A map of a thousand nodes takes about a hundred kilobytes.
@@ -32,14 +34,14 @@ pub struct Knock {
     pub profile: Profile,
     /// Its folder has never belonged to a cluster, and no member has called on it. So it may found one.
     pub is_blank: bool,
-    /// It is a member already, and only comes to say that its cluster runs, and where it is itself.
+    /// It is a member already, and is not to be admitted.
     pub member: Option<Member>,
     pub purpose: Purpose,
     /// Its clock. [`at`] sets it.
     pub clock_ms: u64,
 }
 
-/// What a knock means to a node that has no cluster either. A member treats all alike.
+/// What a knock is for.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Purpose {
     /// Nothing beyond the knock itself.
@@ -48,6 +50,8 @@ pub enum Purpose {
     JoinAt(String),
     /// The caller passes `crank init` on to the first seed.
     Init,
+    /// The caller has a member's folder, and asks whether that member was moved.
+    Locate,
 }
 
 /// A member that calls on a seed.
@@ -56,7 +60,6 @@ pub struct Member {
     /// The id in its cluster's charter.
     pub cluster: u64,
     pub node: NodeId,
-    pub incarnation: Incarnation,
 }
 
 /// What it is told.
@@ -64,8 +67,8 @@ pub struct Member {
 pub enum Reception {
     /// It is this node of this cluster. The flag says whether another disk has been that node.
     Welcome(NodeId, Box<Map>, bool),
-    /// Its call is noted. If it has moved, it is told where all the others are.
-    Noted(Latest),
+    /// Its call is noted. This is the latest that is known of its node.
+    Noted(Option<Incarnation>),
     /// The other had no cluster when it came, and may have now.
     Again,
     /// It cannot be let in just now.
@@ -108,7 +111,8 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), reception: &Receptio
 }
 
 /// What a member says to a knock.
-pub async fn receive(control: &Control, Knock { shape, profile, member, .. }: &Knock) -> Reception {
+pub async fn receive(control: &Control, knock: &Knock) -> Reception {
+    let Knock { shape, profile, member, purpose, .. } = knock;
     let mut map = control.map();
     let charter = map.charter();
     if (&shape.name, &shape.kernel.for_cluster(&charter.kernel)) != (&charter.name, &charter.kernel)
@@ -128,18 +132,12 @@ pub async fn receive(control: &Control, Knock { shape, profile, member, .. }: &K
         Some(Member { node, .. }) if is_removed(&map, *node) => {
             return Reception::Refused(format!("node {node} was removed from the cluster"));
         }
-        Some(Member { node, incarnation, .. }) => {
-            // A node may be back at its listed address after a start elsewhere that the map never heard of.
-            let is_where_dialled =
-                incarnations.of(*node).is_none_or(|it| it.address == incarnation.address);
-            if map
-                .node(*node)
-                .is_none_or(|it| it.profile.peer == incarnation.address && is_where_dialled)
-            {
-                return Reception::Noted(Latest::new());
+        Some(Member { node, .. }) => {
+            if matches!(purpose, Purpose::Locate) {
+                // The order may be only a moment old.
+                let _ = timeout(MAP_PATIENCE, control.latest()).await;
             }
-            incarnations.meet(*node, incarnation);
-            return Reception::Noted(incarnations.since(0).1);
+            return Reception::Noted(incarnations.of(*node));
         }
         None => {}
     }

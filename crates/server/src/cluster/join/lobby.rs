@@ -23,7 +23,6 @@ use tokio::time::{sleep, timeout};
 
 use super::CALLERS_MAX;
 use super::knock::{self, Knock, Purpose, Reception};
-use super::roll_call::Roll;
 use crate::Settings;
 use crate::cluster::trust::{Clocks, Trust};
 use crate::listen::{accept, open_files_max};
@@ -243,13 +242,7 @@ impl Lobby {
                     self.accept_init();
                 }
             }
-            Greeting::RollCall(_) => {
-                let _ = within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &None::<Roll>)).await;
-            }
-            Greeting::Peer(_)
-            | Greeting::Inquiry(_)
-            | Greeting::Locate(_)
-            | Greeting::Identify(_) => {}
+            Greeting::Peer(_) | Greeting::Inquiry(_) | Greeting::Identify(_) => {}
         }
     }
 
@@ -279,7 +272,7 @@ impl Lobby {
             {
                 self.guests.send_modify(|guests| guests.alias = Some(name));
             }
-            Purpose::JoinAt(_) | Purpose::Visit => {}
+            Purpose::JoinAt(_) | Purpose::Visit | Purpose::Locate => {}
         }
         if knock.is_blank {
             let guest = (knock.profile, knock.clock_ms.wrapping_sub(now_ms()).cast_signed());

@@ -9,13 +9,11 @@
 //! while any seed has its disk, or is merely down, or while a member of the first can reach a seed.
 
 mod address;
-mod comeback;
+pub mod identify;
 pub mod knock;
 mod lobby;
-pub mod locate;
 mod membership;
-mod original;
-pub mod roll_call;
+mod readdress;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,10 +26,10 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{Instant, interval_at, sleep};
 
 pub use self::address::check_newcomer;
-pub use self::comeback::dismissal;
 use self::knock::{Knock, Purpose, Reception};
 pub use self::lobby::Lobby;
-pub use self::membership::{Membership, profile};
+pub use self::membership::{Membership, dismissal, profile};
+pub use self::readdress::readdress;
 use crate::cluster::trust::Trust;
 use crate::http::Waiting;
 use crate::peer::{PeerError, Socket};
@@ -41,8 +39,6 @@ use crate::{Settings, StartError, listen};
 
 /// Members that are knocked at besides the seeds.
 const CALLERS_MAX: usize = 8;
-/// Callers that have yet to say who they are, to a member that does not run yet.
-const CALLS_MAX: usize = 64;
 
 /// Returns once this node has a number and a map, or every seed has refused it. Says too whether
 /// another disk has had that number.

@@ -131,7 +131,7 @@ async fn a_node_speaks_only_as_itself_and_an_applicant_only_knocks() {
 }
 
 #[tokio::test]
-async fn a_removed_node_neither_announces_a_move_nor_hears_of_others() {
+async fn a_removed_node_is_not_told_of_a_move() {
     let map = Seed::new().await.map;
     let shards = Shards::new(&placement(&map), NodeId(1), 1);
     let (inbox, (own, latest)) = (Inbox::new(shards).0, Default::default());
@@ -140,8 +140,7 @@ async fn a_removed_node_neither_announces_a_move_nor_hears_of_others() {
     let announce = async |node| {
         let (name, seeds, kernel) = (String::new(), Vec::new(), crank_kernel::Settings::new(1));
         let shape = Shape { name, seeds, founders: 1, replicas: 1, kernel };
-        let incarnation = Incarnation::default().restarted("elsewhere:1");
-        let member = Some(knock::Member { cluster: 7, node: NodeId(node), incarnation });
+        let member = Some(knock::Member { cluster: 7, node: NodeId(node) });
         let knock = Knock {
             shape,
             profile: profile(node),
