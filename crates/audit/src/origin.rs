@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era, Hash, KernelId, Time};
+use crank_kernel::{BatchIndex, Hash, KernelId, Time};
 use crank_node::NodeId;
 use crank_storage::{Inventory, SharedStore};
 

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use crank_kernel::{Batch, BatchIndex, KernelId, Time};
-use crank_storage::{MARK_LAG_MAX_MS, StoreError, Summary};
+use crank_storage::{MARK_LAG_MAX_MS, Summary};
 
 use crate::source::Source;
 use crate::{ExportError, Origin};

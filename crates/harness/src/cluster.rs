@@ -178,6 +178,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// Takes a flag and its value from a node's command.
+    pub fn remove_flag(&mut self, id: u64, flag: &str) -> Result<()> {
+        let command = &mut self.nodes.get_mut(&id).context("no such node")?.command;
+        let at = command.iter().position(|word| word == flag).context("no such flag")?;
+        command.drain(at..at + 2);
+        Ok(())
+    }
+
     /// Lets a node open only so many files, from its next start on.
     pub fn limit_open_files(&mut self, id: u64, files: u32) -> Result<()> {
         let command = &mut self.nodes.get_mut(&id).context("no such node")?.command;

@@ -48,7 +48,7 @@ fn a_kernel_goes_on_whose_voter_has_died_while_another_member_was_demoted() {
     let firm = open_firm_on(&cluster, 0);
     let is_demoted = |cluster: &Cluster| {
         let logs = cluster.log(1).ok()? + &cluster.log(3).ok()?;
-        logs.contains("is away").then_some(())
+        logs.split_once("demotes a voter")?.1.contains("ends the change").then_some(())
     };
     cluster.wait_for("node 2 to be demoted", is_demoted).unwrap();
     cluster.kill(&[3]).and_then(|()| cluster.restart(&[2])).unwrap();

@@ -80,7 +80,7 @@ impl Replica {
         // As after a restart, so that nobody goes on counting the entries that it has dropped.
         self.rejoin = Rejoin::new(me, Boot(cx.random.next_u64()), Disk::Whole);
         self.gate = Gate::new(BatchIndex(0), Default::default());
-        self.votes = Votes::new(cx.config.build, Default::default(), true, None);
+        self.votes = Votes::new(cx.config.build, Default::default(), true);
         (self.archived, self.role, self.unpreserved) = (BatchIndex(0), Default::default(), None);
         self.placed(cx);
         self.follow_members(cx);

@@ -11,7 +11,7 @@ use crate::group::{Group, NODES, OTHER_RULES, call};
 
 pub const OLD: Build = Build(0);
 /// Another build that computes what the old one does.
-const SAME_RULES: Build = Build(1);
+pub const SAME_RULES: Build = Build(1);
 
 /// A call whose key is five minutes old, which only [`OTHER_RULES`] takes for expired.
 fn telling_call(group: &Group) -> Operation {

@@ -146,7 +146,6 @@ impl Group {
             limits: self.limits,
         };
         let logs = self.disks.get(&me).map(|log| (KERNEL, log.clone())).into_iter().collect();
-        self.disks.entry(me).and_modify(|log| log.given_up = None);
         self.nodes.insert(me, Node::new(config, logs, self.now()));
     }
 

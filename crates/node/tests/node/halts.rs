@@ -5,9 +5,9 @@ use std::time::Duration;
 use crank_node::{Event, Intervention, ReplicaState};
 
 use crate::builds::{
-    OLD, answered, old_disk_and_laggard, start, wait_until_serving,
+    OLD, SAME_RULES, answered, old_disk_and_laggard, start, wait_until_serving,
 };
-use crate::group::{Group, NODES, OTHER_RULES, SAME_RULES};
+use crate::group::{Group, NODES, OTHER_RULES};
 
 #[test]
 fn a_repaired_replica_that_says_that_it_serves_does_not_come_back_halted() {

@@ -11,7 +11,6 @@ use super::handshake::Greeting;
 use super::*;
 use crate::Threads;
 use crate::cluster::control::{Control, Incarnation, Incarnations};
-use crate::cluster::join::knock;
 use crate::cluster::survey::Surveyor;
 use crate::compiler::Compiler;
 use crate::runtime::inbox::{Inbox, Mail};
@@ -476,22 +475,4 @@ fn an_answer_counts_only_from_the_node_that_was_asked() {
     // This follows it on the same connection.
     meddler.runtime.block_on(meddler.asks(2));
     assert!(response.try_recv().is_err());
-}
-
-#[test]
-fn a_node_that_returns_to_its_listed_address_is_dialled_there() {
-    let [seed, other] = pair();
-    let (map, node, own) = (seed.control.map(), NodeId(3), other.control.incarnations.own.clone());
-    let copy = Incarnation { start: own.start - 1, address: "elsewhere".into(), ..own.clone() };
-    seed.control.incarnations.learn([(node, copy)]);
-    let knock = knock::Knock {
-        shape: settings().shape(),
-        profile: map.node(node).unwrap().profile.clone(),
-        is_blank: false,
-        member: Some(knock::Member { cluster: map.charter().id, node, incarnation: own.clone() }),
-        purpose: knock::Purpose::Visit,
-        clock_ms: 0,
-    };
-    seed.runtime.block_on(knock::receive(&seed.control, &knock));
-    assert_eq!(seed.control.incarnations.address(&map, node), Some(own.address));
 }

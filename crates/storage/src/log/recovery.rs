@@ -167,7 +167,7 @@ fn read(
         let entries = engine::entries(&engine, kernel, &head)?;
         ledger.recover(kernel, &head, &entries);
         let (label, damaged) = (head.label, head.damaged);
-        logs.insert(kernel, SavedLog { label, entries, damaged, ..SavedLog::default() });
+        logs.insert(kernel, SavedLog { label, entries, damaged });
     }
     Ok((Recovered { logs, ledger, serial: stamp.serial, torn_tails }, stamp))
 }

@@ -25,7 +25,7 @@ pub fn move_node(
 ) -> Result<Vec<Fact>, Problem> {
     let is_port = |port: &str| port.parse::<u16>().is_ok_and(|port| port > 0);
     if !address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && is_port(port)) {
-        return Err(Problem::new(Code::BadRequest, format!("{address} is not HOST:PORT")));
+        return Err(Problem::new(Code::BadArgument, format!("{address} is not HOST:PORT")));
     }
     let member = map.node(node).filter(|it| it.standing != Standing::Removed);
     let (member, latest) = member.zip(known.of_member(map, node)).ok_or_else(|| unknown(node))?;

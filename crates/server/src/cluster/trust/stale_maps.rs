@@ -15,9 +15,7 @@ use super::issuing::Petition;
 use super::*;
 use crate::cluster::control::Incarnation;
 use crate::cluster::desk::{Permit, Question, Response};
-use crate::cluster::join::Membership;
 use crate::peer::Channel;
-use crate::peer::handshake::{self, Greeting, Hello};
 use crate::peer::tests::Member;
 
 const THIEF: u64 = 4;

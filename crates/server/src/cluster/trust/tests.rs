@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 use super::issuing::Petition;
 use super::*;
 use crate::Shape;
-use crate::cluster::control::{Control, Incarnation, Incarnations, placement};
+use crate::cluster::control::{Control, Incarnations, placement};
 use crate::cluster::join::knock::{self, Knock, Reception};
 use crate::peer::Channel;
 use crate::peer::handshake::{self, Greeting, Hello};
