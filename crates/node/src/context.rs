@@ -28,8 +28,6 @@ pub struct Context {
     pub kernel_times: KernelTimes,
     pub revocations: Revocations,
     pub rules: ClusterRules,
-    /// The nodes that had been removed from the cluster when an operator last vouched.
-    pub removed: BTreeSet<NodeId>,
     /// The nodes whose disks an operator has given up, and that have not started since.
     pub lost_disks: BTreeSet<NodeId>,
     pub disk_full: bool,
@@ -60,7 +58,6 @@ impl Context {
             config,
             now,
             woke_at: None,
-            removed: BTreeSet::new(),
             lost_disks: BTreeSet::new(),
             disk_full: false,
             memory: Memory::Enough,

@@ -13,7 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era};
+use crank_kernel::BatchIndex;
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 use serde::{Deserialize, Serialize};
@@ -187,16 +187,6 @@ impl Consensus {
         message.is_plausible(self.term(), self.last().index)
     }
 
-    /// Whether a message shows that batches which were committed here have been given up.
-    pub fn is_disowned_by(&self, message: &RaftMessage, checked_era: Era) -> bool {
-        message.disowns(self.last_committed(), checked_era)
-    }
-
-    /// Whether the log starts after a batch, counting a skip that is yet to be written.
-    pub fn starts_after(&self, index: BatchIndex) -> bool {
-        index.0 + 1 < self.raw.raft.raft_log.first_index()
-    }
-
     /// The term of an entry, or of the end of the log that is nearest to it.
     pub fn term_near(&self, index: BatchIndex) -> u64 {
         let log = &self.raw.raft.raft_log;
@@ -294,13 +284,6 @@ impl Consensus {
         let raft = &mut self.raw.raft;
         raft.become_follower(term.max(raft.term), INVALID_ID);
         raft.vote = raft.id;
-    }
-
-    /// Drops the log, and goes on from a later batch that is known to be committed.
-    pub fn skip_to(&mut self, base: Position, members: Arc<Members>) {
-        if self.raw.raft.restore(wire::snapshot(base, self.me())) {
-            self.start_with(members);
-        }
     }
 
     /// Forgets all that a peer has acknowledged or voted, for it may have forgotten too.

@@ -62,7 +62,6 @@ impl Sharded {
             Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
             Event::DiskLost(peer) => return to_all(&|| Event::DiskLost(*peer)),
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
-            Event::Removed(nodes) => return to_all(&|| Event::Removed(nodes.clone())),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
             Event::Rules(version) => return to_all(&|| Event::Rules(*version)),
             Event::Memory(memory) => return to_all(&|| Event::Memory(*memory)),
