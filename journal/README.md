@@ -71,6 +71,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Slow leaders](slow-leaders.md): signs of a slow or silent machine that load does not produce.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
 - [Taking a node's place](taking-a-place.md): when a copied folder counts as a move.
+- [Identity is never inferred](identity.md): why a move and a lost disk are orders, and the store judges nobody. [Its replaced tests](replaced-tests-identity.md).
 - [The shared store as a witness](the-store-as-witness.md): how two sides that share no peer learn of each other.
 - [The model check of rejoining](rejoin-model.md): its scenarios, and the harm that each rule prevents.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.

@@ -1,5 +1,7 @@
 # When a process takes a node's place
 
+[A later design](identity.md) has replaced this one.
+
 **The problem.** A process gave itself its rank: it started at a new address, saved that, and from then on outranked its original wherever the news arrived.
 Three patches each filtered one way in which that news travels, and independent checks found [another](bugs/abandoned-move-displaces-node.md) [each time](bugs/witness-of-abandoned-move-displaces-nodes.md).
 

@@ -1,5 +1,7 @@
 # The shared store as a witness
 
+[A later design](identity.md) has replaced this one.
+
 **The problem.** Only a peer could bar a replaced disk, or find the original of a copy. Two sides that share no peer, but do share the store, both served: [K11](bugs/k11-two-machines-as-one-node.md) and [K7](bugs/k7-copy-counts-as-a-move.md).
 
 Only the option in bold was built, so the others are arguments.

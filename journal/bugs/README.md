@@ -411,7 +411,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [all-disks-wait-to-be-dialled](all-disks-wait-to-be-dialled.md): Disks that had all been displaced waited for each other's call for ever.
 - [amounts-are-still-taken-back-twice](amounts-are-still-taken-back-twice.md): A stalled request refunds an escrow beside a final credit, or reverses a payment twice.
 - [answered-copies-replace-backup](answered-copies-replace-backup.md): Copies that start while the store is slow write there, though they are answered later.
-- [answered-copy-stops-live-kernel](answered-copy-stops-live-kernel.md): A forced recovery on copies that had been answered stopped the live kernel. **Fixed in part.**
+- [answered-copy-stops-live-kernel](answered-copy-stops-live-kernel.md): A forced recovery on copies that had been answered stopped the live kernel.
 - [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning.
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
 - [burst-jams-slow-link](burst-jams-slow-link.md): Large calls that shared a slow link all failed together.
@@ -514,13 +514,13 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k107-damaged-key-files-untried](k107-damaged-key-files-untried.md): Two replicas with damaged files of keys were never tried.
 - [k108-logs-lost-before-a-checkpoint](k108-logs-lost-before-a-checkpoint.md): The loss of logs before the first checkpoint was no longer tried.
 - [k109-four-paths-without-a-test](k109-four-paths-without-a-test.md): Four paths of the kernel had no test.
-- [k11-two-machines-as-one-node](k11-two-machines-as-one-node.md): Replaced disks that are a majority by themselves, and hear nobody else, still served. **Fixed in part.**
+- [k11-two-machines-as-one-node](k11-two-machines-as-one-node.md): Replaced disks that are a majority by themselves, and hear nobody else, still served.
 - [k110-wide-model-checks-not-run](k110-wide-model-checks-not-run.md): The wide model checks had not been run for a long time. **Fixed in part.**
 - [k111-small-loosenings](k111-small-loosenings.md): Seven tests had been loosened a little. **No bug.**
 - [k113-late-repeat-runs-again](k113-late-repeat-runs-again.md): A text key ran again after the key window (K113).
 - [k114-revoked-token-at-cut-off-node](k114-revoked-token-at-cut-off-node.md): A revoked token worked for ever where the revocation was not known (K114).
 - [k115-removed-node-at-cut-off-node](k115-removed-node-at-cut-off-node.md): A removed node was heard for ever where the removal was not known (K115).
-- [k116-kernel-waits-for-a-dead-node](k116-kernel-waits-for-a-dead-node.md): A kernel waits for a dead node, though a majority is up. **Open.**
+- [k116-kernel-waits-for-a-dead-node](k116-kernel-waits-for-a-dead-node.md): A kernel waits for a dead node, though a majority is up.
 - [k117-old-request-is-given-up-for-ever](k117-old-request-is-given-up-for-ever.md): After two kernels were recovered, an old request's messages kept being given up.
 - [k118-lost-cancel](k118-lost-cancel.md): A forced recovery could lose a confirmed cancel.
 - [k119-admitted-request-lacks-room](k119-admitted-request-lacks-room.md): K119: an admitted request can fail for lack of room. **No bug.**
@@ -580,7 +580,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k57-starved-cluster-settles-little](k57-starved-cluster-settles-little.md): A starved cluster settled almost nothing in a surge (K57). **Fixed in part.**
 - [k58-requests-given-up-at-half-load](k58-requests-given-up-at-half-load.md): Some loads have requests given up at half of saturation (K58). **No bug.**
 - [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines, and has not been tried there since (K59). **Open.**
-- [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one. **Fixed in part.**
+- [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one.
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
 - [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **Fixed in part.**
 - [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
@@ -589,9 +589,9 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
 - [k66-slow-links-make-no-token](k66-slow-links-make-no-token.md): With 0.33 s of delay each way, a cluster never became ready and made no token.
 - [k67-hemmed-in-leader-returns](k67-hemmed-in-leader-returns.md): A leader that was hemmed in got the lead back every 24 s.
-- [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then. **Open.**
+- [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then.
 - [k69-node-halts-again](k69-node-halts-again.md): A node halted again after `--give-up-results-of` or a repair.
-- [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody. **Fixed in part.**
+- [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody.
 - [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**
 - [k71-vats-stay-parked](k71-vats-stay-parked.md): K71: vats with 2,000,000 messages for each other stay parked. **No bug.**
 - [k72-guest-overflows-native-stack](k72-guest-overflows-native-stack.md): K72: a guest might overflow the native stack. **No bug.**
@@ -602,7 +602,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
 - [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
 - [k79-running-calls-count-as-ok](k79-running-calls-count-as-ok.md): Calls that were stuck counted as `ok` in the metrics.
-- [k8-given-up-results-change](k8-given-up-results-change.md): Answers can change after `--give-up-results-of`. **Open.**
+- [k8-given-up-results-change](k8-given-up-results-change.md): Answers can change after `--give-up-results-of`.
 - [k81-hidden-wait-builds-unmarked](k81-hidden-wait-builds-unmarked.md): A TypeScript method that waits behind `any`, or inside a package, builds with no mark.
 - [k82-timer-cancel-fails-after-split](k82-timer-cancel-fails-after-split.md): To cancel a timer fails its handler once the actor has split or merged. **Open.**
 - [k83-chosen-key-window-grows](k83-chosen-key-window-grows.md): A key window of 15 minutes becomes 24 hours at the upgrade from format 5. **No bug.**
@@ -637,14 +637,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed.
 - [large-call-fails-its-neighbours](large-call-fails-its-neighbours.md): Behind nginx, the Rust client ended small calls as `too_large` because of those beside them.
 - [late-connection-sends-timed-out-call](late-connection-sends-timed-out-call.md): A call left after its timeout, and nobody waited for its answer.
-- [leaderless-survivor-archives-nothing](leaderless-survivor-archives-nothing.md): A leader that outlives its followers does not send its history to the store. **Open.**
+- [leaderless-survivor-archives-nothing](leaderless-survivor-archives-nothing.md): A leader that outlives its followers does not send its history to the store.
 - [leads-of-apps](leads-of-apps.md): Leads about apps, the SDKs and the engine. **No bug.**
 - [leads-of-clients-and-feeds](leads-of-clients-and-feeds.md): Leads on clients, feeds and closes that are no bugs. **No bug.**
 - [leads-of-guards](leads-of-guards.md): Leads of the guards that were no bug, or had been fixed. **No bug.**
 - [leads-of-money](leads-of-money.md): Leads on money, undos and cancels.
 - [leads-of-operator](leads-of-operator.md): Leads on nodes and the operator's tools that were no further bugs. **No bug.**
 - [leads-of-server](leads-of-server.md): Leads on the server and its clients that are no bugs. **No bug.**
-- [left-behind-folders-stop-moved-cluster](left-behind-folders-stop-moved-cluster.md): Folders that a move had left behind stopped the moved cluster. **Fixed in part.**
+- [left-behind-folders-stop-moved-cluster](left-behind-folders-stop-moved-cluster.md): Folders that a move had left behind stopped the moved cluster.
 - [listing-tasks-stops-a-kernel](listing-tasks-stops-a-kernel.md): Lists of tasks stopped a kernel.
 - [lists-of-actors-fill-the-door](lists-of-actors-fill-the-door.md): One firm's lists of actors have others' calls refused.
 - [logs-hide-a-restart](logs-hide-a-restart.md): `crank logs` was empty after a restart, with `gap: false`.
@@ -714,7 +714,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet.
 - [quiet-feeds-shut-out-calls](quiet-feeds-shut-out-calls.md): A principal with 76 open feeds could open no more, and hardly call.
 - [quiet-kernel-hides-a-forked-store](quiet-kernel-hides-a-forked-store.md): After a forced recovery, a quiet kernel did not report the lost batches in the shared store.
-- [quiet-kernel-lets-copies-bar-live-folders](quiet-kernel-lets-copies-bar-live-folders.md): Snapshots of running nodes bar the true folders if one kernel was quiet. **Open.**
+- [quiet-kernel-lets-copies-bar-live-folders](quiet-kernel-lets-copies-bar-live-folders.md): Snapshots of running nodes bar the true folders if one kernel was quiet.
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.

@@ -1,6 +1,8 @@
 # A forced recovery on copies that had been answered stopped the live kernel
 
-**Fixed in part.** An independent check of [the holder](../the-store-as-witness.md#the-holder) found it.
+**Ended by [a new design](../identity.md).** Copies do not start, and nothing in the store stops a running node. The rest of this file is of the time before.
+
+An independent check of [the holder](../the-store-as-witness.md#the-holder) found it.
 
 Copies of all folders booted on another network, with the live cluster's store, and logged that they archive nothing. An operator vouched for them, and the live kernel stopped.
 

@@ -1,6 +1,8 @@
 # Replaced disks that are a majority by themselves, and hear nobody else, still served
 
-**Fixed in part.** This is K11, which a review found. No fix can reach what is left.
+**Ended by [a new design](../identity.md).** A folder starts only at its own address. What is left takes a majority that is cloned with its addresses. The rest of this file is of the time before.
+
+This is K11, which a review found. No fix can reach what is left.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # A kernel waits for a dead node, though a majority is up
 
-**Open.** This is K116, which a review found. No fix is possible while any one disk may be an old copy.
+**Ended by [a new design](../identity.md).** The wait is needed, but `crank status` names it and `crank nodes lost` ends it. The rest of this file is of the time before.
+
+This is K116, which a review found. No fix is possible while any one disk may be an old copy.
 
 Say that nodes 1 and 3 confirm a batch which node 2 misses. Then the power fails, node 3 never returns, and node 1 starts on a copy from before that batch.
 Nodes 1 and 2 now have the very disks that they would have if the batch had never been. If they went on in that case, they would lose a confirmed batch in this one, with only one bad disk.

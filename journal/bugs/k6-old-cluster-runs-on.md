@@ -1,6 +1,8 @@
 # After a restore, the old cluster can run on beside the new one
 
-**Fixed in part.** Found by an independent check of the operator's tools.
+**Ended by [a new design](../identity.md).** The fence is gone, since it let a drill stop a live cluster. The operator must say that the old nodes are dead. The rest of this file is of the time before.
+
+Found by an independent check of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # A copy of a data folder takes the place of a node that answers nobody
 
-**Fixed in part.** This is K7, which a review found. No fix can reach what is left.
+**Ended by [a new design](../identity.md).** A folder starts only at its own address. The rest of this file is of the time before.
+
+This is K7, which a review found. No fix can reach what is left.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Answers can change after `--give-up-results-of`
 
-**Open.** This is K8, which a review found. No fix is possible.
+**Ended by [a new design](../identity.md).** A node keeps a copy of its program, and the flag is gone. The rest of this file is of the time before.
+
+This is K8, which a review found. No fix is possible.
 
 The log holds inputs, and results follow from those by a build. If the nodes crash, that build is lost, and the next one computes other results, then nothing is left that could compute the state since the last checkpoint.
 The kernel can only wait for ever or go on with other results. It waits, and goes on only if an operator names the lost build.

@@ -1,6 +1,8 @@
 # A leader that outlives its followers does not send its history to the store
 
-**Open.** An independent check of [the holder](../the-store-as-witness.md#the-holder) found it. The script `leaderless-survivor-archives-nothing` shows it.
+**Ended by [a new design](../identity.md).** Any replica that has not halted uploads. The rest of this file is of the time before.
+
+An independent check of [the holder](../the-store-as-witness.md#the-holder) found it. The script `leaderless-survivor-archives-nothing` shows it.
 
 History collects while the store is down. Both followers are lost, and the store returns. The confirmed calls stay on the survivor's disk alone, so a restore from the store lacks them.
 

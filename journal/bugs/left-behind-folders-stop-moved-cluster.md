@@ -1,6 +1,8 @@
 # Folders that a move had left behind stopped the moved cluster
 
-**Fixed in part.** An independent check of [the store as a witness](../the-store-as-witness.md) found it. It was a regression of that change.
+**Ended by [a new design](../identity.md).** A move is an order, which bars the old folder without the store. The rest of this file is of the time before.
+
+An independent check of [the store as a witness](../the-store-as-witness.md) found it. It was a regression of that change.
 
 A whole cluster moved while the store was down, and its old machines booted. When the store came back, the moved nodes asked there, were answered, and exited.
 

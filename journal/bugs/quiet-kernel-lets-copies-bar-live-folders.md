@@ -1,6 +1,8 @@
 # Snapshots of running nodes bar the true folders if one kernel was quiet
 
-**Open.** An independent check of [the holder](../the-store-as-witness.md#the-holder) found it. The script `quiet-kernel-lets-copies-bar-live-folders` shows it.
+**Ended by [a new design](../identity.md).** Copies do not start at other addresses. The rest of this file is of the time before.
+
+An independent check of [the holder](../the-store-as-witness.md#the-holder) found it. The script `quiet-kernel-lets-copies-bar-live-folders` shows it.
 
 Snapshots boot at other addresses while the cluster is down. A kernel that has had calls since stays shut, but a quiet one elects a leader. That records a move, though nobody calls the copies, and the true folders are then refused.
 Their data is untouched. The refusal names the file `nodes/N` to delete, but first advises copying the stale folder.

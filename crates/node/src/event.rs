@@ -65,8 +65,6 @@ pub enum Event {
     Archive(KernelId, archive::Report),
     /// The answer to [`Effect::Inquire`](crate::Effect::Inquire): the latest batch that anyone knows to be committed.
     Reached(KernelId, (Era, BatchIndex)),
-    /// The shared store says that a kernel was reopened, and has committed this batch since. It may say so again and again.
-    Reopened(KernelId, (Era, BatchIndex)),
     /// An operator acts on this node's replica of a kernel.
     Intervene(KernelId, Intervention),
     /// A kernel's replicas are wanted somewhere else, or under another leader. Every shard is to hear it.

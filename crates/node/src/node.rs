@@ -128,7 +128,6 @@ impl Node {
             Event::Archive(kernel, report) => {
                 self.with(kernel, |replica, cx| replica.hear_archive(cx, report))
             }
-            Event::Reopened(id, at) => self.with(id, |it, cx| it.hear_of_reopening(cx, at)),
             Event::Reached(kernel, at) => self.with(kernel, |it, cx| it.hear_of_reach(cx, at)),
             Event::Intervene(kernel, what) => {
                 self.with(kernel, |replica, cx| replica.intervene(cx, what))

@@ -21,6 +21,7 @@ use tracing::Level;
 use crate::http::ApiState;
 use crate::runtime::driver::Hands;
 use crate::runtime::pacer::Budget;
+use crate::snapshot_notes::Archived;
 use crate::tail_sending::{is_sender, keep_sending};
 use crate::timeouts::custody::{BUCKET_ID_LIFE, MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
@@ -201,11 +202,27 @@ fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, St
     Ok(id)
 }
 
+/// Sees that the store has a note of each snapshot. A few nodes are enough, and those of the first kernel archive anyway.
+async fn note_snapshots(api: Arc<ApiState>, shared: SharedStore) {
+    let mut archived = Archived::default();
+    loop {
+        sleep(ROUND).await;
+        let (map, root) = (api.control.map(), shared.root());
+        if map.group(KernelId(0)).is_some_and(|it| it.holds(api.me)) {
+            // What fails is tried again.
+            let round = spawn_blocking(move || (archived.complete(&map, &root), archived));
+            let Ok((_, returned)) = round.await else { return };
+            archived = returned;
+        }
+    }
+}
+
 /// Sends an uploader on a round for each replica here, every second, unless it is still on the last.
 pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     let Some(shared) = api.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
-    tokio::spawn(settle_store(Arc::clone(&api), shared, settled));
+    tokio::spawn(settle_store(Arc::clone(&api), shared.clone(), settled));
+    tokio::spawn(note_snapshots(Arc::clone(&api), shared));
     let mut trips = BTreeMap::<KernelId, JoinHandle<Box<Trip>>>::new();
     loop {
         sleep(ROUND).await;

@@ -195,7 +195,7 @@ impl SharedStore {
     }
 
     /// Its top folder.
-    pub fn root(&self) -> impl Store {
+    pub fn root(&self) -> impl Store + use<> {
         KernelFolder { shared: self.clone(), prefix: String::new() }
     }
 

@@ -40,7 +40,7 @@ fn a_survivor_without_a_leader_sends_what_the_store_has_missed() {
     let away = cluster.folder().join("away");
     rename(store.path(), &away).unwrap();
     let batch = open(&mut cluster, "late");
-    cluster.wait_for("node 1 to release it", |it| it.hash_at(1, 0, batch)).unwrap();
+    cluster.hash_at(1, 0, batch).unwrap();
     cluster.kill(&[2, 3]).unwrap();
     let has_no_leader = |it: &Cluster| it.describe().ok()?.kernels[0].leader.is_none().then_some(());
     cluster.wait_for("the kernel to have no leader", has_no_leader).unwrap();

@@ -31,14 +31,6 @@ impl Replica {
         }
     }
 
-    /// An operator has reopened the kernel in this era. A replica that still takes part in an earlier one was taken for lost.
-    pub fn hear_of_reopening(&mut self, cx: &mut Context, reached: (Era, BatchIndex)) {
-        if era_of(self.consensus.term()) < reached.0 && self.rejoin.is_caught_up() {
-            self.rejoin_anew(cx, 0);
-            self.hear_of_reach(cx, reached);
-        }
-    }
-
     /// Whether a replica that a peer has just shown to be late may have resumed from a snapshot, and forgotten later promises.
     ///
     /// A leader and its follower speak at every heartbeat, so each would have heard the other's clock run on after the snapshot.

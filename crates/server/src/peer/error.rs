@@ -35,15 +35,6 @@ pub enum PeerError {
     Unrecorded,
 }
 
-impl PeerError {
-    /// Whether a node was reached that has no certificate to show, as while it waits to join.
-    pub fn is_lack_of_certificate(&self) -> bool {
-        let Self::Io(error) = self else { return false };
-        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-        matches!(cause, Some(rustls::Error::AlertReceived(rustls::AlertDescription::AccessDenied)))
-    }
-}
-
 impl From<io::Error> for PeerError {
     /// A port scan or a broken network is nobody's mistake. A handshake that TLS refuses is.
     fn from(error: io::Error) -> Self {

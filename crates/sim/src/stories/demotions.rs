@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::KernelId;
-use crank_node::{NodeId, ReplicaState};
+use crank_node::{Event, NodeId, ReplicaState};
 use serde_json::{Value, json};
 
 use super::{Node, Stage, call, links, world};

@@ -49,7 +49,6 @@ impl Sharded {
             | Event::Archive(kernel, _)
             | Event::Read(kernel, _)
             | Event::Reached(kernel, _)
-            | Event::Reopened(kernel, _)
             | Event::Fetched { kernel, .. }
             | Event::Intervene(kernel, _) => self.shards.of_kernel(*kernel),
             Event::Ran(ran) => self.shards.of_kernel(ran.kernel()),

@@ -219,11 +219,6 @@ pub async fn call(trust: Option<&Trust>, tcp: TcpStream, peer: NodeId) -> io::Re
     call_by_name(trust, tcp, Tls::name_of(Holder::Node(peer.0))).await
 }
 
-/// Begins a call to whichever of the cluster's nodes is there.
-pub async fn call_any(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Socket> {
-    call_by_name(trust, tcp, Tls::name_of_any()).await
-}
-
 async fn call_by_name(
     trust: Option<&Trust>,
     tcp: TcpStream,

@@ -1,0 +1,61 @@
+# Identity is never inferred
+
+## The problem
+
+A copy of a data folder looked like a disk that had moved, and silence looked like death. Each fix added a witness: a [roll call of the members](taking-a-place.md), then [records in the shared store](the-store-as-witness.md), then a fence that a restore raised there.
+Seven known issues remained, and two of them were caused by those witnesses: copies barred the true folders, and a drill stopped the live kernel. No witness can end this, since both cases have the same disks and messages.
+
+## The design
+
+| Question | Before | Now |
+|---|---|---|
+| May this folder start here? | If half of the members, and the store, did not find its original | Only at its node's address, once its own call to that address has reached it |
+| Has the node moved? | If it started elsewhere | If `crank nodes move` said so |
+| Is a dead node's disk gone? | If an empty node started at its address | That, or `crank nodes lost` said so |
+| Who may write to the store? | The process that the store had as the node's holder | Any replica that has not halted |
+| Which build computes the last batches? | The operator had to keep it, or give up its results | The node keeps a copy |
+
+Both orders are a *vacancy*: an incarnation that no process has. Incarnations already have one order, are saved, and travel ahead of every message, so a vacancy bars the old process by the argument that held for a replaced disk. No stored layout changed.
+
+### Options for a move
+
+| Option | |
+|---|---|
+| The map's address is the truth | A node that was down while all others moved would turn each of them away. A control kernel that goes on from old disks would move nodes back |
+| An order, with a count of moves first in each incarnation | Exact even against an empty disk that joins at the old address through a member that has not heard of the move. It changes every folder's layout for a case that only makes the operator repeat the order |
+| **A vacancy in a note of the map** | Chosen |
+
+`crank dev` on other ports, and the recorded folders of the tests, need all addresses changed while the cluster is down. `readdress` writes the vacancies into every folder. It is no command, since it would turn a set of copies into a second cluster.
+
+### Options for a dead node
+
+| Option | |
+|---|---|
+| An empty node that takes the place at any address | Needs a spare machine, and is a move without the control plane |
+| A change of the map | The control kernel may be the one that waits |
+| **Count the node as a witness with a blank disk** | Chosen. It is what an empty node would say, so the verdicts and their model are unchanged |
+
+The first guess was that this ends every wait. It does not if a voter dies while another member is demoted, since an empty node also *votes*. So where exactly half of a list of voters is lost, Raft needs all of the other half.
+Those overlap every majority. The gate still counts true majorities, so that leader can only promote the demoted member. The model of rejoining does not cover this rule; the simulator's stories do.
+
+The order is reversible. A vacancy has promised nothing, so a node that returns is an ordinary restart.
+
+### The store's lag
+
+With 64 kernels on three nodes and a bucket 100 ms away, the store lacked 15 to 19 s of calls, while the metric said 0. Four causes added up: the tail was written every fifth round, four uploaders ran at once,
+every request read the store's id before and after, and no tail was written while a segment was on its way. The metric counted only up to the last checkpoint.
+
+A sender for each kernel now writes the tail every 800 ms, from the store's last segment on, even past later checkpoints. It reads the slots only after a failure or an election, and a bucket's id is read every two seconds.
+MEASURED
+
+The cost is up to 1.25 parts a second for each busy kernel, at about three requests each, and every batch is now sent twice: in the tail and in its segment.
+
+### The copy of the program
+
+A hard link is free, but `cp` over the installed program would change it too, and that is how a crashed node is often upgraded. So a node copies. The nodes of `crank dev` share one link, outside their data folders.
+
+## What is left
+
+- A majority that is cloned together with its addresses, on another network, serves. If it reaches the store first, the live cluster's history goes to `beside/`, which no export reads.
+  If a live kernel has had no batch since the cloning, and all its replicas restart, it takes the clone's batches for proof that its own disks are old, and shuts.
+- `--give-up-results-of` also freed replicas that had run two builds with different results on old copies of their disks. Those now wait, and change no answer.

@@ -1,0 +1,18 @@
+# Tests that changed when identity stopped being inferred
+
+See [the design](identity.md). Nobody but their author has read these changes yet.
+
+| Test | It demanded | It demands |
+|---|---|---|
+| `backups::trying_a_backup_*`, `a_copy_that_advertises_*` | Copies are refused while their nodes run | `moves::copies_are_refused_*`: also while they are down |
+| `backups::a_folder_that_a_move_has_left_behind_*`, `doubles::folders_that_a_whole_cluster_has_left_behind_*` | That folder is refused after a move by starting elsewhere | `moves::every_node_moves_in_turn_*` and `a_lone_node_stops_*`: the same after `crank nodes move`, with no store |
+| `backups::a_copy_of_a_node_that_answers_nobody_*` | Was expected to fail | Passes |
+| `members::a_disk_that_was_replaced_is_turned_away_*` | Exit 2, as another disk has its place | Exit 2, as it is at another address |
+| `members::nodes_come_back_at_each_other_s_addresses`, `operations::a_cluster_finds_itself_again_*` | A stopped cluster starts at any addresses | `moves::a_folder_that_a_local_cluster_has_readdressed_*`: only `crank dev` can do that |
+| `doubles::a_copy_*_does_not_archive` | A copy that serves writes nothing to the store | **Weaker by design.** A copy elsewhere does not start. A clone with its address may write, but replaces nothing and stops nobody |
+| `restores::a_restore_from_its_store_stops_the_old_cluster_*`, `fences::*` | A restore stops the old cluster through its store | **Weaker by design.** No restore stops a cluster through its store |
+| `demotions::two_of_three_go_on_*`, `a_kernel_goes_on_by_itself_*` | Were expected to fail, with no operator | The kernel goes on, with every confirmed call, once the disk is given up |
+| `builds::backups_from_before_an_upgrade_do_not_outvote_*`, `halts::whoever_leads_an_old_disk_*` | No released hash changes, and the group serves after `--give-up-results-of` | **Weaker.** No released hash changes. The group need not serve |
+| `alerts.test.yml`, the archive that stands still | By batches and `stored` | By `crank_archive_lag_seconds` |
+
+Deleted with their mechanisms: `residences.rs`, the tests of the roll call, of moves that were given up, of a whole cluster's move, of a replaced disk that waits for a peer's call, of the store's notes of forced recoveries, and of giving up a build's results.
