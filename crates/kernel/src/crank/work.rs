@@ -12,7 +12,8 @@ use crate::messages::message::Message;
 use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
-use crate::{Admissions, Batch, EventLog, Fetch, Memory, Notice, Packet};
+use crate::txn::scope::Scope;
+use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice, Packet};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;
@@ -33,6 +34,7 @@ pub(crate) struct Work {
     pub chain: Chain,
     pub notices: Vec<Notice>,
     pub admitted: Admissions,
+    pub rolled_back: Vec<KeyDigest>,
     pub events: EventLog,
     pub fetches: Vec<Fetch>,
     /// Packets that were made before the end of the batch.
@@ -42,6 +44,7 @@ pub(crate) struct Work {
     /// What cancels have set aside, and is to go back into its lanes after this turn.
     pub returning: Vec<(crank_abi::VatId, Option<u64>)>,
     pub effects: Effects,
+    pub scope: Scope,
     pub live: LiveTasks,
     pub entry: Vec<u8>,
     pub scratch: Vec<u8>,
@@ -72,12 +75,14 @@ impl Work {
             chain: _,
             notices,
             admitted: _,
+            rolled_back: _,
             returning: _,
             events,
             fetches,
             packets,
             remedies,
             effects,
+            scope: _,
             live,
             entry,
             scratch,

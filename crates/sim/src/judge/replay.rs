@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Fetch, Finished, Hash, Input, Kernel,
-    KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum, StreamPosition, Time,
+    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Event, Fetch, Finished, Hash, Input,
+    Kernel, KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum,
+    StreamPosition, Time,
 };
 use crank_node::NodeId;
 use crank_node::archive::Recorded;
@@ -92,6 +93,7 @@ pub(crate) struct Replay {
     bytes_since_checkpoint: u64,
     finished: BTreeMap<RequestId, Finished>,
     done: Vec<Command>,
+    events: Vec<(BatchIndex, Event)>,
     /// The directives that are in the logbook, in order.
     pub obeyed: Vec<Obeyed>,
     /// The messages sent, by receiver, first number and count.
@@ -121,6 +123,7 @@ impl Replay {
             bytes_since_checkpoint: 0,
             finished: BTreeMap::new(),
             done: Vec::new(),
+            events: Vec::new(),
             obeyed: Vec::new(),
             sent: BTreeMap::new(),
             offered: BTreeMap::new(),
@@ -157,6 +160,7 @@ impl Replay {
             self.sent.insert((to, first, count), messages);
         }
         self.fetches = outputs.fetches;
+        self.events.extend(outputs.events.into_iter().map(|event| (index, event)));
         outputs.notices.into_iter().for_each(|notice| self.note(notice, probes));
     }
 
@@ -301,6 +305,19 @@ impl Replay {
 
     pub fn query(&self, query: &Query) -> Answer {
         self.kernel.query(query).expect("a lone kernel has no faults")
+    }
+
+    pub fn id(&self) -> KernelId {
+        self.id
+    }
+
+    pub fn kernel(&self) -> &Kernel {
+        &self.kernel
+    }
+
+    /// Its feed, with each event's batch.
+    pub fn events(&self) -> &[(BatchIndex, Event)] {
+        &self.events
     }
 
     pub fn batch(&self) -> BatchIndex {
