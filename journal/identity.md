@@ -35,8 +35,8 @@ Both orders are a *vacancy*: an incarnation that no process has. Incarnations al
 | A change of the map | The control kernel may be the one that waits |
 | **Count the node as a witness with a blank disk** | Chosen. It is what an empty node would say, so the verdicts and their model are unchanged |
 
-The first guess was that this ends every wait. It does not if a voter dies while another member is demoted, since an empty node also *votes*. So where exactly half of a list of voters is lost, Raft needs all of the other half.
-Those overlap every majority. The gate still counts true majorities, so that leader can only promote the demoted member. The model of rejoining does not cover this rule; the simulator's stories do.
+The first guess was that this ends every wait. It does not if a voter dies while another member is demoted, since an empty node also *votes*. So where exactly half of a list of voters is lost, an election needs all of the other half,
+which overlaps every majority. A first version also let that half commit, and relied on the gate. The simulator's judge refused it, rightly: a batch was committed on one disk. Now the winner gives the demoted member its vote back in one step, and commits by true majorities. The model of rejoining does not cover this rule; the simulator's stories do.
 
 The order is reversible. A vacancy has promised nothing, so a node that returns is an ordinary restart.
 
@@ -46,7 +46,7 @@ With 64 kernels on three nodes and a bucket 100 ms away, the store lacked 15 to 
 every request read the store's id before and after, and no tail was written while a segment was on its way. The metric counted only up to the last checkpoint.
 
 A sender for each kernel now writes the tail every 800 ms, from the store's last segment on, even past later checkpoints. It reads the slots only after a failure or an election, and a bucket's id is read every two seconds.
-MEASURED
+In the same case, at about 300 calls a second on a busy machine, the oldest call that an export from the store lacks is now 1 s old, both with no delay and 100 ms away. That is one run each, rounded to whole seconds.
 
 The cost is up to 1.25 parts a second for each busy kernel, at about three requests each, and every batch is now sent twice: in the tail and in its segment.
 

@@ -46,7 +46,8 @@ impl Consensus {
     pub fn propose_members(&mut self, batch: &Batch) {
         let members = batch.members.clone().expect("it names members");
         let at = Position { term: self.term(), index: self.last().index.next() };
-        assert!(members.since == at.index && self.members().since <= self.committed());
+        assert!(members.since == at.index);
+        assert!(self.members().since <= self.committed() || self.has_lost_half());
         self.roll.follow(vec![(at, Arc::new(members))], |_| true);
         self.track_members();
         assert_eq!(self.propose(batch.encode()), at.index);
@@ -54,10 +55,14 @@ impl Consensus {
 
     /// Notes whose disks an operator has given up, so that no tie waits for them. See [`without_lost_half`].
     pub fn count_without(&mut self, lost: &BTreeSet<NodeId>) {
-        if std::mem::replace(&mut self.lost, lost.clone()) != *lost {
-            self.tracked = Arc::default();
-            self.track_members();
-        }
+        self.lost.clone_from(lost);
+        self.track_members();
+    }
+
+    /// Whether the voters can commit nothing until the demoted member has its vote again.
+    pub fn has_lost_half(&self) -> bool {
+        let is_tied = |half: &[NodeId]| without_lost_half(half, &self.lost).len() < half.len();
+        !self.lost.is_empty() && self.members().halves().any(is_tied)
     }
 
     pub(super) fn tidings(&self, message: &mut RaftMessage) -> Tidings {
@@ -91,10 +96,14 @@ impl Consensus {
     }
 
     pub(super) fn track_members(&mut self) {
-        if !Arc::ptr_eq(&self.tracked, self.roll.latest()) {
+        // Only an election does without lost voters. A leader commits by true majorities.
+        let is_tied = !self.leads() && self.has_lost_half();
+        let uncounted = if is_tied { self.lost.clone() } else { BTreeSet::new() };
+        if !Arc::ptr_eq(&self.tracked, self.roll.latest()) || uncounted != self.uncounted {
+            self.uncounted = uncounted;
             self.tracked = Arc::clone(self.roll.latest());
             let (me, last, raft) = (self.me(), self.last().index.0, &mut self.raw.raft);
-            *raft.mut_prs() = track(&self.tracked, &self.lost, me, raft.prs(), last);
+            *raft.mut_prs() = track(&self.tracked, &self.uncounted, me, raft.prs(), last);
             raft.post_conf_change();
         }
     }
@@ -113,9 +122,8 @@ impl Consensus {
     }
 }
 
-/// While a member is demoted, the voters are an even number. If exactly half of them are lost, Raft counts only the
-/// others, and needs all of those. They overlap every majority, so they can safely elect a leader, which promotes
-/// the demoted member. The gate still counts true majorities, so no result is released until then.
+/// While a member is demoted, the voters are an even number. If exactly half of them are lost, an election counts
+/// only the others, and needs all of those. They overlap every majority, so the winner has every committed batch.
 fn without_lost_half(voters: &[NodeId], lost: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let others = Vec::from_iter(voters.iter().copied().filter(|it| !lost.contains(it)));
     // Of three or more, a majority would not be all.

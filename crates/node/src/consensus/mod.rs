@@ -65,6 +65,8 @@ pub struct Consensus {
     tracked: Arc<Members>,
     /// The nodes whose disks an operator has given up.
     lost: BTreeSet<NodeId>,
+    /// Those of them that raft-rs was last told to do without.
+    uncounted: BTreeSet<NodeId>,
     /// To be written, if anything is.
     changes: Option<Changes>,
     unsynced: VecDeque<Unsynced>,
@@ -115,6 +117,7 @@ impl Consensus {
             roll,
             tracked,
             lost: BTreeSet::new(),
+            uncounted: BTreeSet::new(),
             changes,
             unsynced,
             synced_term,
@@ -265,7 +268,9 @@ impl Consensus {
     /// Starts a pre-vote.
     pub fn campaign(&mut self) {
         assert!(self.members().is_known(), "only a group that is known has a majority");
+        self.track_members();
         let _ = self.raw.campaign();
+        self.track_members();
     }
 
     /// Stops leading or campaigning.

@@ -123,12 +123,15 @@ impl Replica {
         let is_free = self.consensus.committed() >= lead.first.max(members.since);
         // A kernel that is reopened must log that before any checkpoint.
         let is_able = self.executor.has_kernel() && !cx.disk_full;
-        if !(is_free && is_able) || lead.transfer.is_under_way() {
+        let is_back = members.demoted.is_some_and(|node| self.attendance.is_present(cx, node));
+        // Every majority of the seats overlaps every majority of the voters, so that step needs no joint one.
+        let is_rescue = is_back && self.consensus.has_lost_half();
+        if !((is_free || is_rescue) && is_able) || lead.transfer.is_under_way() {
             return;
         }
         let since = self.consensus.last().index.next();
-        let is_back = members.demoted.is_some_and(|node| self.attendance.is_present(cx, node));
         let (next, remark): (_, fn(String) -> Remark) = match wanted {
+            _ if is_rescue => (Members { since, ..members.with_all_seats() }, Remark::Promoting),
             // A leader that is on its way out leaves the last step to its successor.
             _ if members.is_joint() && !members.voters.contains(&cx.config.me) => return,
             _ if members.is_joint() => (members.leave_joint(since), Remark::LeftJoint),
