@@ -3,6 +3,7 @@
 //! A small cluster is shown whole. In a large one what is well is only counted, so that what is not
 //! still fits on a screen.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::IsTerminal;
 use std::time::{Duration, SystemTime};
@@ -10,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel, Node, Replica, ReplicaState, StuckStream};
+use crank_node::rejoin::REMEDY;
 use serde_json::{Value, json};
 
 use crate::remote::Remote;
@@ -110,6 +112,15 @@ impl fmt::Display for Tables<'_> {
                 ),
             }?;
         }
+        let awaited = BTreeSet::from_iter(self.cluster.all_kernels().flat_map(awaited_nodes));
+        if !awaited.is_empty() {
+            let nodes = Vec::from_iter(awaited.iter().map(u64::to_string)).join(" ");
+            writeln!(
+                out,
+                "some kernels wait for nodes that are down, though a majority is up\n  start \
+                 those, or give up their disks with: crank nodes lost {nodes}"
+            )?;
+        }
         if *outage {
             writeln!(out, "so many nodes are down that none is healed around; bring them back")?;
         }
@@ -170,6 +181,15 @@ fn unrenewed(node: &Node) -> Option<String> {
         "the certificate of node {} expires in {left}, and no seed with the authority's key has renewed it, or else the authority itself expires then",
         node.id
     ))
+}
+
+/// The nodes that are down, if a kernel waits for them although most of its replicas are there.
+fn awaited_nodes(Kernel { leader, replicas, .. }: &Kernel) -> Vec<u64> {
+    let down = replicas.iter().filter(|it| it.state == ReplicaState::Unreachable);
+    let down = Vec::from_iter(down.map(|it| it.node));
+    let says_so = |it: &Replica| it.reason.as_ref().is_some_and(|it| it.contains(REMEDY));
+    let waits = leader.is_none() && 2 * down.len() < replicas.len() && replicas.iter().any(says_so);
+    if waits { down } else { Vec::new() }
 }
 
 /// How much attention a kernel needs: most without a leader, and then by its replicas that do not serve.

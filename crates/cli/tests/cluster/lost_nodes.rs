@@ -7,7 +7,7 @@ use crate::stage::{crank, is_open, open_firm_on, replica, setup, start};
 fn wait_for_the_remedy(cluster: &mut Cluster) {
     let names_it = |cluster: &Cluster| {
         let said = cluster.crank().arg("status").output().ok()?.stdout;
-        String::from_utf8_lossy(&said).contains("crank nodes lost").then_some(())
+        String::from_utf8_lossy(&said).contains("crank nodes lost 3").then_some(())
     };
     cluster.wait_for("the status to name the remedy", names_it).unwrap();
 }
