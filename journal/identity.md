@@ -35,8 +35,14 @@ Both orders are a *vacancy*: an incarnation that no process has. Incarnations al
 | A change of the map | The control kernel may be the one that waits |
 | **Count the node as a witness with a blank disk** | Chosen. It is what an empty node would say, so the verdicts and their model are unchanged |
 
-The first guess was that this ends every wait. It does not if a voter dies while another member is demoted, since an empty node also *votes*. So where exactly half of a list of voters is lost, an election needs all of the other half,
-which overlaps every majority. A first version also let that half commit, and relied on the gate. The simulator's judge refused it, rightly: a batch was committed on one disk. Now the winner gives the demoted member its vote back in one step, and commits by true majorities. The model of rejoining does not cover this rule; the simulator's stories do.
+The first guess was that this ends every wait. It does not if a voter dies while another member is demoted, since an empty node also *votes*. Two rules were built for that, and both served on real nodes:
+
+| Where exactly half of the voters are lost | The simulator's judge |
+|---|---|
+| Raft needs only the other half, and the gate holds the results back | Refused it: a batch was committed on one disk |
+| Only the election does, and the winner gives the demoted member its vote back in one step | Refused it: that change neither follows a committed one nor passes through a joint step |
+
+The second looks safe, since all those majorities overlap. But the model of rejoining assumes both rules that it breaks, so it was taken out. That wait, which is K68's, still takes an empty node or a recovery.
 
 The order is reversible. A vacancy has promised nothing, so a node that returns is an ordinary restart.
 

@@ -11,7 +11,7 @@ See [the design](identity.md). Nobody but their author has read these changes ye
 | `members::nodes_come_back_at_each_other_s_addresses`, `operations::a_cluster_finds_itself_again_*` | A stopped cluster starts at any addresses | `moves::a_folder_that_a_local_cluster_has_readdressed_*`: only `crank dev` can do that |
 | `doubles::a_copy_*_does_not_archive` | A copy that serves writes nothing to the store | **Weaker by design.** A copy elsewhere does not start. A clone with its address may write, but replaces nothing and stops nobody |
 | `restores::a_restore_from_its_store_stops_the_old_cluster_*`, `fences::*` | A restore stops the old cluster through its store | **Weaker by design.** No restore stops a cluster through its store |
-| `demotions::two_of_three_go_on_*`, `a_kernel_goes_on_by_itself_*` | Were expected to fail, with no operator | The kernel goes on, with every confirmed call, once the disk is given up |
+| `demotions::two_of_three_go_on_*` | Was expected to fail, with no operator | The kernel goes on, with every confirmed call, once the disk is given up |
 | `builds::backups_from_before_an_upgrade_do_not_outvote_*`, `halts::whoever_leads_an_old_disk_*` | No released hash changes, and the group serves after `--give-up-results-of` | **Weaker.** No released hash changes. The group need not serve |
 | `alerts.test.yml`, the archive that stands still | By batches and `stored` | By `crank_archive_lag_seconds` |
 

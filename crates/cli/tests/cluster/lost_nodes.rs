@@ -42,7 +42,7 @@ fn two_of_three_go_on_after_a_power_cut_and_the_third_catches_up_if_it_does_retu
 }
 
 #[test]
-fn a_kernel_goes_on_whose_voter_has_died_while_another_member_was_demoted() {
+fn a_kernel_whose_voter_has_died_while_another_member_was_demoted_says_what_ends_the_wait() {
     let mut cluster = start(3, 1);
     cluster.kill(&[2]).unwrap();
     let firm = open_firm_on(&cluster, 0);
@@ -52,7 +52,11 @@ fn a_kernel_goes_on_whose_voter_has_died_while_another_member_was_demoted() {
     };
     cluster.wait_for("node 2 to be demoted", is_demoted).unwrap();
     cluster.kill(&[3]).and_then(|()| cluster.restart(&[2])).unwrap();
-    give_up_node_three(&mut cluster, &firm);
+    let says_so = |it: &Cluster| replica(it, 0, 1)?.reason.filter(|it| it.contains("recover --dead"));
+    cluster.wait_for("node 1 to name the remedy", says_so).unwrap();
+    cluster.wipe(3).and_then(|()| cluster.restart(&[3])).unwrap();
+    cluster.wait_until_serving().unwrap();
+    assert!(is_open(&cluster, &firm));
 }
 
 #[test]

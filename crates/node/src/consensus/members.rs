@@ -3,7 +3,6 @@
 //! It would rather change them itself, when an entry is applied. So it is never shown an entry that it
 //! would take for such a change, and is handed the result whenever the [`Roll`] has a new one.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crank_kernel::{Batch, BatchIndex};
@@ -46,23 +45,10 @@ impl Consensus {
     pub fn propose_members(&mut self, batch: &Batch) {
         let members = batch.members.clone().expect("it names members");
         let at = Position { term: self.term(), index: self.last().index.next() };
-        assert!(members.since == at.index);
-        assert!(self.members().since <= self.committed() || self.has_lost_half());
+        assert!(members.since == at.index && self.members().since <= self.committed());
         self.roll.follow(vec![(at, Arc::new(members))], |_| true);
         self.track_members();
         assert_eq!(self.propose(batch.encode()), at.index);
-    }
-
-    /// Notes whose disks an operator has given up, so that no tie waits for them. See [`without_lost_half`].
-    pub fn count_without(&mut self, lost: &BTreeSet<NodeId>) {
-        self.lost.clone_from(lost);
-        self.track_members();
-    }
-
-    /// Whether the voters can commit nothing until the demoted member has its vote again.
-    pub fn has_lost_half(&self) -> bool {
-        let is_tied = |half: &[NodeId]| without_lost_half(half, &self.lost).len() < half.len();
-        !self.lost.is_empty() && self.members().halves().any(is_tied)
     }
 
     pub(super) fn tidings(&self, message: &mut RaftMessage) -> Tidings {
@@ -96,14 +82,10 @@ impl Consensus {
     }
 
     pub(super) fn track_members(&mut self) {
-        // Only an election does without lost voters. A leader commits by true majorities.
-        let is_tied = !self.leads() && self.has_lost_half();
-        let uncounted = if is_tied { self.lost.clone() } else { BTreeSet::new() };
-        if !Arc::ptr_eq(&self.tracked, self.roll.latest()) || uncounted != self.uncounted {
-            self.uncounted = uncounted;
+        if !Arc::ptr_eq(&self.tracked, self.roll.latest()) {
             self.tracked = Arc::clone(self.roll.latest());
             let (me, last, raft) = (self.me(), self.last().index.0, &mut self.raw.raft);
-            *raft.mut_prs() = track(&self.tracked, &self.uncounted, me, raft.prs(), last);
+            *raft.mut_prs() = track(&self.tracked, me, raft.prs(), last);
             raft.post_conf_change();
         }
     }
@@ -122,19 +104,11 @@ impl Consensus {
     }
 }
 
-/// While a member is demoted, the voters are an even number. If exactly half of them are lost, an election counts
-/// only the others, and needs all of those. They overlap every majority, so the winner has every committed batch.
-fn without_lost_half(voters: &[NodeId], lost: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    let others = Vec::from_iter(voters.iter().copied().filter(|it| !lost.contains(it)));
-    // Of three or more, a majority would not be all.
-    if 2 * others.len() == voters.len() && others.len() <= 2 { others } else { voters.to_vec() }
-}
-
 /// The members in raft-rs's terms, with all that was known of each one's progress.
 ///
 /// raft-rs needs a voter, and a place for `me`. So it is alone if no members are known, and must then
 /// not campaign, and is a learner if they do not include it.
-fn track(named: &Members, lost: &BTreeSet<NodeId>, me: NodeId, old: &ProgressTracker, last: u64) -> ProgressTracker {
+fn track(members: &Members, me: NodeId, old: &ProgressTracker, last: u64) -> ProgressTracker {
     use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
     const SOUND: &str = "the members were checked";
     let single = |change_type, node: NodeId| ConfChangeSingle {
@@ -142,13 +116,11 @@ fn track(named: &Members, lost: &BTreeSet<NodeId>, me: NodeId, old: &ProgressTra
         node_id: node.0,
         ..Default::default()
     };
-    let [voters, outgoing] = [&named.voters, &named.outgoing].map(|it| without_lost_half(it, lost));
-    let members = Members { voters, outgoing, ..named.clone() };
     let mut tracker = ProgressTracker::new(super::APPENDS_IN_FLIGHT);
     let before = members.halves().last().filter(|_| members.is_known());
     let voters = before.unwrap_or(std::slice::from_ref(&me)).iter();
     let learners =
-        named.all().chain([me]).filter(|&it| members.is_known() && !members.is_voter(it));
+        members.all().chain([me]).filter(|&it| members.is_known() && !members.is_voter(it));
     let additions = voters.map(|&node| single(AddNode, node));
     for addition in additions.chain(learners.map(|node| single(AddLearnerNode, node))) {
         let (configuration, added) = Changer::new(&tracker).simple(&[addition]).expect(SOUND);

@@ -9,7 +9,7 @@ mod roll;
 mod store;
 mod wire;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -63,10 +63,6 @@ pub struct Consensus {
     roll: Roll,
     /// The members that raft-rs was last given.
     tracked: Arc<Members>,
-    /// The nodes whose disks an operator has given up.
-    lost: BTreeSet<NodeId>,
-    /// Those of them that raft-rs was last told to do without.
-    uncounted: BTreeSet<NodeId>,
     /// To be written, if anything is.
     changes: Option<Changes>,
     unsynced: VecDeque<Unsynced>,
@@ -116,8 +112,6 @@ impl Consensus {
             raw,
             roll,
             tracked,
-            lost: BTreeSet::new(),
-            uncounted: BTreeSet::new(),
             changes,
             unsynced,
             synced_term,
@@ -268,9 +262,7 @@ impl Consensus {
     /// Starts a pre-vote.
     pub fn campaign(&mut self) {
         assert!(self.members().is_known(), "only a group that is known has a majority");
-        self.track_members();
         let _ = self.raw.campaign();
-        self.track_members();
     }
 
     /// Stops leading or campaigning.

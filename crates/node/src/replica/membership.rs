@@ -18,7 +18,7 @@ use super::leader::quorum::Follower;
 use crate::archive::Order;
 use crate::context::Context;
 use crate::message::Body;
-use crate::rejoin::{REMEDY, name_nodes};
+use crate::rejoin::name_nodes;
 use crate::way::Way;
 use crate::{Members, NodeId, Remark};
 
@@ -44,7 +44,6 @@ impl Replica {
     /// Stops waiting for the disks that an operator has given up, and for no others.
     pub fn follow_lost_disks(&mut self, cx: &mut Context) {
         self.rejoin.count_as_blank(&cx.lost_disks);
-        self.consensus.count_without(&cx.lost_disks);
     }
 
     /// The placement is new to this replica.
@@ -123,15 +122,12 @@ impl Replica {
         let is_free = self.consensus.committed() >= lead.first.max(members.since);
         // A kernel that is reopened must log that before any checkpoint.
         let is_able = self.executor.has_kernel() && !cx.disk_full;
-        let is_back = members.demoted.is_some_and(|node| self.attendance.is_present(cx, node));
-        // Every majority of the seats overlaps every majority of the voters, so that step needs no joint one.
-        let is_rescue = is_back && self.consensus.has_lost_half();
-        if !((is_free || is_rescue) && is_able) || lead.transfer.is_under_way() {
+        if !(is_free && is_able) || lead.transfer.is_under_way() {
             return;
         }
         let since = self.consensus.last().index.next();
+        let is_back = members.demoted.is_some_and(|node| self.attendance.is_present(cx, node));
         let (next, remark): (_, fn(String) -> Remark) = match wanted {
-            _ if is_rescue => (Members { since, ..members.with_all_seats() }, Remark::Promoting),
             // A leader that is on its way out leaves the last step to its successor.
             _ if members.is_joint() && !members.voters.contains(&cx.config.me) => return,
             _ if members.is_joint() => (members.leave_joint(since), Remark::LeftJoint),
@@ -180,7 +176,8 @@ impl Replica {
         let Some(demoted) = self.members.demoted else { return "waiting for a leader".to_owned() };
         let others = name_nodes(&self.members.voters);
         format!(
-            "waiting for a leader, whom {others} must elect, since node {demoted} was away; {REMEDY}"
+            "waiting for a leader, whom {others} must elect, since node {demoted} was away; if one \
+             is gone for good, start an empty node at its address, or run `crank recover --dead N`"
         )
     }
 

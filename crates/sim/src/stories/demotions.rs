@@ -100,38 +100,13 @@ fn a_voter_is_removed_during_a_demotion() -> Stage {
     stage
 }
 
+/// See `journal/bugs/k68-forced-removal-shuts-a-kernel.md`.
 #[test]
-fn a_kernel_whose_voter_is_removed_during_a_demotion_goes_on_once_that_disk_is_given_up() {
+#[should_panic(expected = "the kernel waits")]
+fn a_kernel_goes_on_by_itself_though_a_voter_is_removed_during_a_demotion() {
     let mut stage = a_voter_is_removed_during_a_demotion();
-    assert_eq!(stage.world.leader(KERNEL), None);
-    [1, 3, 4].into_iter().for_each(|it| stage.world.post(NodeId(it), Event::DiskLost(NODES[1])));
-    stage.wait(ms(30_000));
-    stage.assert_has_the_call();
-}
-
-/// The demoted member may be down at the order, and either survivor may restart at any step that follows.
-#[test]
-fn a_lone_voter_releases_nothing_until_it_has_promoted_the_demoted_member() {
-    let app = tidewater();
-    for (step, victim) in (0..12).flat_map(|step| [(step, NODES[0]), (step, AWAY)]) {
-        let mut stage = Stage::after_an_absence(&app, true);
-        stage.world.stop(NODES[1], Death::Killed);
-        stage.world.stop(AWAY, Death::Killed);
-        let restart = |stage: &mut Stage, node| {
-            stage.world.start(node);
-            stage.world.post(node, Event::DiskLost(NODES[1]));
-        };
-        stage.world.post(NODES[0], Event::DiskLost(NODES[1]));
-        stage.wait(ms(5_000));
-        let opening = call("firm/b", "open", json!({"cash": 1}));
-        assert_ne!(stage.call(Node(NODES[0]), opening, None), "firm/b open: done");
-        restart(&mut stage, AWAY);
-        stage.wait(ms(step * step * 10));
-        stage.world.stop(victim, Death::PowerLoss);
-        restart(&mut stage, victim);
-        stage.wait(ms(15_000));
-        stage.assert_has_the_call();
-    }
+    stage.wait(ms(60_000));
+    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
 }
 
 #[test]
