@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position};
+use crate::Position;
 
 /// One entry of a kernel's log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -72,11 +72,7 @@ type Prepared = Option<Result<(), StoreError>>;
 
 impl Custody {
     /// The shared store is not asked anything yet: a node must start while that is down.
-    pub fn open(
-        settings: &Settings,
-        node: NodeId,
-        map: &Map,
-    ) -> Result<Self, StartError> {
+    pub fn open(settings: &Settings, node: NodeId, map: &Map) -> Result<Self, StartError> {
         let (shared, former) = stores(settings, map)?;
         let key = settings.archiving.signing_key.clone();
         let key = key.unwrap_or_else(|| settings.data_dir.join(KEY_FILE));
@@ -266,9 +262,8 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
             let (api, hands, prepared) = (Arc::clone(&api), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;
-                let round = spawn_blocking(move || {
-                    go_round(trip, kernel, duty, prepared, &api, &hands)
-                });
+                let round =
+                    spawn_blocking(move || go_round(trip, kernel, duty, prepared, &api, &hands));
                 round.await.expect("a panic ends the process")
             };
             trips.insert(kernel, tokio::spawn(round));

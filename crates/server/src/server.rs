@@ -357,7 +357,9 @@ fn keep_program(settings: &Settings, build: Build, needed: impl Iterator<Item = 
     }
     // A node must start even on a full disk.
     if let Err(error) = programs.copy_own(build) {
-        tracing::warn!("cannot keep a copy of this program, so keep build {build} yourself: {error}");
+        tracing::warn!(
+            "cannot keep a copy of this program, so keep build {build} yourself: {error}"
+        );
     }
 }
 
@@ -365,7 +367,9 @@ fn keep_program(settings: &Settings, build: Build, needed: impl Iterator<Item = 
 async fn give_way(api: &ApiState, successor: Incarnation) -> StartError {
     let address = &successor.address;
     match successor.is_vacancy() {
-        true => tracing::warn!("an operator has barred this process; its node is to start at {address}"),
+        true => {
+            tracing::warn!("an operator has barred this process; its node is to start at {address}")
+        }
         false => tracing::warn!("a later start of this node, at {address}, has taken its place"),
     }
     let incarnations = &api.control.incarnations;

@@ -31,7 +31,8 @@ fn start_all(cluster: &mut Cluster, program: &Path) {
 #[test]
 fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
     let mut cluster = setup(3, 1).flags(crate::stage::CALM).start().unwrap();
-    let (new, kept) = (cluster.folder().join("crank-new"), cluster.node(1).data_dir.join("programs"));
+    let (new, kept) =
+        (cluster.folder().join("crank-new"), cluster.node(1).data_dir.join("programs"));
     write_new_build(&new);
     // Node 1 keeps its programs as any node does that `crank dev` has not started.
     cluster.terminate(&[1]).and_then(|()| cluster.remove_flag(1, "--programs")).unwrap();

@@ -42,7 +42,8 @@ fn a_survivor_without_a_leader_sends_what_the_store_has_missed() {
     let batch = open(&mut cluster, "late");
     cluster.hash_at(1, 0, batch).unwrap();
     cluster.kill(&[2, 3]).unwrap();
-    let has_no_leader = |it: &Cluster| it.describe().ok()?.kernels[0].leader.is_none().then_some(());
+    let has_no_leader =
+        |it: &Cluster| it.describe().ok()?.kernels[0].leader.is_none().then_some(());
     cluster.wait_for("the kernel to have no leader", has_no_leader).unwrap();
     rename(&away, store.path()).unwrap();
     wait_until_stored(&mut cluster, store.path(), batch);

@@ -52,7 +52,8 @@ fn a_kernel_whose_voter_has_died_while_another_member_was_demoted_says_what_ends
     };
     cluster.wait_for("node 2 to be demoted", is_demoted).unwrap();
     cluster.kill(&[3]).and_then(|()| cluster.restart(&[2])).unwrap();
-    let says_so = |it: &Cluster| replica(it, 0, 1)?.reason.filter(|it| it.contains("recover --dead"));
+    let says_so =
+        |it: &Cluster| replica(it, 0, 1)?.reason.filter(|it| it.contains("recover --dead"));
     cluster.wait_for("node 1 to name the remedy", says_so).unwrap();
     cluster.wipe(3).and_then(|()| cluster.restart(&[3])).unwrap();
     cluster.wait_until_serving().unwrap();

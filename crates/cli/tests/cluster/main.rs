@@ -7,8 +7,6 @@ mod absences;
 mod addresses;
 mod archive;
 mod audit;
-mod moves;
-mod lost_nodes;
 mod bad_disks;
 mod bad_input;
 mod builds;
@@ -45,12 +43,14 @@ mod live_history;
 mod lost_disks;
 mod lost_early;
 mod lost_majority;
+mod lost_nodes;
 mod members;
 #[allow(dead_code, reason = "the kernel's tests use the rest")]
 #[path = "../../../kernel/tests/kernel/mimic.rs"]
 mod mimic;
 mod mishaps;
 mod monitoring;
+mod moves;
 mod old_disks;
 mod operations;
 mod outbound;

@@ -78,7 +78,8 @@ fn a_folder_waits_while_its_address_does_not_lead_to_it() {
     cluster.kill(&[3]).and_then(|()| cluster.set_flag(3, "--peer-listen", "127.0.0.1:0")).unwrap();
     let logged = cluster.log(3).unwrap().len();
     cluster.restart(&[3]).unwrap();
-    let waits = |it: &Cluster| Some(it.log(3).ok()?).filter(|it| it.contains("waits until its address"));
+    let waits =
+        |it: &Cluster| Some(it.log(3).ok()?).filter(|it| it.contains("waits until its address"));
     let log = cluster.wait_for("node 3 to say that it waits", waits).unwrap();
     assert!(!log[logged..].contains("serves clients"), "{log}");
 }

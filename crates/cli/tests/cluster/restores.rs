@@ -164,7 +164,8 @@ fn a_drill_on_an_export_from_its_store_does_not_stop_a_cluster() {
         (status == 0 && report["kernels"][0]["batch"] != 0).then_some(())
     };
     old.wait_for("an export from the store", is_exported).unwrap();
-    let new = setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export, "--archive", place]);
+    let new =
+        setup(1, 1).shape(1, 1, 1).without_app().flags(["--restore", &export, "--archive", place]);
     let mut new = new.start().unwrap();
     new.wait_until_serving().unwrap();
     old.kill(&[1]).and_then(|()| old.restart(&[1])).unwrap();

@@ -77,11 +77,7 @@ impl SavedVotes {
 }
 
 impl Votes {
-    pub fn new(
-        build: Build,
-        saved: SavedVotes,
-        has_forgotten: bool,
-    ) -> Self {
+    pub fn new(build: Build, saved: SavedVotes, has_forgotten: bool) -> Self {
         Self {
             build,
             saved: SavedVotes { writer: Some(build), voter: saved.voter.or(Some(build)), ..saved },

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use crank_node::{Event, Intervention, ReplicaState};
 
-use crate::builds::{
-    OLD, SAME_RULES, answered, old_disk_and_laggard, start, wait_until_serving,
-};
+use crate::builds::{OLD, SAME_RULES, answered, old_disk_and_laggard, start, wait_until_serving};
 use crate::group::{Group, NODES, OTHER_RULES};
 
 #[test]

@@ -214,7 +214,8 @@ impl Scrape<'_> {
         // The control plane's history stays on its disks.
         let is_shared =
             |it: &&ReplicaStatus| self.has_shared_store && it.kernel != self.map.control();
-        let senders = self.replicas.iter().filter(|it| is_shared(it) && is_sender(self.me, it.leader));
+        let senders =
+            self.replicas.iter().filter(|it| is_shared(it) && is_sender(self.me, it.leader));
         let archived = self.metrics.archived.lock().clone();
         let lags = Vec::from_iter(senders.map(|it| {
             let sent = archived.get(&it.kernel);

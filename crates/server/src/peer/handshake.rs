@@ -29,8 +29,8 @@ use super::frame::{self, FrameError};
 use super::{Channel, PeerError, Socket};
 use crate::cluster::control::Incarnation;
 use crate::cluster::join::check_newcomer;
-use crate::cluster::join::knock::{Knock, Reception};
 use crate::cluster::join::identify::Process;
+use crate::cluster::join::knock::{Knock, Reception};
 use crate::cluster::trust::{self, Inquiry, Trust};
 
 const MAGIC: [u8; 6] = *b"crank\0";

@@ -37,7 +37,8 @@ impl Uploader {
             beside.segments.insert(span);
         }
         if beside.rounds.is_multiple_of(TAIL_ROUNDS) {
-            let mut end = beside.end.clone().filter(|it| it.batch > kept.batch).unwrap_or(kept.clone());
+            let mut end =
+                beside.end.clone().filter(|it| it.batch > kept.batch).unwrap_or(kept.clone());
             let tail = tail();
             let batches = reader::batches_after(&end, &tail)?;
             if let Some(part) = Segment::interim(self.kernel, &mut end, batches) {

@@ -207,7 +207,8 @@ impl Uploader {
                 self.progress.lock().base = None;
                 let mut beside = self.beside.take().unwrap_or_default();
                 let history = (&kept.summary, &spans[..]);
-                let sent = if leads { self.carry_beside(&mut beside, history, tail) } else { Ok(()) };
+                let sent =
+                    if leads { self.carry_beside(&mut beside, history, tail) } else { Ok(()) };
                 self.beside = Some(beside);
                 sent?;
             }
@@ -303,7 +304,8 @@ impl Uploader {
         let (first, later) = if is_new { (tail(), None) } else { (Vec::new(), Some(tail)) };
         self.check_tail_unforked(&first)?;
         let tail = || later.map_or(first, |tail| tail());
-        let keeps_up = std::mem::take(&mut self.progress.lock().is_current) && self.beside.is_none();
+        let keeps_up =
+            std::mem::take(&mut self.progress.lock().is_current) && self.beside.is_none();
         let is_held = self.tail.turn((leads, keeps_up), &kept.summary, tail)?;
         // What a leader cannot add to the tail may lie beyond a rival's segment.
         self.has_compared_tail &= is_held || !leads;

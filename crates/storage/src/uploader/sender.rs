@@ -95,9 +95,16 @@ impl TailSender {
     }
 
     /// Takes the batches up to one from this disk, since the log no longer gives them. Says whether it could.
-    fn read_segments(&mut self, base: &Summary, through: BatchIndex, kept: BatchIndex) -> Result<bool> {
+    fn read_segments(
+        &mut self,
+        base: &Summary,
+        through: BatchIndex,
+        kept: BatchIndex,
+    ) -> Result<bool> {
         let bytes = |batches: &[Recorded]| batches.iter().map(|it| it.batch.len()).sum::<usize>();
-        while base.batch < kept && bytes(&self.batches) > BACKLOG_BYTES_MAX || self.end(base) < through {
+        while base.batch < kept && bytes(&self.batches) > BACKLOG_BYTES_MAX
+            || self.end(base) < through
+        {
             let (next, (_, spans)) = (self.end(base).next(), self.local.spans(kept)?);
             let span = spans.into_iter().find(|it| it.contains(next));
             let Some(span) = span.filter(|_| bytes(&self.batches) <= BACKLOG_BYTES_MAX) else {

@@ -74,7 +74,8 @@ impl TailWriter {
         batches: impl FnOnce() -> Vec<Recorded>,
     ) -> Result<bool> {
         self.turns += 1;
-        let (is_check_due, sends) = (self.turns.is_multiple_of(TURNS_BETWEEN_CHECKS), leads && !keeps_up);
+        let (is_check_due, sends) =
+            (self.turns.is_multiple_of(TURNS_BETWEEN_CHECKS), leads && !keeps_up);
         let batches = if sends || is_check_due { batches() } else { Vec::new() };
         let batches = reader::batches_after(kept, &batches)?;
         if batches.is_empty() {

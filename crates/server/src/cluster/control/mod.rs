@@ -10,8 +10,8 @@
 
 mod incarnations;
 pub mod issuers;
-pub mod vacancies;
 mod rounds;
+pub mod vacancies;
 
 use std::sync::Arc;
 use std::time::Duration;

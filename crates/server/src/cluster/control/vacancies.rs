@@ -55,7 +55,8 @@ pub fn give_up(
         Some(latest) => Ok((node, latest.given_up())),
     };
     let vacancies = nodes.iter().map(vacate).collect::<Result<Latest, _>>()?;
-    let is_lost = |it: &&NodeId| nodes.contains(it) || known.of(**it).is_some_and(|it| it.is_lost());
+    let is_lost =
+        |it: &&NodeId| nodes.contains(it) || known.of(**it).is_some_and(|it| it.is_lost());
     for (kernel, group) in map.groups().filter(|it| nodes.iter().any(|&node| it.1.holds(node))) {
         if 2 * group.wanted.iter().filter(is_lost).count() > group.wanted.len() {
             return Err(conflict(format!(
