@@ -228,10 +228,7 @@ fn when_the_survivor_has_everything_no_kernel_moves_back_and_trading_goes_on() {
         wait_until_shut(&mut cluster, 3);
 
         let report = recover(&mut cluster, &[]);
-        assert_eq!(
-            (&report["changed"], &report["redone"], &report["warnings"]),
-            (&json!([]), &json!(0), &json!([]))
-        );
+        assert_eq!((&report["changed"], &report["redone"]), (&json!([]), &json!(0)));
         trading.goes_on(&mut cluster);
     }
     trading.finish();

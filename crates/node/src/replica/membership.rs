@@ -18,7 +18,7 @@ use super::leader::quorum::Follower;
 use crate::archive::Order;
 use crate::context::Context;
 use crate::message::Body;
-use crate::rejoin::{REMEDY, name_nodes};
+use crate::rejoin::name_nodes;
 use crate::way::Way;
 use crate::{Members, NodeId, Remark};
 
@@ -39,6 +39,11 @@ impl Replica {
                 Body::Referral { members: Arc::clone(members), committed },
             );
         }
+    }
+
+    /// Stops waiting for the disks that an operator has given up, and for no others.
+    pub fn follow_lost_disks(&mut self, cx: &mut Context) {
+        self.rejoin.count_as_blank(&cx.lost_disks);
     }
 
     /// The placement is new to this replica.
@@ -171,7 +176,8 @@ impl Replica {
         let Some(demoted) = self.members.demoted else { return "waiting for a leader".to_owned() };
         let others = name_nodes(&self.members.voters);
         format!(
-            "waiting for a leader, whom {others} must elect, since node {demoted} was away; {REMEDY}"
+            "waiting for a leader, whom {others} must elect, since node {demoted} was away; if one \
+             is gone for good, start an empty node at its address, or run `crank recover --dead N`"
         )
     }
 
