@@ -5,16 +5,16 @@ use crank_forge::OldRelease;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The last build that knew only rules 1 and 2, instead of the last of format 5
+    /// The last build of format 5, instead of the last of format 6
     #[arg(long)]
-    second_rules: bool,
+    format_5: bool,
 }
 
 impl Options {
     pub fn run(self) -> Result<()> {
         eprintln!("==> building the earlier crank, unless this machine has it");
         let build =
-            if self.second_rules { OldRelease::of_second_rules } else { OldRelease::find_or_build };
+            if self.format_5 { OldRelease::of_format_5 } else { OldRelease::find_or_build };
         println!("{}", build()?.crank().display());
         Ok(())
     }

@@ -42,7 +42,7 @@ impl Options {
             let steps = [
                 build_apps,
                 build_old_release,
-                build_second_rules,
+                build_format_5,
                 check_format,
                 check_dependencies,
                 install_programs,
@@ -133,13 +133,13 @@ fn build_apps() -> Result<()> {
 
 fn build_old_release() -> Result<()> {
     OldRelease::find_or_build()?;
-    eprintln!("==> built the program of format 5");
+    eprintln!("==> built the program of format 6");
     Ok(())
 }
 
-fn build_second_rules() -> Result<()> {
-    OldRelease::of_second_rules()?;
-    eprintln!("==> built the program of rules 2");
+fn build_format_5() -> Result<()> {
+    OldRelease::of_format_5()?;
+    eprintln!("==> built the program of format 5");
     Ok(())
 }
 

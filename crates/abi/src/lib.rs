@@ -30,9 +30,7 @@ mod placement;
 mod version;
 pub mod words;
 
-pub use ask::{
-    Ask, CallId, Called, Envelope, FIRST_LATER_ASK, HAS, LogLevel, OwnState, PROBE, Rows, TimerId,
-};
+pub use ask::{Ask, CallId, Called, Envelope, HAS, LogLevel, OwnState, PROBE, Rows, TimerId};
 pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_branch_id};
 pub use entry::{
     AMBIGUOUS_ROOT, AMBIGUOUS_SCALARS, Address, Caller, Cause, Conversion, Direction, Entry, Scene,

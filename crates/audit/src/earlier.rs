@@ -1,9 +1,9 @@
 //! The part of a history from before an upgrade. Only the earlier program can run it, so this hands it over.
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Hash, KernelId, Settings};
+use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_storage::checkpoint::{PieceId, landmark};
-use crank_storage::{Damage, Store, envelope, format5};
+use crank_storage::{Damage, Store, envelope, format6};
 use rayon::prelude::*;
 
 use crate::index::{INDEX, Index, Listing, Text};
@@ -13,10 +13,10 @@ impl Auditor<'_> {
     /// Writes the batches from before the upgrade as an export of the earlier format.
     pub fn unpack_earlier(&self, store: &dyn Store) -> Result<(), AuditError> {
         let kernels = self.kernels(None).into_par_iter().map(|id| self.unpack_kernel(id, store));
-        let (kernels, mut settings): (_, Vec<_>) = kernels.collect::<Result<_, _>>()?;
+        let kernels = kernels.collect::<Result<_, _>>()?;
         let index = Index {
-            format: format5::FORMAT,
-            settings: settings.swap_remove(0),
+            format: format6::FORMAT,
+            settings: self.history.settings().clone(),
             cut: Text::default(),
             kernels,
             control: None,
@@ -24,19 +24,17 @@ impl Auditor<'_> {
         put(store, INDEX, envelope::wrap_json(&index))
     }
 
-    /// Also gives the settings that the kernel had.
     fn unpack_kernel(
         &self,
         kernel: KernelId,
         store: &dyn Store,
-    ) -> Result<(Listing, Settings), AuditError> {
+    ) -> Result<Listing, AuditError> {
         let outline = self.history.outline(kernel)?;
         if outline.seam == BatchIndex(0) {
             return Err(AuditError::Absent("this history has had no upgrade".into()));
         }
         self.progress.expect(outline.seam.0);
         let mut listing = Listing::new(kernel, &Default::default());
-        let mut settings = self.history.settings().clone();
         for &span in outline.spans.iter().filter(|span| span.last <= outline.seam) {
             let finding =
                 |damage: Damage| Finding::in_file(kernel, span.first, &span.name(), damage);
@@ -51,18 +49,15 @@ impl Auditor<'_> {
                 put(store, &listing.path(&name), file.clone())?;
                 listing.files.insert(name, Text(Hash::of(file)));
             }
-            if let Some(seam) = &earlier.seam {
-                settings = seam.old_settings(&settings).map_err(finding)?;
-            }
             if span.last == outline.seam {
-                let old = format5::Segment::decode(kernel, &earlier.segment).map_err(finding)?;
+                let old = format6::Segment::decode(kernel, &earlier.segment).map_err(finding)?;
                 let last = old.batches().map_err(finding)?.pop().expect("a span is never empty");
                 listing.batch = span.last;
                 (listing.hash, listing.digest) = (Text(last.hash), Text(old.digest()));
             }
             self.progress.advance(span.last.0 + 1 - span.first.0);
         }
-        Ok((listing, settings))
+        Ok(listing)
     }
 }
 

@@ -200,17 +200,8 @@ pub struct LogView {
 impl Json {
     /// A value that an actor stored or sent. No bytes at all are `null`.
     pub fn of(cbor: &[u8]) -> Self {
-        Self::written_by(crank_json::write_json, cbor)
-    }
-
-    /// The same as the builds before the third rules wrote it, with `null` for a float that is not finite.
-    pub(crate) fn lossy(cbor: &[u8]) -> Self {
-        Self::written_by(crank_json::write_lossy_json, cbor)
-    }
-
-    fn written_by<E>(write: fn(&mut Vec<u8>, &[u8]) -> Result<(), E>, cbor: &[u8]) -> Self {
         let mut text = Vec::with_capacity(2 * cbor.len());
-        let written = write(&mut text, cbor).ok();
+        let written = crank_json::write_json(&mut text, cbor).ok();
         let text = written.and_then(|()| String::from_utf8(text).ok());
         match text.and_then(|text| RawValue::from_string(text).ok()) {
             Some(value) => Self(value),

@@ -4,16 +4,16 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
-use crank_storage::format5::FORMAT;
+use crank_storage::format6::FORMAT;
 
 use crate::report::Usage;
 
 /// Its name in an installed release, where it lies beside `crank`.
-const INSTALLED_AS: &str = "crank-format-5";
+const INSTALLED_AS: &str = "crank-format-6";
 
 #[derive(Clone, clap::Args)]
 pub struct OldFlag {
-    /// The `crank` of format 5 [default: crank-format-5, which a release installs beside this program]
+    /// The `crank` of format 6 [default: crank-format-6, which a release installs beside this program]
     #[arg(long, value_name = "PROGRAM")]
     old: Option<PathBuf>,
 }
@@ -35,8 +35,7 @@ impl OldFlag {
         let version = program.command().arg("--version").output();
         let version = version.with_context(|| format!("cannot run {name}"))?.stdout;
         let version = String::from_utf8_lossy(&version);
-        // Only builds of later formats name theirs.
-        if !version.starts_with("crank ") || version.contains("format") {
+        if !version.starts_with("crank ") || !version.contains(&format!("format {FORMAT})")) {
             bail!(Usage(format!(
                 "{name} is not a `crank` of format {FORMAT}: its version is {:?}",
                 version.lines().next().unwrap_or_default()

@@ -67,11 +67,6 @@ impl Map {
         &self.charter
     }
 
-    /// Gives the map of a cluster in format 5 the settings that its kernels have after the upgrade.
-    pub fn upgrade_settings(&mut self) {
-        self.charter.kernel = self.charter.kernel.upgraded();
-    }
-
     /// How recent this copy is.
     pub fn version(&self) -> Version {
         self.version

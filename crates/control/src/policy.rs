@@ -36,7 +36,7 @@ impl Default for Policy {
             // evidence stays on the disk. No gain was measured, and there is no journal entry.
             repair_halted: false,
             // Those that kernels are born under.
-            rules: 1,
+            rules: crank_kernel::FIRST_RULES,
         }
     }
 }

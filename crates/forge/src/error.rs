@@ -24,7 +24,7 @@ pub enum Error {
     },
     /// This checkout lacks a commit.
     #[error(
-        "the program of format 5 is built from commit {0}, which this checkout lacks and could not \
+        "the program of an earlier format is built from commit {0}, which this checkout lacks and could not \
          fetch, so use a full clone: {1}"
     )]
     NoHistory(String, String),

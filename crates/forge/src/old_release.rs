@@ -1,4 +1,4 @@
-//! Earlier builds, made from this repository's history. Tests upgrade their data, and releases carry the `crank` of format 5.
+//! Earlier builds, made from this repository's history. Tests upgrade their data, and releases carry their programs.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use crate::process::{cache_folder, lock_folder, run};
 use crate::repository::workspace;
 
 const FORMAT_5: &str = "c45a34cd0fdafd0acbdcc654ec1c8507da3aa562";
-const RULES_2: &str = "96095e44ee9b4984d28feb466709b8e0483f59ff";
+const FORMAT_6: &str = "66738c8564568a8e1c0969fa5a08434f60af7a4c";
 
 /// The apps that tests run on it, with their folders in that commit.
 const APPS: [(&str, &str); 2] =
@@ -19,23 +19,23 @@ const APPS: [(&str, &str); 2] =
 pub struct OldRelease(PathBuf);
 
 impl OldRelease {
-    /// The last build of format 5. The first call on a machine builds it, which takes minutes, at a low priority.
+    /// The last build of format 6. The first call on a machine builds it, which takes minutes, at a low priority.
     pub fn find_or_build() -> Result<Self, Error> {
-        Self::of(FORMAT_5, "3")
+        Self::of(FORMAT_6)
     }
 
-    /// Likewise, the last build that knew only rules 1 and 2. Only tests run it, so it is optimised less.
-    pub fn of_second_rules() -> Result<Self, Error> {
-        Self::of(RULES_2, "1")
+    /// Likewise, the last build of format 5. That of format 6 needs it for data and history of that format.
+    pub fn of_format_5() -> Result<Self, Error> {
+        Self::of(FORMAT_5)
     }
 
-    fn of(commit: &str, opt_level: &str) -> Result<Self, Error> {
+    fn of(commit: &str) -> Result<Self, Error> {
         let release = Self(cache_folder().join("releases").join(commit));
         let _turn = lock_folder(&release.0)?;
         if !release.crank().exists() {
             find_or_fetch(workspace(), commit)?;
             let source = release.0.join("source");
-            release.build(commit, opt_level, &source)?;
+            release.build(commit, &source)?;
             fs::remove_dir_all(&source).at(&source)?;
         }
         Ok(release)
@@ -52,7 +52,7 @@ impl OldRelease {
     }
 
     /// The program is moved into place last, since it stands for all.
-    fn build(&self, commit: &str, opt_level: &str, source: &Path) -> Result<(), Error> {
+    fn build(&self, commit: &str, source: &Path) -> Result<(), Error> {
         fs::create_dir_all(source).at(source)?;
         let (archive, target) = (source.join("source.tar"), source.join("target"));
         run(git(workspace()).args(["archive", commit, "--output"]).arg(&archive))?;
@@ -62,7 +62,7 @@ impl OldRelease {
         in_source(Command::new("tar").arg("-xf").arg(&archive))?;
         let build = "-n 10 cargo build --release --locked --package crank";
         let mut cargo = Command::new("nice");
-        in_source(cargo.args(build.split(' ')).env("CARGO_PROFILE_RELEASE_OPT_LEVEL", opt_level))?;
+        in_source(cargo.args(build.split(' ')))?;
         let crank = target.join("release/crank");
         for (name, folder) in APPS {
             in_source(Command::new(&crank).args(["build", folder]))?;

@@ -45,7 +45,7 @@ use self::route::StandIns;
 pub(crate) use self::schema::{Difference, Outline, containers, fingerprints, members, sorted};
 use crate::api::id::ModuleTag;
 use crate::api::objection::{Objection, require};
-use crate::api::rules::{OFFER_MS, Rules};
+use crate::api::rules::OFFER_MS;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::tasks::Tasks;
@@ -74,8 +74,7 @@ struct Kept {
 /// Invariant: `modules`, `careers` and `kept` have the same hashes.
 pub(crate) struct Apps {
     sandbox: Sandbox,
-    /// Those in force.
-    rules: &'static Rules,
+
     modules: Table<Hash, ModuleFile>,
     careers: Table<Hash, Career>,
     /// By app: a release that is later than the active one, and that this kernel could not yet take.
@@ -94,11 +93,7 @@ pub(crate) struct Apps {
 }
 
 impl Apps {
-    pub fn restore(
-        sandbox: Sandbox,
-        rules: &'static Rules,
-        saved: &mut Saved,
-    ) -> Result<Self, Fault> {
+    pub fn restore(sandbox: Sandbox, saved: &mut Saved) -> Result<Self, Fault> {
         let modules = Table::<Hash, ModuleFile>::restore(Section::Modules, saved)?;
         let careers = Table::<Hash, Career>::restore(Section::Careers, saved)?;
         if !modules.range(..).map(|(hash, _)| hash).eq(careers.range(..).map(|(hash, _)| hash)) {
@@ -114,7 +109,6 @@ impl Apps {
         let heirs = Table::restore(Section::Heirs, saved)?;
         let mut apps = Self {
             sandbox,
-            rules,
             modules,
             careers,
             pending,
@@ -128,12 +122,6 @@ impl Apps {
         };
         apps.derive();
         Ok(apps)
-    }
-
-    pub fn adopt(&mut self, rules: &'static Rules) {
-        self.rules = rules;
-        self.kept.iter_mut().for_each(|kept| kept.stand_ins = StandIns::default());
-        self.derive();
     }
 
     pub fn install(&mut self, wasm: &[u8], now: Time) -> Result<(), Objection> {
@@ -184,12 +172,6 @@ impl Apps {
         Ok(is_news)
     }
 
-    /// The releases in force, each with its app.
-    pub fn releases(&self) -> Vec<(String, Release)> {
-        let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
-        active.map(|kept| (kept.app().into(), kept.release())).collect()
-    }
-
     /// The file of a module that is kept.
     pub fn file(&self, module: Hash) -> Result<Option<&[u8]>, Fault> {
         self.modules.get(&module).map(ModuleFile::read).transpose()
@@ -228,11 +210,6 @@ impl Apps {
             self.careers.remove(&hash);
             self.derive();
         }
-    }
-
-    /// Every module that is kept.
-    pub fn programs(&self) -> impl Iterator<Item = &Program> {
-        self.kept.iter().map(|kept| &*kept.program)
     }
 
     /// The module that a task is pinned to.
@@ -352,11 +329,7 @@ impl Apps {
             let (later, [kept, ..]) = self.kept.split_at_mut(place) else { break };
             let has_own_fields = || {
                 self.may_lack_fields
-                    && added_fields::has_own_fields(
-                        &kept.program,
-                        released(later.iter()),
-                        self.rules,
-                    )
+                    && added_fields::has_own_fields(&kept.program, released(later.iter()))
             };
             if kept.career.release > 0
                 && matches!(kept.role, Role::Installed | Role::Draining)
@@ -406,7 +379,7 @@ impl Part for Apps {
         // The sandbox and the recent routes are only caches, and a program follows from its module.
         let Self {
             sandbox: _,
-            rules: _,
+
             modules,
             careers,
             pending,

@@ -1,48 +1,30 @@
-//! From a kernel's last state in format 5 to its first in today's.
+//! From a kernel's last state in format 6 to its first in today's.
 //!
-//! This is a pure function of the old records and the rebuilt modules, so a replay checks the *seam* by converting again. Each
-//! kernel converts alone, and its streams need not be silent. Every batch, task, timer, frame, event and incident keeps its number.
+//! This is a pure function of the old records, so a replay checks the *seam* by converting again. Each kernel converts alone,
+//! and its streams need not be silent. Every batch, task, timer, frame, event and incident keeps its number.
 //!
-//! Each old record is decoded by its layout in `crank_format_5`, and what it says is given to an empty kernel. A record that does not
-//! decode, or that nothing has read, is an error. Only scheduling and backpressure are left behind, on all kernels alike: they decide
-//! when a message is delivered and never whether, and the next batches work them out again.
-//!
-//! Waiting tasks go on in their old modules, through the [`adapter`].
+//! Most records stay as they are, and [`format_6`] rewrites the others. One that then does not decode is an error.
 
-mod actors;
-mod admin;
-mod apps;
-mod keys;
-mod mail;
-mod message;
-mod obstacle;
-mod outside;
-mod records;
-mod tasks;
-mod values;
+mod format_6;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use crank_format_5::{self as old, section};
 use serde::{Deserialize, Serialize};
 
-pub use self::obstacle::Obstacle;
-use self::records::OldRecords;
 use crate::checkpoint::Listing;
-use crate::parts::timer_numbers::BranchTimers;
-use crate::state::State;
-use crate::{BatchIndex, Fault, Hash, Kernel, KernelId, RootSum, Sandbox, Settings, Time};
+use crate::{ActorId, BatchIndex, Fault, Hash, Kernel, KernelId, RootSum, Sandbox, Settings};
 
-type Obstacles = BTreeSet<Obstacle>;
+/// The version of the rules that format 6 must have reached.
+pub const LAST_RULES_OF_FORMAT_6: u8 = 3;
 
-/// Takes the records of a checkpoint in format 5, and gives the same kernel in today's format.
+/// Takes the records of a checkpoint in format 6, and gives the same kernel in today's format.
 pub struct Converter {
     id: KernelId,
     settings: Settings,
     sandbox: Sandbox,
-    rebuilt: Vec<Bytes>,
-    records: OldRecords,
+    records: Vec<(Bytes, Bytes)>,
+    obstacles: BTreeSet<Obstacle>,
 }
 
 /// A kernel that has been converted.
@@ -55,8 +37,6 @@ pub struct Converted {
     pub sum: RootSum,
     /// What ties its chain to the old one.
     pub seam: Seam,
-    /// The apps whose active module was not rebuilt. They run, but their undos are only listed.
-    pub old_apps: Vec<String>,
 }
 
 /// Where a kernel's history passes from one format to the next.
@@ -75,7 +55,7 @@ pub struct Seam {
 /// Why a kernel was not converted.
 #[derive(Debug, thiserror::Error)]
 pub enum ConvertError {
-    /// Everything that must first be put right in the old cluster, or among the rebuilt modules.
+    /// Everything that must first end in the old cluster.
     #[error("{}", .0.iter().map(Obstacle::to_string).collect::<Vec<_>>().join("\n"))]
     Obstacles(Vec<Obstacle>),
     /// The records are damaged or of another format, or the sandbox has failed.
@@ -83,77 +63,62 @@ pub enum ConvertError {
     Fault(#[from] Fault),
 }
 
+/// One reason why a kernel cannot be converted yet. Each usually ends if the old cluster runs on without clients.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Obstacle {
+    #[error("a kernel runs under earlier rules: run `crank rules 3` in the old cluster")]
+    EarlierRules,
+    #[error("a vouch or a restore has not ended: let the old cluster run, with every kernel up and no vat paused")]
+    RecoveryUnderWay,
+    #[error(
+        "{actor} is recounting its escrow after a vouch or a restore: let the old cluster run, and resume the actor if it is paused"
+    )]
+    ActorIsRecovering { actor: ActorId },
+    #[error("an incident's undos are being retried: let the old cluster run, and resume any vat that they are for")]
+    RetryUnderWay,
+    #[error("a task that began on an older version of its app has read rows that a newer one stored: let the old cluster run until it has ended")]
+    TaskHasNewerRows,
+}
+
 impl Converter {
-    /// The `settings` are the old cluster's, and the kernel gets [their successors](Settings::upgraded).
-    /// Each of the `rebuilt` modules becomes its app's active one. All kernels must be given the same, in the same order.
-    pub fn new(id: KernelId, settings: &Settings, sandbox: Sandbox, rebuilt: &[Bytes]) -> Self {
-        let rebuilt = if id == settings.control() { Vec::new() } else { rebuilt.to_vec() };
-        Self { id, settings: settings.clone(), sandbox, rebuilt, records: OldRecords::default() }
+    /// The `settings` are the cluster's.
+    pub fn new(id: KernelId, settings: &Settings, sandbox: Sandbox) -> Self {
+        let (records, obstacles) = Default::default();
+        Self { id, settings: settings.clone(), sandbox, records, obstacles }
     }
 
-    /// Takes the next record, in the order of their keys.
+    /// Takes the next record.
     pub fn add(&mut self, key: &[u8], value: &[u8]) -> Result<(), ConvertError> {
-        Ok(self.records.add(key, value)?)
+        match format_6::convert(key, value, self.id == self.settings.control())? {
+            Ok(record) => self.records.extend(record),
+            Err(obstacle) => _ = self.obstacles.insert(obstacle),
+        }
+        Ok(())
     }
 
     /// Converts the kernel, once all records have been added.
     pub fn finish(self) -> Result<Converted, ConvertError> {
-        let Self { id, settings, sandbox, rebuilt, records } = self;
-        let (old_window_ms, settings) = (settings.key_window_ms, settings.upgraded());
-        let mut kernel = Kernel::new(id, settings.clone(), sandbox.clone());
-        fill(&mut kernel.state, &records, &sandbox, &rebuilt, old_window_ms)?;
-        drop(records);
+        let Self { id, settings, sandbox, records, obstacles } = self;
+        refuse(obstacles)?;
+        let kernel = Kernel::restore(id, settings.clone(), sandbox.clone(), records.into_iter())?;
+        // Today's statuses lack only the stage of a recount.
+        let is_recovering = |it: &ActorId| kernel.state.escrow_status(it.address()).is_err();
+        let recovering = kernel.actor_ids().into_iter().filter(is_recovering);
+        refuse(recovering.map(|actor| Obstacle::ActorIsRecovering { actor }).collect())?;
 
-        let old_apps = apps::old_active(&kernel.state.apps).map(|it| it.manifest.name.clone());
-        let old_apps = old_apps.collect();
         let (records, sum, seam) = seal(kernel);
-        let kernel = Kernel::restore(
-            id,
-            settings,
-            sandbox,
-            records.iter().map(|(key, value)| (key.clone(), value.clone())),
-        )?;
-        Ok(Converted { kernel, records, sum, seam, old_apps })
+        let copies = records.iter().map(|(key, value)| (key.clone(), value.clone()));
+        let kernel = Kernel::restore(id, settings, sandbox, copies)?;
+        Ok(Converted { kernel, records, sum, seam })
     }
 }
 
-fn fill(
-    state: &mut State,
-    records: &OldRecords,
-    sandbox: &Sandbox,
-    rebuilt: &[Bytes],
-    old_window_ms: u64,
-) -> Result<(), ConvertError> {
-    let mut obstacles = Obstacles::new();
-    import_head(state, records)?;
-    let messages = apps::import(state, records, sandbox, rebuilt, &mut obstacles)?;
-    actors::import(state, records, &messages, &mut obstacles)?;
-    tasks::import(state, records, &messages, &mut obstacles)?;
-    admin::import(state, records, &messages, &mut obstacles)?;
-    mail::import(state, records, &messages, &mut obstacles)?;
-    keys::import(state, records, old_window_ms)?;
-    outside::import(state, records)?;
-    records.leave(&section::SCHEDULING);
-    records.leave(&section::BACKPRESSURE);
-    records.finish()?;
+fn refuse(obstacles: BTreeSet<Obstacle>) -> Result<(), ConvertError> {
     match obstacles.is_empty() {
         true => Ok(()),
         false => Err(ConvertError::Obstacles(obstacles.into_iter().collect())),
     }
-}
-
-fn import_head(state: &mut State, records: &OldRecords) -> Result<(), Fault> {
-    // The favour is part of scheduling.
-    let old::state::Head { adopted, batch, hash, time, deliveries, epoch, number, favour: _ } =
-        records.only(section::HEAD)?;
-    if epoch != 0 {
-        return Err(records::damaged("slots have moved"));
-    }
-    let head = &mut *state.head;
-    (head.batch, head.hash, head.time) = (BatchIndex(batch), Hash(hash), Time(time));
-    (head.adopted, head.deliveries, head.number) = (adopted, deliveries, number);
-    head.branch_timers = BranchTimers::converted(number, state.mail.slots.kernels);
-    Ok(())
 }
 
 /// Begins the new chain, and gives the records after that.

@@ -36,8 +36,8 @@ pub async fn keep_room(me: NodeId, control: Arc<Control>, inbox: Inbox, metrics:
             let read = Operation::Read(Query::Stored, Freshness::AtLeast(BatchIndex(0)));
             (kernel, inbox.perform(kernel, read, COUNT_LIMIT).await)
         };
-        // Until then a node of an earlier release may be among them, which knows neither the query nor the command.
-        let held = Vec::from_iter(map.held_by(me).filter(|_| map.policy().rules >= 3));
+
+        let held = Vec::from_iter(map.held_by(me));
         counts.retain(|kernel, _| held.contains(kernel));
         for (kernel, reply) in join_all(Vec::from_iter(held.into_iter().map(count))).await {
             if let Reply::Read(Answer::Stored(stored), _) = reply {

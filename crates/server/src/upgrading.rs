@@ -12,7 +12,7 @@ use crank_kernel::{Hash, KernelId, Sandbox};
 use crank_node::{NodeId, SavedLog};
 use crank_storage::{
     Archive, ArchiveConfig, Claim, FolderError, Identity, KEY_FILE, ObjectStore, OnDamage,
-    SharedStore, Store, format5,
+    SharedStore, Store, format6,
 };
 use rayon::prelude::*;
 
@@ -46,8 +46,8 @@ impl OldFolder {
             TryLockError::WouldBlock => FolderError::Locked(path.clone()),
             TryLockError::Error(error) => failed(error),
         })?;
-        let Some((node, map, own, latest)) = format5::read_memo(&path).map_err(failed)? else {
-            let why = format!("is not in format {}, or has lost its cluster map", format5::FORMAT);
+        let Some((node, map, own, latest)) = format6::read_memo(&path).map_err(failed)? else {
+            let why = format!("is not in format {}, or has lost its cluster map", format6::FORMAT);
             return Err(FolderError::Foreign(path, why));
         };
         let fingerprint = fingerprint(&path, &own).map_err(failed)?;

@@ -141,11 +141,7 @@ impl Shape {
             shards: chance.pick(&[1, 1, 2, 3]).min(kernels as usize),
             // No draw of its own, which would give the seeds that once failed other faults.
             is_contended: heartbeat.as_millis().is_multiple_of(2),
-            // Some are as if upgraded, so that kernels switch one by one amid the faults.
-            rules: match heartbeat.as_millis() % 5 {
-                0 => crank_kernel::FIRST_RULES,
-                _ => crank_kernel::RULES,
-            },
+
             ..Self::new(nodes, kernels, replicas)
         }
     }

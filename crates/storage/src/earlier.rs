@@ -1,10 +1,10 @@
 //! History from before an upgrade.
 //!
-//! Each segment of [the earlier format](crate::format5) is wrapped, byte for byte, in a segment of today's that has the
+//! Each segment of [the earlier format](crate::format6) is wrapped, byte for byte, in a segment of today's that has the
 //! same name. So it is fetched, scrubbed, stored, exported and restored like any other, and its digest is in the chain
 //! that replicas sign. Only the earlier program can run its batches.
 //!
-//! The last of them ends at the *seam*. It also holds all that the conversion took in, so anyone can convert again.
+//! The last of them ends at the *seam*. It also holds the checkpoint that was converted, so anyone can convert again.
 
 use bytes::Bytes;
 use crank_kernel::{
@@ -14,7 +14,7 @@ use crank_node::archive::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Layer, Manifest, PieceId};
-use crate::{Damage, Summary, Tuning, format5};
+use crate::{Damage, Summary, Tuning, format6};
 
 /// The content of a segment from before an upgrade.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -25,8 +25,8 @@ pub struct Earlier {
     pub after: Summary,
     /// The old checkpoint there, if one was kept.
     pub checkpoint: Option<EarlierCheckpoint>,
-    /// How that checkpoint was converted, if the old history ends with it.
-    pub seam: Option<SeamRecord>,
+    /// If the old history ends with that checkpoint: the converted kernel's chain hash, which stands for the old chain and for the converted state.
+    pub seam: Option<Hash>,
 }
 
 /// The files of a checkpoint in the earlier format.
@@ -38,33 +38,13 @@ pub struct EarlierCheckpoint {
     pub pieces: Vec<Bytes>,
 }
 
-/// What a conversion was given beside the old checkpoint, and what came of it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct SeamRecord {
-    /// The modules that were rebuilt for this format.
-    pub apps: Vec<Bytes>,
-    /// The old cluster's key window. Its other settings are the new one's.
-    pub key_window_ms: u64,
-    /// The converted kernel's chain hash, which stands for the old chain and for the converted state.
-    pub hash: Hash,
-}
-
-impl SeamRecord {
-    /// The settings before the seam, once they are found to lead to those after it.
-    pub fn old_settings(&self, new: &Settings) -> Result<Settings, Damage> {
-        let old = Settings { key_window_ms: self.key_window_ms, ..new.clone() };
-        let differs = "its old key window does not lead to this history's";
-        Damage::unless(old.upgraded() == *new, differs).map(|()| old)
-    }
-}
-
 /// Lets `?` turn damage into the converter's error.
 struct Failure(ConvertError);
 
 impl Earlier {
     /// The summary at its end, once the old segment is found to lead there from the given one.
     pub(crate) fn summary(&self, kernel: KernelId, before: &Summary) -> Result<Summary, Damage> {
-        let old = format5::Segment::decode(kernel, &self.segment)?;
+        let old = format6::Segment::decode(kernel, &self.segment)?;
         old.batches()?;
         let Summary { batch, digest, seam, .. } = self.after;
         let fits = old.before() == *before
@@ -76,14 +56,14 @@ impl Earlier {
     /// The history's digest at its end. Later signatures thereby cover the conversion too.
     pub(crate) fn digest(&self) -> Hash {
         let old = self.after.digest;
-        self.seam.as_ref().map_or(old, |seam| Hash::of([old.0, seam.hash.0].as_flattened()))
+        self.seam.as_ref().map_or(old, |seam| Hash::of([old.0, seam.0].as_flattened()))
     }
 
     pub(crate) fn hash(&self, kernel: KernelId, batch: BatchIndex) -> Result<Option<Hash>, Damage> {
         if let Some(seam) = self.seam.as_ref().filter(|_| batch == self.after.batch) {
-            return Ok(Some(seam.hash));
+            return Ok(Some(*seam));
         }
-        let old = format5::Segment::decode(kernel, &self.segment)?;
+        let old = format6::Segment::decode(kernel, &self.segment)?;
         let mut numbered = old.batches()?.into_iter().zip(old.span().first.0..);
         Ok(numbered.find(|(_, index)| *index == batch.0).map(|(found, _)| found.hash))
     }
@@ -97,29 +77,27 @@ impl Earlier {
     ) -> Result<Converted, Damage> {
         let both = self.checkpoint.as_ref().zip(self.seam.as_ref());
         let (checkpoint, seam) = both.ok_or(Damage::new("it does not end at an upgrade"))?;
-        let belongs = format5::Manifest::decode(id, &checkpoint.manifest)?.summary() == self.after;
+        let belongs = format6::Manifest::decode(id, &checkpoint.manifest)?.summary() == self.after;
         Damage::unless(belongs, "its checkpoint does not belong to this history")?;
-        let settings = &seam.old_settings(settings)?;
         let converted =
-            checkpoint.convert(id, settings, sandbox, &seam.apps).map_err(Damage::new)?;
-        let (ours, theirs) = (converted.seam.hash, seam.hash);
+            checkpoint.convert(id, settings, sandbox).map_err(Damage::new)?;
+        let (ours, theirs) = (converted.seam.hash, *seam);
         let differs = format!("converting again gives hash {ours}, the history {theirs}");
         Damage::unless(ours == theirs, &differs).map(|()| converted)
     }
 }
 
 impl EarlierCheckpoint {
-    /// The kernel that it becomes, given the old cluster's settings. It must have all of its pieces.
+    /// The kernel that it becomes. It must have all of its pieces.
     pub fn convert(
         &self,
         id: KernelId,
         settings: &Settings,
         sandbox: &Sandbox,
-        apps: &[Bytes],
     ) -> Result<Converted, ConvertError> {
-        let mut converter = Converter::new(id, settings, sandbox.clone(), apps);
+        let mut converter = Converter::new(id, settings, sandbox.clone());
         let add = |key: &[u8], value: &[u8]| converter.add(key, value).map_err(Failure);
-        let manifest = format5::Manifest::decode(id, &self.manifest).map_err(Failure::from);
+        let manifest = format6::Manifest::decode(id, &self.manifest).map_err(Failure::from);
         manifest.and_then(|it| it.each_record(&self.pieces, add)).map_err(|it| it.0)?;
         converter.finish()
     }

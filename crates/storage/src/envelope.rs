@@ -31,10 +31,11 @@ pub struct OtherFormat(pub u16);
 impl OtherFormat {
     fn advice(self) -> String {
         match self.0 {
-            crate::format5::FORMAT => {
-                "`crank upgrade` converts a cluster or an export, and `crank-format-5` reads one as it is"
+            crate::format6::FORMAT => {
+                "`crank upgrade` converts a cluster or an export, and `crank-format-6` reads one as it is"
                     .into()
             }
+            5 => "`crank-format-6 upgrade` converts it to format 6, and `crank upgrade` from there".into(),
             other => format!("use a build of format {other} for it"),
         }
     }

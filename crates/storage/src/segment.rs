@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::{self, Damage, Kind};
 use crate::packing::{self, Effort, Packer};
-use crate::{Earlier, Signature, Statement, Summary, format5};
+use crate::{Earlier, Signature, Statement, Summary, format6};
 
 /// The folder that holds a kernel's segments.
 pub const FOLDER: &str = "history";
@@ -134,7 +134,7 @@ impl Segment {
 
     /// The segment that holds one of the earlier format.
     pub fn wrapping(kernel: KernelId, earlier: Earlier) -> Result<Self, Damage> {
-        let old = format5::Segment::decode(kernel, &earlier.segment)?;
+        let old = format6::Segment::decode(kernel, &earlier.segment)?;
         let (span, before, digest) = (old.span(), old.before(), earlier.digest());
         let (packed, earlier) = (Bytes::new(), Some(Box::new(earlier)));
         Ok(Self { kernel, span, before, digest, packed, earlier, attestation: None })

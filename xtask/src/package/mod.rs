@@ -69,7 +69,9 @@ fn stage(crank: &Path, old: &OldRelease, folder: &Path) -> Result<()> {
     fs::create_dir_all(&share)?;
     // The names of functions stay, for backtraces.
     read(command("strip", &["--strip-debug", "-o"]).arg(bin.join("crank")).arg(crank))?;
-    read(command("strip", &["-o"]).arg(bin.join("crank-format-5")).arg(old.crank()))?;
+    read(command("strip", &["-o"]).arg(bin.join("crank-format-6")).arg(old.crank()))?;
+    let older = OldRelease::of_format_5()?.crank();
+    read(command("strip", &["-o"]).arg(bin.join("crank-format-5")).arg(older))?;
     fs::copy(crank_forge::build_app("tidewater", false)?, share.join("tidewater.wasm"))?;
     read(command("cp", &["-R", "docs", "deploy", "CHANGELOG.md"]).arg(&share))?;
     copy_tracked(&["examples", "clients/python", "clients/typescript/README.md"], &share)?;

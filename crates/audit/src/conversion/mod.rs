@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crank_kernel::{ConvertError, Fault, Hash, KernelId, Obstacle, Sandbox, Seam, Time};
 use crank_storage::checkpoint::{PieceId, landmark};
 use crank_storage::segment::{self, Segment};
-use crank_storage::{Damage, SeamRecord, Store, envelope, first_checkpoint, format5};
+use crank_storage::{Damage, Store, envelope, first_checkpoint, format6};
 use rayon::prelude::*;
 
 pub use self::old_kernel::OldKernel;
@@ -21,8 +21,6 @@ use crate::index::{INDEX, Index, Listing, Text};
 
 /// What a conversion works with.
 pub struct Conversion<'a> {
-    /// The modules that were rebuilt for this format.
-    pub apps: &'a [Bytes],
     /// Where modules are loaded.
     pub sandbox: &'a Sandbox,
     /// Since when the cluster has run without a way to the outside.
@@ -60,15 +58,13 @@ pub struct Blockers {
 struct Begun {
     listing: Listing,
     pieces: BTreeSet<PieceId>,
-    old_apps: Vec<String>,
 }
 
 type Result<T> = std::result::Result<T, ConversionError>;
 
 impl Conversion<'_> {
     /// Converts the checkpoints of all kernels, of which the control kernel is the last. They must be a consistent cut.
-    /// Returns the apps that stay on their old modules.
-    pub fn run(&self, kernels: &[OldKernel<'_>]) -> Result<BTreeSet<String>> {
+    pub fn run(&self, kernels: &[OldKernel<'_>]) -> Result<()> {
         let (mut begun, mut blockers) = (Vec::new(), Blockers::default());
         for result in kernels.par_iter().map(|old| self.begin(old)).collect::<Vec<_>>() {
             match result {
@@ -82,18 +78,17 @@ impl Conversion<'_> {
         if begun.len() < kernels.len() {
             return Err(ConversionError::Blocked(blockers));
         }
-        let old_apps = begun.iter().flat_map(|it| it.old_apps.clone()).collect();
         let listings = (kernels, begun).into_par_iter().map(|(old, begun)| self.finish(old, begun));
         let mut listings = listings.collect::<Result<Vec<_>>>()?;
         let index = Index {
             format: envelope::VERSION,
-            settings: kernels[0].settings().upgraded(),
+            settings: kernels[0].settings().clone(),
             cut: Text::default(),
             control: listings.pop(),
             kernels: listings,
         };
         self.store.put(INDEX, envelope::wrap_json(&index)).map_err(ExportError::from)?;
-        Ok(old_apps)
+        Ok(())
     }
 
     fn begin(&self, old: &OldKernel<'_>) -> Result<Begun> {
@@ -101,7 +96,7 @@ impl Conversion<'_> {
         let missing = || ExportError::Missing(id, old.checkpoint().batch);
         let checkpoint = old.checkpoint_at(old.checkpoint(), &mut pieces)?.ok_or_else(missing)?;
         let refused_calls = self.refused_calls(old)?;
-        let converted = match checkpoint.convert(id, old.settings(), self.sandbox, self.apps) {
+        let converted = match checkpoint.convert(id, old.settings(), self.sandbox) {
             Ok(converted) if refused_calls.is_empty() => Ok(converted),
             Ok(_) => Err(Vec::new()),
             Err(ConvertError::Obstacles(obstacles)) => Err(obstacles),
@@ -113,8 +108,7 @@ impl Conversion<'_> {
 
         let mut last = old.history().next().ok_or_else(missing)??;
         last.checkpoint = Some(checkpoint);
-        let key_window_ms = old.settings().key_window_ms;
-        last.seam = Some(SeamRecord { apps: self.apps.to_vec(), key_window_ms, hash });
+        last.seam = Some(hash);
         let segment = Segment::wrapping(id, last).map_err(damaged(id))?;
         let summary = segment.summary(batch).map_err(damaged(id))?;
         let mut listing = Listing::new(id, &summary);
@@ -126,11 +120,11 @@ impl Conversion<'_> {
         self.put(&mut listing, landmark::name(batch), manifest.encode())?;
         let segment = segment.attested(manifest.checkpoint.root, Vec::new());
         self.put(&mut listing, segment.span().name(), segment.encode())?;
-        Ok(Begun { listing, pieces, old_apps: converted.old_apps })
+        Ok(Begun { listing, pieces })
     }
 
     fn finish(&self, old: &OldKernel<'_>, begun: Begun) -> Result<Listing> {
-        let Begun { mut listing, mut pieces, .. } = begun;
+        let Begun { mut listing, mut pieces } = begun;
         for earlier in old.history().skip(1) {
             let mut earlier = match earlier {
                 Err(ExportError::Missing(..)) if self.accepts_gaps => {
@@ -154,7 +148,7 @@ impl Conversion<'_> {
         let mut calls = BTreeSet::new();
         for earlier in old.history() {
             let (batches, has_older) = self.isolated_batches(old.id(), &earlier?.segment)?;
-            calls.extend(batches.iter().filter_map(format5::Batch::refused_call));
+            calls.extend(batches.iter().filter_map(format6::Batch::refused_call));
             if has_older {
                 break;
             }
@@ -163,12 +157,13 @@ impl Conversion<'_> {
     }
 
     /// Those of a segment's batches that were cut in isolation, and whether it has one from before.
-    fn isolated_batches(&self, id: KernelId, file: &[u8]) -> Result<(Vec<format5::Batch>, bool)> {
-        let batches = format5::Segment::decode(id, file).and_then(|it| it.batches());
-        let is_older = |it: &format5::Batch| it.time().is_some_and(|it| it < self.isolated_since);
+    fn isolated_batches(&self, id: KernelId, file: &[u8]) -> Result<(Vec<format6::Batch>, bool)> {
+        let batches = format6::Segment::decode(id, file).and_then(|it| it.batches());
+        let is_older = |it: &format6::Batch| it.time().is_some_and(|it| it < self.isolated_since);
         let (older, isolated): (Vec<_>, _) =
             batches.map_err(damaged(id))?.into_iter().partition(is_older);
-        Ok((isolated, !older.is_empty()))
+        let has_older = !older.is_empty() || isolated.is_empty();
+        Ok((isolated, has_older))
     }
 
     fn put(&self, listing: &mut Listing, name: String, file: Bytes) -> Result<()> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId, Settings};
 use crank_node::NodeId;
 use crank_storage::checkpoint::{PieceId, landmark};
-use crank_storage::format5::{Inventory, Manifest, Segment};
+use crank_storage::format6::{Inventory, Manifest, Segment};
 use crank_storage::segment::Span;
 use crank_storage::{Earlier, EarlierCheckpoint, Store, Summary};
 

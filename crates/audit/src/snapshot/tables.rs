@@ -36,8 +36,6 @@ const TABLES: [(&str, &str); 4] = [
     ),
 ];
 const ACROSS_KERNELS: &str = "across";
-/// The latest rules of the builds that wrote [`Json::lossy`].
-const LAST_LOSSY_RULES: u8 = 2;
 
 /// How many rows each table has.
 #[derive(Debug, Clone, Copy, Default, Serialize)]
@@ -59,7 +57,6 @@ struct Remainder {
     sent: Vec<InFlight>,
     streams: Vec<StreamPosition>,
     time: Time,
-    is_lossy: bool,
 }
 
 /// One file of each table.
@@ -67,8 +64,6 @@ struct Files {
     tables: [Table; 4],
     folder: PathBuf,
     open_trades: u64,
-    /// Whether values are spelled as by [`Json::lossy`].
-    is_lossy: bool,
 }
 
 impl Auditor<'_> {
@@ -78,22 +73,19 @@ impl Auditor<'_> {
         snapshot: &SnapshotCut,
         folder: &Path,
     ) -> Result<SnapshotRows, AuditError> {
-        self.tabulate_signed(snapshot, &[], folder, false)
+        self.tabulate_signed(snapshot, &[], folder)
     }
 
-    /// `as_earlier` spells values as an earlier build did, for the kernels that such a build could run.
     fn tabulate_signed(
         &self,
         snapshot: &SnapshotCut,
         signed: &[crate::Signed],
         folder: &Path,
-        as_earlier: bool,
     ) -> Result<SnapshotRows, AuditError> {
         let (kernels, first) = (self.kernels(None), KernelId(0));
         let checkpoint = self.history.outline(first)?.checkpoint_by(snapshot.batch(first));
         let write = |id: KernelId, kernel: Kernel| {
-            let is_lossy = as_earlier && kernel.pressure().rules <= LAST_LOSSY_RULES;
-            let mut files = Files::create(folder, &format!("{:04}", id.0), is_lossy)?;
+            let mut files = Files::create(folder, &format!("{:04}", id.0))?;
             let remainder = files.add_kernel(id, &kernel)?;
             Ok::<_, AuditError>((files.close()?, remainder))
         };
@@ -119,8 +111,7 @@ impl Auditor<'_> {
             remainders.iter().map(|it| it.time).max().unwrap_or_default(),
             signed,
         )?;
-        let mut files =
-            Files::create(folder, ACROSS_KERNELS, remainders.iter().all(|it| it.is_lossy))?;
+        let mut files = Files::create(folder, ACROSS_KERNELS)?;
         files.add_remainders(remainders)?;
         let rows = counts.into_iter().fold(files.close()?, SnapshotRows::plus);
         if snapshot.close && rows.open_trades > 0 {
@@ -139,14 +130,8 @@ impl Auditor<'_> {
         folder: &Path,
         scratch: &Path,
     ) -> Result<Vec<PathBuf>, AuditError> {
-        self.tabulate_signed(snapshot, signed, scratch, false)?;
-        let mut differing = differing_files(folder, scratch);
-        if !differing.is_empty() {
-            self.tabulate_signed(snapshot, signed, scratch, true)?;
-            let as_earlier = differing_files(folder, scratch);
-            differing.retain(|file| as_earlier.contains(file));
-        }
-        Ok(differing)
+        self.tabulate_signed(snapshot, signed, scratch)?;
+        Ok(differing_files(folder, scratch))
     }
 }
 
@@ -192,7 +177,7 @@ impl Files {
     const ROWS: usize = 2;
     const IN_FLIGHT: usize = 3;
 
-    fn create(folder: &Path, name: &str, is_lossy: bool) -> Result<Self, AuditError> {
+    fn create(folder: &Path, name: &str) -> Result<Self, AuditError> {
         let [balances, actors, rows, in_flight] = TABLES.map(|(table, columns)| {
             let (folder, schema) =
                 (folder.join(table), format!("message {table} {{ {ACTOR} {columns} }}"));
@@ -204,12 +189,7 @@ impl Files {
             tables: [balances?, actors?, rows?, in_flight?],
             folder: folder.into(),
             open_trades: 0,
-            is_lossy,
         })
-    }
-
-    fn spell(&self, cbor: &[u8]) -> Json {
-        if self.is_lossy { Json::lossy(cbor) } else { Json::of(cbor) }
     }
 
     fn add_kernel(&mut self, id: KernelId, kernel: &Kernel) -> Result<Remainder, AuditError> {
@@ -218,21 +198,21 @@ impl Files {
         let mut remainder = Remainder {
             streams: kernel.streams(),
             time: kernel.pressure().time,
-            is_lossy: self.is_lossy,
+
             ..Remainder::default()
         };
         for actor in kernel.actor_ids() {
             let is_branch = home_id(&actor.id) != actor.id;
             if !is_branch {
                 let state = kernel.app_state(&actor).map_err(fault)?;
-                let root = state.root.as_deref().map(|root| self.spell(root));
+                let root = state.root.as_deref().map(|root| Json::of(root));
                 self.add(
                     Self::ACTORS,
                     Some(&actor),
                     &[u64::from(id.0).into(), json(root.as_ref())],
                 )?;
                 for (map, key, value) in &state.rows {
-                    let (key, value) = (legend.key(&actor.actor_type, map, key), self.spell(value));
+                    let (key, value) = (legend.key(&actor.actor_type, map, key), Json::of(value));
                     let cells = [map.as_str().into(), json(Some(&key)), json(Some(&value))];
                     self.add(Self::ROWS, Some(&actor), &cells)?;
                 }
@@ -291,7 +271,7 @@ impl Files {
 
     fn add_in_flight(&mut self, kernel: KernelId, work: &InFlight) -> Result<(), AuditError> {
         let call = work.invocation.as_ref();
-        let argument = call.map(|call| self.spell(&call.argument));
+        let argument = call.map(|call| Json::of(&call.argument));
         let request = work.request.map(|request| request.to_string());
         let cause =
             if let Source::Delivery(id) = work.source { Some(id.to_string()) } else { None };

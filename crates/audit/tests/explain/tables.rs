@@ -63,29 +63,26 @@ fn respell(file: &Path, argument: &str) {
 }
 
 #[test]
-fn null_passes_for_an_infinity_only_in_a_snapshot_that_an_earlier_build_could_write() {
-    for rules in [2, 3] {
-        let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &["probe"], Calm, 0);
-        cluster.begin("a", &[Float(f64::INFINITY), Sleep(1000)]);
-        cluster.drain();
-        let kernel = &cluster.members[0].kernel;
-        let end = json!({"batch": kernel.batch(), "hash_start": kernel.hash().to_string()[..16]});
-        let cut =
-            json!({"id": "", "time_ms": kernel.pressure().time, "close": false, "kernels": [end]});
-        let mut cut: SnapshotCut = serde_json::from_value(cut).unwrap();
-        cut.id = cut.id_start();
+fn no_other_value_passes_for_an_infinity() {
+    let mut cluster = Cluster::with_settings(&Settings::new(1), &["probe"], Calm, 0);
+    cluster.begin("a", &[Float(f64::INFINITY), Sleep(1000)]);
+    cluster.drain();
+    let kernel = &cluster.members[0].kernel;
+    let end = json!({"batch": kernel.batch(), "hash_start": kernel.hash().to_string()[..16]});
+    let cut =
+        json!({"id": "", "time_ms": kernel.pressure().time, "close": false, "kernels": [end]});
+    let mut cut: SnapshotCut = serde_json::from_value(cut).unwrap();
+    cut.id = cut.id_start();
 
-        let record = Record::of(&cluster);
-        let [folder, scratch] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (folder, auditor) = (folder.path(), record.auditor(1));
-        auditor.tabulate_snapshot(&cut, folder).unwrap();
-        let passes =
-            || auditor.check_snapshot(&cut, &[], folder, scratch.path()).unwrap().is_empty();
-        assert!(passes());
-        for (float, is_true) in [("null", rules == 2), ("1.0", false)] {
-            let argument = format!(r#"[{{"Float":{float}}},{{"Sleep":1000}}]"#);
-            respell(&folder.join("in_flight/0000.parquet"), &argument);
-            assert_eq!(passes(), is_true, "{float} under rules {rules}");
-        }
+    let record = Record::of(&cluster);
+    let [folder, scratch] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (folder, auditor) = (folder.path(), record.auditor(1));
+    auditor.tabulate_snapshot(&cut, folder).unwrap();
+    let passes = || auditor.check_snapshot(&cut, &[], folder, scratch.path()).unwrap().is_empty();
+    assert!(passes());
+    for float in ["null", "1.0"] {
+        let argument = format!(r#"[{{"Float":{float}}},{{"Sleep":1000}}]"#);
+        respell(&folder.join("in_flight/0000.parquet"), &argument);
+        assert!(!passes(), "{float}");
     }
 }

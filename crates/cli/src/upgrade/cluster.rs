@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use crank_audit::{Export, History, ObjectStore};
 use crank_client::CredentialFlags;
 use crank_control::{Delta, Map};
-use crank_kernel::{Answer, Hash, NodeId, Optimize, Query};
+use crank_kernel::{Answer, NodeId, Optimize, Query};
 use crank_storage::Store;
 
 use super::exchange::{Attempt, Converted, Exchange, Phase, Registration, Roster, Seat};
@@ -32,7 +32,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
-        let job = self.flags.read()?;
+        let job = self.flags.read();
         direct(&job, &Exchange::open(&self.exchange)?, &self.admin, &|| Ok(()))?;
         report_success(report, job.check, "Start each node once its own step has ended");
         Ok(())
@@ -68,7 +68,6 @@ pub fn direct(
 pub fn is_result_of(converted: &Converted, job: &Job) -> bool {
     !job.check
         && converted.archive == job.archive
-        && job.apps.iter().map(|app| Hash::of(app)).eq(converted.apps.iter().copied())
 }
 
 fn attempt(
@@ -95,7 +94,6 @@ fn attempt(
     Ok(Converted {
         map: latest_map(roster.map, exchange)?,
         fingerprints: fingerprints.collect(),
-        apps: job.apps.iter().map(|app| Hash::of(app)).collect(),
         archive: job.archive.clone(),
     })
 }
@@ -170,6 +168,5 @@ fn latest_map(mut map: Map, exchange: &Exchange) -> Result<Map> {
         unreachable!("a query gets its own kind of answer")
     };
     map.apply(Delta::from_revision(&news).context("cannot read the cluster map")?);
-    map.upgrade_settings();
     Ok(map)
 }

@@ -106,8 +106,6 @@ pub struct Converted {
     pub map: Map,
     /// Of each old folder that took part.
     pub fingerprints: BTreeMap<NodeId, Hash>,
-    /// The hashes of the apps' files.
-    pub apps: Vec<Hash>,
     pub archive: Option<String>,
 }
 

@@ -1,13 +1,13 @@
 //! The upgrade of an export, for a cluster that is gone.
 //!
-//! An export need not end at a checkpoint, and may have holds open. So the old program first restores it on one node.
+//! An export need not end at a checkpoint, and may be under earlier rules. So the old program first restores it on one node.
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use crank_audit::ObjectStore;
 use crank_kernel::{Hash, NodeId, Settings};
-use crank_storage::format5::FORMAT;
+use crank_storage::format6::FORMAT;
 use crank_storage::{Store, envelope};
 use serde::Deserialize;
 

@@ -56,7 +56,7 @@ pub fn upgrade(old: &OldProgram, job: &Job, source: &Path, path: &Path) -> Resul
         fs::remove_dir_all(&location)?;
     }
     let exchange = open()?;
-    let ended = copy_plan_and_keys(source, destination.path(), map)
+    let ended = copy_plan_and_keys(source, destination.path())
         .and_then(|admin| convert((old, job), (&folders, map), &destination, &exchange, &admin));
     let Some(converted) = converted(&exchange) else {
         destination.discard();
@@ -90,10 +90,9 @@ fn open_folders(source: &Path) -> Result<Folders> {
 }
 
 /// Returns an admin's credentials, which are empty unless the cluster is secure.
-fn copy_plan_and_keys(source: &Path, path: &Path, map: &Map) -> Result<CredentialFlags> {
+fn copy_plan_and_keys(source: &Path, path: &Path) -> Result<CredentialFlags> {
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(source.join(PLAN))?)?);
-    let mut plan: serde_json::Map<_, _> = read().with_context(|| format!("cannot read {PLAN}"))?;
-    plan.insert("key_window_ms".into(), map.charter().kernel.upgraded().key_window_ms.into());
+    let plan: serde_json::Map<_, _> = read().with_context(|| format!("cannot read {PLAN}"))?;
     write_json(&path.join(PLAN), &plan)?;
     if plan.get("secure").is_none_or(|secure| secure != true) {
         return Ok(CredentialFlags::default());

@@ -3,7 +3,7 @@
 //! ```text
 //! each node                                       once
 //! locks its old folder, and signs up      ──▶     waits for every node
-//! runs the old program on a copy          ◀──▶    waits for holds to end, and for a checkpoint of each kernel
+//! runs the old program on a copy          ◀──▶    switches the rules, and waits for a checkpoint of each kernel
 //! writes its new folder from the export   ◀──     converts those into an export
 //! ```
 //!
@@ -33,12 +33,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
 use crank_kernel::FORMAT;
 use serde_json::json;
 
 pub use self::destination::refuse_unfinished;
-use crate::deploy::read_module;
 use crate::export::location;
 use crate::old_program::OldFlag;
 use crate::report::{Report, Usage};
@@ -70,9 +68,6 @@ enum Step {
 
 #[derive(clap::Args)]
 struct ConversionFlags {
-    /// An app, built again with this release. Every app with an escrow needs one
-    #[arg(long = "app", value_name = "FILE")]
-    apps: Vec<PathBuf>,
     /// Rehearse: name all that stands in the way, and keep nothing
     #[arg(long)]
     check: bool,
@@ -87,14 +82,13 @@ struct ConversionFlags {
     /// If no replica and no store has a batch, leave that kernel's history before it behind
     #[arg(long)]
     accept_gaps: bool,
-    /// How long to wait for the old cluster to serve, and then for its holds to end
+    /// How long to wait for the old cluster to serve, and then for what stands in the way to end
     #[arg(long, value_name = "MS", default_value_t = 120_000)]
     timeout_ms: u64,
 }
 
-/// Those flags, with the apps read.
+/// Those flags, as they are used.
 struct Job {
-    apps: Vec<Bytes>,
     check: bool,
     old_archive: Option<String>,
     archive: Option<String>,
@@ -109,7 +103,7 @@ impl Options {
             (Some(Step::Cluster(options)), _) => return options.run(report),
             (None, paths) => paths.expect("both are required"),
         };
-        let (old, job) = (self.old.find()?, self.flags.read()?);
+        let (old, job) = (self.old.find()?, self.flags.read());
         let (folder, shown) = (Path::new(&source), destination.display());
         let next = if folder.join(local::PLAN).exists() {
             local::upgrade(&old, &job, folder, &destination)?;
@@ -130,17 +124,9 @@ impl Options {
 }
 
 impl ConversionFlags {
-    fn read(self) -> Result<Job> {
-        let Self { apps, check, old_archive, archive, accept_gaps, timeout_ms } = self;
-        let apps = apps.iter().map(|it| Ok(read_module(it)?.into())).collect::<Result<_>>()?;
-        Ok(Job {
-            apps,
-            check,
-            old_archive,
-            archive,
-            accept_gaps,
-            timeout: Duration::from_millis(timeout_ms),
-        })
+    fn read(self) -> Job {
+        let Self { check, old_archive, archive, accept_gaps, timeout_ms } = self;
+        Job { check, old_archive, archive, accept_gaps, timeout: Duration::from_millis(timeout_ms) }
     }
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use crank_audit::{Blockers, Conversion, ConversionError, ExportError, ObjectStore, OldKernel};
 use crank_client::api::{Cluster, Kernel, ReplicaState};
 use crank_client::{CredentialFlags, Endpoint, Method};
-use crank_kernel::{BatchIndex, KernelId, NodeId, Optimize, Time};
+use crank_kernel::{BatchIndex, KernelId, LAST_RULES_OF_FORMAT_6, NodeId, Optimize, Time};
 use crank_storage::Store;
 use rayon::prelude::*;
 use tokio::runtime::Runtime;
@@ -55,7 +55,6 @@ impl<'a> OldCluster<'a> {
         let (sandbox, isolated_since) =
             (&crank_code_cache::sandbox(Optimize::Speed)?, self.isolated_since);
         let conversion = Conversion {
-            apps: &job.apps,
             sandbox,
             isolated_since,
             accepts_gaps: job.accept_gaps,
@@ -67,15 +66,17 @@ impl<'a> OldCluster<'a> {
             "the old cluster does not serve; start it as usual, mend what `crank status` shows, \
              stop it, and upgrade again",
         )?;
+        wait(job.timeout, self.watchdog, || Ok(self.switch_rules()))
+            .context("the old cluster does not switch its rules; start it as usual, and run `crank rules 3` there")?;
         let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
-        let old_apps = loop {
+        loop {
             let mut kernels = self.cut(&nodes, job.timeout)?;
             if let Some(old_store) = &old_store {
                 kernels.par_iter_mut().try_for_each(|kernel| kernel.add_store(old_store))?;
             }
             eprintln!("Converting {} kernels.", kernels.len() - 1);
             let blockers = match conversion.run(&kernels) {
-                Ok(old_apps) => break old_apps,
+                Ok(()) => return Ok(()),
                 Err(ConversionError::Blocked(blockers)) => blockers,
                 Err(error @ ConversionError::Export(ExportError::Missing(..))) => {
                     bail!(
@@ -85,22 +86,23 @@ impl<'a> OldCluster<'a> {
                 }
                 Err(error) => return Err(error.into()),
             };
-            let may_pass = blockers.refused_calls.is_empty()
-                && blockers.obstacles.iter().all(|obstacle| obstacle.passes_by_itself());
-            if !may_pass || began.elapsed() + pause > job.timeout {
+            if !blockers.refused_calls.is_empty() || began.elapsed() + pause > job.timeout {
                 bail!("nothing was changed, since this stands in the way:{}", describe(&blockers));
             }
             eprintln!("waiting: {}", blockers.obstacles[0]);
             std::thread::sleep(pause);
             pause *= 2;
-        };
-        for app in old_apps {
-            eprintln!(
-                "The app {app} stays on its old module, whose undos are only listed and never \
-                 sent. Build it with this release, and deploy it."
-            );
         }
-        Ok(())
+    }
+
+    /// Has every kernel adopt the last rules of its format, which only the old program can do.
+    fn switch_rules(&self) -> Poll<()> {
+        let body = format!(r#"{{"rules": {LAST_RULES_OF_FORMAT_6}}}"#);
+        match self.send(Method::POST, "/v1/rules", &body).map(|it| it.json::<serde_json::Value>()) {
+            Ok(Ok(_)) => Poll::Ready(()),
+            Ok(Err(problem)) => Poll::Waiting(problem.detail),
+            Err(error) => Poll::Waiting(format!("{error:#}")),
+        }
     }
 
     /// It is ready once every replica that has not halted has caught up. The control kernel is then the last kernel.
@@ -212,12 +214,9 @@ fn describe(Blockers { obstacles, refused_calls }: &Blockers) -> String {
              keeps making calls, `crank vat pause` its actor there, and resume it after the upgrade"
         )
     };
-    // What lasts comes first. Every kernel names the same apps.
-    let (passing, lasting): (Vec<_>, Vec<_>) =
-        obstacles.iter().partition(|it| it.passes_by_itself());
     let mut seen = BTreeSet::new();
     let mut lines: Vec<_> = refused_calls.iter().map(call).collect();
-    lines.extend(lasting.into_iter().chain(passing).map(ToString::to_string));
+    lines.extend(obstacles.iter().map(ToString::to_string));
     lines.retain(|line| seen.insert(line.clone()));
     if lines.len() > NAMED_MAX {
         let others = lines.split_off(NAMED_MAX).len();

@@ -186,16 +186,6 @@ impl Keys {
         Time(clock + now.0.saturating_sub(at).min(self.window.step_ms()))
     }
 
-    /// Has the keys' clock say this at a batch time, for keys that come from [an earlier format](crate::import).
-    pub fn set_clock(&mut self, reading: Time, at: Time) {
-        self.open.clock = (reading, at);
-    }
-
-    /// Keeps expired all that is so by now under an earlier window, which may have been shorter.
-    pub fn keep_expired(&mut self, window_ms: u64, now: Time) {
-        self.open.floor = Window(window_ms).floor(self.open.clock.0, now);
-    }
-
     /// Whether a key that ended after this reading of the keys' clock may have been forgotten.
     pub fn may_have_forgotten_since(&self, reading: Time, now: Time) -> bool {
         self.window.has_expired(reading, self.clock(now)) || reading < self.open.floor.reading

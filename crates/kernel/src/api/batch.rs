@@ -176,7 +176,7 @@ pub enum Command {
         /// The principal that must have made it. An operator names none.
         owner: Option<String>,
     },
-    /// Let these store no more for some seconds, since they take too much of a node's memory. It needs rules 3.
+    /// Let these store no more for some seconds, since they take too much of a node's memory.
     Restrain(Vec<Storer>),
 }
 
@@ -335,15 +335,6 @@ impl Settings {
     /// The defaults, for a cluster of so many kernels.
     pub fn new(kernels: u32) -> Self {
         Self { kernels, key_window_ms: 24 * 60 * 60 * 1000, quotas: Quotas::default() }
-    }
-
-    /// What an upgrade makes of the settings of a cluster in format 5. The old default gives way to today's.
-    pub fn upgraded(&self) -> Self {
-        let key_window_ms = match self.key_window_ms {
-            crank_format_5::keys::DEFAULT_WINDOW_MS => Self::new(self.kernels).key_window_ms,
-            chosen => chosen,
-        };
-        Self { key_window_ms, ..self.clone() }
     }
 
     /// These, as they apply to a cluster that exists. A node that was given no key window takes the cluster's.

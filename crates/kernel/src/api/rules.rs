@@ -1,132 +1,22 @@
 //! The numbers that decide results.
 //!
-//! A history must replay for ever, so none of them may simply be changed. Make it a field of [`Rules`]
-//! and add a version. A kernel goes on under the version that it has until its log says otherwise, which
+//! A history must replay for ever, so none of them may simply be changed. Make it depend on the version in force,
+//! and raise [`RULES`]. A kernel goes on under the version that it has until its log says otherwise, which
 //! an operator has it say once every replica runs a build that knows the new one.
 //!
 //! The kernel's own work is priced in the guest's fuel, at about five units a nanosecond.
 
 use std::ops::RangeInclusive;
 
-/// The latest version of the rules that this build knows. It knows all earlier ones.
-pub const RULES: u8 = VERSIONS.len() as u8;
-/// The version under which every kernel is born.
-pub const FIRST_RULES: u8 = 1;
+/// The latest version of the rules that this build knows. It knows all since [`FIRST_RULES`].
+pub const RULES: u8 = 3;
+/// The version under which every kernel is born. Earlier ones belong to earlier formats.
+pub const FIRST_RULES: u8 = 3;
 /// The number of the format of all that is stored: batches, packets, records, and the files that hold them.
 ///
 /// A build reads only its own format. Raise this with any change to those bytes, or to a result under rules
 /// that already exist.
-pub const FORMAT: u8 = 6;
-
-/// What differs between versions of the rules. Code that a field turns off stays, so that older histories replay.
-pub(crate) struct Rules {
-    /// What a batch pays for moving one timer, sleep or timeout into its lane, so that many which fall due together do not
-    /// make it outlast its budget.
-    pub alarm_fuel: u64,
-
-    /// An actor that is destroyed and made anew is another actor, and work acts only on the one that it began with.
-    pub tells_successors_apart: bool,
-    /// An undo is sent exactly if its change was made and its request failed.
-    pub undoes_exactly: bool,
-    /// Isolation holds across a forward to the same actor.
-    pub isolates_forwards: bool,
-    /// A task whose undos did not all fit says so when it stalls.
-    pub tells_of_dropped_undos: bool,
-    /// Every kernel is told of an escrow's pause at once, and admits no request that needs that vat.
-    pub announces_pauses: bool,
-    /// A change takes a place for every asset that it lacks, and no funds that come after its deadline.
-    pub keeps_lines_strictly: bool,
-    /// A task that calls on and on stops at its next reply when it is asked about a cancel.
-    pub halts_long_tasks: bool,
-    /// Undos go out one at a time, and those that an escrow refuses are tried again after the others.
-    pub undoes_in_turn: bool,
-    /// An undo is left to an operator if a change that has no undo may be its other half, or may have made it already.
-    pub withholds_unsafe_undos: bool,
-
-    /// Replaced code runs only a message that was written for it, and that no later release can take.
-    pub routes_each_message: bool,
-    /// What old code writes is stored as it was written, with all that it could not see, or else refused.
-    pub keeps_old_writes_exact: bool,
-    /// Schemas differ if the inside of a map's keys does, or what a member that is left out stands for.
-    pub compares_keys_and_defaults: bool,
-    /// A delivery that is held back in a pool's vat stops only what must come after it.
-    pub sets_deliveries_aside: bool,
-
-    /// The kernel adds up the changes to its escrows, so that a close can tell whether the books balance.
-    pub counts_imbalance: bool,
-
-    /// All growth of state, tasks and messages is judged, in whichever step of a request it comes.
-    pub bounds_all_growth: bool,
-    /// The kernel counts what each principal has stored, and stops those that a node names.
-    pub shares_memory: bool,
-    /// A handler or a view that follows links through a large memory pays for its misses of the cache.
-    pub counts_misses: bool,
-    /// One principal has only so many old keys read in a batch.
-    pub bounds_old_repeats: bool,
-    /// A server outside that has few calls open has room for more, whatever another has taken.
-    pub shares_fetches: bool,
-    /// A timer or a sleep that sends little does not wait for a flood that is being delivered.
-    pub rings_beside_floods: bool,
-    /// Calls whose messages reach a kernel's [ceiling](crate::admission::ceilings) are stopped on all kernels.
-    pub bounds_relayed_messages: bool,
-    /// Calls are not refused on the word of a peer that no longer answers.
-    pub lets_refusals_lapse: bool,
-    /// Each feed's copy of an event is paid for in full, with its names.
-    pub charges_whole_events: bool,
-
-    /// An event goes only into the feeds of its own app's actors.
-    pub guards_feeds: bool,
-    /// An operator's call is refused if another was made for its incident under the same key.
-    pub keeps_repair_keys_apart: bool,
-    /// A command that was held up until its key may be forgotten is looked for in the logbook.
-    pub knows_late_copies: bool,
-}
-
-const VERSIONS: [Rules; 3] = [Rules::version(1), Rules::version(2), Rules::version(3)];
-
-impl Rules {
-    const fn version(version: u8) -> Self {
-        Self {
-            alarm_fuel: if version >= 2 { 1_000 } else { 0 },
-
-            tells_successors_apart: version >= 3,
-            undoes_exactly: version >= 3,
-            isolates_forwards: version >= 3,
-            tells_of_dropped_undos: version >= 3,
-            announces_pauses: version >= 3,
-            keeps_lines_strictly: version >= 3,
-            halts_long_tasks: version >= 3,
-            undoes_in_turn: version >= 3,
-            withholds_unsafe_undos: version >= 3,
-
-            routes_each_message: version >= 3,
-            keeps_old_writes_exact: version >= 3,
-            compares_keys_and_defaults: version >= 3,
-            sets_deliveries_aside: version >= 3,
-
-            counts_imbalance: version >= 3,
-
-            bounds_all_growth: version >= 3,
-            shares_memory: version >= 3,
-            counts_misses: version >= 3,
-            bounds_old_repeats: version >= 3,
-            shares_fetches: version >= 3,
-            rings_beside_floods: version >= 3,
-            bounds_relayed_messages: version >= 3,
-            lets_refusals_lapse: version >= 3,
-            charges_whole_events: version >= 3,
-
-            guards_feeds: version >= 3,
-            keeps_repair_keys_apart: version >= 3,
-            knows_late_copies: version >= 3,
-        }
-    }
-
-    /// One version, if this build knows it.
-    pub fn of(version: u8) -> Option<&'static Self> {
-        VERSIONS.get(usize::from(version.checked_sub(FIRST_RULES)?))
-    }
-}
+pub const FORMAT: u8 = 7;
 
 /// The most that one crank or view may spend: about 100 ms of work.
 pub const CRANK_FUEL: u64 = 500_000_000;
@@ -165,6 +55,9 @@ pub(crate) const LANE_LENGTH_MAX: u64 = 10;
 
 /// What every crank costs, even one that runs no code, so that every budget runs out.
 pub(crate) const BASE_FUEL: u64 = 4_000;
+/// What a batch pays for moving one timer, sleep or timeout into its lane, so that many which fall due together do not
+/// make it outlast its budget.
+pub(crate) const ALARM_FUEL: u64 = 1_000;
 /// What an ask costs, and each row that it passes over.
 pub(crate) const ASK_FUEL: u64 = 500;
 /// What an ask that has an effect costs on top.

@@ -12,7 +12,6 @@ use super::program::places;
 use super::schema::{Demand, Outline, compare, names_with_own_null};
 use super::{Apps, Program, released};
 use crate::actors::shape::Shape;
-use crate::api::rules::Rules;
 
 /// A type, one of its maps or its root value, and one of that place's shapes.
 type Position<'a> = (&'a str, Option<&'a str>, usize);
@@ -48,12 +47,11 @@ impl Apps {
                 let (map, shape) = (Some(&**name), usize::from(module.shape_of(of, Some(name)).0));
                 let later = all.range((of, map, shape)..=(of, map, usize::MAX));
                 let newer = later.flat_map(|(at, schemas)| schemas.iter().map(|it| (at.2, *it)));
-                let newer = Vec::from_iter(
-                    newer.filter(|(at, it)| *at > shape || !covers(own, it, self.rules)),
-                );
+                let newer =
+                    Vec::from_iter(newer.filter(|(at, it)| *at > shape || !covers(own, it)));
                 let nulls =
                     BTreeSet::from_iter(newer.iter().flat_map(|it| names_with_own_null(it.1)));
-                let outline = |it: &str| Outline::of(it, 2 * it.len(), nulls.clone(), self.rules);
+                let outline = |it: &str| Outline::of(it, 2 * it.len(), nulls.clone());
                 (!newer.is_empty()).then(|| OutdatedMap {
                     actor_type: of.into(),
                     name: name.clone(),
@@ -74,14 +72,14 @@ impl Apps {
             let mut found = BTreeMap::<_, (usize, BTreeSet<_>)>::new();
             for (position, schema) in read_schemas(module).chain(merged_schemas(module)) {
                 let others = || all.get(&position).into_iter().flatten();
-                if let Some(fuller) = others().find(|other| !covers(schema, other, self.rules)) {
+                if let Some(fuller) = others().find(|other| !covers(schema, other)) {
                     let (bytes, own_nulls) = found.entry(schema).or_default();
                     *bytes = schema.len() + fuller.len();
                     own_nulls.extend(others().flat_map(|it| names_with_own_null(it)));
                 }
             }
             let outline = |(schema, (bytes, own_nulls)): (&str, _)| {
-                (schema.into(), Outline::of(schema, bytes, own_nulls, self.rules))
+                (schema.into(), Outline::of(schema, bytes, own_nulls))
             };
             found.into_iter().map(outline).collect()
         });
@@ -100,7 +98,7 @@ impl Apps {
             let migrations = module.manifest.types.iter().flat_map(|it| &it.migrations);
             let outline = |schema: &String| {
                 let own_nulls = names_with_own_null(schema);
-                (schema.clone(), Outline::of(schema, 2 * schema.len(), own_nulls, self.rules))
+                (schema.clone(), Outline::of(schema, 2 * schema.len(), own_nulls))
             };
             migrations.flat_map(|it| [&it.before_schema, &it.after_schema]).map(outline).collect()
         });
@@ -124,18 +122,14 @@ pub(super) fn may_differ<'a>(releases: impl Iterator<Item = &'a Program>) -> boo
 pub(super) fn has_own_fields<'a>(
     module: &Program,
     others: impl Iterator<Item = &'a Program>,
-    rules: &Rules,
 ) -> bool {
     let all = schemas_by_position(others);
-    read_schemas(module).any(|(position, own)| {
-        !all.get(&position).into_iter().flatten().any(|it| covers(it, own, rules))
-    })
+    read_schemas(module)
+        .any(|(position, own)| !all.get(&position).into_iter().flatten().any(|it| covers(it, own)))
 }
 
-fn covers(schema: &str, other: &str, rules: &Rules) -> bool {
-    compare(other, schema, Demand::SameOrMoreFields, rules.compares_keys_and_defaults)
-        .next()
-        .is_none()
+fn covers(schema: &str, other: &str) -> bool {
+    compare(other, schema, Demand::SameOrMoreFields).next().is_none()
 }
 
 fn schemas_by_position<'a>(

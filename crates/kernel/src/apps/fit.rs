@@ -32,8 +32,8 @@ impl Apps {
             // What came after it was checked against it, and is kept for the messages that it cannot run.
             return Ok(());
         }
-        let (mut found, notes) = (Vec::new(), self.rules.compares_keys_and_defaults);
-        new.types.iter().for_each(|actor_type| compare_migrations(actor_type, notes, &mut found));
+        let mut found = Vec::new();
+        new.types.iter().for_each(|actor_type| compare_migrations(actor_type, &mut found));
         if !found.is_empty() {
             let heading = "a migration's result is not the shape that is read after it:";
             return Err(refusal(heading.into(), &found));
@@ -42,10 +42,10 @@ impl Apps {
             let old = &*kept.program.manifest;
             for was in &old.types {
                 let is = new.actor_type(&was.name);
-                is.inspect(|is| compare_state(was, is, notes, &mut found));
+                is.inspect(|is| compare_state(was, is, &mut found));
                 is.inspect(|is| self.compare_retired_methods(was, is, &mut found));
                 if kept.role == Role::Active {
-                    compare_interface(was, is, notes, &mut found);
+                    compare_interface(was, is, &mut found);
                     is.inspect(|is| self.compare_retired_maps(was, is, &mut found));
                 }
             }
@@ -73,7 +73,7 @@ impl Apps {
     fn compare_retired_methods(&self, was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
         let of = &is.name;
         for map in is.maps.iter().map(|it| &it.name).filter(|it| was.retired.contains(it)) {
-            if self.rules.keeps_old_writes_exact && self.latest_shape(of, map).is_none() {
+            if self.latest_shape(of, map).is_none() {
                 found.push(format!("{of} map `{map}` has the name of a retired method; rename it"));
             }
         }
@@ -107,12 +107,12 @@ impl Apps {
 /// the whole argument, and give a result that they can read, with every field that they know.
 ///
 /// It is transitive, which lets a module's heir answer for it.
-pub(super) fn stands_in(method: &Method, wanted: &Method, notes: bool) -> bool {
+pub(super) fn stands_in(method: &Method, wanted: &Method) -> bool {
     let admits = match (&method.access, &wanted.access) {
         (Access::Only(types), Access::Only(wanted)) => wanted.iter().all(|it| types.contains(it)),
         (access, _) => !matches!(access, Access::Only(_)),
     };
-    let agree = |old, new, demand| compare(old, new, demand, notes).next().is_none();
+    let agree = |old, new, demand| compare(old, new, demand).next().is_none();
     method.kind.is_view() == wanted.kind.is_view()
         && admits
         && wanted.grants.iter().all(|app| method.grants.contains(app))
@@ -125,19 +125,18 @@ fn name_place(of: &ActorType, map: Option<&str>) -> String {
 }
 
 /// Each migration must make what the next one takes, and the last what the code reads.
-fn compare_migrations(actor_type: &ActorType, notes: bool, found: &mut Vec<String>) {
+fn compare_migrations(actor_type: &ActorType, found: &mut Vec<String>) {
     for (map, shapes) in places(actor_type) {
         let migrations = actor_type.migrations.iter().filter(|it| it.map.as_deref() == map);
         for (number, migration) in (1..).zip(migrations) {
             let place = format!("{}, after its migration {number}", name_place(actor_type, map));
-            let unlike =
-                compare(&migration.after_schema, shapes[number], Demand::SameOrMoreFields, notes);
+            let unlike = compare(&migration.after_schema, shapes[number], Demand::SameOrMoreFields);
             found.extend(unlike.map(|it| format!("{place}{it}")));
         }
     }
 }
 
-fn compare_state(was: &ActorType, is: &ActorType, notes: bool, found: &mut Vec<String>) {
+fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
     let mut old_places: BTreeMap<_, _> = places(was).collect();
     for (map, new_shapes) in places(is) {
         let Some(old_shapes) = old_places.remove(&map) else { continue };
@@ -150,7 +149,7 @@ fn compare_state(was: &ActorType, is: &ActorType, notes: bool, found: &mut Vec<S
                 false => format!("{place}, as its migration {} takes it", shape + 1),
             };
             let demand = if shape == old_last { Demand::SameOrMoreFields } else { Demand::Same };
-            found.extend(compare(old, new, demand, notes).map(|it| format!("{place}{it}")));
+            found.extend(compare(old, new, demand).map(|it| format!("{place}{it}")));
             if shape == last && found.len() > before {
                 found.push(format!("{place} needs a migration from the shape that is deployed"));
             }
@@ -159,19 +158,14 @@ fn compare_state(was: &ActorType, is: &ActorType, notes: bool, found: &mut Vec<S
     let old_maps: BTreeMap<_, _> = was.maps.iter().map(|map| (&map.name, map)).collect();
     for map in &is.maps {
         let Some(old) = old_maps.get(&map.name) else { continue };
-        let keys = compare(&old.key_schema, &map.key_schema, Demand::Same, notes);
+        let keys = compare(&old.key_schema, &map.key_schema, Demand::Same);
         let (of, map) = (&is.name, &map.name);
         found
             .extend(keys.map(|it| format!("{of} map `{map}` keys{it}; other keys need a new map")));
     }
 }
 
-fn compare_interface(
-    was: &ActorType,
-    is: Option<&ActorType>,
-    notes: bool,
-    found: &mut Vec<String>,
-) {
+fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<String>) {
     let of = &was.name;
     let Some(is) = is else {
         return found
@@ -201,9 +195,9 @@ fn compare_interface(
             found.push(format!("{of}.{name} is now a workflow, so {advice}"));
         }
         let argument =
-            compare(&old.argument_schema, &new.argument_schema, Demand::NoNarrower, notes);
+            compare(&old.argument_schema, &new.argument_schema, Demand::NoNarrower);
         found.extend(argument.map(|it| format!("{of}.{name} argument{it}")));
-        let result = compare(&old.result_schema, &new.result_schema, Demand::NoWider, notes);
+        let result = compare(&old.result_schema, &new.result_schema, Demand::NoWider);
         found.extend(result.map(|it| format!("{of}.{name} result{it}")));
     }
 }
@@ -239,6 +233,6 @@ fn types_with_many_maps_and_migrations_are_compared_in_one_pass() {
         retired: Vec::new(),
     };
     let mut found = Vec::new();
-    compare_state(&of, &of, true, &mut found);
+    compare_state(&of, &of, &mut found);
     assert_eq!(found, [""; 0]);
 }

@@ -67,7 +67,7 @@ impl Apps {
         let mut agree = |old: &str, new: &str, demand| {
             old == new || {
                 *fuel += SCHEMA_BYTE_FUEL * (old.len() + new.len() + argument.len()) as u64;
-                compare(old, new, demand, true).next().is_none()
+                compare(old, new, demand).next().is_none()
             }
         };
         own.kind.is_view() == wanted.kind.is_view()

@@ -89,7 +89,6 @@ impl Apps {
 
     /// Works out each module's heir, and the detours of its messages.
     pub(super) fn derive_routes(&mut self) {
-        let notes = self.rules.compares_keys_and_defaults;
         let kept_now: BTreeSet<_> = self.kept.iter().map(|kept| kept.program.hash).collect();
         for place in 0..self.kept.len() {
             let (later, rest) = self.kept.split_at_mut(place);
@@ -102,7 +101,7 @@ impl Apps {
             };
             for (number, (actor_type, method)) in methods(&own.manifest).enumerate() {
                 let mut can_run =
-                    |it: &Program| stand_ins.can_run(it, own, number, actor_type, method, notes);
+                    |it: &Program| stand_ins.can_run(it, own, number, actor_type, method);
                 let mut runners = later().filter(|it| find(it, actor_type, method).is_some());
                 if !runners.next().map_or(is_released, |latest| can_run(latest)) {
                     let runner = runners.find(|it| can_run(it)).unwrap_or(own);
@@ -117,9 +116,7 @@ impl Apps {
             // The earliest asks least of the modules after it.
             let runs_all = |it: &&Arc<Program>| {
                 let mut all = methods(&own.manifest).enumerate();
-                all.all(|(number, (of, method))| {
-                    stand_ins.can_run(it, own, number, of, method, notes)
-                })
+                all.all(|(number, (of, method))| stand_ins.can_run(it, own, number, of, method))
             };
             *heir = later().rfind(runs_all).map(|it| ModuleTag::of(it.hash));
         }
@@ -135,9 +132,7 @@ impl Apps {
         let bytes: usize =
             heirless.iter().map(|it| it.manifest_bytes.max(MANIFEST_BYTES_LEAST)).sum();
         let inherits = |old: &&Arc<Program>| {
-            methods(&old.manifest).all(|(of, method)| {
-                can_run(program, old, of, method, self.rules.compares_keys_and_defaults)
-            })
+            methods(&old.manifest).all(|(of, method)| can_run(program, old, of, method))
         };
         if bytes < HEIRLESS_BYTES_MAX || heirless.iter().any(inherits) {
             return Ok(());
@@ -164,11 +159,10 @@ impl StandIns {
         number: usize,
         of: &str,
         wanted: &Method,
-        notes: bool,
     ) -> bool {
         let found = self.0.entry(program.hash).or_default();
         found.resize(found.len().max(number + 1), None);
-        *found[number].get_or_insert_with(|| can_run(program, old, of, wanted, notes))
+        *found[number].get_or_insert_with(|| can_run(program, old, of, wanted))
     }
 }
 
@@ -182,13 +176,7 @@ fn find<'a>(program: &'a Program, actor_type: &str, like: &Method) -> Option<&'a
 }
 
 /// Whether a module can run what was written for a method of an old one.
-fn can_run(
-    program: &Program,
-    old: &Program,
-    actor_type: &str,
-    wanted: &Method,
-    notes: bool,
-) -> bool {
+fn can_run(program: &Program, old: &Program, actor_type: &str, wanted: &Method) -> bool {
     (program.has_escrow(actor_type) || !old.has_escrow(actor_type))
-        && find(program, actor_type, wanted).is_some_and(|own| stands_in(own, wanted, notes))
+        && find(program, actor_type, wanted).is_some_and(|own| stands_in(own, wanted))
 }

@@ -82,21 +82,10 @@ pub(super) enum Demand {
 }
 
 /// Each way in which `new` falls short, as ` at .a.b: was .., is now ..`.
-#[cfg(test)]
-pub(super) fn differences(old: &str, new: &str, demand: Demand) -> btree_set::IntoIter<String> {
-    compare(old, new, demand, false)
-}
-
-/// The same, with or without what the schemas' [`notes`] say.
-pub(super) fn compare(
-    old: &str,
-    new: &str,
-    demand: Demand,
-    reads_notes: bool,
-) -> btree_set::IntoIter<String> {
+pub(super) fn compare(old: &str, new: &str, demand: Demand) -> btree_set::IntoIter<String> {
     let (mut found, steps_left) = (BTreeSet::new(), STEPS_PER_BYTE * (old.len() + new.len()));
     // To look for added fields is more work, and might be too much.
-    let is_same = || compare(old, new, Demand::Same, reads_notes).count() == 0;
+    let is_same = || compare(old, new, Demand::Same).count() == 0;
     if old == new || (demand == Demand::SameOrMoreFields && is_same()) {
         return found.into_iter();
     }
@@ -109,8 +98,10 @@ pub(super) fn compare(
             };
             for &old_writes in directions {
                 let roots = if old_writes { [&old, &new] } else { [&new, &old] };
-                let mut search =
-                    Search { reads_notes, ..Search::new(roots, old_writes, demand, steps_left) };
+                let mut search = Search {
+                    reads_notes: true,
+                    ..Search::new(roots, old_writes, demand, steps_left)
+                };
                 let intricate = || vec![": the schemas are too intricate to compare".to_owned()];
                 found.extend(search.compare(roots[0], roots[1], "").unwrap_or_else(intricate));
             }

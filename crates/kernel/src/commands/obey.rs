@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::objection::{Objection, require};
 use crate::api::origin::Account;
-use crate::api::rules::{OVERTAKING_MS, Rules};
+use crate::api::rules::{OVERTAKING_MS, RULES};
 use crate::crank::work::Work;
 use crate::state::State;
 use crate::{
@@ -63,8 +63,8 @@ impl State {
         }
         let overtaken = "this command was held up, and a later one about the same thing has taken \
                          effect; look at how things stand before giving it again";
-        let knows_late_copies = self.head.rules()?.knows_late_copies;
-        let original = self.forgotten_original(command, *given).filter(|_| knows_late_copies);
+
+        let original = self.forgotten_original(command, *given);
         let since = original.unwrap_or(Time(given.0.saturating_add(OVERTAKING_MS)));
         require(!self.is_overtaken(command, since), Code::Overtaken, overtaken)?;
         if original.is_some() {
@@ -125,7 +125,6 @@ impl State {
             // These are the cluster's own business, or too large for the logbook.
             Command::Tick => return Ok(()),
             Command::Restrain(storers) => {
-                require(self.head.rules()?.shares_memory, Code::Conflict, "that needs rules 3")?;
                 self.footprints.restrain(storers, time);
                 return Ok(());
             }
@@ -176,11 +175,10 @@ impl State {
             Command::AdoptRules { rules } if *rules <= self.head.version() => return Ok(()),
             Command::AdoptRules { rules } => {
                 // To refuse would be to part ways with the replicas that do know them.
-                self.apps.adopt(Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?);
-                self.prepare_imbalance_for(*rules)?;
-                self.prepare_lives_for(*rules)?;
+                if *rules > RULES {
+                    return Err(Fault::UnknownRules(*rules).into());
+                }
                 self.head.adopted = *rules;
-                self.announce_pauses()?;
             }
         }
         let (principal, note, command) = (principal.into(), note.into(), abridged(command));

@@ -33,12 +33,6 @@ impl State {
         Ok(())
     }
 
-    /// Announces the pauses that could not be when they were given.
-    pub fn announce_pauses(&mut self) -> Result<(), Fault> {
-        let paused = self.mail.standing(self.head.version()).paused;
-        paused.iter().try_for_each(|(pause, _)| self.announce_pause(pause))
-    }
-
     /// Tells all kernels at once if the vat's type has an escrow, since trades with it would wait with their holds open.
     /// Of any other pause, a kernel hears when its first message arrives.
     fn announce_pause(
@@ -46,9 +40,7 @@ impl State {
         Pause { vat, principal, is_inherited, .. }: &Pause,
     ) -> Result<(), Fault> {
         let is_branch = *is_inherited || home_id(&vat.name) != vat.name;
-
-        let may_tell = self.head.rules()?.announces_pauses;
-        if !may_tell || principal.is_none() || is_branch {
+        if principal.is_none() || is_branch {
             return Ok(());
         }
         let is_named = |(actor_type, id)| self.has_escrow(Address { actor_type, id });

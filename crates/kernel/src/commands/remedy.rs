@@ -47,7 +47,7 @@ impl State {
         if incident.repairs.iter().any(|repair| repair.command == command) {
             return Ok(None);
         }
-        if matches!(remedy, Remedy::Call(_)) && self.head.rules()?.keeps_repair_keys_apart {
+        if matches!(remedy, Remedy::Call(_)) {
             let had_key = |it: &crate::Repair| {
                 let earlier = (key, &Remedy::Call(it.invocation.clone()));
                 !matches!(it.outcome, Some(Outcome::Failed(_)))
@@ -104,7 +104,7 @@ impl State {
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
 
         let (is_retry, source) = (*remedy == Remedy::Retry, incident.source(attempt));
-        if calls.len() > 1 && self.head.rules()?.undoes_in_turn {
+        if calls.len() > 1 {
             let names = calls.iter().rev().map(|it| incident.name_of(kind, it));
             let (queue, losses) = (UndoQueue::new(names.collect()), self.restores.mark);
             self.incidents.put_retry(number, Retry { queue, losses });

@@ -214,7 +214,7 @@ impl Crank<'_> {
             cold_path();
             // It has answered, and stays only to see that hold released.
             task.undos.mark();
-            if !self.work.effects.is_undone && self.state.head.rules()?.undoes_exactly {
+            if !self.work.effects.is_undone {
                 task.undos.make_final();
             }
             let words = "the handler ended without waiting for a hold that it had asked for";
@@ -454,8 +454,8 @@ impl Crank<'_> {
         if has_heir {
             self.note_own_call(task, is_forward)?;
         }
-        let tells_of_dropped = self.state.head.rules()?.tells_of_dropped_undos;
-        let handover = task.undos.hand_over(has_heir.then_some(buffer), tells_of_dropped);
+
+        let handover = task.undos.hand_over(has_heir.then_some(buffer), true);
         self.fuel += BYTE_FUEL * handover.undos.len() as u64;
         Ok((handle, handover))
     }

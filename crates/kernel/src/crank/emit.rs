@@ -27,21 +27,15 @@ pub(crate) fn emit(
 }
 
 /// The fuel for the names in those copies. Each has the topic, the emitter and all recipients.
-pub(crate) fn names_fuel(
-    state: &State,
-    (emitter, topic): (Address<'_>, &str),
-    recipients: &[Address<'_>],
-) -> Result<u64, Halt> {
+pub(crate) fn names_fuel((emitter, topic): (Address<'_>, &str), recipients: &[Address<'_>]) -> u64 {
     let names = recipients.iter().chain([&emitter]).map(|it| it.actor_type.len() + it.id.len());
     let bytes = recipients.len().saturating_sub(1) * (topic.len() + names.sum::<usize>());
-    Ok(if state.head.rules()?.charges_whole_events { BYTE_FUEL * bytes as u64 } else { 0 })
+    BYTE_FUEL * bytes as u64
 }
 
 /// Fails unless both types are of one app. A recipient's code does not run, so it could not refuse another app's event.
 pub(crate) fn check_app(state: &State, emitter: &str, recipient: &str) -> Result<(), Halt> {
-    if !state.head.rules()?.guards_feeds
-        || state.apps.app_of(emitter) == state.apps.app_of(recipient)
-    {
+    if state.apps.app_of(emitter) == state.apps.app_of(recipient) {
         return Ok(());
     }
     Err(Halt::violation(format!(

@@ -31,9 +31,7 @@ impl Crank<'_> {
             return self.withhold(task, (fetch, call), &request);
         }
         let (origin, fetches) = (task.origin, &self.state.fetches);
-        if fetches.may_open(origin, &call)
-            || (self.state.head.rules()?.shares_fetches && fetches.has_spare_room_for(&call))
-        {
+        if fetches.may_open(origin, &call) || fetches.has_spare_room_for(&call) {
             self.observe(|trace| trace.fetches.push(fetch.clone()));
             fetch.requester = crate::Requester(Some(origin.account.request));
             self.state.fetches.open(fetch, call, &mut self.work.fetches);

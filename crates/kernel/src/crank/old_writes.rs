@@ -319,13 +319,12 @@ impl<'a> Check<'a, '_> {
         values: [&[u8]; 2],
     ) -> Result<bool, Halt> {
         let ([one, other], state) = (values, self.lens.state);
-        let is_exact = state.head.rules()?.keeps_old_writes_exact;
-        if one == other || !is_exact && one.len() != other.len() {
-            return Ok(one == other);
+        if one == other {
+            return Ok(true);
         }
         *self.fuel += OUTLINE_BYTE_FUEL * one.len() as u64;
         let outlines = state.apps.outlines_of_migration(self.lens.actor.actor_type, map, from);
-        let [one, other] = values.map(|value| match outlines.filter(|_| is_exact) {
+        let [one, other] = values.map(|value| match outlines {
             Some([_, after]) => sorted(&after.without_unset(value)?),
             None => sorted(value),
         });

@@ -5,7 +5,7 @@ use crank_abi::{Address, Caller, Failure, FailureKind, home_id};
 use crate::actors::ActorName;
 use crate::admin::incident::Kind;
 use crate::api::id::TaskId;
-use crate::api::rules::Rules;
+
 use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::writer::Writer;
@@ -23,17 +23,6 @@ use crate::txn::locks::{Item, Mode};
 use crate::{Fault, Incident, Invocation};
 
 impl State {
-    /// Precedes a switch to these rules.
-    pub fn prepare_lives_for(&mut self, rules: u8) -> Result<(), Fault> {
-        if !self.head.rules()?.tells_successors_apart
-            && Rules::of(rules).is_some_and(|it| it.tells_successors_apart)
-            && self.apps.programs().next().is_some()
-        {
-            self.tasks.lives_mut().switch(self.head.next_number());
-        }
-        Ok(())
-    }
-
     /// The premise of an operator's retry of this call.
     pub fn premise_of_retry(
         &self,
@@ -60,10 +49,7 @@ impl Crank<'_> {
         let Start { caller, envelope, .. } = open_start(&task.start)?;
         let is_own = matches!(caller, Caller::Actor(it) if Address { id: home_id(it.id), ..it } == envelope.to);
         let name = ActorName::new(self.vat, envelope.to);
-        if is_own
-            && self.state.head.rules()?.tells_successors_apart
-            && Rows::new(&self.state.actors, &name).is_in_use()
-        {
+        if is_own && Rows::new(&self.state.actors, &name).is_in_use() {
             let (lives, mut life) = (self.state.tasks.lives_mut(), CrankLife::default());
             let premise = match task.isolation {
                 gone if gone.is_outlived() => Premise::IsVacant,
@@ -106,9 +92,7 @@ impl Crank<'_> {
         from: Address<'_>,
         to: Address<'_>,
     ) -> Result<Option<Premise>, Fault> {
-        let goes_on = task.isolation.is_watching()
-            && from == to
-            && self.state.head.rules()?.isolates_forwards;
+        let goes_on = task.isolation.is_watching() && from == to;
         let (counters, vat) = (self.state.tasks.write_counters_mut(), self.vat);
         Ok(match goes_on.then(|| counters.begin_wait(&ActorName::new(vat, to))) {
             Some(Isolation::Watching { writes }) => Some(Premise::IsUnwritten(writes)),
@@ -162,11 +146,9 @@ impl Crank<'_> {
 impl Writer<'_, '_> {
     /// Ends the running actor's life, once this crank is committed.
     pub fn end_life(&mut self) -> Result<(), Fault> {
-        if self.crank.state.head.rules()?.tells_successors_apart {
-            let is_old_undo = open_start(&self.task.start)?.premise == Some(Premise::IsFromBefore);
-            let before = self.crank.state.tasks.lives().of(self.name);
-            self.crank.work.effects.life.end(before, is_old_undo);
-        }
+        let is_old_undo = open_start(&self.task.start)?.premise == Some(Premise::IsFromBefore);
+        let before = self.crank.state.tasks.lives().of(self.name);
+        self.crank.work.effects.life.end(before, is_old_undo);
         Ok(())
     }
 
@@ -204,7 +186,7 @@ impl Writer<'_, '_> {
             self.lock(Item::Life, Mode::Exclusive)?;
         }
         let (state, life) = (&mut *self.crank.state, &mut self.crank.work.effects.life);
-        if !state.head.rules()?.tells_successors_apart || matches!(status, Status::Old(_)) {
+        if matches!(status, Status::Old(_)) {
             return Ok(None);
         }
         let is_gone = life.has_destroyed() && state.actors.root(self.name)?.is_none();
@@ -225,7 +207,6 @@ impl Writer<'_, '_> {
             && self.program.splitting(actor_type).is_some_and(|it| it.has_constructor)
             && home_id(id) == id
             && state.actors.root(self.name)?.is_none()
-            && state.head.rules()?.tells_successors_apart
             && Rows::new(&state.actors, self.name).has_escrow_in_use();
         Ok(objects
             .then(|| Failure::new(FailureKind::Error, format!("{actor_type}/{id} does not exist"))))

@@ -151,7 +151,7 @@ impl Reader<'_> {
 
 impl Answers for Reader<'_> {
     fn counts_misses(&self) -> bool {
-        self.lens.as_ref().is_some_and(|it| it.state.head.rules().is_ok_and(|it| it.counts_misses))
+        self.lens.is_some()
     }
 
     fn answer(

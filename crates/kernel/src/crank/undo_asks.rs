@@ -59,7 +59,7 @@ impl Writer<'_, '_> {
                 let map = own.and_then(|it| it.maps.iter().find(|it| it.name == row.map()));
                 let schema = map.map_or("", |it| &it.value_schema);
                 let shown = changes.iter().map(|it| it.each_ref().map(Option::as_deref)).collect();
-                most = most.max(Difference::of(schema, shown, lens.state.head.rules()?, converted));
+                most = most.max(Difference::of(schema, shown, converted));
                 changes.clear();
             }
         }
@@ -70,10 +70,7 @@ impl Writer<'_, '_> {
     #[inline]
     pub fn excuse_idle_step(&mut self, converted: &mut u64) -> Result<(), Fault> {
         let (state, undos) = (&*self.crank.state, &self.crank.work.effects.undos);
-        if !self.task.undos.is_marked()
-            && undos.is_marked_only_by_rows(&state.actors)
-            && state.head.rules()?.undoes_exactly
-        {
+        if !self.task.undos.is_marked() && undos.is_marked_only_by_rows(&state.actors) {
             match self.judge_step(converted) {
                 Ok(Difference::None) => self.crank.work.effects.undos.forget_step(),
                 Ok(_) => {}

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use crank_abi::{CallId, Failure};
+use crank_abi::CallId;
 
 use crate::Fault;
 use crate::api::rules::FAILURE_BYTES_MAX;
@@ -14,14 +14,6 @@ use crate::tasks::task::{Phase, Task};
 use crate::tasks::undo::{Status, Undo};
 
 impl Crank<'_> {
-    pub(super) fn begin_waves(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
-        task.phase = Phase::Undoing(failure, Vec::new());
-        // One that is not sent takes an id too, so that an id gives an undo's place.
-        let count = task.undos.list().len();
-        task.next_call += count as u32;
-        self.send_undos(task, count)
-    }
-
     pub(super) fn hear_of_wave(
         &mut self,
         task: &mut Task,

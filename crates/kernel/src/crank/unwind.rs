@@ -11,7 +11,7 @@ use std::mem;
 use crank_abi::{CallId, Caller, Failure};
 
 use crate::admin::incident::Kind;
-use crate::api::rules::{EFFECT_FUEL, Rules};
+use crate::api::rules::EFFECT_FUEL;
 use crate::checkpoint::chain::Link;
 use crate::collections::encoding::{encode, take};
 use crate::crank::Crank;
@@ -49,9 +49,7 @@ impl Crank<'_> {
 
     /// Whether a task has answered with success, and ends like a failed one only to have a hold released.
     pub fn has_succeeded(&self, task: &Task) -> bool {
-        task.answered
-            && task.undos.is_final()
-            && self.state.head.rules().is_ok_and(|it| it.undoes_exactly)
+        task.answered && task.undos.is_final()
     }
 
     /// Goes on with a failed task, one of whose calls has ended.
@@ -79,22 +77,15 @@ impl Crank<'_> {
         if task.calls.is_empty()
             && let Phase::Draining(failure) = &task.phase
         {
-            let (mut failure, rules) = (failure.clone(), self.state.head.rules()?);
-            if rules.tells_of_dropped_undos && task.undos.take_notes() {
+            let mut failure = failure.clone();
+            if task.undos.take_notes() {
                 failure.message += UNDOS_DROPPED;
                 if task.undos.has_changed_escrow() {
                     task.undos.add_mark(&Mark::ANY_AMOUNTS);
                 }
             }
-            if rules.undoes_exactly {
-                task.undos.drop_final(self.has_succeeded(task))?;
-            }
-            match rules.undoes_in_turn {
-                true => {
-                    task.phase = Phase::Unwinding(Unwinding::new(failure, &mut task.undos)?.into())
-                }
-                false => self.begin_waves(task, failure)?,
-            }
+            task.undos.drop_final(self.has_succeeded(task))?;
+            task.phase = Phase::Unwinding(Unwinding::new(failure, &mut task.undos)?.into());
         }
         match &mut task.phase {
             _ if !task.calls.is_empty() => Ok(()),
@@ -138,7 +129,7 @@ impl Crank<'_> {
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
         let (written_for, lineage) = (undo.written_for, undo.lineage);
         let origin = task.origin.undoing();
-        let premise = undo.premise(self.state.head.rules()?)?;
+        let premise = undo.premise()?;
         let message = self.address(Start { lineage, written_for, origin, premise, ..start });
         self.fuel += EFFECT_FUEL;
         self.post(message)
@@ -202,16 +193,13 @@ impl Crank<'_> {
     }
 
     pub fn withholds_undos(&self) -> bool {
-        self.state.head.rules().is_ok_and(|it| it.withholds_unsafe_undos)
+        true
     }
 
     /// Follows a handover to a task that had so many undos.
     #[inline(always)]
     pub fn note_dropped_undos(&self, task: &mut Task, handover: Handover<'_>, before: usize) {
-        if matches!(handover.undos, [1..=u8::MAX, ..])
-            && task.undos.list().len() == before
-            && self.state.head.rules().is_ok_and(|it| it.tells_of_dropped_undos)
-        {
+        if matches!(handover.undos, [1..=u8::MAX, ..]) && task.undos.list().len() == before {
             task.undos.note_dropped();
         }
     }
@@ -228,7 +216,7 @@ impl Crank<'_> {
                 incident.failure.message += UNDOS_UNSENT;
                 incident.has_unsent_undos = true;
             }
-            let premises = premises_of_failed_undos(task, &incident, self.state.head.rules()?)?;
+            let premises = premises_of_failed_undos(task, &incident)?;
             self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
             self.state.incidents.add_stalled(incident);
             self.note_own_call(task, false)?;
@@ -318,11 +306,10 @@ impl Crank<'_> {
 fn premises_of_failed_undos(
     task: &Task,
     incident: &Incident,
-    rules: &Rules,
 ) -> Result<Vec<(u64, Premise)>, Fault> {
     let (failed, mut premises) = (task.phase.failed_undos(), Vec::new());
     for ((place, undo), call) in (0..).zip(task.undos.list()).zip(&incident.undos) {
-        if let Some(premise) = undo.premise(rules)?.filter(|_| failed.contains(&place)) {
+        if let Some(premise) = undo.premise()?.filter(|_| failed.contains(&place)) {
             premises.push((incident.name_of(Kind::Stalled, call), premise));
         }
     }

@@ -55,9 +55,7 @@ impl State {
     pub fn route(&self, start: &Start<'_>, fuel: &mut u64) -> Result<Target<'_>, Failure> {
         let (Envelope { to, method, .. }, caller) = (start.envelope, self.caller_to_check(start));
         let routed = self.apps.resolve_for(start.written_for, caller, to, method)?;
-        if self.apps.is_active(routed.program)
-            || !self.head.rules().is_ok_and(|it| it.routes_each_message)
-        {
+        if self.apps.is_active(routed.program) {
             return Ok(routed);
         }
         self.apps.reroute(routed, (start, caller), fuel)
@@ -91,8 +89,7 @@ impl State {
         let rule = actor.as_ref().and_then(|it| self.apps.vat_rule(&it.actor_type));
         let is_pooled = rule.zip(actor.as_ref()).is_some_and(|(rule, it)| rule.is_pooled(&it.id));
         let lacks_code = matches!(&message.open()?.body, Body::Start(it) if self.missing_code(message, it).is_some());
-        Ok(self.head.rules()?.sets_deliveries_aside
-            && (is_pooled || self.mail.reason_aside(vat).is_some())
+        Ok((is_pooled || self.mail.reason_aside(vat).is_some())
             && matches!(message.lane.from, Sender::Vat(_) | Sender::Clock)
             && !lacks_code
             && self.mail.set_aside(message, actor, Some(reason)))

@@ -4,8 +4,8 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK, HAS,
-    Location, PROBE, TimerId,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, HAS, Location, PROBE,
+    TimerId,
 };
 
 use crate::actors::{ActorName, Place};
@@ -13,7 +13,7 @@ use crate::api::fault::decode_own;
 use crate::api::id::InVat;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::apps::{Difference, Program};
-use crate::collections::encoding::{append, encode, take};
+use crate::collections::encoding::{append, encode};
 use crate::crank::emit::{check_app, emit, names_fuel, recipients};
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::check_new_map;
@@ -44,7 +44,7 @@ pub(crate) struct Writer<'a, 'k> {
 
 impl Answers for Writer<'_, '_> {
     fn counts_misses(&self) -> bool {
-        self.crank.state.head.rules().is_ok_and(|rules| rules.counts_misses)
+        true
     }
 
     fn fuel(&self) -> u64 {
@@ -193,7 +193,7 @@ impl Answers for Writer<'_, '_> {
                 let (from, to) = ((self.crank.id, self.actor), recipients(actor_type, &ids)?);
                 check_app(self.crank.state, self.actor.actor_type, actor_type)?;
                 let data_fuel = emit(&mut self.crank.work.effects, from, (topic, data), &to)?;
-                let names_fuel = names_fuel(self.crank.state, (self.actor, topic), &to)?;
+                let names_fuel = names_fuel((self.actor, topic), &to);
                 return Ok(EFFECT_FUEL + data_fuel + names_fuel);
             }
             Ask::Return(result) => return self.give_result(result, question),
@@ -228,12 +228,7 @@ impl<'a> Writer<'a, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        // An earlier build has run modules that were built for this one, and its histories must replay.
-        if self.crank.state.head.rules()?.undoes_exactly {
-            answer.extend((question == PROBE).then_some(1));
-        } else if take::<u32>(question).is_some_and(|(number, _)| number >= FIRST_LATER_ASK) {
-            return Err(malformed_question());
-        }
+        answer.extend((question == PROBE).then_some(1));
         self.answer(read_ask(question).ok_or_else(malformed_question)?, question, answer, converted)
     }
 

@@ -103,7 +103,7 @@ impl<'a, S: Store> Line<'a, S> {
         };
         let subtotal = self.store.subtotal(self.asset);
         let (is_enough, pairs) = self.older_ones_fit(birth, left, subtotal);
-        if pairs >= LONG_SEARCH && self.store.keeps_subtotals() {
+        if pairs >= LONG_SEARCH {
             self.find_end_of_funds(left + u128::from(need), subtotal);
         }
         is_enough

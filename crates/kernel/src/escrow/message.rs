@@ -120,7 +120,7 @@ pub(crate) enum Message {
         recovery: u64,
         ended: u64,
     },
-    /// The same from a home that [was converted](super::format_5). That has no table, and has these rights in its accounts.
+    /// The same from a home that was converted from format 5. That has no table, and has these rights in its accounts.
     OpenAsInFormat5 {
         generation: u64,
         shares: Vec<(String, Rights)>,

@@ -89,8 +89,7 @@ pub(crate) trait Store {
     fn total_due(&self, asset: &str) -> u128;
     /// Writes that.
     fn set_total_due(&mut self, asset: &str, total: u128);
-    /// Whether the rules let a line have a subtotal.
-    fn keeps_subtotals(&self) -> bool;
+
     /// The subtotal of an asset's line, if it has one.
     fn subtotal(&self, asset: &str) -> Option<Subtotal>;
     /// Writes or removes that.

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::api::in_flight::{CutEnd, InFlightKind};
-use crate::api::rules::Rules;
+use crate::api::in_flight::CutEnd;
+
 use crate::inspect::in_flight::{NAMED_MAX, Wanted};
 use crate::state::State;
 use crate::{Command, Fault, Input, Time};
@@ -45,23 +45,9 @@ impl State {
         self.head.cut = number;
         let (batch, hash, time) = (self.head.batch, self.head.hash, time.max(self.head.time));
         let streams = self.mail.streams.positions();
-        let imbalance = self.head.rules()?.counts_imbalance.then_some(*self.imbalance);
+        let imbalance = Some(*self.imbalance);
         self.last_cut =
             Some((Box::new(CutEnd { number, batch, hash, time, streams, work }), imbalance));
-        Ok(())
-    }
-
-    /// Work that is unfinished as the counting begins may have made changes that were not counted. The books must not seem to add up meanwhile.
-    pub fn prepare_imbalance_for(&mut self, rules: u8) -> Result<(), Fault> {
-        let mut is_open = false;
-        if !self.head.rules()?.counts_imbalance
-            && Rules::of(rules).is_some_and(|it| it.counts_imbalance)
-        {
-            self.visit_in_flight(Wanted::All, &mut |work| {
-                is_open |= work.kind != InFlightKind::Request
-            })?;
-        }
-        self.imbalance.add(b"", is_open.into());
         Ok(())
     }
 }

@@ -41,15 +41,11 @@ impl State {
         wanted: Wanted,
         visit: &mut dyn FnMut(InFlight),
     ) -> Result<(), Fault> {
-        let is_counted = self.head.rules()?.counts_imbalance;
-        // The tables of a snapshot under earlier rules must come out as they did then.
-        let minds_losses = is_counted || wanted == Wanted::ForClose;
-        let is_wanted = |is_open_trade| is_open_trade || is_counted || wanted == Wanted::All;
         let mut tasks = Vec::from_iter(
             self.tasks.values().filter(|it| is_trading(it) || wanted == Wanted::All),
         );
         tasks.sort_unstable_by_key(|task| task.id);
-        if is_counted && wanted == Wanted::ForClose {
+        if wanted == Wanted::ForClose {
             tasks.extend(self.tasks.values().filter(|it| is_suspect(it)).take(NAMED_MAX));
         }
         for task in tasks {
@@ -67,46 +63,42 @@ impl State {
             .incidents
             .all_stalled()
             // That notice stands for no work. Each call that is withheld has an incident of its own.
-            .filter(|it| {
-                !is_counted || self.restores.withholding != Withholding::Noticed(it.number)
-            })
+            .filter(|it| self.restores.withholding != Withholding::Noticed(it.number))
             .map(|it| (InFlightKind::Stalled, it, it.may_have_changed_escrow()));
         let dead_letters = self
             .incidents
             .all_dead_letters()
             .map(|it| (InFlightKind::DeadLetter, it, it.has_changed_escrow));
         for (kind, incident, is_open_trade) in stalled.chain(dead_letters) {
-            let is_open_trade = is_open_trade || (minds_losses && is_of_a_loss(incident));
-            if is_wanted(is_open_trade) {
-                visit(InFlight {
-                    kind,
-                    invocation: incident.invocation.clone(),
-                    source: Source::Delivery(incident.delivery),
-                    request: incident.request,
-                    time: Some(incident.time),
-                    sent: None,
-                    is_open_trade,
-                });
-            }
+            let is_open_trade = is_open_trade || is_of_a_loss(incident);
+            visit(InFlight {
+                kind,
+                invocation: incident.invocation.clone(),
+                source: Source::Delivery(incident.delivery),
+                request: incident.request,
+                time: Some(incident.time),
+                sent: None,
+                is_open_trade,
+            });
         }
         let mut show = |message: &Message, time, sent| {
-            let work = self.describe_message(message, is_counted, is_wanted)?;
+            let work = self.describe_message(message)?;
             work.into_iter().for_each(|work| visit(InFlight { time, sent, ..work }));
             Ok::<_, Fault>(())
         };
         self.visit_messages(&mut |message, sent| show(message, None, sent))?;
-        let latest = if is_counted { LATEST_SHOWN } else { Time(u64::MAX) };
-        let show = |(due, alarm): (&InVat<Due>, _)| show(alarm, Some(due.0.0.min(latest)), None);
+
+        let show =
+            |(due, alarm): (&InVat<Due>, _)| show(alarm, Some(due.0.0.min(LATEST_SHOWN)), None);
         match wanted {
             Wanted::All => self.alarms.range(..).try_for_each(show),
-            Wanted::ForClose if is_counted => {
+            Wanted::ForClose => {
                 // A recovery lists its corrections by timers that are due at once.
                 let is_due = |it: &(&InVat<Due>, _)| it.0.0.0 <= self.head.time;
                 let later = self.alarms.range(..).skip_while(is_due).filter(|it| is_apps(it.1));
                 let due = self.alarms.range(..).take_while(is_due);
                 due.chain(later.take(NAMED_MAX)).try_for_each(show)
             }
-            Wanted::ForClose => self.alarms.in_trades().try_for_each(show),
         }
     }
 
@@ -139,12 +131,7 @@ impl State {
     }
 
     /// Nothing for the kernel's own housekeeping.
-    fn describe_message(
-        &self,
-        message: &Message,
-        is_counted: bool,
-        is_wanted: impl Fn(bool) -> bool,
-    ) -> Result<Option<InFlight>, Fault> {
+    fn describe_message(&self, message: &Message) -> Result<Option<InFlight>, Fault> {
         let letter = message.open()?;
         let (kind, envelope, is_open_trade) = match letter.body {
             Body::Wake(..) | Body::Cancel(_) | Body::Txn(..) => return Ok(None),
@@ -159,7 +146,7 @@ impl State {
                     Manner::OneWay => InFlightKind::Message,
                     Manner::Timer(..) | Manner::BranchTimer(_) => InFlightKind::Timer,
                 };
-                let is_left_to_the_count = is_counted && kind == InFlightKind::Timer;
+                let is_left_to_the_count = kind == InFlightKind::Timer;
                 let is_open_trade = (start.handover.has_changed_escrow && !is_left_to_the_count)
                     || (kind == InFlightKind::Message && self.may_carry_amounts(&start));
                 (kind, Some(start.envelope), is_open_trade)
@@ -172,11 +159,10 @@ impl State {
             }
             Body::Reply(..) => (InFlightKind::Reply, None, false),
         };
-        Ok(is_wanted(is_open_trade).then(|| {
-            let (invocation, source) = (envelope.map(Into::into), letter.source);
-            let (request, time, sent) = Default::default();
-            InFlight { kind, invocation, source, request, time, sent, is_open_trade }
-        }))
+
+        let (invocation, source) = (envelope.map(Into::into), letter.source);
+        let (request, time, sent) = Default::default();
+        Ok(Some(InFlight { kind, invocation, source, request, time, sent, is_open_trade }))
     }
 
     fn may_carry_amounts(&self, one_way: &Start<'_>) -> bool {

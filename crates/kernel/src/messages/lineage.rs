@@ -99,10 +99,6 @@ impl Lineage {
 }
 
 impl Offspring {
-    pub fn from_format_5([messages, escrows, fetches]: [u64; 3]) -> Self {
-        Self([messages, escrows, fetches, 0])
-    }
-
     /// Whether an app has sent a message, made a call or set a timer.
     pub fn has_messages(self) -> bool {
         self.0[Kind::Message as usize] > 0

@@ -16,10 +16,6 @@ pub(crate) struct BranchTimers {
 }
 
 impl BranchTimers {
-    pub fn converted(last: u64, kernels: u32) -> Self {
-        Self { count: last >> BRANCH_BITS, converted: Some((last, kernels)) }
-    }
-
     pub fn next(&mut self, branch: u32) -> TimerId {
         self.count += 1;
         TimerId(self.count << BRANCH_BITS | u64::from(branch % SLOTS) << 1 | 1)
@@ -36,7 +32,7 @@ impl BranchTimers {
 #[test]
 fn a_number_names_its_part_whether_it_was_given_before_or_after_a_conversion() {
     // On three kernels, format 5 gave branch 1 the numbers 3, 9, 15 and so on.
-    let mut timers = BranchTimers::converted(600_003, 3);
+    let mut timers = BranchTimers { count: 600_003 >> BRANCH_BITS, converted: Some((600_003, 3)) };
     let parts = [None, Some(0), Some(1), Some(2)];
     for timer in [TimerId(9), TimerId(600_003), timers.next(1), timers.next(1)] {
         assert_eq!(parts.map(|part| timers.is_of(timer, part)), [false, false, true, false]);

@@ -21,8 +21,6 @@ pub(crate) struct Alarms {
     /// Derived: each vat's alarms, and the first of each vat.
     by_vat: BTreeSet<(VatId, Due)>,
     firsts: BTreeSet<(Due, VatId)>,
-    /// Derived: the timers that are part of a trade, so that a close need not look at the others.
-    in_trades: BTreeSet<InVat<Due>>,
 }
 
 impl Alarms {
@@ -36,15 +34,14 @@ impl Alarms {
         let mut last = None;
         let firsts = by_vat.iter().filter(|(vat, _)| last.replace(*vat) != Some(*vat));
         let firsts = firsts.map(|&(vat, due)| (due, vat)).collect();
-        let in_trades = table.range(..).filter(|it| is_in_trade(it.1)).map(|it| *it.0).collect();
-        Ok(Self { table, usage, by_vat, firsts, in_trades })
+
+        Ok(Self { table, usage, by_vat, firsts })
     }
 
     pub fn insert(&mut self, due: Due, message: Message) {
         let vat = message.lane.to;
         if let Some((origin, bytes)) = timer_usage(&message) {
             self.usage.add(origin, bytes);
-            self.in_trades.extend(is_in_trade(&message).then_some(InVat(due, vat)));
         }
         let first = self.of_vat(vat).next();
         if first.is_none_or(|first| due < first) {
@@ -62,7 +59,6 @@ impl Alarms {
         let message = self.table.remove(&alarm)?;
         if let Some((origin, bytes)) = timer_usage(&message) {
             self.usage.remove(origin, bytes);
-            self.in_trades.remove(&alarm);
         }
         self.by_vat.remove(&(vat, due));
         if self.firsts.remove(&(due, vat)) {
@@ -103,10 +99,6 @@ impl Alarms {
         }
     }
 
-    pub fn in_trades(&self) -> impl Iterator<Item = (&InVat<Due>, &Message)> {
-        self.in_trades.iter().filter_map(|due| Some((due, self.table.get(due)?)))
-    }
-
     pub fn usage(&self) -> &Usage {
         &self.usage
     }
@@ -120,11 +112,6 @@ impl Alarms {
 pub(crate) fn timer_usage(message: &Message) -> Option<(Origin, u64)> {
     let Body::Start(start) = message.open().ok()?.body else { return None };
     Some((start.origin, ALARM_ENTRY_BYTES + message.letter.len() as u64))
-}
-
-fn is_in_trade(message: &Message) -> bool {
-    let body = message.open().map(|letter| letter.body);
-    matches!(body, Ok(Body::Start(timer)) if timer.handover.has_changed_escrow)
 }
 
 impl Deref for Alarms {
@@ -141,10 +128,9 @@ impl Part for Alarms {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { table, usage, by_vat, firsts, in_trades } = self;
+        let Self { table, usage, by_vat, firsts } = self;
         table.list(listing);
         listing.unsaved("Alarms::usage", || usage.describe());
         listing.unsaved("the alarms of each vat", || (by_vat, firsts));
-        listing.unsaved("Alarms::in_trades", || in_trades);
     }
 }

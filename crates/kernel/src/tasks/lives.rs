@@ -114,11 +114,6 @@ impl Lives {
         &self.turnover
     }
 
-    /// Notes a switch from earlier rules, which has this number among tasks and incidents.
-    pub fn switch(&mut self, number: u64) {
-        self.turnover.begin(number);
-    }
-
     pub fn may_be_successor(&self, actor: &ActorName) -> bool {
         self.turnover.may_be_successor(actor, self.of(actor))
     }

@@ -39,10 +39,6 @@ impl Turnover {
         Table::restore(Section::DestroyedSinceSwitch, saved).map(Self)
     }
 
-    pub fn begin(&mut self, number: u64) {
-        self.0.insert(SWITCH, Entry::Switch(number));
-    }
-
     #[inline]
     pub fn is_kept(&self) -> bool {
         self.0.len() > 0

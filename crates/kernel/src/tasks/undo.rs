@@ -45,16 +45,6 @@ pub(crate) struct Undos {
 }
 
 impl Undos {
-    /// Format 5 did not tell a change to an escrow from other effects, so in an app that has one, any may be.
-    pub fn of_old_task(
-        list: Vec<Undo>,
-        (has_effects, is_marked): (bool, bool),
-        app_has_escrow: bool,
-    ) -> Self {
-        let has_changed_escrow = has_effects && app_has_escrow;
-        Self { list, has_effects, mark: is_marked.into(), has_changed_escrow, ..Self::default() }
-    }
-
     /// Has the task send and hand over no undo, so that any effect marks it. This is for code that was built for format 5. It
     /// takes back its callees' changes itself, and their own undos would do that a second time.
     pub fn list_only(&mut self) {

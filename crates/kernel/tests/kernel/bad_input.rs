@@ -224,28 +224,26 @@ fn an_event_with_recipients_stays_out_of_its_kernels_feed() {
 #[test]
 fn an_event_cannot_go_into_the_feed_of_another_apps_actor() {
     let foreign = Ask::EmitTo { actor_type: "puppet", ids: vec!["a"], topic: "paid", data: b"" };
-    for (rules, events) in [(2, 1), (3, 0)] {
-        let settings = crank_kernel::Settings::new(1);
-        let mut cluster = Cluster::under_rules(rules, &settings, &["probe"], Calm, 0);
-        cluster.deploy(&mimic()).unwrap();
-        act(&mut cluster, &[say(&foreign), answer(b"")]);
-        assert_eq!(cluster.outputs().map(|it| it.emitted.iter().len()).sum::<usize>(), events);
-    }
+    let settings = crank_kernel::Settings::new(1);
+    let mut cluster = Cluster::with_settings(&settings, &["probe"], Calm, 0);
+    cluster.deploy(&mimic()).unwrap();
+    act(&mut cluster, &[say(&foreign), answer(b"")]);
+    assert_eq!(cluster.outputs().map(|it| it.emitted.iter().len()).sum::<usize>(), 0);
 }
 
 #[test]
 fn each_feeds_copy_of_an_event_is_paid_for_with_its_names() {
-    let ids = Vec::from_iter((0..16).map(|number| format!("{number:0200}")));
-    let ids = ids.iter().map(String::as_str).collect();
-    let event = Ask::EmitTo { actor_type: "mimic", ids, topic: "paid", data: b"" };
-    let [before, now] = [2, 3].map(|rules| {
-        let mut cluster =
-            Cluster::under_rules(rules, &crank_kernel::Settings::new(1), &[], Calm, 0);
+    let [short, long] = [2, 202].map(|width| {
+        let ids = Vec::from_iter((0..16).map(|number| format!("{number:0width$}")));
+        let ids = ids.iter().map(String::as_str).collect();
+        let event = Ask::EmitTo { actor_type: "mimic", ids, topic: "paid", data: b"" };
+
+        let mut cluster = Cluster::with_settings(&crank_kernel::Settings::new(1), &[], Calm, 0);
         cluster.deploy(&mimic()).unwrap();
         act(&mut cluster, &[say(&event), answer(b"")]).bytes();
         cluster.outputs().map(|it| it.fuel_used).sum::<u64>()
     });
-    assert!(now > before + 8 * 15 * 16 * 200, "{now} against {before}");
+    assert!(long > short + 8 * 15 * 16 * 200, "{long} against {short}");
 }
 
 #[test]

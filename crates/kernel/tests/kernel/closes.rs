@@ -1,7 +1,7 @@
 //! A cut is a close only if the books add up, however a trade's legs are arranged, and a reminder does not stand in its way.
 
 use bank_actors::{End, Op, Target};
-use crank_kernel::{Command, CutEnd, Imbalance, Settings};
+use crank_kernel::{CutEnd, Imbalance};
 use rand::RngExt;
 
 use crate::cluster::Cluster;
@@ -119,17 +119,6 @@ fn a_timer_for_the_far_future_is_shown_with_a_date_that_can_be_read() {
     cluster.run_ops(&a, &[Op::Later(u64::MAX / 4, Vec::new())]);
     let (ends, _) = cluster.close_after(Imbalance::default()).unwrap();
     assert_eq!(CutEnd::suspects(&ends).next().unwrap().time.unwrap().0, 253_370_764_800_000);
-}
-
-#[test]
-fn half_a_trade_from_before_the_switch_of_the_rules_keeps_the_day_open() {
-    let (mut cluster, [a, b, _]) =
-        Cluster::under_rules(2, &Settings::new(3), &["bank"], Calm, 0).with_ledgers();
-    cluster.run_ops(&a, &[leg(2, &b, 10), Op::Apply(-10, false)]);
-    (0..3).for_each(|kernel| _ = cluster.direct(kernel, Command::AdoptRules { rules: 3 }));
-    assert!(!cluster.can_close());
-    cluster.pass_time(1000);
-    assert!(cluster.can_close());
 }
 
 #[test]

@@ -10,9 +10,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use crank_abi::{VatId, VatRule, Vats};
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, Command, Event, FIRST_RULES, Finished, Hash, Input, Kernel,
-    KernelId, Key, Notice, Optimize, Outputs, Packet, Problem, Query, RULES, Request, RequestId,
-    Sandbox, Settings, StreamPosition, Time,
+    ActorId, Answer, Attempt, Batch, Command, Event, Finished, Hash, Input, Kernel, KernelId, Key,
+    Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox,
+    Settings, StreamPosition, Time,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -114,18 +114,7 @@ impl Cluster {
     }
 
     pub fn with_settings(settings: &Settings, apps: &[&str], weather: Weather, seed: u64) -> Self {
-        Self::under_rules(RULES, settings, apps, weather, seed)
-    }
-
-    /// Each kernel's first input is to adopt this version of the rules.
-    pub fn under_rules(
-        rules: u8,
-        settings: &Settings,
-        apps: &[&str],
-        weather: Weather,
-        seed: u64,
-    ) -> Self {
-        println!("rules {rules}, {settings:?}, {weather:?}, seed {seed}");
+        println!("{settings:?}, {weather:?}, seed {seed}");
         let member = |id| Member {
             kernel: Kernel::new(KernelId(id), settings.clone(), SANDBOX.clone()),
             log: Vec::new(),
@@ -150,9 +139,7 @@ impl Cluster {
             waiting: BTreeMap::new(),
             finished: BTreeMap::new(),
         };
-        for kernel in (0..cluster.members.len()).filter(|_| rules > FIRST_RULES) {
-            cluster.submit_to(kernel, Input::Command(Command::AdoptRules { rules }));
-        }
+
         for app in apps {
             cluster.deploy(&crank_forge::app(app)).unwrap();
         }
@@ -165,18 +152,6 @@ impl Cluster {
         self.command(&Command::Activate { module: Hash::of(wasm) })?;
         self.learn_placement();
         Ok(())
-    }
-
-    /// Goes on with kernels that were converted from an earlier format.
-    pub fn of_kernels(kernels: Vec<Kernel>, time: Time) -> Self {
-        let settings = Settings::new(kernels.len() as u32);
-        let mut cluster =
-            Self { time, ..Self::under_rules(FIRST_RULES, &settings, &[], Weather::Calm, 1) };
-        for (member, kernel) in cluster.members.iter_mut().zip(kernels) {
-            (member.seam, member.kernel) = (kernel.batch().0, kernel);
-        }
-        cluster.learn_placement();
-        cluster
     }
 
     fn learn_placement(&mut self) {

@@ -77,31 +77,3 @@ fn a_typescript_step_does_not_pay_for_fields_that_it_leaves_alone() {
     cluster.call("pot/a", "mark", &1000).bytes();
     cluster.call("pot/a", "takeSteps", &1000).bytes();
 }
-
-/// A build that knows only rules 2 takes modules of today's SDKs, and every later build must compute what it does.
-#[test]
-fn an_ask_of_rules_3_is_malformed_before_them_and_no_sdk_puts_it() {
-    use crank_abi::{Address, Ask, Envelope, FIRST_LATER_ASK, PROBE};
-
-    use crate::mimic::{mimic, moves, postcard, say};
-
-    let to = Address { actor_type: "mimic", id: "m" };
-    let later = Ask::UndoIfChanged(Envelope { to, method: "act", argument: &[] });
-    assert_eq!(u32::from(postcard(&later)[0]), FIRST_LATER_ASK);
-    assert_eq!(postcard::from_bytes(&PROBE), Ok(Ask::Bookkeeping(false)));
-
-    let mut cluster = crate::replaced_code::after(2, &[]);
-    cluster.deploy(&mimic()).unwrap();
-    let request = cluster.request("mimic/m", "act", moves(&[say(&later)]));
-    assert!(cluster.send(request).failure().message.contains("malformed question"));
-    cluster.perform("a", &[Book(5), Sleep(1), Refuse]).failure();
-    cluster.tell("a", &[Book(7)]);
-    assert_eq!(cluster.count("a"), 7);
-
-    let mut cluster = Cluster::under_rules(2, &crank_kernel::Settings::new(1), &[], Calm, 0);
-    cluster.deploy(&build_project("probe")).unwrap();
-    cluster.call("tab/a", "fill", &0).bytes();
-    let fate = cluster.call("tab/a", "regret", &("row", "debit"));
-    assert_eq!(fate.failure().message, "no, after all");
-    assert_eq!(cluster.view::<f64>("tab/a", "cash", &()), 0.0);
-}

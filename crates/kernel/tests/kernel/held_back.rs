@@ -1,6 +1,6 @@
 //! A delivery that is held back stops only what must come after it. The versions are in `purses/src/pooled.rs`.
 
-use crank_kernel::{Command, RULES, Settings};
+use crank_kernel::{Command, Settings};
 
 use crate::cluster::Cluster;
 use crate::fate::Fate;
@@ -14,10 +14,10 @@ const NEW: u8 = b'o';
 const FROZEN: &str = "purse/frozen";
 const OTHER: &str = "purse/other";
 
-fn rolled_back(rules: u8, vat_backlog: u64) -> Cluster {
+fn rolled_back(vat_backlog: u64) -> Cluster {
     let mut settings = Settings::new(1);
     settings.quotas.vat_backlog = vat_backlog;
-    let mut cluster = Cluster::under_rules(rules, &settings, &[], Calm, 0);
+    let mut cluster = Cluster::with_settings(&settings, &[], Calm, 0);
     [OLD, NEW].into_iter().for_each(|it| cluster.deploy(&build(it, 0)).unwrap());
     cluster.call(FROZEN, "freeze", &()).bytes();
     activate(&mut cluster, OLD);
@@ -30,34 +30,27 @@ fn charges(cluster: &Cluster) -> [Vec<u64>; 2] {
 
 #[test]
 fn a_timer_that_is_held_back_stops_no_other_actor_of_its_pool() {
-    for rules in [2, RULES] {
-        let mut cluster = rolled_back(rules, 100);
-        for (purse, coins) in [(FROZEN, 10), (FROZEN, 20), (OTHER, 30)] {
-            cluster.call(purse, "schedule", &coins).bytes();
-        }
-        cluster.pass_time(100_000);
-        let is_refused = matches!(cluster.call(OTHER, "charge", &1), Fate::Refused(_));
-        assert_eq!(
-            (is_refused, charges(&cluster) == [vec![], vec![30, 1]]),
-            (rules == 2, rules == RULES)
-        );
-        assert!(cluster.standing(0).paused[0].0.note.contains("`frozen`"));
-
-        activate(&mut cluster, NEW);
-        cluster.drain();
-        assert_eq!(
-            (&charges(&cluster)[0][..], cluster.standing(0).paused.len()),
-            (&[10, 20][..], 0)
-        );
-        cluster.assert_replays(1);
+    let mut cluster = rolled_back(100);
+    for (purse, coins) in [(FROZEN, 10), (FROZEN, 20), (OTHER, 30)] {
+        cluster.call(purse, "schedule", &coins).bytes();
     }
+    cluster.pass_time(100_000);
+    let is_refused = matches!(cluster.call(OTHER, "charge", &1), Fate::Refused(_));
+    assert!(!is_refused);
+    assert_eq!(charges(&cluster), [vec![], vec![30, 1]]);
+    assert!(cluster.standing(0).paused[0].0.note.contains("`frozen`"));
+
+    activate(&mut cluster, NEW);
+    cluster.drain();
+    assert_eq!((&charges(&cluster)[0][..], cluster.standing(0).paused.len()), (&[10, 20][..], 0));
+    cluster.assert_replays(1);
 }
 
 /// With little room, the vat is paused after all.
 #[test]
 fn messages_from_one_vat_keep_their_order_however_many_are_set_aside() {
     for vat_backlog in [4, 100] {
-        let mut cluster = rolled_back(RULES, vat_backlog);
+        let mut cluster = rolled_back(vat_backlog);
         for (coins, purse) in [FROZEN, OTHER, FROZEN, OTHER, FROZEN].into_iter().enumerate() {
             cluster.call(purse, "post", &coins).bytes();
             cluster.drain();
@@ -98,7 +91,7 @@ fn a_pool_that_is_placed_beside_another_actor_goes_on_too() {
 #[test]
 #[should_panic(expected = "the other actor's message waits")]
 fn a_message_for_another_actor_passes_one_from_the_same_vat() {
-    let mut cluster = rolled_back(RULES, 100);
+    let mut cluster = rolled_back(100);
     for purse in [FROZEN, OTHER] {
         cluster.call(purse, "post", &1).bytes();
         cluster.drain();

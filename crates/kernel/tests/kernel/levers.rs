@@ -79,25 +79,15 @@ fn quotas_and_a_vats_own_limit_decide_what_is_admitted() {
 }
 
 #[test]
-fn kernels_switch_rules_one_by_one_where_their_logs_say_so() {
-    let (staged, [a, b, _]) = stage(Calm, 0);
-    let mut cluster = Cluster::under_rules(1, &staged.settings, &["probe"], Calm, 0);
-    // With one unit of fuel, a batch that is not charged for its timers still runs one crank.
-    let cranks_beside_timers = |cluster: &mut Cluster| {
-        cluster.tell(&a, &vec![After(1000, vec![Call(b.clone(), vec![Add(1)])]); 10]);
-        cluster.drain();
-        let next = cluster.members[0].log.len();
-        cluster.fuel = Some(1);
-        cluster.pass_time(2000);
-        cluster.members[0].log[next].1.deliveries
-    };
-    assert_eq!(cranks_beside_timers(&mut cluster), 1);
-    assert_eq!(cluster.direct(0, Command::AdoptRules { rules: 2 }), Fate::Done);
-    assert_eq!(cluster.direct(0, Command::AdoptRules { rules: 1 }), Fate::Done);
-    assert_eq!(cranks_beside_timers(&mut cluster), 0);
-    assert_eq!([0, 1].map(|kernel| cluster.standing(kernel).rules), [2, 1]);
-    assert_eq!(cluster.count(&b), 20, "kernels under different rules work together");
-    cluster.assert_replays(1);
+fn a_batch_pays_for_the_timers_that_it_rings() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.tell(&a, &vec![After(1000, vec![Call(b.clone(), vec![Add(1)])]); 10]);
+    cluster.drain();
+    let next = cluster.members[0].log.len();
+    cluster.fuel = Some(1);
+    cluster.pass_time(2000);
+    assert_eq!(cluster.members[0].log[next].1.deliveries, 0);
+    assert_eq!(cluster.count(&b), 10);
 }
 
 #[test]

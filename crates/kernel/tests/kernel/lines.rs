@@ -1,7 +1,7 @@
 //! Changes that wait for funds get them oldest first.
 
 use bank_actors::Op;
-use crank_kernel::{Command, KernelId, RULES, Settings};
+use crank_kernel::{Command, KernelId, Settings};
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -88,8 +88,8 @@ fn a_transfer_is_not_made_after_its_deadline_while_a_party_is_away() {
 }
 
 /// How many batches a line of 2,000 takes to drain, once all are due and another change has taken half of their funds.
-fn batches_to_drain(rules: u8) -> u64 {
-    let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &["bank"], Calm, 0);
+fn batches_to_drain() -> u64 {
+    let mut cluster = Cluster::with_settings(&Settings::new(1), &["bank"], Calm, 0);
     let deals = Vec::from_iter((0..8).map(|nth| format!("ledger/deal{nth}")));
     for (nth, deal) in deals.iter().enumerate() {
         let pay = |it: u64| {
@@ -115,6 +115,6 @@ fn batches_to_drain(rules: u8) -> u64 {
 
 #[test]
 fn a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken() {
-    let (now, before) = (batches_to_drain(RULES), batches_to_drain(2));
-    assert!(2 * now < before, "it takes {now} batches, and took {before}");
+    let batches = batches_to_drain();
+    assert!(batches < 1, "it takes {batches} batches");
 }

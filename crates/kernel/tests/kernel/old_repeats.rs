@@ -1,6 +1,6 @@
 //! Old keys are read from the disk, so nobody may have many read at once.
 
-use crank_kernel::{BATCH_FUEL, Code, Query, RULES, Request, Settings};
+use crank_kernel::{BATCH_FUEL, Code, Query, Request, Settings};
 use probe_actors::Step::Add;
 
 use crate::cluster::{Cluster, encode};
@@ -9,23 +9,21 @@ use crate::network::Weather::Calm;
 
 #[test]
 fn a_batch_reads_only_so_many_old_keys_for_one_principal() {
-    for (rules, read) in [(2, 300), (RULES, 128)] {
-        let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &["probe"], Calm, 0);
-        let mut request = || cluster.request("puppet/a", "perform", encode(&[Add(1)].as_slice()));
-        let mut requests = Vec::from_iter((0..300).map(|_| request()));
-        requests.push(Request { principal: "another".into(), ..request() });
-        let send_all = |cluster: &mut Cluster| {
-            let tickets = Vec::from_iter(requests.iter().map(|it| cluster.submit(it.clone())));
-            Vec::from_iter(tickets.into_iter().map(|it| cluster.wait(it)))
-        };
-        let first = send_all(&mut cluster);
-        cluster.pass_time(30 * 60_000);
-        let again = send_all(&mut cluster);
-        assert_eq!(first[..read], again[..read]);
-        assert!(again[read..300].iter().all(|it| it.refusal().code == Code::Overloaded));
-        assert_eq!(first[300], again[300]);
-        assert_eq!(cluster.send(requests[299].clone()), first[299]);
-    }
+    let mut cluster = Cluster::with_settings(&Settings::new(1), &["probe"], Calm, 0);
+    let mut request = || cluster.request("puppet/a", "perform", encode(&[Add(1)].as_slice()));
+    let mut requests = Vec::from_iter((0..300).map(|_| request()));
+    requests.push(Request { principal: "another".into(), ..request() });
+    let send_all = |cluster: &mut Cluster| {
+        let tickets = Vec::from_iter(requests.iter().map(|it| cluster.submit(it.clone())));
+        Vec::from_iter(tickets.into_iter().map(|it| cluster.wait(it)))
+    };
+    let first = send_all(&mut cluster);
+    cluster.pass_time(30 * 60_000);
+    let again = send_all(&mut cluster);
+    assert_eq!(first[..128], again[..128]);
+    assert!(again[128..300].iter().all(|it| it.refusal().code == Code::Overloaded));
+    assert_eq!(first[300], again[300]);
+    assert_eq!(cluster.send(requests[299].clone()), first[299]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What old code writes is stored as it was written, or refused. Each test also shows what the earlier rules do.
 //! The versions are in `purses/src/trials.rs`, `purses/src/cards.rs` and the TypeScript project `trials`.
 
-use crank_kernel::{Code, RULES};
+use crank_kernel::Code;
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
@@ -14,11 +14,11 @@ const QUEUE: &str = "queue/q";
 
 /// Runs `prepare` on the new version and `act` after a rollback, and then rolls forward.
 fn across_a_rollback<T>(
-    (rules, [old, new]): (u8, &[Vec<u8>; 2]),
+    [old, new]: &[Vec<u8>; 2],
     prepare: impl FnOnce(&mut Cluster) -> Fate,
     act: impl FnOnce(&mut Cluster) -> T,
 ) -> (Cluster, T) {
-    let mut cluster = after(rules, &[]);
+    let mut cluster = after(&[]);
     [old, new].into_iter().for_each(|module| cluster.deploy(module).unwrap());
     prepare(&mut cluster).bytes();
     cluster.deploy(old).unwrap();
@@ -42,12 +42,7 @@ fn is_refused(fate: Fate) -> bool {
 fn an_assignment_of_the_value_that_was_shown_is_merged_or_refused() {
     let (rust, typescript) =
         (b"rs".map(|it| build(it, 0)), ["trials/old", "trials/new"].map(build_project));
-    for (stage, expected) in [
-        ((2, &rust), (false, "trial")),
-        ((2, &typescript), (false, "trial")),
-        ((RULES, &rust), (true, "trial")),
-        ((RULES, &typescript), (false, "none")),
-    ] {
+    for (stage, expected) in [(&rust, (true, "trial")), (&typescript, (false, "none"))] {
         let (cluster, is_refused) = across_a_rollback(
             stage,
             |it| it.call(PURSE, "allow", &"trial"),
@@ -62,20 +57,18 @@ fn an_assignment_of_the_value_that_was_shown_is_merged_or_refused() {
 
 #[test]
 fn such_an_assignment_is_not_dropped_if_the_migration_only_adds_a_field() {
-    for rules in [2, RULES] {
-        let (_, fate) = across_a_rollback(
-            (rules, &b"ru".map(|it| build(it, 0))),
-            |it| it.call(PURSE, "start_trial", &()),
-            |it| it.call(PURSE, "disable", &()),
-        );
-        assert_eq!(is_refused(fate), rules == RULES);
-    }
+    let (_, fate) = across_a_rollback(
+        &b"ru".map(|it| build(it, 0)),
+        |it| it.call(PURSE, "start_trial", &()),
+        |it| it.call(PURSE, "disable", &()),
+    );
+    assert!(is_refused(fate));
 }
 
 #[test]
 fn an_old_task_that_only_reads_an_array_is_not_held_back() {
     let [old, new] = ["trials/old", "trials/new"].map(build_project);
-    let mut cluster = after(RULES, &[]);
+    let mut cluster = after(&[]);
     cluster.deploy(&old).unwrap();
     let task = cluster.start(PURSE, "countLater", &());
     cluster.drain();
@@ -88,7 +81,7 @@ fn an_old_task_that_only_reads_an_array_is_not_held_back() {
 #[test]
 fn a_row_that_is_updated_to_what_another_was_is_no_copy() {
     let (cluster, fate) = across_a_rollback(
-        (RULES, &["trials/old", "trials/new"].map(build_project)),
+        &["trials/old", "trials/new"].map(build_project),
         |it| it.call("deck/d", "issue", &()),
         |it| it.call("deck/d", "age", &()),
     );
@@ -105,7 +98,7 @@ fn a_row_that_was_only_asked_about_or_shown_to_a_view_is_not_copied() {
             cluster.drain();
             !cluster.fate(task).is_open() && !is_refused(cluster.fate(task).clone())
         };
-        across_a_rollback((RULES, &modules), |it| it.call("pack/p", "fill", &true), act).1
+        across_a_rollback(&modules, |it| it.call("pack/p", "fill", &true), act).1
     };
     let asked = succeeds(&|it| it.start("pack/p", "addSpare", &()));
     let [shown, kept] =
@@ -116,7 +109,7 @@ fn a_row_that_was_only_asked_about_or_shown_to_a_view_is_not_copied() {
 #[test]
 fn a_forward_does_not_hide_a_copy() {
     let (_, fate) = across_a_rollback(
-        (RULES, &["trials/old", "trials/new"].map(build_project)),
+        &["trials/old", "trials/new"].map(build_project),
         |it| it.call("pack/p", "fill", &true),
         |it| it.call("pack/p", "passOn", &()),
     );
@@ -126,49 +119,40 @@ fn a_forward_does_not_hide_a_copy() {
 #[test]
 fn old_code_keeps_its_own_order_and_nulls_and_the_nulls_of_new_fields() {
     let modules = ["trials/old", "trials/new"].map(build_project);
-    for (rules, method, expected) in [
-        (2, "fill", r#"{"ada":{},"bob":{"note":"aisle"}}"#),
-        (RULES, "fill", r#"{"bob":{"note":"aisle"},"ada":{"seats":null}}"#),
-        (2, "lift", r#"{"ada":{"seats":null}}"#),
-        (RULES, "lift", r#"{"ada":{"seats":null},"limit":null}"#),
+    for (method, expected) in [
+        ("fill", r#"{"bob":{"note":"aisle"},"ada":{"seats":null}}"#),
+        ("lift", r#"{"ada":{"seats":null},"limit":null}"#),
     ] {
         let (cluster, _) = across_a_rollback(
-            (rules, &modules),
+            &modules,
             |it| it.call(QUEUE, method, &()),
             |it| it.call(QUEUE, "demote", &"ada"),
         );
         assert_eq!(cluster.view::<String>(QUEUE, "shown", &()), expected);
     }
-    for rules in [2, RULES] {
-        let resell = |it: &mut Cluster| {
-            ["ada", "bob"].map(|name| is_refused(it.call(QUEUE, "resell", &name)))
-        };
-        let (_, refused) =
-            across_a_rollback((rules, &modules), |it| it.call(QUEUE, "lift", &()), resell);
-        assert_eq!(refused, [rules == RULES, false]);
-    }
+    let resell =
+        |it: &mut Cluster| ["ada", "bob"].map(|name| is_refused(it.call(QUEUE, "resell", &name)));
+    let (_, refused) = across_a_rollback(&modules, |it| it.call(QUEUE, "lift", &()), resell);
+    assert_eq!(refused, [true, false]);
 }
 
 #[test]
 fn an_optional_field_that_is_set_nowhere_holds_back_no_old_task() {
-    for rules in [2, RULES] {
-        let mut cluster = after(rules, b"r");
-        let task = cluster.start(PURSE, "expire", &());
-        cluster.drain();
-        cluster.deploy(&build(b's', 0)).unwrap();
-        cluster.call(PURSE, "allow", &"full").bytes();
-        cluster.deploy(&build(b't', 0)).unwrap();
-        cluster.pass_time(100_000);
-        assert_eq!(cluster.fate(task).is_open(), rules == 2);
-    }
+    let mut cluster = after(b"r");
+    let task = cluster.start(PURSE, "expire", &());
+    cluster.drain();
+    cluster.deploy(&build(b's', 0)).unwrap();
+    cluster.call(PURSE, "allow", &"full").bytes();
+    cluster.deploy(&build(b't', 0)).unwrap();
+    cluster.pass_time(100_000);
+    assert!(!cluster.fate(task).is_open());
 }
 
 #[test]
 fn old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use() {
     let copies = ["swap", "move and blank", "archive and blank", "call and remove"];
-    for (way, rules) in copies.into_iter().chain(["transfer"]).flat_map(|it| [(it, 2), (it, RULES)])
-    {
-        let mut cluster = after(rules, b"C");
+    for way in copies.into_iter().chain(["transfer"]) {
+        let mut cluster = after(b"C");
         cluster.call(PURSE, "issue", &2).bytes();
         cluster.start(PURSE, "handle", &way);
         cluster.drain();
@@ -176,14 +160,14 @@ fn old_code_neither_copies_nor_moves_a_row_whose_new_fields_are_in_use() {
         cluster.call(PURSE, "freeze", &(1, true)).bytes();
         cluster.pass_time(100_000);
         let is_held = cluster.standing(0).paused.iter().any(|(it, _)| it.note.contains("copies"));
-        assert_eq!(is_held, rules == RULES && copies.contains(&way), "{way}");
+        assert_eq!(is_held, copies.contains(&way), "{way}");
     }
 }
 
 #[test]
 fn old_code_may_return_such_a_row_but_its_caller_may_not_store_it() {
     for (actor, way, is_copy) in [(PURSE, "show", false), ("purse/other", "ask to see", true)] {
-        let mut cluster = after(RULES, b"C");
+        let mut cluster = after(b"C");
         cluster.call(PURSE, "issue", &2).bytes();
         cluster.deploy(&build(b'F', 0)).unwrap();
         cluster.call(PURSE, "freeze", &(1, true)).bytes();
@@ -200,7 +184,7 @@ fn old_code_may_return_such_a_row_but_its_caller_may_not_store_it() {
 
 /// An old task handles two cards in some way, once a version with a `merge` has frozen the first.
 fn handle_cards(way: &str) -> (Cluster, Ticket) {
-    let mut cluster = after(RULES, b"C");
+    let mut cluster = after(b"C");
     cluster.call(PURSE, "issue", &2).bytes();
     let task = cluster.start(PURSE, "handle", &way);
     cluster.drain();
@@ -246,7 +230,7 @@ fn a_row_that_is_changed_as_it_is_copied_keeps_its_new_fields() {
 #[test]
 #[should_panic(expected = "the actor cannot be read")]
 fn a_check_that_has_become_stricter_leaves_each_actor_readable() {
-    let mut cluster = after(RULES, b"6");
+    let mut cluster = after(b"6");
     cluster.call(PURSE, "name", &"a long name").bytes();
     _ = cluster.deploy(&build(b'7', 0));
     let fate = cluster.call(PURSE, "name", &"ada");
@@ -257,7 +241,7 @@ fn a_check_that_has_become_stricter_leaves_each_actor_readable() {
 
 #[test]
 fn a_migration_that_asks_for_the_date_fails() {
-    let stage = (RULES, &["trials/old", "trials/new"].map(build_project));
+    let stage = &["trials/old", "trials/new"].map(build_project);
     let (_, fate) = across_a_rollback(
         stage,
         |it| it.call(PURSE, "allow", &"until 2000"),

@@ -1,13 +1,13 @@
 //! An undo covers its whole step, since only its author knows which changes are meant to stay.
 
-use crank_kernel::{RULES, Settings};
+use crank_kernel::Settings;
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
 use crate::typescript::build_project;
 
 fn cards(module: &[u8]) -> Cluster {
-    let mut cluster = Cluster::under_rules(RULES, &Settings::new(2), &[], Calm, 0);
+    let mut cluster = Cluster::with_settings(&Settings::new(2), &[], Calm, 0);
     cluster.deploy(module).unwrap();
     cluster
 }

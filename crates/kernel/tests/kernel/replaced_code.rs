@@ -1,6 +1,6 @@
 //! Replaced code runs only what no later release can. The versions are in `purses/src/meters.rs`.
 
-use crank_kernel::{Command, RULES, Settings};
+use crank_kernel::{Command, Settings};
 use probe_actors::Step::{Blind, Sleep};
 
 use crate::cluster::Cluster;
@@ -15,8 +15,8 @@ const TERSE: u8 = b'X';
 const GRANTING: u8 = b'Y';
 
 /// One kernel that has had these versions of `purses`, in this order.
-pub fn after(rules: u8, versions: &[u8]) -> Cluster {
-    let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &["probe"], Calm, 0);
+pub fn after(versions: &[u8]) -> Cluster {
+    let mut cluster = Cluster::with_settings(&Settings::new(1), &["probe"], Calm, 0);
     versions.iter().for_each(|version| cluster.deploy(&build(*version, 0)).unwrap());
     cluster
 }
@@ -29,23 +29,21 @@ fn a_timer_runs_on_the_active_version_if_that_can_take_this_timer() {
         (WIDER, PLAIN, "plain"),
         (TERSE, PLAIN, "plain"),
     ] {
-        for rules in [2, RULES] {
-            let mut cluster = after(rules, &[PLAIN, before]);
-            cluster.call("purse/p", "start", &()).bytes();
-            cluster.drain();
-            cluster.deploy(&build(active, 0)).unwrap();
-            cluster.pass_time(100_000);
-            let last: String = cluster.view("purse/p", "last", &());
-            assert_eq!(last == name, rules == RULES, "{last} has run under rules {rules}");
-            cluster.assert_replays(1);
-        }
+        let mut cluster = after(&[PLAIN, before]);
+        cluster.call("purse/p", "start", &()).bytes();
+        cluster.drain();
+        cluster.deploy(&build(active, 0)).unwrap();
+        cluster.pass_time(100_000);
+        let last: String = cluster.view("purse/p", "last", &());
+        assert_eq!(last, name);
+        cluster.assert_replays(1);
     }
 }
 
 #[test]
 fn a_timer_stays_on_its_version_if_the_active_one_would_miss_its_null() {
     let [old, new] = ["trials/old", "trials/new"].map(build_project);
-    let mut cluster = after(RULES, &[]);
+    let mut cluster = after(&[]);
     [&old, &new].into_iter().for_each(|module| cluster.deploy(module).unwrap());
     cluster.call("deck/d", "amendLater", &()).bytes();
     cluster.deploy(&old).unwrap();
@@ -66,18 +64,16 @@ fn a_timer_stays_on_its_version_if_the_active_one_would_miss_its_null() {
 fn another_app_reaches_a_retired_method_only_with_calls_that_were_under_way() {
     let steps = [Sleep(100_000), Blind("purse".into(), "add".into())];
     for versions in [&[GRANTING][..], &[PLAIN, GRANTING]] {
-        for (rules, expected) in [(2, "added"), (RULES, "UnknownMethod")] {
-            let mut cluster = after(rules, versions);
-            let queued = cluster.begin("p", &steps);
-            cluster.drain();
-            cluster.pull("purse/anyone", Command::Pause);
-            cluster.pass_time(100_000);
-            cluster.deploy(&build(PLAIN, 0)).unwrap();
-            cluster.pull("purse/anyone", Command::Resume);
-            assert_eq!(cluster.wait(queued).result::<Vec<String>>(), ["added"]);
-            let told = cluster.tell("p", &steps[1..]);
-            assert!(told[0].starts_with(expected), "{told:?}");
-            cluster.assert_replays(1);
-        }
+        let mut cluster = after(versions);
+        let queued = cluster.begin("p", &steps);
+        cluster.drain();
+        cluster.pull("purse/anyone", Command::Pause);
+        cluster.pass_time(100_000);
+        cluster.deploy(&build(PLAIN, 0)).unwrap();
+        cluster.pull("purse/anyone", Command::Resume);
+        assert_eq!(cluster.wait(queued).result::<Vec<String>>(), ["added"]);
+        let told = cluster.tell("p", &steps[1..]);
+        assert!(told[0].starts_with("UnknownMethod"), "{told:?}");
+        cluster.assert_replays(1);
     }
 }

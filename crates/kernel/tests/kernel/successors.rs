@@ -1,7 +1,7 @@
 //! An actor that is destroyed leaves nothing that can act on the next one of its name.
 
 use bank_actors::{Op, Target};
-use crank_kernel::{Command, Remedy, Settings};
+use crank_kernel::Remedy;
 use probe_actors::Step::*;
 
 use crate::cluster::Cluster;
@@ -141,23 +141,7 @@ fn a_destroy_that_is_undone_in_several_calls_leaves_the_actor_and_its_handlers_a
 }
 
 #[test]
-fn an_undo_from_before_the_switch_reaches_its_own_actor_but_no_later_successor() {
-    for is_replaced in [false, true] {
-        let mut cluster = Cluster::under_rules(2, &Settings::new(2), &["probe"], Calm, 0);
-        let request = cluster.begin("a", &[Call("b".into(), vec![Book(1)]), Sleep(5000), Refuse]);
-        cluster.drain();
-        cluster.command(&Command::AdoptRules { rules: 3 }).unwrap();
-        is_replaced.then(|| cluster.tell("b", &[Destroy]));
-        cluster.tell("b", &[Add(500)]);
-        cluster.pass_time(5000);
-        let fate = cluster.wait(request);
-        _ = if is_replaced { fate.stall() } else { fate.failure() };
-        assert_eq!(cluster.count("b"), 500);
-    }
-}
-
-#[test]
-fn the_same_goes_for_the_retry_of_a_timer_that_has_failed() {
+fn the_retry_of_a_failed_timer_reaches_its_own_actor_but_no_successor() {
     for (is_replaced, left) in [(false, 400), (true, 500)] {
         let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
         let ops = [Op::Field(1, false), Op::Later(1, vec![Op::Apply(-100, false)])];

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bank_actors::{Op, Target};
-use crank_kernel::{Finished, Outcome, RULES, Remedy, Settings};
+use crank_kernel::{Finished, Outcome, Remedy, Settings};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -173,9 +173,9 @@ fn run(cluster: &mut Cluster, seed: u64, ending: Ending) -> Option<String> {
 }
 
 /// One wrong run for each ending that has any.
-fn mistakes(module: &[u8], rules: u8) -> BTreeMap<Ending, String> {
+fn mistakes(module: &[u8]) -> BTreeMap<Ending, String> {
     let mut clusters =
-        [Calm, Stormy].map(|it| Cluster::under_rules(rules, &Settings::new(3), &[], it, 0));
+        [Calm, Stormy].map(|it| Cluster::with_settings(&Settings::new(3), &[], it, 0));
     clusters.iter_mut().for_each(|cluster| cluster.deploy(module).unwrap());
     let runs = (0..SEEDS).zip(ENDINGS.into_iter().cycle());
     runs.filter_map(|(seed, ending)| {
@@ -185,12 +185,7 @@ fn mistakes(module: &[u8], rules: u8) -> BTreeMap<Ending, String> {
 }
 
 fn check(module: &[u8]) {
-    assert_eq!(mistakes(module, RULES), BTreeMap::new());
-    assert_eq!(
-        Vec::from_iter(mistakes(module, 2).into_keys()),
-        ENDINGS,
-        "it misses a bug of rules 2"
-    );
+    assert_eq!(mistakes(module), BTreeMap::new());
 }
 
 #[test]

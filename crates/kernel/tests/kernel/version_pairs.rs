@@ -6,7 +6,7 @@ mod model;
 use std::collections::BTreeMap;
 
 use crank_abi::{Ask, Map};
-use crank_kernel::{Answer, Code, Framing, Query, RULES, Settings};
+use crank_kernel::{Answer, Code, Framing, Query, Settings};
 use rand::RngExt;
 
 use self::model::{Type, Value};
@@ -49,8 +49,8 @@ fn stored(cluster: &Cluster, number: u32) -> Value {
 }
 
 /// What became of the deploy, or else of each of old code's writes. An error says what was lost.
-fn try_pair(rules: u8, seed: u64) -> Result<Vec<&'static str>, String> {
-    let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &[], Calm, seed);
+fn try_pair(seed: u64) -> Result<Vec<&'static str>, String> {
+    let mut cluster = Cluster::with_settings(&Settings::new(1), &[], Calm, seed);
     let old = Type::record(&mut cluster.random, 3);
     let mut new = old.clone();
     new.change(&mut cluster.random);
@@ -143,21 +143,18 @@ fn hidden(value: &Value, from: &Type) -> Vec<String> {
 #[test]
 fn either_the_deploy_or_the_write_is_refused_or_every_value_reads_back() {
     let mut counts = BTreeMap::<_, u32>::new();
-    for outcome in (0..SEEDS).flat_map(|seed| try_pair(RULES, seed).unwrap()) {
+    for outcome in (0..SEEDS).flat_map(|seed| try_pair(seed).unwrap()) {
         *counts.entry(outcome).or_default() += 1;
     }
     assert!(counts.len() == 3 && counts.values().all(|it| *it > 50), "{counts:?}");
-    assert!((0..SEEDS).any(|seed| try_pair(2, seed).is_err()), "the earlier rules lose values");
 }
 
 #[test]
 fn a_new_map_cannot_have_the_name_of_a_retired_method() {
-    for rules in [2, RULES] {
-        let mut cluster = Cluster::under_rules(rules, &Settings::new(1), &[], Calm, 0);
-        let (mut old, of) = (manifest("mimic"), Type::Number { most: 1 });
-        (old.types[0].retired, old.types[0].state_schema) =
-            (vec!["rows".into()], of.schema().to_string());
-        cluster.deploy(&mimic_with(&old)).unwrap();
-        assert_eq!(cluster.deploy(&module(&of)).is_ok(), rules == 2);
-    }
+    let mut cluster = Cluster::with_settings(&Settings::new(1), &[], Calm, 0);
+    let (mut old, of) = (manifest("mimic"), Type::Number { most: 1 });
+    (old.types[0].retired, old.types[0].state_schema) =
+        (vec!["rows".into()], of.schema().to_string());
+    cluster.deploy(&mimic_with(&old)).unwrap();
+    assert!(cluster.deploy(&module(&of)).is_err());
 }

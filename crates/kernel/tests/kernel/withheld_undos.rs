@@ -2,7 +2,7 @@
 
 use bank_actors::Op::{self, *};
 use bank_actors::{End, Target};
-use crank_kernel::{RULES, Remedy, Settings};
+use crank_kernel::{Remedy, Settings};
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -17,8 +17,8 @@ fn cash(cluster: &Cluster) -> [i64; 2] {
 }
 
 /// Two ledgers that had 100 each, after a request has taken these steps and stalled.
-fn stall(module: &[u8], rules: u8, is_split: bool, ops: &[Op]) -> Cluster {
-    let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &[], Calm, 0);
+fn stall(module: &[u8], is_split: bool, ops: &[Op]) -> Cluster {
+    let mut cluster = Cluster::with_settings(&Settings::new(2), &[], Calm, 0);
     cluster.deploy(module).unwrap();
     for name in ["ledger/a", "ledger/b"] {
         cluster.call(name, "fund", &100).bytes();
@@ -44,9 +44,8 @@ fn half_of_a_payment_is_not_undone_if_the_other_half_has_no_undo() {
         [debit, Forward(b(), 1, b(), vec![Apply(100, false)])],
         [at("a", &[Hold(-100, vec![], End::Commit)]), credit],
     ] {
-        assert_ne!(cash(&stall(bank, 2, false, &ops)).iter().sum::<i64>(), 200);
         for is_split in [false, true] {
-            let cluster = stall(bank, RULES, is_split, &ops);
+            let cluster = stall(bank, is_split, &ops);
             assert_eq!(cash(&cluster), [0, 200], "{ops:?}");
             assert_eq!(cluster.all_incidents().iter().flat_map(|it| &it.failed_undos).count(), 1);
             cluster.assert_replays(1);
@@ -58,7 +57,7 @@ fn half_of_a_payment_is_not_undone_if_the_other_half_has_no_undo() {
 fn an_operator_can_send_a_withheld_undo_in_either_language() {
     for module in [crank_forge::app("bank").to_vec(), build_project("ledgers")] {
         let ops = [at("a", &[Apply(-100, true)]), at("b", &[Apply(1, false)])];
-        let mut cluster = stall(&module, RULES, false, &ops);
+        let mut cluster = stall(&module, false, &ops);
         assert_eq!(cash(&cluster), [0, 101]);
         cluster.resolve(&cluster.all_incidents()[0], Remedy::Retry);
         cluster.drain();
@@ -74,13 +73,13 @@ fn undos_are_sent_if_they_balance_or_if_what_stays_cannot_be_their_other_half() 
         (vec![debit.clone(), at("b", &[Apply(-1, false)])], [100, 99]),
         (vec![debit, at("c", &[Field(1, false)])], [100, 100]),
     ] {
-        assert_eq!(cash(&stall(&crank_forge::app("bank"), RULES, false, &ops)), left);
+        assert_eq!(cash(&stall(&crank_forge::app("bank"), false, &ops)), left);
     }
 }
 
 /// What a wallet of 1,000 has after one of the shop's cases has stalled, and how many undos are withheld.
-fn after_case(rules: u8, case: &str) -> (i64, usize) {
-    let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &["bank"], Calm, 0);
+fn after_case(case: &str) -> (i64, usize) {
+    let mut cluster = Cluster::with_settings(&Settings::new(2), &["bank"], Calm, 0);
     cluster.call("wallet/w", "deposit", &1000).bytes();
     cluster.call("shop/s", "attempt", &case).stall();
     cluster.drain();
@@ -96,15 +95,15 @@ fn after_case(rules: u8, case: &str) -> (i64, usize) {
 fn an_undo_that_its_request_has_made_by_hand_is_not_made_again() {
     for way in ["call", "message", "forward", "callee", "callees_message", "stalled_callee"] {
         let case = format!("refund_by_{way}");
-        assert_eq!(after_case(2, &case), (1100, 0), "{case}");
-        assert_eq!(after_case(RULES, &case), (1000, 1), "{case}");
+
+        assert_eq!(after_case(&case), (1000, 1), "{case}");
     }
 }
 
 #[test]
 fn nor_is_one_that_arrives_after_that_call() {
     for case in ["deposit_after_timeout", "deposit_in_join", "expired"] {
-        assert_eq!(after_case(RULES, case), (1000, 1), "{case}");
+        assert_eq!(after_case(case), (1000, 1), "{case}");
     }
 }
 
@@ -118,7 +117,7 @@ fn nor_if_that_call_has_brought_another_actors_undo() {
 
 #[test]
 fn a_call_that_is_cancelled_or_undone_withholds_nothing() {
-    assert_eq!(["confirmed", "taken_back"].map(|it| after_case(RULES, it)), [(1000, 0); 2]);
+    assert_eq!(["confirmed", "taken_back"].map(after_case), [(1000, 0); 2]);
 }
 
 #[test]
@@ -129,14 +128,14 @@ fn a_payment_that_was_paid_back_by_hand_is_not_reversed_again() {
     for payments in [legs, vec![transfer(50), transfer(1)], vec![transfer(50), transfer(50)]] {
         let ops = [&payments[..], &back].concat();
         for is_split in [false, true] {
-            assert_eq!(cash(&stall(&crank_forge::app("bank"), RULES, is_split, &ops)), [100, 100]);
+            assert_eq!(cash(&stall(&crank_forge::app("bank"), is_split, &ops)), [100, 100]);
         }
     }
 }
 
 #[test]
 fn a_call_that_came_before_a_change_is_not_taken_for_its_undo() {
-    assert_eq!(after_case(RULES, "deposit_first"), (1100, 0));
+    assert_eq!(after_case("deposit_first"), (1100, 0));
 }
 
 /// What no rule can give: see journal/withheld-undos.md.
@@ -144,7 +143,7 @@ fn a_call_that_came_before_a_change_is_not_taken_for_its_undo() {
 #[should_panic(expected = "money was made")]
 fn a_debit_is_not_refunded_beside_a_credit_to_a_field() {
     let ops = [at("a", &[Field(-100, true)]), at("b", &[Field(100, false)])];
-    let cluster = stall(&crank_forge::app("bank"), RULES, false, &ops);
+    let cluster = stall(&crank_forge::app("bank"), false, &ops);
     let field = |name| cluster.combined::<([i64; 3], u64)>(name, "books").0[0];
     assert_eq!(field("ledger/a") + field("ledger/b"), 0, "money was made");
 }
@@ -157,6 +156,6 @@ fn a_failed_callee_is_refunded_only_if_its_caller_makes_up_for_an_earlier_credit
     let first =
         [at("b", &[Apply(50, false)]), Try(a, 9000, vec![Apply(-50, true), Sleep(1), Refuse])];
     let second_try = [&first[..], &[at("a", &[Apply(-50, false)])]].concat();
-    assert_eq!(cash(&stall(&bank, RULES, false, &second_try)), [50, 150]);
-    assert_eq!(cash(&stall(&bank, RULES, false, &first)), [50, 150], "money was made");
+    assert_eq!(cash(&stall(&bank, false, &second_try)), [50, 150]);
+    assert_eq!(cash(&stall(&bank, false, &first)), [50, 150], "money was made");
 }

@@ -23,9 +23,6 @@ use crate::runtime::archives::Histories;
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::inquiry::{AGAIN_PAUSE, NODE_TRIES, SHELF_LIFE, STORE_PATIENCE};
 
-/// A build that knows only earlier rules hangs up on the question.
-const RULES_MIN: u8 = 3;
-
 /// What this node knows of how far each kernel has got.
 #[derive(Default)]
 pub struct Proofs {
@@ -127,9 +124,7 @@ impl Inquirer {
 
     async fn ask_node(&self, node: NodeId, kernel: KernelId) -> Option<Moment> {
         let is_own = node == self.control.incarnations.me;
-        let understands = || {
-            is_own || self.control.map().node(node).is_some_and(|it| it.profile.rules >= RULES_MIN)
-        };
+
         for patience in NODE_TRIES {
             let ask = async |question| {
                 let response = self.peers.ask(node, question, patience).await?;
@@ -137,16 +132,7 @@ impl Inquirer {
                 (is_own || timeout(patience, self.peers.believes(node)).await == Ok(true))
                     .then_some(response)
             };
-            // An old disk has an old map, so that node may have been upgraded since.
-            let version = self.control.map().version();
-            if !understands()
-                && let Some(Response::News(delta)) = ask(Question::News(version)).await
-            {
-                self.control.learn(delta);
-            }
-            if understands()
-                && let Some(Response::Reach(moment)) = ask(Question::Reach(kernel)).await
-            {
+            if let Some(Response::Reach(moment)) = ask(Question::Reach(kernel)).await {
                 return Some(moment);
             }
         }

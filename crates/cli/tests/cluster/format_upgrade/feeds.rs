@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde_json::json;
 
-use super::{new_setup, old_setup, passes, tidewater, upgrade};
+use super::{new_setup, old_setup, passes, upgrade};
 use crate::feeds::{Market, feed, quantities};
 use crate::stage::{CALM, body, post};
 
@@ -15,7 +15,7 @@ fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
     let first = market.trade(&old, 1);
     old.close().unwrap();
     let prepare =
-        |folder: &Path| drop(passes(upgrade(&old, old.folder(), folder).args(tidewater())));
+        |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let new = new_setup(1, 2).flags(CALM).start_after(prepare).unwrap();
 
     let answer = market.trade(&new, 2);
@@ -42,7 +42,7 @@ fn a_key_that_was_forgotten_before_the_upgrade_is_found() {
     crate::absences::wait_until_forgotten(&mut old, &first);
     old.close().unwrap();
     let prepare =
-        |folder: &Path| drop(passes(upgrade(&old, old.folder(), folder).args(tidewater())));
+        |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let mut new = new_setup(1, 1).flags(CALM).start_after(prepare).unwrap();
     let look_up = |new: &crank_harness::Cluster| {
         new.get(1, "/v1/keys/firm/b/k").ok().filter(|it| it.status < 500)
@@ -50,17 +50,4 @@ fn a_key_that_was_forgotten_before_the_upgrade_is_found() {
     let found = new.wait_for("the index", look_up).unwrap();
     assert_ne!(found.status, 410, "only the old program can find it");
     assert_eq!(body(&found, 200), first);
-}
-
-#[test]
-fn a_key_that_was_stored_with_its_quotes_does_not_run_again() {
-    let mut old = old_setup("tidewater", 1, 2).start().unwrap();
-    let settle = format!("contract/{}/settle", Market::open(&old).contract(1));
-    let (key, trade) = ([("idempotency-key", "\"k\"")], r#"{"qty": 1, "price": 1}"#);
-    let first = body(&post(&old, 1, &settle, &key, trade), 200);
-    old.close().unwrap();
-    let prepare =
-        |folder: &Path| drop(passes(upgrade(&old, old.folder(), folder).args(tidewater())));
-    let new = new_setup(1, 2).flags(CALM).start_after(prepare).unwrap();
-    assert_eq!(body(&post(&new, 1, &settle, &key, trade), 200)["request"], first["request"]);
 }

@@ -2,30 +2,26 @@
 
 use std::time::UNIX_EPOCH;
 
-use crank_client::api::Outcome;
 use crank_harness::Cluster;
 use serde_json::json;
 
-use super::{PATIENT, key_window_ms, new_setup, old_setup, passes, upgrade};
+use super::{new_setup, old_setup, passes, upgrade};
 use crate::events::perform;
 use crate::outbound::Server;
 use crate::stage::crank;
 
 #[test]
-fn a_payment_from_after_the_cut_is_not_made_again_and_unsent_undos_are_printed() {
+fn a_payment_from_after_the_cut_is_not_made_again() {
     let server = Server::start();
     let allowed = ["--allow-outbound", &server.url];
     let mut old = old_setup("probe", 1, 1)
         .flags(allowed)
-        .flags(["--key-window-ms", "7200000"])
         .start()
         .unwrap();
     let [export, converted] = ["export", "converted"].map(|name| old.folder().join(name));
     crank(&old, &["history", "export", export.to_str().unwrap()]);
 
-    // The two formats give a forward after an undo different lineages.
-    let undo = json!({"Undo": ["p", [{"Add": 1}]]});
-    let script = json!([undo, {"Forward": ["q", [undo, server.fetch("POST", "/pay"), "Refuse"]]}]);
+    let script = json!([{"Forward": ["q", [server.fetch("POST", "/pay")]]}]);
     let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
     let key = format!("{:08x}-{:04x}-7000-8000-000000000000", now_ms >> 16, now_ms & 0xffff);
     let request = perform("p", script).key(key);
@@ -34,7 +30,6 @@ fn a_payment_from_after_the_cut_is_not_made_again_and_unsent_undos_are_printed()
     old.kill(&[1]).unwrap();
 
     passes(&mut upgrade(&old, &export, &converted));
-    assert_eq!(key_window_ms(&converted), 7_200_000, "a window that was chosen stays");
     let mut new =
         new_setup(1, 1).flags(allowed).flags(["--restore".into(), converted]).start().unwrap();
     new.send(&request.clone().until_saved()).unwrap();
@@ -48,10 +43,6 @@ fn a_payment_from_after_the_cut_is_not_made_again_and_unsent_undos_are_printed()
     let name = new.wait_for("the call to be withheld", withheld).unwrap();
     let response = json!({"status": 200, "headers": [], "body": "paid"}).to_string();
     crank(&new, &["incidents", "succeed", &name, &response]);
-    assert_eq!(new.send(&request).unwrap_err().outcome(), Outcome::Stalled);
+    assert!(new.result::<serde_json::Value>(&request).unwrap().to_string().contains("paid"));
     assert!(server.attempts.try_recv().is_err(), "the payment was made again");
-
-    let list = new.crank().args(["incidents", "list"]).args(PATIENT).output().unwrap();
-    let list = String::from_utf8_lossy(&list.stdout);
-    assert!(list.contains(r#"unsent undo: puppet/p perform [{"Add":1}]"#), "{list}");
 }

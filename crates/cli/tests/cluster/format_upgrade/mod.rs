@@ -1,9 +1,9 @@
-//! `crank upgrade`, on what the last build of format 5 writes. That program is built from this repository's history.
+//! `crank upgrade`, on what the last build of format 6 writes. That program is built from this repository's history.
 
 mod feeds;
 mod lost_calls;
 mod market;
-mod second_rules;
+mod older;
 mod traces;
 
 use std::fs;
@@ -41,10 +41,6 @@ fn old_setup(app: &str, nodes: u32, kernels: u32) -> Setup {
 
 fn new_setup(nodes: u32, kernels: u32) -> Setup {
     setup(nodes, kernels).without_app().shape(nodes, kernels, nodes.min(3))
-}
-
-fn tidewater() -> [PathBuf; 2] {
-    ["--app".into(), crank_forge::app_path("tidewater")]
 }
 
 /// A command of this build that is given the old program, and cannot outlive a cluster.
@@ -104,12 +100,6 @@ fn audit(cluster: &mut Cluster, market: &Market) -> PathBuf {
     export
 }
 
-fn key_window_ms(export: &Path) -> Value {
-    let index: Value =
-        envelope::unwrap_json(&fs::read(export.join("index.json")).unwrap()).unwrap();
-    index["settings"]["key_window_ms"].clone()
-}
-
 fn unlist_checkpoints(export: &Path) {
     let file = export.join("index.json");
     let mut index: Value = envelope::unwrap_json(&fs::read(&file).unwrap()).unwrap();
@@ -119,8 +109,8 @@ fn unlist_checkpoints(export: &Path) {
     fs::write(file, envelope::wrap_json(&index)).unwrap();
 }
 
-/// Makes an export that ends at the seam say that kernel 0 was converted with another module, and mends its checksums.
-fn swap_module_at_seam(export: &Path, module: Vec<u8>) {
+/// Makes an export that ends at the seam say that kernel 0 was converted to another state, and mends its checksums.
+fn forge_seam(export: &Path) {
     let (kernel, index_file) = (KernelId(0), export.join("index.json"));
     let mut index: Value = envelope::unwrap_json(&fs::read(&index_file).unwrap()).unwrap();
     let mut files = index["kernels"][0]["files"].as_object_mut().unwrap().iter_mut();
@@ -128,7 +118,7 @@ fn swap_module_at_seam(export: &Path, module: Vec<u8>) {
     let path = export.join("kernels/0").join(name);
     let segment = Segment::decode(kernel, &fs::read(&path).unwrap()).unwrap();
     let mut earlier = segment.earlier().unwrap().clone();
-    earlier.seam.as_mut().unwrap().apps = vec![module.into()];
+    earlier.seam = Some(Hash::of(b"another state"));
     let file = Segment::wrapping(kernel, earlier).unwrap().encode();
     *hash = Hash::of(&file).to_string().into();
     fs::write(path, file)
@@ -155,27 +145,25 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
 
     let prepare = |folder: &Path| {
         let upgrade = || upgrade(&old, old.folder(), folder);
-        fails(&mut upgrade(), "the app `tidewater` has an escrow");
-        assert_eq!(passes(upgrade().args(tidewater()).arg("--check"))["upgraded"], false);
+        assert_eq!(passes(upgrade().arg("--check"))["upgraded"], false);
         assert_eq!(folder.read_dir().unwrap().count(), 0);
-        kill_at(upgrade().args(tidewater()), "Converting");
+        kill_at(&mut upgrade(), "Converting");
         fails(
             old.enclose(Command::new(NEW).args(["dev", "--dir"])).arg(folder),
             "has not finished",
         );
-        kill_at(upgrade().args(tidewater()), "Writing");
-        assert_eq!(passes(upgrade().args(tidewater()))["upgraded"], true);
+        kill_at(&mut upgrade(), "Writing");
+        assert_eq!(passes(&mut upgrade())["upgraded"], true);
     };
     let mut new = new_setup(3, 3).start_after(prepare).unwrap();
-    passes(upgrade(&old, old.folder(), new.folder()).args(tidewater()));
+    passes(&mut upgrade(&old, old.folder(), new.folder()));
     assert!(read(old.folder()) == files, "the old folder has changed");
     let split = body(&new.get(1, "/v1/actors/firm/f0/balance").unwrap(), 200);
     assert!(split["batches"].as_array().unwrap().len() > 1, "{split}");
     market.check(&new);
     expect_notices(&mut new, "d", "f1", 5000);
-    let rollback = new.crank().args(["rollback", "tidewater"]).args(PATIENT).output().unwrap();
-    let said = String::from_utf8_lossy(&rollback.stderr);
-    assert!(said.contains("cannot be active again") && !said.contains("try again"), "{said}");
+    let module = crank_forge::app_path("tidewater");
+    crank(&new, &["deploy", module.to_str().unwrap()]);
 
     // In the end, no disk is left that the upgrade has written.
     market.trade_during(&mut new, |new| market.await_answers(new, 200));
@@ -190,7 +178,6 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     // The index begins at the seam, so it cannot say that a key was never used.
     body(&new.wait_for("the index to be whole", look_up).unwrap(), 410);
     let export = audit(&mut new, &market);
-    assert_eq!(key_window_ms(&export), 86_400_000);
     fails(new.crank().arg("replay").arg(&export), "--old PROGRAM");
     for answer in [&old_answer, &market.last_answer()] {
         let mut trace = with_old(&new, &["trace"]);
@@ -259,7 +246,7 @@ fn separate_machines_keep_their_tokens_and_pruned_history_and_do_without_a_lost_
         let mut step = Command::new(NEW);
         cluster.enclose(cluster.credentials().pass_to(&mut step));
         step.args(["upgrade", "cluster", "--json", "--exchange"]).arg(&exchange);
-        step.args(PATIENT).args(tidewater()).arg("--archive").arg(&store);
+        step.args(PATIENT).arg("--archive").arg(&store);
         step
     };
     let steps = [1, 2, 3, 4].map(node_step);
@@ -317,11 +304,11 @@ fn an_export_that_was_cut_under_load_can_be_restored() {
     });
     market.forget_all_but(answers);
 
-    passes(upgrade(&old, &export, &converted).args(tidewater()));
+    passes(&mut upgrade(&old, &export, &converted));
     passes(with_old(&old, &["replay"]).arg(&converted));
     let forged = old.folder().join("forged");
     write(&forged, &read(&converted));
-    swap_module_at_seam(&forged, crank_forge::app("tidewater-faulty"));
+    forge_seam(&forged);
     fails(with_old(&old, &["replay"]).arg(forged), "converting again gives hash");
 
     // A shared store has no checkpoint of a kernel that has taken none since the upgrade.

@@ -36,15 +36,6 @@ pub(super) struct Floor {
 }
 
 impl Window {
-    /// The oldest times that have not expired, by a reading of the keys' clock and a batch time.
-    pub fn floor(self, clock: Time, now: Time) -> Floor {
-        let kept_ms = self.0.saturating_add(delay_max_ms(self.0) + self.step_ms());
-        Floor {
-            made: Time(now.0.saturating_sub(self.0)),
-            reading: Time(clock.0.saturating_sub(kept_ms)),
-        }
-    }
-
     /// Its first quarter of an hour.
     pub fn recent(self) -> Self {
         Self(self.0.min(RECENT_MS))

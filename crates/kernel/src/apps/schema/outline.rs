@@ -17,7 +17,6 @@ use super::case::Case;
 use super::spread::spread;
 use super::{Demand, KEYS, STEPS_PER_BYTE, Search, list, notes};
 use crate::Hash;
-use crate::api::rules::Rules;
 
 /// No SDK writes a value that is nested so deep.
 const DEPTH_MAX: usize = 256;
@@ -28,8 +27,6 @@ pub(crate) struct Outline {
     parts: Vec<Part>,
     /// The names of the members for which null is a value. Any other member that is null is unset.
     own_nulls: BTreeSet<String>,
-    /// Whether a value that is completed keeps its writer's order and nulls.
-    grafts: bool,
 }
 
 enum Part {
@@ -49,7 +46,7 @@ enum Part {
 
 impl Outline {
     /// The work is bounded by `bytes`, which is the size of this schema and of one that it has been compared with.
-    pub fn of(schema: &str, bytes: usize, own_nulls: BTreeSet<String>, rules: &Rules) -> Self {
+    pub fn of(schema: &str, bytes: usize, own_nulls: BTreeSet<String>) -> Self {
         let root = spread(&serde_json::from_str(schema).unwrap_or_default(), schema.len());
         let mut search = Search::new([&root; 2], true, Demand::Same, 2 * STEPS_PER_BYTE * bytes);
         let (mut schemas, mut places, mut parts) = (vec![&root], BTreeMap::new(), Vec::new());
@@ -69,8 +66,7 @@ impl Outline {
                 Some(Case { schema, kind: Some("object"), .. }) => {
                     let named = schema["properties"].as_object().into_iter().flatten();
                     let named = named.map(|(name, it)| (name.clone(), place(it))).collect();
-                    let keys =
-                        notes::key(&schema[KEYS]).filter(|_| rules.compares_keys_and_defaults);
+                    let keys = notes::key(&schema[KEYS]);
                     let keys = keys.map(&mut place);
                     Part::Object { named, others: other_members(schema).next().map(place), keys }
                 }
@@ -81,8 +77,7 @@ impl Outline {
                 _ => Part::Closed,
             });
         }
-        let grafts = rules.keeps_old_writes_exact;
-        Self { parts, own_nulls: if grafts { own_nulls } else { BTreeSet::new() }, grafts }
+        Self { parts, own_nulls }
     }
 
     /// Whether another outline names all the members that this one does.
@@ -147,7 +142,7 @@ impl Outline {
                 let is_unchanged =
                     self.digest(part, &mut Decoder::new(own), 0, &mut unknown)? == seen;
                 is_unchanged.then_some(())?;
-                *own = if self.grafts { self.graft(Some(part), own, value)? } else { value.into() };
+                *own = self.graft(Some(part), own, value)?;
             }
         }
         join(Type::Map, &Vec::from_iter(whole.iter().map(|it| it.concat())))

@@ -9,7 +9,7 @@ use crankworks::__private::schema;
 use crankworks::{Data, data};
 
 use super::Demand::*;
-use super::differences;
+use super::compare;
 
 #[data]
 struct Old {
@@ -88,7 +88,7 @@ macro_rules! misjudged {
             type Of<T> = $of;
             let old = schema::<Of<Old>>();
             let (copy, wider) = (schema::<Of<Copy>>(), schema::<Of<Wider>>());
-            let fits = |old, new, demand| differences(old, new, demand).next().is_none();
+            let fits = |old, new, demand| compare(old, new, demand).next().is_none();
             let verdicts = [
                 fits(&old, &copy, Same),
                 fits(&old, &wider, NoNarrower),
@@ -97,7 +97,7 @@ macro_rules! misjudged {
                 !fits(&old, &wider, NoWider),
                 !fits(&wider, &old, NoNarrower),
             ];
-            let why: Vec<_> = differences(&old, &copy, Same).collect();
+            let why: Vec<_> = compare(&old, &copy, Same).collect();
             verdicts.contains(&false).then(|| format!("{}: {verdicts:?} {why:?} {old}", stringify!($of)))
         }),*]
     };
@@ -150,7 +150,7 @@ enum OneSide {
 }
 
 fn takes<Old: Data, New: Data>() -> bool {
-    differences(&schema::<Old>(), &schema::<New>(), NoNarrower).next().is_none()
+    compare(&schema::<Old>(), &schema::<New>(), NoNarrower).next().is_none()
 }
 
 /// Each type is given with `T` in it.

@@ -3,7 +3,7 @@ use serde_json::{Value, json};
 use super::Demand::{self, *};
 
 fn found(old: &Value, new: &Value, demand: Demand) -> Vec<String> {
-    super::differences(&old.to_string(), &new.to_string(), demand).collect()
+    super::compare(&old.to_string(), &new.to_string(), demand).collect()
 }
 
 fn record(properties: Value, required: &[&str]) -> Value {
@@ -245,13 +245,8 @@ fn state_may_gain_an_optional_field_wherever_an_outline_of_the_old_schema_finds_
         assert_eq!(found(&old, &new, SameOrMoreFields), [""; 0]);
         assert!(!found(&new, &old, SameOrMoreFields).is_empty(), "{old}");
         let unknown = |schema: &Value, b: Value| {
-            let rules = crate::api::rules::Rules::of(crate::RULES).unwrap();
-            let outline = super::Outline::of(
-                &schema.to_string(),
-                2 * old.to_string().len(),
-                [].into(),
-                rules,
-            );
+            let outline =
+                super::Outline::of(&schema.to_string(), 2 * old.to_string().len(), [].into());
             outline.unknown_in(&cbor(value(&json!({"a": "", "b": b})))).len()
         };
         assert_eq!(

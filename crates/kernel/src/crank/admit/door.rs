@@ -43,8 +43,7 @@ impl State {
     }
 
     fn refusal_to_read(&self, claim: Claim) -> Option<Problem> {
-        let is_refused = self.keys.has_read_enough_for(claim, self.head.time)
-            && self.head.rules().is_ok_and(|rules| rules.bounds_old_repeats);
+        let is_refused = self.keys.has_read_enough_for(claim, self.head.time);
         let detail = "this principal repeats too many old keys at once; try again";
         is_refused.then(|| Problem::new(Code::Overloaded, detail))
     }

@@ -21,12 +21,11 @@ impl State {
                 self.mail.streams.send(peer, Frame::Limits(Box::new(self.limits.own().clone())));
             }
         }
-        if self.head.rules().is_ok_and(|rules| rules.bounds_relayed_messages) {
-            let culprits = self.mail.culprits_at_ceiling();
-            if self.ceilings.note(self.id, &culprits) {
-                for peer in self.peers() {
-                    self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
-                }
+
+        let culprits = self.mail.culprits_at_ceiling();
+        if self.ceilings.note(self.id, &culprits) {
+            for peer in self.peers() {
+                self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
             }
         }
     }
@@ -47,7 +46,7 @@ impl State {
         };
         let (teller, problem) =
             self.limits.refusal(self.id, origin.account, heeds).or_else(blame)?;
-        if teller != self.id && self.lets_refusals_lapse() {
+        if teller != self.id {
             self.mail.ask_after(teller, self.head.time);
         }
         Some(problem)
@@ -56,11 +55,7 @@ impl State {
     /// A kernel that is down cannot take its word back, and that word also meets calls which would never reach it.
     /// Those that would are held by the queues in which their messages wait for it.
     fn heeds(&self, teller: KernelId) -> bool {
-        !(self.lets_refusals_lapse() && self.mail.is_gone(teller, self.head.time))
-    }
-
-    fn lets_refusals_lapse(&self) -> bool {
-        self.head.rules().is_ok_and(|rules| rules.lets_refusals_lapse)
+        !self.mail.is_gone(teller, self.head.time)
     }
 
     /// Whether a request that was admitted must send nothing that could become a further dead letter.

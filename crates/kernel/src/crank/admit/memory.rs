@@ -51,7 +51,7 @@ impl Crank<'_> {
         }
         let message = if matches!(task.phase, Phase::New) && !task.origin.is_undo && self.grows() {
             "this kernel is out of memory, so no handler may begin by adding actors, rows, timers or sleeps"
-        } else if self.state.bounds_all_growth() && self.outgrows_allowance(task) {
+        } else if self.outgrows_allowance(task) {
             "this kernel is out of memory, so no handler may go on adding rows, timers or messages"
         } else {
             return None;
@@ -62,14 +62,12 @@ impl Crank<'_> {
 
     /// Adds the crank that is being committed to its principal's footprint.
     pub fn count_footprint(&mut self, task: &Task) -> Result<(), Fault> {
-        if self.state.head.rules()?.shares_memory {
-            // Timers have a quota of their own, and are spent outside any crank.
-            let lasting = self.state.actors.written();
-            let lasting = lasting.filter(|it| !matches!(it.place, Place::Timer(_)));
-            match lasting.map(growth).sum() {
-                0 => {}
-                added => self.state.footprints.count(task.origin.account.into(), added),
-            }
+        // Timers have a quota of their own, and are spent outside any crank.
+        let lasting = self.state.actors.written();
+        let lasting = lasting.filter(|it| !matches!(it.place, Place::Timer(_)));
+        match lasting.map(growth).sum() {
+            0 => {}
+            added => self.state.footprints.count(task.origin.account.into(), added),
         }
         Ok(())
     }

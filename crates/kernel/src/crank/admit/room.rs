@@ -57,7 +57,7 @@ impl Crank<'_> {
             || self.work.memory == Memory::Full
             || self.is_restrained()
             || !self.state.holds_little(0)
-            || (self.state.limits.stop_any_messages() && self.state.bounds_all_growth())
+            || self.state.limits.stop_any_messages()
             || self.state.ceilings.stop_any()
     }
 
@@ -116,8 +116,7 @@ impl Crank<'_> {
     /// A peer's word is never passed, since this kernel cannot see whether the messages there are being delivered.
     /// Nor is a ceiling, since they may be delivered more slowly than such cranks add to them.
     fn may_pass_flood(&self, task: &Task) -> bool {
-        self.state.head.rules().is_ok_and(|rules| rules.rings_beside_floods)
-            && self.added_message_bytes(task) <= SMALL_STEP_BYTES
+        self.added_message_bytes(task) <= SMALL_STEP_BYTES
             && !self.state.ceilings.stop(task.origin.account)
             && !self.state.is_stopped_by_peer(task.origin.account, self.receivers(task))
             && self.state.mail.is_flowing_to(task.origin.account, self.receivers(task))
@@ -125,8 +124,7 @@ impl Crank<'_> {
 
     /// A crank that adds much to such messages is not kept even if it cannot wait.
     fn shortage_for_large_messages(&self, task: &Task) -> Option<Shortage> {
-        let is_large =
-            self.state.bounds_all_growth() && self.added_message_bytes(task) > SMALL_STEP_BYTES;
+        let is_large = self.added_message_bytes(task) > SMALL_STEP_BYTES;
         let failure = is_large.then(|| self.shortage_for_messages(task))??;
         Some(Shortage { failure, prospect: Prospect::Later })
     }
@@ -141,7 +139,7 @@ impl Crank<'_> {
 
     /// Why a transfer or one of its sides may not begin. Each is a task like a handler's. Nothing that ends or undoes one is refused.
     pub fn shortage_for_transfer(&mut self, task: &Task, start: &Start<'_>) -> Option<Failure> {
-        if self.state.holds_little(0) || !self.state.bounds_all_growth() {
+        if self.state.holds_little(0) {
             return None;
         }
         let calls = match wire::read(start.envelope.argument)? {
@@ -246,10 +244,6 @@ impl Crank<'_> {
 }
 
 impl State {
-    pub fn bounds_all_growth(&self) -> bool {
-        self.head.rules().is_ok_and(|rules| rules.bounds_all_growth)
-    }
-
     /// Whether the kernel holds so little that nobody can be at a limit, even with so much more. It usually does, and
     /// nothing need then be known of who holds what.
     #[inline]

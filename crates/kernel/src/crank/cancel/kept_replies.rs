@@ -32,8 +32,7 @@ impl Crank<'_> {
         call: CallName,
         reply: &Message,
     ) -> Result<bool, Fault> {
-        let keeps = self.state.head.rules()?.halts_long_tasks
-            && self.state.cancels.of_task(task.name()).is_some_and(|it| !it.poll.is_decided())
+        let keeps = self.state.cancels.of_task(task.name()).is_some_and(|it| !it.poll.is_decided())
             && (call.id.0 >= CANCEL_PATIENCE_CALLS
                 || self.state.mail.has_aside(reply.lane)
                 || may_be_forwarded_to(task)?)

@@ -26,7 +26,7 @@ impl Lens<'_> {
         fuel: &mut u64,
     ) -> Result<Option<Shape>, Fault> {
         let ((shape, stored), own) = (unmark(stored), self.own_shape(None));
-        if shape <= own || !self.state.head.rules()?.keeps_old_writes_exact {
+        if shape <= own {
             return Ok(None);
         }
         let Some(fields) = members(shown) else { return Ok(None) };

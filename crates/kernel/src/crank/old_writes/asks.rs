@@ -28,7 +28,7 @@ impl Lens<'_> {
     ) -> Result<u64, Halt> {
         let Self { state, actor, .. } = self;
         let (Ask::Get { map, .. } | Ask::Range { map, .. }) = *ask else { return Ok(0) };
-        if !state.apps.has_old_writes() || !state.head.rules()?.keeps_old_writes_exact {
+        if !state.apps.has_old_writes() {
             return Ok(0);
         }
         if state.apps.latest_shape(actor.actor_type, map) <= Some(self.own_shape(Some(map)))

@@ -57,7 +57,6 @@ pub(crate) fn without_notes<'a>(cause: &Cause<'a>) -> Option<Cause<'a>> {
 /// The rows in these replies of which the code sees only a part.
 pub(super) fn rows_in(lens: Lens<'_>, cause: &Cause<'_>, fuel: &mut u64) -> Result<ReadRows, Halt> {
     let replies = match cause {
-        _ if !lens.state.head.rules()?.keeps_old_writes_exact => Vec::new(),
         Cause::Start { .. } => Vec::new(),
         Cause::Resume { reply, .. } => vec![reply],
         Cause::ResumeAll(all) => all.iter().map(|it| &it.1).collect(),

@@ -189,8 +189,7 @@ impl Part<'_, '_, '_> {
         this: Try<'_>,
     ) -> Result<Option<Ruling>, Halt> {
         if is_predecessors(recovery, self.store().status().unwrap_or_default().ended()) {
-            let fails = self.store().writer().crank.state.head.rules()?.tells_successors_apart;
-            return if fails { Err(outlived()) } else { Ok(Some(Ruling::Done)) };
+            return Err(outlived());
         }
         match self.decide(request, this)? {
             Some(Ruling::Refused(refusal)) => return Err(error(refusal.to_string())),

@@ -14,7 +14,7 @@ use crate::tasks::task::{Phase, Task, open_start};
 impl Crank<'_> {
     /// Counts the changes of a crank that is about to be committed. It `is_alone` if it is a request's first step and its last, and wakes no task.
     pub fn count_imbalance(&mut self, task: &Task, is_alone: bool) -> Result<(), Fault> {
-        if !self.state.head.rules()?.counts_imbalance || !self.may_be_a_leg(task, is_alone)? {
+        if !self.may_be_a_leg(task, is_alone)? {
             return Ok(());
         }
         self.add_to_imbalance()

@@ -4,43 +4,22 @@
 //! in the old layout, and what it writes is converted too. That is exact for a whole actor, whose arithmetic has not changed.
 //! The protocol between the parts has, so such a task fails if it finds its actor split.
 
-use crank_abi::{Address, Failure, FailureKind, home_id};
+use crank_abi::{Failure, FailureKind, home_id};
 use crank_format_5::escrow as old;
 
 use crate::Fault;
-use crate::actors::shape::unmark;
 use crate::actors::{ActorName, Actors};
 use crate::api::id::TaskId;
 use crate::crank::reader::check_row;
 use crate::crank::writer::Writer;
-use crate::escrow::{Account, Heard, Held, Message, Page, Status};
+use crate::escrow::{Account, Heard, Held, Page, Status};
 use crate::guest::{Halt, check_size};
 use crate::parts::claims::Claims;
 use crate::parts::rows::{
     ACCOUNTS, EMPTY_ACCOUNTS, HEARD, LEFT_HOLDS, MOVED, NAMES, PAGES, Rows, STATUS, damaged,
     read_account, read_value,
 };
-use crate::parts::{to_cbor, wire};
-
-/// The argument of a message between parts, unless there is no longer such a message.
-pub(crate) fn argument(old: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-    Ok(Message::from_old(read_value(old)?).as_ref().map(wire::write))
-}
-
-/// Writes or removes what stands for an old row. A part's status must be written before its accounts.
-pub(crate) fn write(
-    actors: &mut Actors,
-    name: &ActorName,
-    part: Address<'_>,
-    (map, key): (&str, &[u8]),
-    row: Option<&[u8]>,
-) -> Result<(), Fault> {
-    let status = Rows::new(actors, name).status()?.unwrap_or_default();
-    let home = (home_id(part.id) == part.id).then_some(&status);
-    let row = row.map(|row| convert(map, unmark(row).1, home)).transpose()?.flatten();
-    actors.write_row(name, (new_map(map)?, key), row.as_deref());
-    Ok(())
-}
+use crate::parts::{to_cbor};
 
 fn convert(map: &str, row: &[u8], home: Option<&Status>) -> Result<Option<Vec<u8>>, Fault> {
     Ok(Some(match map {

@@ -327,10 +327,6 @@ impl Store for PartStore<'_, '_, '_> {
         self.put_value(DUE, &key_of(&[], asset), Some(&halves).filter(|_| total > 0));
     }
 
-    fn keeps_subtotals(&self) -> bool {
-        self.writer.crank.state.head.rules().is_ok_and(|it| it.keeps_lines_strictly)
-    }
-
     fn subtotal(&self, asset: &str) -> Option<Subtotal> {
         let row = self.checked(self.rows().value::<[u64; 5]>(DUE, &key_of(&[SUBTOTAL], asset)));
         let [at_ms, task, vat, high, low] = row.flatten()?;

@@ -35,14 +35,11 @@ impl Part<'_, '_, '_> {
         match this.first.and_then(|_| wire::read_ruling(this.result)) {
             // Only in a line does it sleep with a vote open.
             None if !self.store().writer().task.calls.is_empty() => {
-                if self.keeps_lines_strictly()?
-                    && let Some(asset) = self.side(changes, birth).sleeps_for()
-                {
+                if let Some(asset) = self.side(changes, birth).sleeps_for() {
                     return self.sleep_in_line((changes, birth), asset, this).map(|()| None);
                 }
                 self.side(changes, birth).wake_others();
-                let woken = Vote::WokenAt(self.store().now_ms());
-                let vote = if self.keeps_lines_strictly()? { woken } else { Vote::Ready };
+                let vote = Vote::WokenAt(self.store().now_ms());
                 self.vote(proposal, vote, this)
             }
             None | Some(Ruling::Order(Order::Try)) => self.try_side(proposal, changes, this),
@@ -115,10 +112,7 @@ impl Part<'_, '_, '_> {
         this: Try<'_>,
     ) -> Result<(), Halt> {
         let waited_ms = this.waited_ms(self.store().now_ms());
-        let others = match self.keeps_lines_strictly()? {
-            true => self.side(changes, birth).reserve_others(asset, waited_ms),
-            false => Decision::Done,
-        };
+        let others = self.side(changes, birth).reserve_others(asset, waited_ms);
         let writer = self.store().writer();
         let sleep = writer.open_call((Wait::Sleep, Purpose::Plain), Stamp::default(), None)?;
         if let Decision::Wait(change) = others {
@@ -128,18 +122,13 @@ impl Part<'_, '_, '_> {
         Ok(())
     }
 
-    fn keeps_lines_strictly(&mut self) -> Result<bool, Halt> {
-        Ok(self.store().writer().crank.state.head.rules()?.keeps_lines_strictly)
-    }
-
     /// Whether the actor that was meant does not exist.
     fn is_gone(&mut self, proposal: &Proposal, this: Try<'_>) -> Result<bool, Halt> {
         let ended = self.store().status().unwrap_or_default().ended();
-        let rules = self.store().writer().crank.state.head.rules()?;
-        let must_exist = rules.tells_successors_apart || this.start.is_for_another_actor();
+
         Ok(this.first.is_some_and(|(_, then)| then != ended)
             || proposal.known_by.is_some_and(|number| is_predecessors(number, ended))
-            || must_exist && !self.exists()?)
+            || !self.exists()?)
     }
 
     fn refuse_side(

@@ -169,10 +169,6 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     }
 
     /// Its lines are too short for one.
-    fn keeps_subtotals(&self) -> bool {
-        false
-    }
-
     fn subtotal(&self, _: &str) -> Option<Subtotal> {
         None
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::fault::decode_own;
 use crate::api::id::ModuleTag;
-use crate::api::rules::Rules;
+
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::take;
 use crate::messages::lineage::Lineage;
@@ -47,8 +47,8 @@ impl Undo {
         Ok(self.open()?.0)
     }
 
-    pub fn premise(&self, rules: &Rules) -> Result<Option<Premise>, Fault> {
-        let needs_one = rules.tells_successors_apart && self.envelope()?.method != ESCROW;
+    pub fn premise(&self) -> Result<Option<Premise>, Fault> {
+        let needs_one = self.envelope()?.method != ESCROW;
         Ok(self.trailer()?.map(|it| it.0).or(needs_one.then_some(Premise::IsFromBefore)))
     }
 

@@ -10,10 +10,10 @@ use serde_json::json;
 
 use crate::apps::schema::{Demand, compare};
 
-/// Whether state may go from one type to the other: as the earlier rules see it, and with the notes.
-fn fits<Old: Data, New: Data>() -> [bool; 2] {
+/// Whether state may go from one type to the other.
+fn fits<Old: Data, New: Data>() -> bool {
     let (old, new) = (schema::<Old>(), schema::<New>());
-    [false, true].map(|notes| compare(&old, &new, Demand::SameOrMoreFields, notes).count() == 0)
+    compare(&old, &new, Demand::SameOrMoreFields).count() == 0
 }
 
 macro_rules! keys {
@@ -50,18 +50,18 @@ fn a_change_inside_a_key_is_seen() {
         ($key:ident in $($of:ty),*) => {$({
             type Of<K> = $of;
             let why = schema::<Of<more::$key>>();
-            assert_eq!(fits::<Of<first::$key>, Of<same::$key>>(), [true, true], "{why}");
-            assert_eq!(fits::<Of<first::$key>, Of<less::$key>>(), [true, false], "{why}");
-            assert_eq!(fits::<Of<first::$key>, Of<narrow::$key>>(), [true, false], "{why}");
-            assert_eq!(fits::<Of<more::$key>, Of<first::$key>>(), [true, false], "{why}");
+            assert!(fits::<Of<first::$key>, Of<same::$key>>(), "{why}");
+            assert!(!fits::<Of<first::$key>, Of<less::$key>>(), "{why}");
+            assert!(!fits::<Of<first::$key>, Of<narrow::$key>>(), "{why}");
+            assert!(!fits::<Of<more::$key>, Of<first::$key>>(), "{why}");
         })*};
     }
     check!(Lot in BTreeMap<K, u64>, Vec<BTreeMap<(bool, K, K), u8>>, BTreeMap<Option<K>, u8>, BTreeMap<Vec<K>, u8>, Tagged<BTreeMap<K, u8>>);
     check!(Kind in BTreeMap<K, u64>);
     check!(Flat in BTreeMap<K, u64>);
     check!(Asset in BTreeMap<K, u64>, BTreeMap<(first::Asset, K), u8>, Tagged<BTreeMap<K, u8>>);
-    assert_eq!(fits::<BTreeMap<(String, u64), u8>, BTreeMap<(String, u16), u8>>(), [true, false]);
-    assert_eq!(fits::<BTreeMap<first::Lot, u8>, BTreeMap<more::Lot, u8>>(), [true, true]);
+    assert!(!fits::<BTreeMap<(String, u64), u8>, BTreeMap<(String, u16), u8>>());
+    assert!(fits::<BTreeMap<first::Lot, u8>, BTreeMap<more::Lot, u8>>());
 }
 
 macro_rules! cards {
@@ -100,17 +100,13 @@ cards! {
 
 #[test]
 fn a_default_may_change_only_if_no_stored_value_relies_on_it() {
-    assert_eq!(fits::<unlimited::Card, limited::Card>(), [true, false]);
-    assert_eq!(fits::<written_none::Card, written_some::Card>(), [true, false], "it may be new");
-    assert_eq!(fits::<five::Card, six::Card>(), [true, false]);
-    assert_eq!(fits::<five::Card, written_six::Card>(), [true, false]);
-    assert_eq!(
-        fits::<written_five::Card, six::Card>(),
-        [true, false],
-        "a rollback would change it"
-    );
-    assert_eq!(fits::<five::Card, written_five::Card>(), [true, true]);
-    assert_eq!(fits::<written_five::Card, written_six::Card>(), [true, true]);
+    assert!(!fits::<unlimited::Card, limited::Card>());
+    assert!(!fits::<written_none::Card, written_some::Card>(), "it may be new");
+    assert!(!fits::<five::Card, six::Card>());
+    assert!(!fits::<five::Card, written_six::Card>());
+    assert!(!fits::<written_five::Card, six::Card>(), "a rollback would change it");
+    assert!(fits::<five::Card, written_five::Card>());
+    assert!(fits::<written_five::Card, written_six::Card>());
 }
 
 #[test]
@@ -118,7 +114,7 @@ fn a_null_counts_only_where_code_can_tell_it_from_nothing() {
     let fits = |members: [serde_json::Value; 2]| {
         let [old, new] =
             members.map(|it| json!({"type": "object", "properties": {"it": it}}).to_string());
-        compare(&old, &new, Demand::SameOrMoreFields, true).count() == 0
+        compare(&old, &new, Demand::SameOrMoreFields).count() == 0
     };
     assert!(fits(
         ["{}", r#"{"language":null}"#].map(|it| json!({"$comment": format!("If left out: {it}")}))

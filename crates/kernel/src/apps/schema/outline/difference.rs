@@ -6,7 +6,7 @@ use minicbor::Decoder;
 
 use super::cbor::{items, members, name_in};
 use super::{DEPTH_MAX, Outline, Part};
-use crate::api::rules::{CONVERSION_FUEL, Rules, SCHEMA_BYTE_FUEL};
+use crate::api::rules::{CONVERSION_FUEL, SCHEMA_BYTE_FUEL};
 
 /// For each value that is looked at, and for each of its bytes.
 const VALUE_FUEL: u64 = 500;
@@ -26,7 +26,7 @@ pub(crate) enum Difference {
 
 impl Difference {
     /// What these changes to a row of this schema come to.
-    pub fn of(schema: &str, changes: Vec<Change<'_>>, rules: &Rules, fuel: &mut u64) -> Self {
+    pub fn of(schema: &str, changes: Vec<Change<'_>>, fuel: &mut u64) -> Self {
         match changes[..] {
             [[before, after]] if before == after => return Self::None,
             [[Some(before), Some(after)]] if super::cbor::may_be_equal(before, after) => {}
@@ -35,13 +35,7 @@ impl Difference {
         }
         *fuel += SCHEMA_BYTE_FUEL * schema.len() as u64;
         let own_nulls = crate::apps::schema::names_with_own_null(schema);
-        Outline::of(schema, 2 * schema.len(), own_nulls, rules).judge(
-            Some(0),
-            changes,
-            false,
-            0,
-            fuel,
-        )
+        Outline::of(schema, 2 * schema.len(), own_nulls).judge(Some(0), changes, false, 0, fuel)
     }
 
     /// What changes to a number, or to the length of a list, add up to. Any others may have cancelled out.
@@ -167,8 +161,8 @@ fn a_field_that_is_added_unset_is_no_change_but_a_new_key_is() {
     let schema = json!({"type": "object", "properties": fields}).to_string();
     let difference = |after: Value| {
         let [before, after] = [json!({"keys": {}}), after].map(|it| crate::parts::to_cbor(&it));
-        let rules = Rules::of(crate::RULES).unwrap();
-        Difference::of(&schema, vec![[Some(&before), Some(&after)]], rules, &mut 0)
+
+        Difference::of(&schema, vec![[Some(&before), Some(&after)]], &mut 0)
     };
     assert_eq!(difference(json!({"memo": null, "keys": {}})), Difference::None);
     assert_eq!(difference(json!({"memo": "paid", "keys": {}})), Difference::Certain);
@@ -180,7 +174,7 @@ fn the_order_of_a_record_may_mean_something_but_not_that_of_a_flattened_map() {
     let turn: Change<'_> = [Some(b"\xa2\x61a\x01\x61b\x02"), Some(b"\xa2\x61b\x02\x61a\x01")];
     let difference = |fields: &str| {
         let schema = format!(r#"{{"type": "object", {fields} "additionalProperties": true}}"#);
-        Difference::of(&schema, vec![turn], Rules::of(crate::RULES).unwrap(), &mut 0)
+        Difference::of(&schema, vec![turn], &mut 0)
     };
     assert_eq!(difference(""), Difference::Doubtful);
     assert_eq!(difference(r#""properties": {"paid": true},"#), Difference::None);

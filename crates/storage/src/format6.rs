@@ -1,14 +1,14 @@
-//! Reads the files of format 5, the one before this build's.
+//! Reads the files of format 6, the one before this build's.
 //!
 //! These layouts are frozen. They are only containers: nothing here runs a batch, and the records that it yields
 //! go to the kernel's [`Converter`](crank_kernel::Converter).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era, Hash, KernelId, Members, Settings, Time};
+use crank_kernel::{BatchIndex, Era, Hash, KernelId, Members, RootSum, Settings, Time, file_key};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -19,7 +19,7 @@ use crate::segment::Span;
 use crate::{Damage, Moment, memo};
 
 /// The format's number.
-pub const FORMAT: u16 = 5;
+pub const FORMAT: u16 = 6;
 
 /// A stretch of one kernel's history.
 #[derive(Deserialize)]
@@ -29,6 +29,9 @@ pub struct Segment<'a> {
     before: Summary,
     digest: Hash,
     packed: &'a [u8],
+    /// In the place of `packed`, if it is from before the upgrade to format 6. Only that format's program looks inside.
+    #[serde(borrow)]
+    older: Option<&'a [u8]>,
 }
 
 /// One of a segment's batches, still encoded.
@@ -66,6 +69,7 @@ pub struct Inventory {
     pub landmarks: Vec<BatchIndex>,
     /// The file of a segment with the batches since its checkpoint.
     pub tail: Option<Bytes>,
+    _has_lost_tail: bool,
     /// Whether it may lack a batch from which a client had an answer.
     pub may_be_behind: bool,
 }
@@ -77,6 +81,7 @@ struct Summary {
     era: Era,
     members: Members,
     heard: BTreeMap<KernelId, Moment>,
+    _seam: BatchIndex,
 }
 
 #[derive(Deserialize)]
@@ -84,6 +89,8 @@ struct Layer {
     pieces: Vec<PieceId>,
     _tier: u8,
     _counts: [u64; 3],
+    files: Vec<PieceId>,
+    removed_files: Vec<PieceId>,
 }
 
 /// A data folder's copy of the cluster map, unless both of its files are missing or damaged.
@@ -117,15 +124,18 @@ impl<'a> Segment<'a> {
         self.digest
     }
 
-    /// Its batches, once they are found to give its digest.
+    /// Its batches, once they are found to give its digest. One that wraps a segment of a yet older format has none.
     pub fn batches(&self) -> Result<Vec<Batch>, Damage> {
+        if self.older.is_some() {
+            return Ok(Vec::new());
+        }
         let bytes = unpack(self.packed)?;
         let rows: Vec<(Hash, &[u8])> = postcard::from_bytes(&bytes).map_err(Damage::new)?;
         let count = self.span.last.0 - self.before.batch.0;
         Damage::unless(rows.len() as u64 == count, "it holds other batches than it says")?;
         let digest = rows.iter().fold(self.before.digest, |digest, (hash, batch)| {
             let mut next = blake3::Hasher::new();
-            Hash(next.update(&digest.0).update(&hash.0).update(batch).finalize().into())
+            Hash(next.update(batch).update(&hash.0).update(&digest.0).finalize().into())
         });
         Damage::unless(digest == self.digest, "its digest is not that of its batches")?;
         Ok(rows.into_iter().map(|(hash, it)| Batch { hash, bytes: bytes.slice_ref(it) }).collect())
@@ -160,23 +170,33 @@ impl Manifest {
         self.summary.converted()
     }
 
-    /// All of its pieces, oldest first.
-    pub fn pieces(&self) -> impl DoubleEndedIterator<Item = PieceId> {
+    /// All of its pieces.
+    pub fn pieces(&self) -> impl Iterator<Item = PieceId> {
+        self.pieces_of_records().chain(self.files())
+    }
+
+    /// Those that are the kernel's own files.
+    fn files(&self) -> impl Iterator<Item = PieceId> {
+        let mut removed = BTreeSet::from_iter(self.layers.iter().flat_map(|it| &it.removed_files));
+        self.layers.iter().flat_map(|it| &it.files).filter(move |id| !removed.remove(id)).copied()
+    }
+
+    /// The others, oldest first.
+    fn pieces_of_records(&self) -> impl DoubleEndedIterator<Item = PieceId> {
         self.layers.iter().flat_map(|layer| layer.pieces.iter().copied())
     }
 
-    /// Shows its records to `visit`, in the order of their keys. They are sound only if this succeeds.
+    /// Shows its records to `visit`. They are sound only if this succeeds.
     pub(crate) fn each_record<E: From<Damage>>(
         &self,
         files: &[Bytes],
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let files: BTreeMap<_, _> = files.iter().map(|file| (PieceId::of(file), file)).collect();
-        let open = |id: PieceId| {
-            let file = files.get(&id).ok_or_else(|| Damage(format!("{} is missing", id.name())))?;
-            unpack(unwrap_version(*b"CWCP", FORMAT, file)?)
-        };
-        let pieces = self.pieces().rev().map(open).collect::<Result<Vec<_>, _>>()?;
+        let file = |id: PieceId| files.get(&id).ok_or_else(|| Damage(format!("{} is missing", id.name())));
+        self.files().try_for_each(|id| visit(&file_key(id.into()), file(id)?))?;
+        let open = |id| unpack(unwrap_version(*b"CWCP", FORMAT, file(id)?)?);
+        let pieces = self.pieces_of_records().rev().map(open).collect::<Result<Vec<_>, _>>()?;
         let mut rows: Vec<(&[u8], Option<&[u8]>)> = Vec::new();
         for mut rest in pieces.iter().map(|piece| &piece[..]) {
             while !rest.is_empty() {
@@ -207,7 +227,7 @@ impl Inventory {
 
 impl Summary {
     fn converted(&self) -> crate::Summary {
-        let &Self { batch, digest, era, ref members, ref heard } = self;
+        let &Self { batch, digest, era, ref members, ref heard, .. } = self;
         let (members, heard) = (members.clone(), heard.clone());
         crate::Summary { batch, digest, era, members, heard, seam: batch }
     }
@@ -219,16 +239,8 @@ fn unpack(packed: &[u8]) -> Result<Bytes, Damage> {
     Ok(bytes.into())
 }
 
-/// A lattice hash, like [`RootSum`](crank_kernel::RootSum), whose input has another order.
 fn root_of<'a>(records: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Hash {
-    let (mut sum, mut stretched) = ([0_u16; 1024], [[0; 2]; 1024]);
-    for (key, value) in records {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&(key.len() as u64).to_le_bytes()).update(key).update(value);
-        hasher.finalize_xof().fill(stretched.as_flattened_mut());
-        for (lane, bytes) in sum.iter_mut().zip(&stretched) {
-            *lane = lane.wrapping_add(u16::from_le_bytes(*bytes));
-        }
-    }
-    Hash::of(sum.map(u16::to_le_bytes).as_flattened())
+    let mut sum = RootSum::default();
+    records.for_each(|(key, value)| sum.add(key, value));
+    sum.root()
 }
