@@ -1,6 +1,6 @@
 //! What all parts of a node share: its settings, the time, and the way out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crank_kernel::{KernelId, Memory, Time};
@@ -28,6 +28,8 @@ pub struct Context {
     pub kernel_times: KernelTimes,
     pub revocations: Revocations,
     pub rules: ClusterRules,
+    /// The nodes whose disks an operator has given up, and that have not started since.
+    pub lost_disks: BTreeSet<NodeId>,
     pub disk_full: bool,
     pub memory: Memory,
     pub draining: bool,
@@ -56,6 +58,7 @@ impl Context {
             config,
             now,
             woke_at: None,
+            lost_disks: BTreeSet::new(),
             disk_full: false,
             memory: Memory::Enough,
             draining: false,
