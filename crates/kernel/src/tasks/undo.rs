@@ -373,7 +373,7 @@ fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() 
     };
     let name = CallName { id: crank_abi::CallId(0), stamp: Default::default() };
     let own = Status::Old(Some(name.id));
-    let mut caller = Undos::of_old_task(vec![undo(own)], (false, false), false);
+    let mut caller = Undos { list: vec![undo(own)], ..Undos::default() };
     caller.list_only();
 
     let mut callee = Undos { list: vec![undo(Status::Due)], has_effects: true, ..Undos::default() };

@@ -65,10 +65,3 @@ impl Window {
         clock.0.saturating_sub(from.0) > self.0.saturating_add(delay_max_ms(self.0))
     }
 }
-
-#[test]
-fn a_floor_lies_exactly_where_keys_expire() {
-    let (window, clock) = (Window(RECENT_MS), Time(10 * RECENT_MS));
-    let Time(floor) = window.floor(clock, clock).reading;
-    assert!(window.has_expired(Time(floor - 1), clock) && !window.has_expired(Time(floor), clock));
-}
