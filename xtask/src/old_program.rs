@@ -13,8 +13,7 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> Result<()> {
         eprintln!("==> building the earlier crank, unless this machine has it");
-        let build =
-            if self.format_5 { OldRelease::of_format_5 } else { OldRelease::find_or_build };
+        let build = if self.format_5 { OldRelease::of_format_5 } else { OldRelease::find_or_build };
         println!("{}", build()?.crank().display());
         Ok(())
     }

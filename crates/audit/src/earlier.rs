@@ -24,11 +24,7 @@ impl Auditor<'_> {
         put(store, INDEX, envelope::wrap_json(&index))
     }
 
-    fn unpack_kernel(
-        &self,
-        kernel: KernelId,
-        store: &dyn Store,
-    ) -> Result<Listing, AuditError> {
+    fn unpack_kernel(&self, kernel: KernelId, store: &dyn Store) -> Result<Listing, AuditError> {
         let outline = self.history.outline(kernel)?;
         if outline.seam == BatchIndex(0) {
             return Err(AuditError::Absent("this history has had no upgrade".into()));

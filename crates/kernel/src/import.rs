@@ -69,15 +69,21 @@ pub enum ConvertError {
 pub enum Obstacle {
     #[error("a kernel runs under earlier rules: run `crank rules 3` in the old cluster")]
     EarlierRules,
-    #[error("a vouch or a restore has not ended: let the old cluster run, with every kernel up and no vat paused")]
+    #[error(
+        "a vouch or a restore has not ended: let the old cluster run, with every kernel up and no vat paused"
+    )]
     RecoveryUnderWay,
     #[error(
         "{actor} is recounting its escrow after a vouch or a restore: let the old cluster run, and resume the actor if it is paused"
     )]
     ActorIsRecovering { actor: ActorId },
-    #[error("an incident's undos are being retried: let the old cluster run, and resume any vat that they are for")]
+    #[error(
+        "an incident's undos are being retried: let the old cluster run, and resume any vat that they are for"
+    )]
     RetryUnderWay,
-    #[error("a task that began on an older version of its app has read rows that a newer one stored: let the old cluster run until it has ended")]
+    #[error(
+        "a task that began on an older version of its app has read rows that a newer one stored: let the old cluster run until it has ended"
+    )]
     TaskHasNewerRows,
 }
 

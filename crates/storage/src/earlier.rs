@@ -79,8 +79,7 @@ impl Earlier {
         let (checkpoint, seam) = both.ok_or(Damage::new("it does not end at an upgrade"))?;
         let belongs = format6::Manifest::decode(id, &checkpoint.manifest)?.summary() == self.after;
         Damage::unless(belongs, "its checkpoint does not belong to this history")?;
-        let converted =
-            checkpoint.convert(id, settings, sandbox).map_err(Damage::new)?;
+        let converted = checkpoint.convert(id, settings, sandbox).map_err(Damage::new)?;
         let (ours, theirs) = (converted.seam.hash, *seam);
         let differs = format!("converting again gives hash {ours}, the history {theirs}");
         Damage::unless(ours == theirs, &differs).map(|()| converted)

@@ -193,7 +193,8 @@ impl Manifest {
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let files: BTreeMap<_, _> = files.iter().map(|file| (PieceId::of(file), file)).collect();
-        let file = |id: PieceId| files.get(&id).ok_or_else(|| Damage(format!("{} is missing", id.name())));
+        let file =
+            |id: PieceId| files.get(&id).ok_or_else(|| Damage(format!("{} is missing", id.name())));
         self.files().try_for_each(|id| visit(&file_key(id.into()), file(id)?))?;
         let open = |id| unpack(unwrap_version(*b"CWCP", FORMAT, file(id)?)?);
         let pieces = self.pieces_of_records().rev().map(open).collect::<Result<Vec<_>, _>>()?;

@@ -66,8 +66,7 @@ pub fn direct(
 
 /// A rehearsal has no result, and must look at the cluster as it is now.
 pub fn is_result_of(converted: &Converted, job: &Job) -> bool {
-    !job.check
-        && converted.archive == job.archive
+    !job.check && converted.archive == job.archive
 }
 
 fn attempt(

@@ -54,12 +54,8 @@ impl<'a> OldCluster<'a> {
         let old_store = job.old_archive.as_ref().map(open).transpose()?;
         let (sandbox, isolated_since) =
             (&crank_code_cache::sandbox(Optimize::Speed)?, self.isolated_since);
-        let conversion = Conversion {
-            sandbox,
-            isolated_since,
-            accepts_gaps: job.accept_gaps,
-            store,
-        };
+        let conversion =
+            Conversion { sandbox, isolated_since, accepts_gaps: job.accept_gaps, store };
 
         eprintln!("The old program is running on copies, without clients.");
         let nodes = wait(job.timeout, self.watchdog, || self.serving()).context(

@@ -194,8 +194,7 @@ fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<St
             let advice = "other apps' transactions could no longer call it; add the workflow under a new name";
             found.push(format!("{of}.{name} is now a workflow, so {advice}"));
         }
-        let argument =
-            compare(&old.argument_schema, &new.argument_schema, Demand::NoNarrower);
+        let argument = compare(&old.argument_schema, &new.argument_schema, Demand::NoNarrower);
         found.extend(argument.map(|it| format!("{of}.{name} argument{it}")));
         let result = compare(&old.result_schema, &new.result_schema, Demand::NoWider);
         found.extend(result.map(|it| format!("{of}.{name} result{it}")));

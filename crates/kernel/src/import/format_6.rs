@@ -23,7 +23,8 @@ use crate::outside::restores::{Restores, Withholding};
 use crate::state::Head;
 use crate::streams::parcel::{self, Parcel};
 use crate::{
-    ActorId, BatchIndex, DeliveryId, Era, Fault, Invocation, KernelId, Pause, Release, RequestId, Source, Time,
+    ActorId, BatchIndex, DeliveryId, Era, Fault, Invocation, KernelId, Pause, Release, RequestId,
+    Source, Time,
 };
 
 const HEAD: u8 = Section::Head as u8;
@@ -81,7 +82,8 @@ type Loss = (Option<BatchIndex>, Range<u64>, Range<u64>);
 /// Its batch and time, the peers that it awaits, its gaps, and how much it wrote off.
 type Recovery = (BatchIndex, Time, Vec<Unfinished>, Vec<(KernelId, u64, u64, u64)>, u64);
 type Signs = Vec<u64>;
-type Evidence = (Signs, Signs, bool, Era, Vec<Unfinished>, Signs, Signs, Signs, Option<Time>, Vec<Unfinished>);
+type Evidence =
+    (Signs, Signs, bool, Era, Vec<Unfinished>, Signs, Signs, Signs, Option<Time>, Vec<Unfinished>);
 
 #[derive(Deserialize)]
 struct Eras {
@@ -160,7 +162,8 @@ type IncidentStart = (
     (Option<ActorId>, Option<RequestId>, Vec<Repair>, Vec<OpenHold>, u64, Origin),
 );
 /// What a lost message's first run had done, and that run's lineage.
-type LostRun = (Option<(KernelId, Option<Lineage>, Option<Bytes>, bool, (Source, u64))>, Option<Lineage>);
+type LostRun =
+    (Option<(KernelId, Option<Lineage>, Option<Bytes>, bool, (Source, u64))>, Option<Lineage>);
 
 fn incident(value: &[u8]) -> Result<Vec<u8>, Fault> {
     let lost = skip::<IncidentStart>(value)?;
@@ -169,6 +172,7 @@ fn incident(value: &[u8]) -> Result<Vec<u8>, Fault> {
 
 /// What follows a value of this type.
 fn skip<T: DeserializeOwned>(bytes: &[u8]) -> Result<&[u8], Fault> {
-    let (_, rest) = take::<T>(bytes).ok_or_else(|| Fault::Damaged("an incident of format 6".into()))?;
+    let (_, rest) =
+        take::<T>(bytes).ok_or_else(|| Fault::Damaged("an incident of format 6".into()))?;
     Ok(rest)
 }

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use crank_abi::{VatId, VatRule, Vats};
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, Command, Event, Finished, Hash, Input, Kernel, KernelId, Key,
-    Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox,
-    Settings, StreamPosition, Time,
+    Notice, Optimize, Outputs, Packet, Problem, Query, Request, RequestId, Sandbox, Settings,
+    StreamPosition, Time,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

@@ -14,8 +14,7 @@ fn feeds_begin_at_the_upgrade_and_no_earlier_key_is_called_unused() {
     let market = Market::open(&old);
     let first = market.trade(&old, 1);
     old.close().unwrap();
-    let prepare =
-        |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
+    let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let new = new_setup(1, 2).flags(CALM).start_after(prepare).unwrap();
 
     let answer = market.trade(&new, 2);
@@ -41,8 +40,7 @@ fn a_key_that_was_forgotten_before_the_upgrade_is_found() {
     let first = old.wait_for("the call", open).unwrap();
     crate::absences::wait_until_forgotten(&mut old, &first);
     old.close().unwrap();
-    let prepare =
-        |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
+    let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let mut new = new_setup(1, 1).flags(CALM).start_after(prepare).unwrap();
     let look_up = |new: &crank_harness::Cluster| {
         new.get(1, "/v1/keys/firm/b/k").ok().filter(|it| it.status < 500)

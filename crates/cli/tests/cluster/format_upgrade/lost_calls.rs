@@ -14,10 +14,7 @@ use crate::stage::crank;
 fn a_payment_from_after_the_cut_is_not_made_again() {
     let server = Server::start();
     let allowed = ["--allow-outbound", &server.url];
-    let mut old = old_setup("probe", 1, 1)
-        .flags(allowed)
-        .start()
-        .unwrap();
+    let mut old = old_setup("probe", 1, 1).flags(allowed).start().unwrap();
     let [export, converted] = ["export", "converted"].map(|name| old.folder().join(name));
     crank(&old, &["history", "export", export.to_str().unwrap()]);
 

@@ -44,7 +44,9 @@ fn a_task_of_format_5_ends_after_two_upgrades_and_the_whole_history_replays() {
     }
     crank(&new, &["history", "export", export.to_str().unwrap()]);
     let mut replay = Command::new(NEW);
-    new.enclose(&mut replay).args(["replay", "--json", "--old"]).arg(programs.join("crank-format-6"));
+    new.enclose(&mut replay)
+        .args(["replay", "--json", "--old"])
+        .arg(programs.join("crank-format-6"));
     let replayed = passes(replay.arg(export));
     assert!(replayed["kernels"].as_array().unwrap().iter().all(|it| it["from"] == 0), "{replayed}");
 }

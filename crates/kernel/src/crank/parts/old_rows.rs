@@ -19,7 +19,7 @@ use crate::parts::rows::{
     ACCOUNTS, EMPTY_ACCOUNTS, HEARD, LEFT_HOLDS, MOVED, NAMES, PAGES, Rows, STATUS, damaged,
     read_account, read_value,
 };
-use crate::parts::{to_cbor};
+use crate::parts::to_cbor;
 
 fn convert(map: &str, row: &[u8], home: Option<&Status>) -> Result<Option<Vec<u8>>, Fault> {
     Ok(Some(match map {
