@@ -205,7 +205,7 @@ impl Files {
             let is_branch = home_id(&actor.id) != actor.id;
             if !is_branch {
                 let state = kernel.app_state(&actor).map_err(fault)?;
-                let root = state.root.as_deref().map(|root| Json::of(root));
+                let root = state.root.as_deref().map(Json::of);
                 self.add(
                     Self::ACTORS,
                     Some(&actor),
