@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crank_kernel::{
     Answer, Batch, Command, Content, Delivery, Input, Kernel, KernelId, Notice, Outcome, Outputs,
-    Query, RULES, StreamPosition, Time,
+    Query, QuotaChanges, RULES, StreamPosition, Time,
 };
 use fastrand::Rng;
 
@@ -15,7 +15,7 @@ use crate::reader::{dead_letters, decode, home, vat};
 use crate::recorder::{Purpose, Recorder, input};
 use crate::request::actor_id;
 use crate::story::Action;
-use crate::{App, Population, Story, Violation};
+use crate::{App, Feature, Population, Story, Violation};
 
 pub(crate) const START: Time = Time(1_800_000_000_000);
 pub(crate) const AMPLE_FUEL: u64 = 200_000_000;
@@ -48,6 +48,8 @@ struct Member {
     twin: Option<Kernel>,
     /// Each input with the time from which a batch may take it.
     inbox: Vec<(u64, Purpose, Input)>,
+    /// How far its clock is ahead.
+    skew_ms: u64,
     down_until: u64,
     last_dead_letter: u64,
     /// For each peer, its last ack, and for how many batches it has owed another.
@@ -73,22 +75,31 @@ pub(crate) fn populate(app: &App, kernels: usize, population: &Population) -> Ve
 
 impl<'a> Cluster<'a> {
     pub fn new(app: &'a App, story: &Story, is_traced: bool) -> Self {
+        let mut random = Rng::with_seed(story.network_seed);
+        let (mut skews, mut quotas) = (random.fork(), random.fork());
+        let quotas = QuotaChanges {
+            vat_backlog: Some(quotas.u64(2..=16)),
+            kernel_backlog: Some(quotas.u64(8..=64)),
+            window_messages: Some(quotas.u64(1..=8)),
+            ..QuotaChanges::default()
+        };
+        let cramping = (0, Purpose::Other, Input::Command(Command::SetQuotas(quotas)));
         let member = |kernel| Member {
             kernel,
-            inbox: Vec::new(),
+            inbox: Vec::from_iter(story.has(Feature::Quotas).then(|| cramping.clone())),
+            skew_ms: if story.has(Feature::Skews) { skews.u64(..2_000) >> skews.u8(..8) } else { 0 },
             twin: None,
             down_until: 0,
             last_dead_letter: 0,
             silence: BTreeMap::new(),
         };
-        let mut random = Rng::with_seed(story.network_seed);
         Self {
             app,
             members: populate(app, story.kernels, &story.population)
                 .into_iter()
                 .map(member)
                 .collect(),
-            network: Network::new(random.fork(), story.has_storms),
+            network: Network::new(random.fork(), story.has(Feature::Storms)),
             recorder: Recorder::new(&story.population),
             random,
             now: 0,
@@ -107,8 +118,8 @@ impl<'a> Cluster<'a> {
             }
             self.try_reads();
             if actions.peek().is_none() && self.is_idle() {
-                let due = self.members.iter().filter_map(|it| it.kernel.pressure().next_due).min();
-                match due.map(|due| due.0.saturating_sub(START.0)) {
+                let due = |it: &Member| Some(it.kernel.pressure().next_due?.0.saturating_sub(START.0 + it.skew_ms));
+                match self.members.iter().filter_map(due).min() {
                     Some(due) if due <= self.last_news.0 + REST_MS => self.now = self.now.max(due),
                     _ => break,
                 }
@@ -205,9 +216,9 @@ impl<'a> Cluster<'a> {
 
         let budgets = [0, 1, 30_000, 300_000, 3_000_000];
         let fuel =
-            if story.has_storms { budgets[self.random.usize(..budgets.len())] } else { AMPLE_FUEL };
+            if story.has(Feature::Storms) { budgets[self.random.usize(..budgets.len())] } else { AMPLE_FUEL };
         let batch =
-            Batch { time: Time(START.0 + now), fuel, seed: now, inputs, ..Batch::default() };
+            Batch { time: Time(START.0 + now + self.members[index].skew_ms), fuel, seed: now, inputs, ..Batch::default() };
         let outputs = self.run(index, &batch)?;
         let member = &mut self.members[index];
         let dead_letters = dead_letters(&member.kernel, member.last_dead_letter);
@@ -217,7 +228,7 @@ impl<'a> Cluster<'a> {
         if !outputs.notices.is_empty() || !outputs.events.is_empty() {
             self.last_news = (now, 0);
         }
-        if story.has_restores {
+        if story.has(Feature::Restores) {
             self.check_twin(index, &batch, &outputs)?;
         }
 

@@ -60,12 +60,19 @@ pub enum Feature {
     Storms,
     /// Kernels that are restored from their records.
     Restores,
+    /// Quotas so low that windows shut and requests are refused.
+    Quotas,
+    /// Kernels whose clocks differ.
+    Skews,
 }
 
 /// A set of them.
 pub type Features = BTreeSet<Feature>;
 
 impl Feature {
+    /// Those that hold for a whole story.
+    pub(crate) const CONDITIONS: [Self; 4] = [Self::Storms, Self::Restores, Self::Quotas, Self::Skews];
+
     /// Every one.
     pub fn all() -> Features {
         Self::iter().collect()

@@ -42,8 +42,7 @@ fn smaller_stories(story: &Story) -> Vec<Story> {
         change(&mut smaller);
         stories.extend((smaller != *story).then_some(smaller));
     };
-    add(&|it| it.has_storms = false);
-    add(&|it| it.has_restores = false);
+    story.conditions.iter().for_each(|condition| add(&|it| _ = it.conditions.remove(condition)));
     add(&|it| it.kernels = (it.kernels - 1).max(1));
     add(&|it| it.actions.truncate(it.actions.len() / 2));
     (0..story.actions.len()).rev().for_each(|index| add(&|it| _ = it.actions.remove(index)));

@@ -26,8 +26,8 @@ pub struct Story {
     pub(crate) kernels: usize,
     /// Decides which kernel runs when, on how much fuel, and what befalls each packet.
     pub(crate) network_seed: u64,
-    pub(crate) has_storms: bool,
-    pub(crate) has_restores: bool,
+    /// Some of [`Feature::CONDITIONS`].
+    pub(crate) conditions: Features,
     pub(crate) population: Population,
     /// Each with the step at which it happens, in that order. A step is one batch of one kernel, and takes a millisecond.
     pub(crate) actions: Vec<(u64, Action)>,
@@ -56,7 +56,8 @@ impl Story {
         let gap_max = [1, 4, 12, 40][random.usize(..4)];
 
         let (mut actions, mut now) = (Vec::new(), 0);
-        for _ in 0..random.usize(3..=24) {
+        let most = if random.u8(..10) == 0 { 100 } else { 24 };
+        for _ in 0..random.usize(3..=most) {
             now += random.u64(..=gap_max);
             let request = generator.request();
             let mut draws = |feature, times| {
@@ -69,23 +70,22 @@ impl Story {
             actions.extend(
                 draws(Feature::Pauses, 8).map(|it| (now, Action::Pause(request.actor.clone(), it))),
             );
-            actions.extend(
-                draws(Feature::Outages, 8).map(|it| (now, Action::Down(it as usize % kernels, it))),
-            );
-            actions.extend(draws(Feature::Deploys, 10).map(|_| (now, Action::Deploy)));
+            // The others give a kernel up only after seconds.
+            let outage = draws(Feature::Outages, 8).or_else(|| Some(draws(Feature::Outages, 40)? * 32));
+            actions.extend(outage.map(|steps| (now, Action::Down(random.usize(..kernels), steps))));
+            let is_deployed = features.contains(&Feature::Deploys) && random.u8(..10) == 0;
+            actions.extend(is_deployed.then_some((now, Action::Deploy)));
             actions.insert(
                 actions.iter().position(|it| it.0 >= now).unwrap_or(actions.len()),
                 (now, Action::Request(request)),
             );
         }
         actions.sort_by_key(|action| action.0);
-        let [has_storms, has_restores] =
-            [Feature::Storms, Feature::Restores].map(|it| features.contains(&it));
+        let conditions = &features & &Feature::CONDITIONS.into();
         Self {
             kernels,
             network_seed: random.u64(..1000),
-            has_storms,
-            has_restores,
+            conditions,
             population,
             actions,
         }
@@ -110,13 +110,16 @@ impl Story {
         format!("# {}", Vec::from_iter(homes).join(", "))
     }
 
+    pub(crate) fn has(&self, condition: Feature) -> bool {
+        self.conditions.contains(&condition)
+    }
+
     fn parse_line(&mut self, words: &[&str]) -> anyhow::Result<()> {
         match *words {
             ["kernels", count] => self.kernels = count.parse()?,
             ["network", seed, ref flags @ ..] => {
                 self.network_seed = seed.parse()?;
-                [self.has_storms, self.has_restores] =
-                    ["storms", "restores"].map(|it| flags.contains(&it));
+                self.conditions = flags.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
             }
             ["cell", id] => self.population.cells.push(id.into()),
             ["purse", id, amount] => _ = self.population.purses.insert(id.into(), amount.parse()?),
@@ -165,9 +168,9 @@ impl FromStr for Story {
 
 impl fmt::Display for Story {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let storms = if self.has_storms { " storms" } else { "" };
-        let restores = if self.has_restores { " restores" } else { "" };
-        writeln!(out, "kernels {}\nnetwork {}{storms}{restores}", self.kernels, self.network_seed)?;
+        write!(out, "kernels {}\nnetwork {}", self.kernels, self.network_seed)?;
+        self.conditions.iter().try_for_each(|condition| write!(out, " {condition}"))?;
+        writeln!(out)?;
         self.population.cells.iter().try_for_each(|id| writeln!(out, "cell {id}"))?;
         self.population
             .purses
