@@ -250,6 +250,8 @@ impl Crank<'_> {
         let (txn, terms) = (record.id(), &mut record.terms);
         let (root, lessons) = (record.root.as_mut().expect("it is a root"), &mut terms.lessons);
         terms.id.attempt = terms.id.attempt.saturating_add(1);
+        // Whoever's turn it is, a root's messages leave from its side vat, whose lanes keep their order and are never blocked.
+        let turn = mem::replace(&mut self.vat, txn.vat);
         let mut keep_deadline = |deadline: &Deadline| {
             lessons.deadlines.retain(|it| it.wait != deadline.wait);
             lessons.deadlines.push(deadline.clone());
@@ -292,6 +294,7 @@ impl Crank<'_> {
         if let Wait::Turn = record.wait {
             self.signal(txn.vat, &TxnMessage::Retry(txn))?;
         }
+        self.vat = turn;
         self.keep_record(record, false);
         Ok(())
     }
