@@ -3,7 +3,8 @@
 //! Each patch in `crates/sim/planted` puts one bug into a scratch copy of the repository. The simulator
 //! is built there, and must find it. A bug that needs a rare coincidence names the faults that bring it about,
 //! in a line such as `Faults: majority-wipe,rollback` above the diff. Every seed then has those and no others.
-//! One that only the sagas can show has the line `App: sagas`, or `App: sagas, cancels`.
+//! One that only the sagas can show has the line `App: sagas`, or `App: sagas, cancels`. One with the line `App: oracle` is in
+//! the protocol of transactions, and the oracle must find it on bare kernels.
 
 use std::fs;
 use std::path::Path;
@@ -45,7 +46,8 @@ impl Options {
                 .with_context(|| format!("the code has moved on: plant {bug} in it anew"))?;
             println!("{bug}");
             let patch = fs::read_to_string(patch)?;
-            if !simulate(&scratch, self.seeds, &patch)? {
+            let search = if patch.contains("\nApp: oracle\n") { ask_oracle } else { simulate };
+            if !search(&scratch, self.seeds, &patch)? {
                 survivors.push(bug);
             }
         }
@@ -92,6 +94,18 @@ fn simulate(scratch: &Path, seeds: u64, patch: &str) -> Result<bool> {
     );
     first.inspect(|(_, line)| println!("    {line:.220}"));
     Ok(first.is_some())
+}
+
+/// The same on bare kernels.
+fn ask_oracle(scratch: &Path, seeds: u64, _patch: &str) -> Result<bool> {
+    let build = ["build", "--release", "--package", "crank-oracle", "--target-dir", "target"];
+    read(cargo(&build).current_dir(scratch))?;
+    let oracle = scratch.join("target/release/oracle");
+    let output = command(oracle, &["--seeds", &seeds.to_string(), "--show", "0"]).output()?;
+    let printed = String::from_utf8(output.stdout)?;
+    ensure!(printed.contains(" seeds from "), "{}", String::from_utf8_lossy(&output.stderr));
+    printed.lines().for_each(|line| println!("    {line}"));
+    Ok(!output.status.success())
 }
 
 #[cfg(test)]

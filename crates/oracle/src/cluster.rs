@@ -87,7 +87,11 @@ impl<'a> Cluster<'a> {
         let member = |kernel| Member {
             kernel,
             inbox: Vec::from_iter(story.has(Feature::Quotas).then(|| cramping.clone())),
-            skew_ms: if story.has(Feature::Skews) { skews.u64(..2_000) >> skews.u8(..8) } else { 0 },
+            skew_ms: if story.has(Feature::Skews) {
+                skews.u64(..2_000) >> skews.u8(..8)
+            } else {
+                0
+            },
             twin: None,
             down_until: 0,
             last_dead_letter: 0,
@@ -118,7 +122,9 @@ impl<'a> Cluster<'a> {
             }
             self.try_reads();
             if actions.peek().is_none() && self.is_idle() {
-                let due = |it: &Member| Some(it.kernel.pressure().next_due?.0.saturating_sub(START.0 + it.skew_ms));
+                let due = |it: &Member| {
+                    Some(it.kernel.pressure().next_due?.0.saturating_sub(START.0 + it.skew_ms))
+                };
                 match self.members.iter().filter_map(due).min() {
                     Some(due) if due <= self.last_news.0 + REST_MS => self.now = self.now.max(due),
                     _ => break,
@@ -215,10 +221,18 @@ impl<'a> Cluster<'a> {
         inputs.extend(packets.into_iter().map(Input::Packet));
 
         let budgets = [0, 1, 30_000, 300_000, 3_000_000];
-        let fuel =
-            if story.has(Feature::Storms) { budgets[self.random.usize(..budgets.len())] } else { AMPLE_FUEL };
-        let batch =
-            Batch { time: Time(START.0 + now + self.members[index].skew_ms), fuel, seed: now, inputs, ..Batch::default() };
+        let fuel = if story.has(Feature::Storms) {
+            budgets[self.random.usize(..budgets.len())]
+        } else {
+            AMPLE_FUEL
+        };
+        let batch = Batch {
+            time: Time(START.0 + now + self.members[index].skew_ms),
+            fuel,
+            seed: now,
+            inputs,
+            ..Batch::default()
+        };
         let outputs = self.run(index, &batch)?;
         let member = &mut self.members[index];
         let dead_letters = dead_letters(&member.kernel, member.last_dead_letter);
@@ -247,9 +261,10 @@ impl<'a> Cluster<'a> {
 
     fn run(&mut self, index: usize, batch: &Batch) -> Result<Outputs, Violation> {
         let kernel = &mut self.members[index].kernel;
+        let mut observe = |delivery: &Delivery| self.recorder.observe(delivery);
         let outputs = match self.is_traced {
-            true => run_traced(kernel, batch, &format!("{:>5} k{index}", self.now)),
-            false => kernel.run(batch),
+            true => run_traced(kernel, batch, &format!("{:>5} k{index}", self.now), observe),
+            false => kernel.run_observed(batch, &mut |delivery| observe(&delivery)),
         };
         outputs.map_err(|fault| Violation {
             rule: "a kernel has faulted",
@@ -306,6 +321,7 @@ pub(crate) fn run_traced(
     kernel: &mut Kernel,
     batch: &Batch,
     label: &str,
+    mut observe: impl FnMut(&Delivery),
 ) -> Result<Outputs, crank_kernel::Fault> {
     for input in &batch.inputs {
         match input {
@@ -322,6 +338,7 @@ pub(crate) fn run_traced(
         }
     }
     let outputs = kernel.run_observed(batch, &mut |delivery: Delivery| {
+        observe(&delivery);
         let Delivery { content, writes, sends, failure, is_held_back, outcome, .. } = delivery;
         let failure = failure.map_or(String::new(), |it| format!(", fails ({it})"));
         let held_back = if is_held_back { ", is held back" } else { "" };

@@ -271,7 +271,12 @@ impl Explorer<'_> {
         for (step, made) in self.trail.iter().enumerate() {
             match made {
                 Made::Batch(index, batch) => {
-                    _ = run_traced(&mut kernels[*index], batch, &format!("{step:>5} k{index}"))
+                    _ = run_traced(
+                        &mut kernels[*index],
+                        batch,
+                        &format!("{step:>5} k{index}"),
+                        |_| {},
+                    )
                 }
                 Made::Read(action) => println!("{step:>5} {}", self.story.actions[*action].1),
             }

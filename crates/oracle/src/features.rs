@@ -71,7 +71,8 @@ pub type Features = BTreeSet<Feature>;
 
 impl Feature {
     /// Those that hold for a whole story.
-    pub(crate) const CONDITIONS: [Self; 4] = [Self::Storms, Self::Restores, Self::Quotas, Self::Skews];
+    pub(crate) const CONDITIONS: [Self; 4] =
+        [Self::Storms, Self::Restores, Self::Quotas, Self::Skews];
 
     /// Every one.
     pub fn all() -> Features {

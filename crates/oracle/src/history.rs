@@ -21,6 +21,8 @@ pub struct Span {
     pub began: u64,
     /// About when it took effect. This only guides the search.
     pub decided: u64,
+    /// The place in its batch of the crank that decided it, which guides it too.
+    pub crank: u64,
     /// Whatever begins later must see it.
     pub ended: u64,
 }
@@ -69,7 +71,11 @@ impl History {
     pub fn event(&mut self, event: &Event, decided: u64, ended: u64) {
         if event.topic == HANDLED {
             let (path, notes) = serde_cbor_2::from_slice(&event.data).expect("the app wrote that");
-            self.handle(path, Ending::Returned(notes), Span { began: 0, decided, ended });
+            self.handle(
+                path,
+                Ending::Returned(notes),
+                Span { began: 0, decided, crank: event.crank, ended },
+            );
         } else if event.topic == EMITTED {
             let value: String = serde_cbor_2::from_slice(&event.data).expect("the app wrote that");
             if !self.events.insert(value.clone()) {
@@ -86,7 +92,8 @@ impl History {
             ending_of(&incident.failure),
         ) {
             (Ok(job), Some(ending)) => {
-                self.handle(job.path, ending, Span { began: 0, decided, ended })
+                let crank = incident.delivery.position;
+                self.handle(job.path, ending, Span { began: 0, decided, crank, ended })
             }
             // The caller of a call that has timed out need not wait for its failure.
             _ if incident.invocation.is_none() => {}
@@ -146,9 +153,11 @@ impl History {
                 Some(Ok(books)) if request.kind == Kind::Books && books[1] != 0 => {
                     left.push(format!("{} has holds", request.actor));
                 }
-                Some(result) => {
-                    self.answer(request, Span { began: now, decided: now, ended: now }, result)
-                }
+                Some(result) => self.answer(
+                    request,
+                    Span { began: now, decided: now, crank: 0, ended: now },
+                    result,
+                ),
                 None => left.push(format!("{} cannot be read", request.actor)),
             }
         }
@@ -204,8 +213,9 @@ impl History {
             };
             let job = Notes::new(&Job::default()).job(&path, &program);
             let published = self.handled.remove(&path);
-            let mut span =
-                Span { decided: published.as_ref().map_or(span.began, |it| it.1.decided), ..span };
+            let (decided, crank) =
+                published.as_ref().map_or((span.began, 0), |it| (it.1.decided, it.1.crank));
+            let mut span = Span { decided, crank, ..span };
             if told == UNCERTAIN {
                 span.ended = u64::MAX;
             }

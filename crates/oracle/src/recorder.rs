@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    ActorId, Attempt, Code, Command, Incident, Input, Kernel, Key, Notice, Outcome, Outputs,
-    RequestId,
+    ActorId, Attempt, Code, Command, Delivery, Incident, Input, Kernel, Key, Notice, Outcome,
+    Outputs, RequestId,
 };
 use serde_json::Value;
 
@@ -29,6 +29,8 @@ pub(crate) struct Recorder {
     open: BTreeMap<String, (Request, u64)>,
     attempts: BTreeMap<(usize, Attempt), Purpose>,
     ids: BTreeMap<String, RequestId>,
+    /// The place in its batch of the crank that has ended a request.
+    cranks: BTreeMap<RequestId, u64>,
     /// Whether each request that has ended was cancelled.
     was_cancelled: BTreeMap<String, bool>,
     /// For each request that a client has tried to cancel, whether it was told that this worked.
@@ -37,9 +39,9 @@ pub(crate) struct Recorder {
 
 impl Recorder {
     pub fn new(population: &Population) -> Self {
-        let (open, attempts, ids, was_cancelled, cancels) = Default::default();
+        let (open, attempts, ids, cranks, was_cancelled, cancels) = Default::default();
         let history = History::new(population.clone());
-        Self { history, open, attempts, ids, was_cancelled, cancels }
+        Self { history, open, attempts, ids, cranks, was_cancelled, cancels }
     }
 
     /// The paths of the requests and reads that have no answer yet.
@@ -70,6 +72,11 @@ impl Recorder {
         self.cancels.insert(path.into(), None);
         let input = Input::Command(Command::Cancel { request, owner: None });
         Some((request.kernel.0 as usize, Purpose::Cancel(path.into()), input))
+    }
+
+    /// Notes which request a crank has ended.
+    pub fn observe(&mut self, delivery: &Delivery) {
+        self.cranks.extend(delivery.finished.map(|request| (request, delivery.id.position)));
     }
 
     /// Takes in what came of a batch whose inputs had these purposes.
@@ -176,7 +183,8 @@ impl Recorder {
                 .history
                 .violate("an effect was made twice", format!("{path} has two answers"));
         };
-        let span = Span { began, decided: now, ended: now };
+        let crank = self.ids.get(path).and_then(|id| self.cranks.remove(id)).unwrap_or(0);
+        let span = Span { began, decided: now, crank, ended: now };
         match result {
             Some(result) => self.history.answer(request, span, result),
             None => self.history.refusal(request, span),

@@ -12,8 +12,8 @@ use oracle_actors::Job;
 use crate::model::{Ending, Model, Refusal, Run};
 use crate::{Span, Violation};
 
-/// The search gives up after so many states, which counts as a failure.
-const STATES_MAX: usize = 200_000;
+/// The search gives up once it has tried so many places, which counts as a failure.
+const TRIES_MAX: usize = 400_000;
 
 /// Something that needs a place in the order.
 #[derive(Debug)]
@@ -60,6 +60,7 @@ pub(crate) struct Search<'a> {
     is_placed: Vec<bool>,
     order: Vec<Placed<'a>>,
     visited: HashSet<u64>,
+    tries: usize,
     /// The length of the longest order that led nowhere, and why it did not.
     furthest: Option<(usize, String)>,
 }
@@ -67,7 +68,9 @@ pub(crate) struct Search<'a> {
 impl<'a> Search<'a> {
     pub fn new(transactions: &'a [Transaction], events: &'a BTreeSet<String>) -> Self {
         let mut by_time = Vec::from_iter(0..transactions.len());
-        by_time.sort_by_key(|index| transactions[*index].span.decided);
+        by_time.sort_by_key(|index| {
+            (transactions[*index].span.decided, transactions[*index].span.crank)
+        });
         let mut readers = BTreeMap::<_, Vec<_>>::new();
         for (index, transaction) in transactions.iter().enumerate() {
             let notes = transaction.ending.notes().split(' ').filter_map(|it| it.split_once('='));
@@ -77,7 +80,17 @@ impl<'a> Search<'a> {
         }
         let is_placed = vec![false; transactions.len()];
         let (order, visited, furthest) = Default::default();
-        Self { transactions, events, by_time, readers, is_placed, order, visited, furthest }
+        Self {
+            transactions,
+            events,
+            by_time,
+            readers,
+            is_placed,
+            order,
+            visited,
+            tries: 0,
+            furthest,
+        }
     }
 
     pub fn find_order(mut self, start: &Model) -> Result<Vec<Placed<'a>>, Violation> {
@@ -85,7 +98,7 @@ impl<'a> Search<'a> {
             return Ok(self.order);
         }
         let mut detail = self.furthest.map(|it| it.1).unwrap_or_default();
-        if self.visited.len() >= STATES_MAX {
+        if self.tries >= TRIES_MAX {
             detail += "\n  (the search was cut short)";
         }
         Err(Violation { rule: "no serial order explains the history", detail })
@@ -94,7 +107,7 @@ impl<'a> Search<'a> {
     /// Says whether the order so far, which leads to this state, could be completed.
     fn extend(&mut self, model: &Model) -> bool {
         let state = BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.is_placed, model));
-        if self.visited.len() >= STATES_MAX || !self.visited.insert(state) {
+        if self.tries >= TRIES_MAX || !self.visited.insert(state) {
             return false;
         }
         let open = Vec::from_iter(self.by_time.iter().copied().filter(|it| !self.is_placed[*it]));
@@ -107,6 +120,7 @@ impl<'a> Search<'a> {
             if span.began > first_end || after.is_some_and(|it| !self.is_placed[it]) {
                 continue;
             }
+            self.tries += 1;
             let placed = match self.place(index, model) {
                 Ok(placed) => placed,
                 Err(objection) => {

@@ -71,7 +71,8 @@ impl Story {
                 draws(Feature::Pauses, 8).map(|it| (now, Action::Pause(request.actor.clone(), it))),
             );
             // The others give a kernel up only after seconds.
-            let outage = draws(Feature::Outages, 8).or_else(|| Some(draws(Feature::Outages, 40)? * 32));
+            let outage =
+                draws(Feature::Outages, 8).or_else(|| Some(draws(Feature::Outages, 40)? * 32));
             actions.extend(outage.map(|steps| (now, Action::Down(random.usize(..kernels), steps))));
             let is_deployed = features.contains(&Feature::Deploys) && random.u8(..10) == 0;
             actions.extend(is_deployed.then_some((now, Action::Deploy)));
@@ -82,13 +83,7 @@ impl Story {
         }
         actions.sort_by_key(|action| action.0);
         let conditions = &features & &Feature::CONDITIONS.into();
-        Self {
-            kernels,
-            network_seed: random.u64(..1000),
-            conditions,
-            population,
-            actions,
-        }
+        Self { kernels, network_seed: random.u64(..1000), conditions, population, actions }
     }
 
     /// Runs it until the kernels are at rest, and judges what was seen. It may print each batch's deliveries.

@@ -76,7 +76,8 @@ impl Workload for Programs {
             if let (Some(request), Some(result), true) =
                 (self.request(view), result, is_linearizable)
             {
-                let times = Times { began: *sent, ended: *sent, confirmed: Some(*answered) };
+                let times =
+                    Times { began: *sent, ended: *sent, crank: 0, confirmed: Some(*answered) };
                 history.answer(request, span(times), Ok(result.clone()));
             }
         }
@@ -98,8 +99,13 @@ impl Workload for Programs {
     }
 }
 
-fn span(Times { began, ended, confirmed }: Times) -> Span {
-    Span { began: ticks(began), decided: ticks(ended), ended: confirmed.map_or(u64::MAX, ticks) }
+fn span(Times { began, ended, crank, confirmed }: Times) -> Span {
+    Span {
+        began: ticks(began),
+        decided: ticks(ended),
+        crank,
+        ended: confirmed.map_or(u64::MAX, ticks),
+    }
 }
 
 fn ticks(time: Duration) -> u64 {

@@ -84,6 +84,8 @@ pub struct Times {
     pub began: Duration,
     /// When the batch that ended it was cut.
     pub ended: Duration,
+    /// The place of its last crank in that batch.
+    pub crank: u64,
     /// When any client was first shown that batch, or a later one of its kernel.
     pub confirmed: Option<Duration>,
 }
@@ -140,7 +142,7 @@ impl Aftermath<'_> {
     /// When something happened that a batch of this kernel has done by itself.
     pub(crate) fn times_of(&self, replay: &Replay, batch: BatchIndex) -> Times {
         let confirmed = self.world.judge.clients.first_shown(replay.id(), batch);
-        Times { began: replay.cut_at(batch), ended: replay.cut_at(batch), confirmed }
+        Times { began: replay.cut_at(batch), ended: replay.cut_at(batch), crank: 0, confirmed }
     }
 
     /// Reads the final state. Panics if the view fails.

@@ -13,7 +13,7 @@ fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
         Population { cells: vec!["a".into(), "b".into()], purses: [("p".into(), 1)].into() };
     let (mut transactions, mut attempts) = (Vec::new(), Vec::new());
     for (number, &(began, ended, actor, program, notes)) in lines.iter().enumerate() {
-        let span = Span { began, decided: ended, ended };
+        let span = Span { began, decided: ended, crank: 0, ended };
         let job = Job { path: format!("r{number}"), program: program.into(), ..Job::default() };
         let (path, work) = if actor.is_empty() {
             (program.into(), Work::Message)

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{
-    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Event, Fetch, Finished, Hash, Input,
-    Kernel, KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum,
+    ActorId, Answer, Attempt, Batch, BatchIndex, Command, Delivery, Event, Fetch, Finished, Hash,
+    Input, Kernel, KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum,
     StreamPosition, Time,
 };
 use crank_node::NodeId;
@@ -93,6 +93,8 @@ pub(crate) struct Replay {
     bytes_since_checkpoint: u64,
     finished: BTreeMap<RequestId, Finished>,
     done: Vec<Command>,
+    /// The place in its batch of the crank that has ended each request.
+    last_cranks: BTreeMap<RequestId, u64>,
     events: Vec<(BatchIndex, Event)>,
     /// The directives that are in the logbook, in order.
     pub obeyed: Vec<Obeyed>,
@@ -123,6 +125,7 @@ impl Replay {
             bytes_since_checkpoint: 0,
             finished: BTreeMap::new(),
             done: Vec::new(),
+            last_cranks: BTreeMap::new(),
             events: Vec::new(),
             obeyed: Vec::new(),
             sent: BTreeMap::new(),
@@ -133,7 +136,10 @@ impl Replay {
 
     pub fn run(&mut self, bytes: &Bytes, cut_at: Duration, probes: &mut Probes) {
         let batch = Batch::decode(bytes).expect("a committed batch decodes");
-        let outputs = self.kernel.run_observed(&batch, &mut |it| escrow::probe(&it, probes));
+        let outputs = self.kernel.run_observed(&batch, &mut |delivery: Delivery| {
+            self.last_cranks.extend(delivery.finished.map(|it| (it, delivery.id.position)));
+            escrow::probe(&delivery, probes);
+        });
         let outputs = outputs.expect("a lone kernel has no faults");
         self.cuts.push(cut_at);
         self.twin.follow(&batch, &self.kernel, &outputs);
@@ -313,6 +319,11 @@ impl Replay {
 
     pub fn kernel(&self) -> &Kernel {
         &self.kernel
+    }
+
+    /// The place in its batch of the crank that has ended a request.
+    pub fn last_crank(&self, request: RequestId) -> u64 {
+        self.last_cranks.get(&request).copied().unwrap_or(0)
     }
 
     /// Its feed, with each event's batch.
