@@ -36,15 +36,6 @@ pub(super) struct Floor {
 }
 
 impl Window {
-    /// The oldest times that have not expired, by a reading of the keys' clock and a batch time.
-    pub fn floor(self, clock: Time, now: Time) -> Floor {
-        let kept_ms = self.0.saturating_add(delay_max_ms(self.0) + self.step_ms());
-        Floor {
-            made: Time(now.0.saturating_sub(self.0)),
-            reading: Time(clock.0.saturating_sub(kept_ms)),
-        }
-    }
-
     /// Its first quarter of an hour.
     pub fn recent(self) -> Self {
         Self(self.0.min(RECENT_MS))
@@ -73,11 +64,4 @@ impl Window {
     pub fn has_passed(self, from: Time, clock: Time) -> bool {
         clock.0.saturating_sub(from.0) > self.0.saturating_add(delay_max_ms(self.0))
     }
-}
-
-#[test]
-fn a_floor_lies_exactly_where_keys_expire() {
-    let (window, clock) = (Window(RECENT_MS), Time(10 * RECENT_MS));
-    let Time(floor) = window.floor(clock, clock).reading;
-    assert!(window.has_expired(Time(floor - 1), clock) && !window.has_expired(Time(floor), clock));
 }
