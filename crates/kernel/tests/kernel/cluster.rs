@@ -155,14 +155,14 @@ impl Cluster {
     }
 
     /// Goes on with kernels that have run elsewhere.
-pub fn of_kernels(kernels: Vec<Kernel>, time: Time) -> Self {
-let mut cluster = Self { time, ..Self::new(kernels.len() as u32, &[], Weather::Calm, 1) };
-cluster.members.iter_mut().zip(kernels).for_each(|(member, kernel)| member.kernel = kernel);
-cluster.learn_placement();
-cluster
-}
+    pub fn of_kernels(kernels: Vec<Kernel>, time: Time) -> Self {
+        let mut cluster = Self { time, ..Self::new(kernels.len() as u32, &[], Weather::Calm, 1) };
+        cluster.members.iter_mut().zip(kernels).for_each(|(member, kernel)| member.kernel = kernel);
+        cluster.learn_placement();
+        cluster
+    }
 
-fn learn_placement(&mut self) {
+    fn learn_placement(&mut self) {
         let Answer::Apps(apps) = self.query(0, &Query::Apps) else { panic!("not the apps") };
         self.placement = apps.iter().flat_map(|app| app.manifest.vat_rules()).collect();
     }
