@@ -78,7 +78,7 @@ impl<'a> Members<'a> {
     }
 
     fn ask(remote: &'a Remote, runtime: &'a Runtime, dead: &BTreeSet<NodeId>) -> Result<Self> {
-        let mut cluster: Cluster = runtime.block_on(remote.survey("/v1/cluster"))?;
+        let mut cluster = survey(remote, runtime)?;
         cluster.nodes.retain(|node| !dead.contains(&NodeId(node.id)));
         cluster.nodes.iter_mut().for_each(|node| node.up = true);
         let endpoints = runtime.block_on(remote.nodes(&cluster))?;
@@ -149,7 +149,7 @@ impl<'a> Members<'a> {
 
     /// Whether every kernel has a leader that serves, and the control plane has too.
     pub fn is_serving(&self) -> Result<bool> {
-        let cluster: Cluster = self.runtime.block_on(self.remote.survey("/v1/cluster"))?;
+        let cluster = survey(self.remote, self.runtime)?;
         Ok(cluster.all_kernels().all(|kernel| {
             let serving = Vec::from_iter(
                 kernel.replicas.iter().filter(|it| it.state == ReplicaState::Serving),
@@ -250,6 +250,13 @@ impl<'a> Members<'a> {
             .map(drop)
             .with_context(|| format!("node {node}; run this again"))
     }
+}
+
+/// A node that is paused must not use up all the time, while the others are still starting.
+fn survey(remote: &Remote, runtime: &Runtime) -> Result<Cluster> {
+    let answer =
+        runtime.block_on(async { timeout(3 * ANSWER_LIMIT, remote.survey("/v1/cluster")).await });
+    answer.context("no node answers")?
 }
 
 async fn exchange(endpoint: &Endpoint, method: Method, path: &str, body: Bytes) -> Result<Bytes> {

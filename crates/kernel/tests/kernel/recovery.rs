@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Batch, BatchIndex, Command, Input, Kernel, KernelId, Notice, Outcome, Request, RequestId,
-    Settings, Time,
+    Batch, BatchIndex, Command, Input, Kernel, KernelId, Notice, Outcome, Outputs, Request,
+    RequestId, Settings, Time,
 };
 use crank_redo::{Error, Report, Surviving, Survivors};
 use probe_actors::Step::*;
@@ -57,6 +57,10 @@ impl Logs {
     fn recover(&self) -> (Cluster, Report) {
         let recovered = crank_redo::recover(self, &|_, _| {}).unwrap();
         let mut cluster = Cluster::of_kernels(recovered.kernels, self.0.1);
+        for (member, batches) in cluster.members.iter_mut().zip(recovered.batches) {
+            let entry = |(_, hash)| (Batch::default(), Outputs { hash, ..Outputs::default() });
+            member.log = batches.into_iter().map(entry).collect();
+        }
         cluster.drain();
         (cluster, recovered.report)
     }
