@@ -24,6 +24,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## The kernel
 
+- [Transactions](transactions.md): waiting by delivering again, and reads that ask the roots.
+- [Converting format 6](converting-format-6.md): rewriting five kinds of record.
 - [Turns and floods](turns-and-floods.md): keeping one actor's backlog from everyone else.
 - [Upgrades](upgrades.md): how old tasks and new code share one actor's state.
 - [Converting format 5](converting-format-5.md): a kernel's whole state, with its tasks and split actors, by a pure function.

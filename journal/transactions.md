@@ -1,0 +1,47 @@
+# Transactions in the kernel
+
+[The internals](../docs/internals/transactions.md) say how they work. This is why.
+
+## Waiting is delivering again
+
+A crank that meets a lock, or calls another kernel, is rolled back, and its message is delivered again later. The other way was to keep its instance, as a task does.
+That needs an image for each wait, and uncommitted writes in the store or beside it. Delivering again needs neither, and whatever was true of a request, a call or a timer stays true: keys, quotas,
+held-back messages, deploys. The price is that a root runs twice for one remote call, and n times for n calls in turn.
+
+The crank still runs on `Task` and `Writer`. A leaner path needs measurements first.
+
+## Reads
+
+The first rule was to show an actor as on arrival, plus the open parts that go on to commit. That can show a part without a later deposit that it rests on.
+
+| Instead | Why not |
+|---|---|
+| Wait for the open parts, then read | A busy actor always has one open, and the result can show a later trade without an earlier one |
+| Commit timestamps | Old versions must be kept, and a read may have to start again |
+| Read locks | Each read would be a logged batch, and would hold trades up |
+| Answer only after every part's acknowledgement | Five batches for a trade, in place of three |
+
+The reads of split actors already fence other kernels to get one moment. So a root is read as a branch is, and says what it has decided. The cost is a round trip to each such root, and to all kernels once those keep changing.
+
+## Other choices
+
+- **Messages of transactions have a vat of their own.** In the callee's lane they stood behind a paused vat, or behind the very message that waited for them.
+- **`Commit` and `Abort` wait for no turn and no fuel.** They end work that was paid for, and a refusal's flush relies on their order in the stream.
+- **An abort may pass its call.** To forbid that would put it in a lane. The attempt then runs on for a while, and the next message that nobody expects ends it.
+- **A recall wounds.** If it waited for the holds at a branch, a transaction that holds there and waits for rights at the home would wait for itself.
+- **Locks are hashes.** Names would take most of a record's bytes, and a collision is only a wait.
+- **A join goes side by side only if its callees call no further kernel.** Kernels share no state, so that has the result of program order.
+
+## What the oracle found
+
+- An old waiter passed a lane's lock without keeping it, and so took turns with two younger ones for ever.
+- Waits for funds were named by a hash with a small seed, which collided for `p18` and `p19`.
+- A transaction that needed no record left its terms in the scope, and the next crank that waited saved them. A restored replica then differed.
+
+## Not done
+
+- A workflow's transfer still has its own two-phase commit, and can be made after its deadline. It should become a call to a transaction with no guest. Cancels speak to its coordinator, and format 6 may hold one that waits.
+- Deciding at the hot kernel is untried.
+- Feeds with `follow=false`, lists of actors and a node's portraits read one kernel, and lag a commit that is on its way.
+- A cancel that must ask several callees is told that an open transaction is not there, and waits for its answer.
+- A transaction that waits behind a held-back message keeps its locks.
