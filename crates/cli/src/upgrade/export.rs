@@ -52,7 +52,8 @@ fn convert(
     let (ports, since) = (Ports::reserve("127.0.0.1", None, None)?, now());
     let (listeners, data) = (ports.listeners(false), destination.scratch().join("node"));
     let mut command = OldNode::command(old, settings, &ports, &data);
-    command.args(["--seeds", &listeners.peer, "--restore", source]);
+    // As a rehearsal, it leaves the store alone from which the export may have been taken.
+    command.args(["--auto-init", "--rehearsal", "--seeds", &listeners.peer, "--restore", source]);
     let node = OldNode::start(&mut command, data.with_extension("log"))?;
     let (urls, watchdog) = ([(NodeId(1), listeners.url.as_str())], || node.check());
     let cluster = OldCluster::new(urls.into_iter(), &Default::default(), since, &watchdog)?;

@@ -37,7 +37,7 @@ fn a_task_of_format_5_ends_after_two_upgrades_and_the_whole_history_replays() {
     assert!(result.contains('7') && result.contains("30"), "{result}");
 
     // As in an installed release, the program of format 6 finds its own predecessor beside it.
-    let [export, programs] = ["export", "programs"].map(|name| new.folder().join(name));
+    let [export, programs] = ["export", "installed"].map(|name| new.folder().join(name));
     std::fs::create_dir(&programs).unwrap();
     for (release, name) in [(&*OLD, "crank-format-6"), (&first, "crank-format-5")] {
         std::fs::copy(release.crank(), programs.join(name)).unwrap();
