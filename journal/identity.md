@@ -53,6 +53,7 @@ every request read the store's id before and after, and no tail was written whil
 
 A sender for each kernel now writes the tail every 800 ms, from the store's last segment on, even past later checkpoints. It reads the slots only after a failure or an election, and a bucket's id is read every two seconds.
 In the same case, at about 300 calls a second on a busy machine, the oldest call that an export from the store lacks is now 1 s old, both with no delay and 100 ms away. That is one run each, rounded to whole seconds.
+With 5,000 trades a second on four kernels, a store in a folder and a checkpoint about every second, three kills of all nodes lost 0.51, 0.22 and 0.33 s. Just before each, the metric had said 0.48, 0.18 and 0.27.
 
 The cost is up to 1.25 parts a second for each busy kernel, at about three requests each, and every batch is now sent twice: in the tail and in its segment.
 

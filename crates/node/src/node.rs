@@ -246,7 +246,8 @@ impl Node {
         self.replicas.get(kernel).map_or(Some(Vec::new()), Replica::tail)
     }
 
-    /// Those of [`tail`](Self::tail) that follow a batch. Nothing, if the replica has no kernel to tell them by.
+    /// Those of [`tail`](Self::tail) that follow a batch, and those that it had released before a restart and has run
+    /// again alike. Nothing, if the replica has no kernel to tell them by.
     pub fn tail_after(&self, kernel: KernelId, batch: BatchIndex) -> Option<Vec<Recorded>> {
         self.replicas.get(kernel)?.tail_after(batch)
     }

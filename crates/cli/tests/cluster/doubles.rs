@@ -49,6 +49,19 @@ fn a_survivor_without_a_leader_sends_what_the_store_has_missed() {
     wait_until_stored(&mut cluster, store.path(), batch);
 }
 
+#[test]
+fn so_does_one_that_has_restarted() {
+    let (mut cluster, store) = with_store(3);
+    let away = cluster.folder().join("away");
+    rename(store.path(), &away).unwrap();
+    let batch = open(&mut cluster, "late");
+    cluster.hash_at(1, 0, batch).unwrap();
+    cluster.kill(&[2, 3]).and_then(|()| cluster.terminate(&[1])).unwrap();
+    rename(&away, store.path()).unwrap();
+    cluster.restart(&[1]).unwrap();
+    wait_until_stored(&mut cluster, store.path(), batch);
+}
+
 /// The two have one address, so they run in turn. The store is away as the original starts again, as if that had run all along.
 #[test]
 fn a_clone_that_reaches_the_store_first_stops_nothing_and_overwrites_nothing() {

@@ -152,7 +152,7 @@ impl Replica {
     }
 
     pub fn tail_after(&self, batch: BatchIndex) -> Option<Vec<Recorded>> {
-        let released = self.executor.has_kernel().then(|| self.gate.released())?;
+        let released = self.executor.has_kernel().then(|| self.votes.known_released(&self.gate))?;
         self.recorded(self.keeper.kept_batch().max(batch.min(released)), released)
     }
 

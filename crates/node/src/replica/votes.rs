@@ -145,10 +145,15 @@ impl Votes {
         (differs && self.earlier_build().is_none()).then_some(released.entry.index)
     }
 
+    /// The last batch that the kernel has run, and whose hash this replica has released, perhaps before it restarted.
+    pub fn known_released(&self, gate: &Gate) -> BatchIndex {
+        let saved = self.saved.released.filter(|it| it.is_repeated_by(gate));
+        gate.released().max(saved.map(|it| it.entry.index).unwrap_or_default())
+    }
+
     /// Whether the kernel has computed the released hash of every batch before this one that does any work.
     pub fn has_repeated_all_before(&self, batch: BatchIndex, gate: &Gate, log: &Consensus) -> bool {
-        let saved = self.saved.released.filter(|it| it.is_repeated_by(gate));
-        let known = gate.released().max(saved.map(|it| it.entry.index).unwrap_or_default());
+        let known = self.known_released(gate);
         known >= log.base() && log.entries(known, batch).all(|entry| entry.batch.is_empty())
     }
 
