@@ -52,7 +52,7 @@ With 64 kernels on three nodes and a bucket 100 ms away, the store lacked 15 to 
 every request read the store's id before and after, and no tail was written while a segment was on its way. The metric counted only up to the last checkpoint.
 
 A sender for each kernel now writes the tail every 800 ms, from the store's last segment on, even past later checkpoints. It reads the slots only after a failure or an election, and a bucket's id is read every two seconds.
-In the same case, at about 300 calls a second on a busy machine, the oldest call that an export from the store lacks is now 1 s old, both with no delay and 100 ms away. That is one run each, rounded to whole seconds.
+In the same case, at about 300 calls a second on a busy machine, the oldest call that an export from the store lacks is now 1 s old, both with no delay and 100 ms away. That is one run each, rounded to whole seconds. With 16 kernels and frequent checkpoints, 100 ms away, it was 0.87 and 0.80 s.
 With 5,000 trades a second on four kernels, a store in a folder and a checkpoint about every second, three kills of all nodes lost 0.51, 0.22 and 0.33 s. Just before each, the metric had said 0.48, 0.18 and 0.27.
 
 The cost is up to 1.25 parts a second for each busy kernel, at about three requests each, and every batch is now sent twice: in the tail and in its segment.
@@ -65,4 +65,5 @@ A hard link is free, but `cp` over the installed program would change it too, an
 
 - A majority that is cloned together with its addresses, on another network, serves. If it reaches the store first, the live cluster's history goes to `beside/`, which no export reads.
   If a live kernel has had no batch since the cloning, and all its replicas restart, it takes the clone's batches for proof that its own disks are old, and shuts.
+- A new leader reads the tail's slots one by one before it writes, which takes seconds at a far bucket. If only the leader cannot reach the store, a follower steps in after 15 to 30 s. The metric shows both.
 - `--give-up-results-of` also freed replicas that had run two builds with different results on old copies of their disks. Those now wait, and change no answer.

@@ -43,7 +43,6 @@ fn whoever_leads_an_old_disk_and_a_laggard_change_nothing() {
         }
         start(&mut group, &NODES, OLD);
         released.watch(&mut group, 20_000);
-        eprintln!("XX {:?}", NODES.map(|node| group.status(node).reason));
     }
 }
 
