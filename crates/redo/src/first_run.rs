@@ -54,7 +54,7 @@ impl FirstRun {
                 hash: outputs.hash,
                 time: outputs.pressure.time,
                 notices: outputs.notices,
-                rolled_back: Vec::new(),
+                rolled_back: outputs.rolled_back,
                 fetches: outputs.fetches,
             });
         }

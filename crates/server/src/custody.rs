@@ -27,7 +27,7 @@ use crate::timeouts::custody::{BUCKET_ID_LIFE, MAP_PATIENCE, PACKING_TIME, ROUND
 use crate::{Settings, StartError, privacy};
 
 /// The map's note of the shared store's id.
-const STORE_NOTE: &str = "store";
+pub const STORE_NOTE: &str = "store";
 
 /// Uploaders at work at once. Each holds a thread and a whole file.
 static TRIPS: Semaphore = Semaphore::const_new(8);
@@ -41,8 +41,6 @@ pub struct Archiving {
     pub signing_key: Option<PathBuf>,
     /// An export that a new cluster is to go on from.
     pub restore: Option<String>,
-    /// The cluster that the export is of is meant to run on.
-    pub is_rehearsal: bool,
     /// Sizes and paces.
     pub tuning: Tuning,
 }

@@ -295,6 +295,7 @@ impl Clients {
                     let times = Times {
                         began: admission.cut_at,
                         ended: replay.cut_at(finished.batch),
+                        crank: replay.last_crank(finished.request),
                         confirmed: world.judge.clients.first_shown(kernel, finished.batch),
                     };
                     let result = match &finished.outcome {
@@ -307,6 +308,11 @@ impl Clients {
             let ended = ended.into_values().collect();
             workload.check(&Aftermath { world, replays, ended, readings });
         }
+    }
+
+    /// Has every workload judge a recovered cluster.
+    pub fn check_recovered(&self, recovered: &crate::Recovered<'_>) {
+        self.workloads.iter().for_each(|it| it.workload.check_recovered(recovered));
     }
 
     fn begin(&mut self, world: &mut World) {
