@@ -51,10 +51,12 @@ fn is_right(Attempt { request, reply, sent, ended, .. }: &Attempt) -> bool {
 
 /// While no index answers, a repeat's 202 lacks the hash. Another attempt's receipt must bear it out.
 fn is_repeat_without_hash(attempt: &Attempt, call: &Call) -> bool {
-    let Reply::Other { status: 202, body } = &attempt.reply else { return false };
+    let Reply::Other { status, body } = &attempt.reply else { return false };
     let body: serde_json::Value = serde_json::from_str(body).unwrap_or_default();
     let mut receipts = call.attempts.iter().filter_map(|it| it.reply.receipt());
-    body.get("hash").is_none()
+    // A line of a batch has its own status.
+    (*status == 202 || body["status"] == 202)
+        && body.get("hash").is_none()
         && (attempt.request.until_saved || attempt.sent.plus_ms(WAIT_MS) <= attempt.ended)
         && call.attempts.iter().filter(|it| it.sent <= attempt.ended).count() > 1
         && receipts.any(|it| body["request"] == it.request)
