@@ -59,20 +59,14 @@ impl Auction {
 
     /// Becomes the best bid, or fails and costs nothing.
     #[public]
-    #[overlapping]
     async fn bid(ctx: Context<Self>, bid: Bid) -> Result<()> {
         ctx.read(|auction| auction.consider(&bid))??;
         let backed = back(ctx, bid).await?;
-        ctx.with(|auction| {
-            // While we waited for the wallet, a better bid may have come, or the hammer fallen.
-            auction.consider(&backed.bid)?;
-            auction.accept(ctx, backed);
-            Ok(())
-        })?
+        ctx.with(|auction| auction.accept(ctx, backed))
     }
 
-    /// **Wrong, on purpose**: `bid` without its second look. It passes any test that makes one call at a time.
-    /// `tests/bidding.rs` has the simulator catch it.
+    /// **Wrong, on purpose**: `bid` as a workflow. While it waits for the wallet, a better bid may come, or the hammer fall.
+    /// It passes any test that makes one call at a time, but `tests/bidding.rs` has the simulator catch it.
     #[public]
     #[overlapping]
     async fn bid_carelessly(ctx: Context<Self>, bid: Bid) -> Result<()> {
@@ -119,7 +113,7 @@ impl Auction {
     }
 }
 
-/// Has a bid's money held. Should the handler then fail, the wallet's undo releases it.
+/// Has a bid's money held.
 async fn back(ctx: Context<Auction>, bid: Bid) -> Result<Backed> {
     let hold = format!("{}-{:x}", ctx.id(), ctx.random());
     let wallet = ctx.actor::<Wallet>(&bid.bidder);

@@ -42,17 +42,16 @@ impl Wallet {
     }
 
     #[internal(Auction)]
-    fn hold(&mut self, ctx: Context<Self>, Hold { name, amount }: Hold) -> Result<()> {
+    fn hold(&mut self, Hold { name, amount }: Hold) -> Result<()> {
         ensure!(amount <= self.funds.free, "the wallet has only {}", self.funds.free);
         self.funds.free -= amount;
         self.funds.held += amount;
         self.holds.insert(&name, &amount);
-        ctx.undo_by(ctx.me().release(name));
         Ok(())
     }
 
-    /// Frees a hold, when its bid is beaten or has failed.
-    #[internal(Auction, Wallet)]
+    /// Frees a hold, when its bid is beaten.
+    #[internal(Auction)]
     fn release(&mut self, hold: String) {
         self.funds.free += self.take(&hold);
     }

@@ -17,7 +17,6 @@ pub struct Order {
 pub enum Status {
     #[default]
     New,
-    Waiting,
     Bought,
     SoldOut,
 }
@@ -32,24 +31,13 @@ pub struct Purchase {
 impl Order {
     /// Buys the whole count or nothing.
     #[public]
-    #[overlapping]
     async fn place(ctx: Context<Self>, Purchase { sale, count }: Purchase) -> Result<Status> {
-        let before = ctx.with(|order| {
-            ctx.undo_by(ctx.me().reset());
-            std::mem::replace(&mut order.status, Status::Waiting)
-        })?;
-        ensure!(before == Status::New, "order {} has been placed already", ctx.id());
-
+        let is_new = ctx.read(|order| order.status == Status::New)?;
+        ensure!(is_new, "order {} has been placed already", ctx.id());
         let is_bought = ctx.nearest::<Sale>(&sale).take(count).await?;
         let status = if is_bought { Status::Bought } else { Status::SoldOut };
         ctx.with(|order| order.status = status)?;
         Ok(status)
-    }
-
-    /// Lets an order that has failed be placed again.
-    #[internal(Order)]
-    fn reset(&mut self) {
-        self.status = Status::New;
     }
 
     /// What has become of the order.

@@ -41,7 +41,6 @@ impl Sale {
     ///
     /// A branch runs this too, so it uses none of the sale's own state.
     #[internal(Order)]
-    #[overlapping]
     async fn take(ctx: Context<Self>, count: u32) -> Result<bool> {
         ensure!(ctx.exists(), "there is no sale `{}`", ctx.id());
         let count = i64::from(count);

@@ -22,7 +22,6 @@ impl Firm {
 
     /// Pays in. That wakes the instructions which are queued for these assets, oldest first.
     #[public]
-    #[overlapping]
     async fn deposit(ctx: Context<Self>, assets: BTreeMap<String, u32>) -> Result<()> {
         ensure!(ctx.exists(), "there is no firm `{}`", ctx.id());
         let changes = assets.into_iter().map(|(asset, amount)| (asset, i64::from(amount)));
@@ -31,7 +30,6 @@ impl Firm {
 
     /// Agrees to an instruction. It is the firm's method, so a token's scope can say who speaks for the firm.
     #[public]
-    #[overlapping]
     async fn affirm(ctx: Context<Self>, instruction: String) -> Result<()> {
         ensure!(ctx.exists(), "there is no firm `{}`", ctx.id());
         ctx.actor::<Instruction>(&instruction).affirm().await

@@ -4,8 +4,8 @@
 //! curl -d '{"accounts": 1000, "transfers": 50000}' localhost:7401/v1/actors/teller/t/run
 //! ```
 //!
-//! A transfer is confirmed only once it has been credited. An account goes on serving while it waits for that, so
-//! two that pay each other at the same moment do not deadlock.
+//! Each transfer is a transaction, and two accounts that pay each other at the same moment do not deadlock. The teller
+//! is a workflow, so that its transfers run side by side and each commits by itself.
 
 use crankworks::{Context, Result, ensure, join_all};
 
@@ -85,9 +85,7 @@ pub struct Transfer {
 #[crankworks::actor(vats = 64)]
 impl Account {
     #[internal(Teller)]
-    #[overlapping]
     async fn transfer(ctx: Context<Self>, Transfer { to, amount }: Transfer) -> Result<()> {
-        // The check and the debit are one crank, so nothing can come between them.
         ctx.with(|account| {
             ensure!(amount <= account.balance, "the balance is only {}", account.balance);
             account.balance -= amount;

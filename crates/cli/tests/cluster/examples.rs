@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use crank_client::Request;
 use crank_harness::{Cluster, Setup};
+use example_loads::{Clearing, Pace, Report, SmallBank};
 use serde_json::{Value, json};
 
 fn start(example: &str) -> Cluster {
@@ -100,6 +101,36 @@ fn a_flash_sale_splits_by_itself_and_refuses_only_when_it_is_sold_out() {
     assert_eq!(buy(&cluster, 1_490..2_000), 10);
     assert_eq!(read(&cluster, sale, "standing"), standing(0));
     cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+fn pace(operations: u64) -> Pace {
+    Pace { operations, open: 32, seed: Some(1) }
+}
+
+fn clear(load: &Clearing) -> Report {
+    let mut cluster = start("clearing");
+    let report = cluster.with_client(async |client| load.run(client).await).unwrap();
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+    report
+}
+
+#[test]
+fn smallbank_keeps_exact_books_for_hot_customers() {
+    let load = SmallBank { customers: 500, hot_percent: 90, pace: pace(4_000) };
+    let report = start("smallbank").with_client(async |client| load.run(client).await).unwrap();
+    assert!(report.done > 2_000 && report.declined > 0, "{report:?}");
+}
+
+#[test]
+fn the_clearing_house_keeps_exact_books_when_funds_are_thin() {
+    let report = clear(&Clearing { firms: 200, thin: true, netted: 0, pace: pace(1_500) });
+    assert!(report.done > 500 && report.declined > 50, "{report:?}");
+}
+
+#[test]
+fn a_netting_of_100_000_trades_over_2_000_firms_commits_whole_beside_other_trading() {
+    let report = clear(&Clearing { firms: 2_000, thin: false, netted: 100_000, pace: pace(1_000) });
+    assert!(report.netting_ms.is_some() && report.declined == 0, "{report:?}");
 }
 
 #[test]

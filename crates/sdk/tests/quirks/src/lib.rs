@@ -379,5 +379,6 @@ impl Wallet {
 }
 
 mod shop;
+mod till;
 
-crankworks::app!("quirks": shop::Shop, Account, Store, Wallet);
+crankworks::app!("quirks": shop::Shop, till::Till, Account, Store, Wallet);
