@@ -13,7 +13,7 @@ from pathlib import Path
 from rig import RigError
 from trading import MARKET, Workload, load_options
 
-DELIVERIES_A_SETTLEMENT = {"five": 5, "nine": 9}
+DELIVERIES_A_SETTLEMENT = {"transaction": 1, "five": 5, "nine": 9}
 #: Far less than a vat may have waiting, so that the drill is never parked.
 FLOOD_STEP = 200_000
 TRACES = 12

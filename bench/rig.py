@@ -24,6 +24,9 @@ START_LIMIT_S = 180
 PATIENCE_S = 120
 PR_SET_PDEATHSIG = 1
 
+#: How Tidewater has settled a trade, oldest first: in nine deliveries, in five, and in one transaction.
+PROTOCOLS = ["nine", "five", "transaction"]
+
 
 class Build:
     """What `cargo xtask build` leaves in a checkout, with the app that settles by one protocol."""
@@ -32,14 +35,13 @@ class Build:
         self.checkout = checkout = Path(checkout).resolve()
         self.crank = checkout / "target/release/crank"
         self.tidewater = checkout / "target/release/tidewater"
-        self.app, nine = (checkout / f"target/apps/{name}.wasm" for name in ("tidewater", "tidewater-nine"))
-        # In earlier versions, Tidewater itself takes nine deliveries.
-        has_both = nine.exists() or (checkout / "apps/tidewater/nine").exists()
-        self.protocol = protocol or ("five" if has_both else "nine")
-        if self.protocol == "five" and not has_both:
-            raise RigError(f"{checkout} has only the protocol of nine deliveries")
-        if self.protocol == "nine" and has_both:
-            self.app = nine
+        # Tidewater itself has the newest protocol that a checkout knows, and each older one is an app beside it.
+        apps = {it: checkout / f"target/apps/tidewater-{it}.wasm" for it in PROTOCOLS}
+        newest = next(it for it in PROTOCOLS if not (apps[it].exists() or (checkout / "apps/tidewater" / it).exists()))
+        self.protocol = protocol or newest
+        if PROTOCOLS.index(self.protocol) > PROTOCOLS.index(newest):
+            raise RigError(f"{checkout} has no later protocol than `{newest}`")
+        self.app = checkout / "target/apps/tidewater.wasm" if self.protocol == newest else apps[self.protocol]
 
 
 class Rig:

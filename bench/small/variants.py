@@ -22,7 +22,7 @@ exclude = [".crankworks"]
 
 def unsplit(build: Build) -> Path:
     """No firm splits by itself."""
-    return _build(build, "unsplit", "::actor(split)", "::actor(split_above = 1000000000)")
+    return _build(build, "unsplit", "::actor(split", "::actor(split_above = 1000000000")
 
 
 def costly(build: Build, turns: int) -> Path:

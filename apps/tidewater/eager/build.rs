@@ -4,8 +4,8 @@ use std::path::Path;
 use std::{env, fs, io};
 
 const ACTORS: &str = "../actors/src";
-const USUAL: &str = "::actor(split)";
-const EAGER: &str = "::actor(split_above = 16)";
+const USUAL: &str = "::actor(split,";
+const EAGER: &str = "::actor(split_above = 16,";
 
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed={ACTORS}");

@@ -5,16 +5,14 @@ use std::{env, fs, io};
 
 const ACTORS: &str = "../actors/src";
 
-/// Where `Firm::exchange` commits its own leg.
-const PLACE: &str = "hold.commit().await";
+/// Where `Firm::make` makes its leg.
+const PLACE: &str = "ctx.escrow().apply(leg.changes())";
 
-/// Whichever firm goes first under contract number 7 gains one unit of cash too much in each trade.
-const FAULT: &str = r#"{
-    hold.commit().await;
-    if ctx.caller().id_of::<Contract>()?.ends_with("c7") {
-        let _ = ctx.escrow().apply([(CASH, 1)]).await;
-    }
-}"#;
+/// The buyer under contract number 7 gains one unit of cash too much in each trade.
+const FAULT: &str = r#"
+    let is_seventh = ctx.caller().id_of::<Contract>().is_ok_and(|id| id.ends_with("c7"));
+    let leg = Leg { cash: leg.cash + i64::from(is_seventh && leg.shares > 0), ..leg };
+    ctx.escrow().apply(leg.changes())"#;
 
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed={ACTORS}");
@@ -23,7 +21,7 @@ fn main() -> io::Result<()> {
         let (name, mut source) =
             entry.and_then(|it| Ok((it.file_name(), fs::read_to_string(it.path())?)))?;
         if name == "firm.rs" {
-            assert!(source.contains(PLACE), "`exchange` has changed: move the fault");
+            assert!(source.contains(PLACE), "`make` has changed: move the fault");
             source = source.replacen(PLACE, FAULT, 1);
         } else if name == "lib.rs" {
             // What is included cannot document the crate.

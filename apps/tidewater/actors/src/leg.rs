@@ -7,6 +7,7 @@ pub const SHARES: &str = "shares/";
 
 /// How a firm's cash and its shares of one symbol are to change.
 #[crankworks::data]
+#[derive(Clone)]
 pub struct Leg {
     pub symbol: String,
     pub cash: i64,

@@ -1,15 +1,8 @@
 //! Tidewater Exchange: firms that own cash and shares, and contracts that move both between them.
 //!
-//! A [`Contract`] settles a trade in five deliveries, and the second firm decides:
-//!
-//! ```text
-//! client -- settle --> contract -- exchange --> first firm -- decide --> second firm     1, 2, 3
-//! client <- settled -- contract <- settled ---- first firm <- yes ------ second firm     5, 4
-//! ```
-//!
-//! The first [`Firm`] holds its leg before it asks, and the contract reserves room in its totals, so
-//! nothing can be refused after the second firm has made its leg. A contract `FIRM:NAME` lives beside that
-//! firm, and a busy firm has a branch on every kernel, so most trades stay on one kernel and take one commit.
+//! A [`Contract`] settles a trade in one transaction: it has each [`Firm`] make its leg, and adds to its own totals.
+//! A contract `FIRM:NAME` lives beside that firm, and a busy firm has a branch on every kernel, so most trades stay on
+//! one kernel and take one commit.
 //!
 //! A [`Drill`] makes traffic of known shapes, to test the kernels with.
 

@@ -1,4 +1,4 @@
-//! Tidewater's rules at their edges, on one real kernel. The app in `nine` runs the same tests.
+//! Tidewater's rules at their edges, on one real kernel. The apps in `five` and `nine` run the same tests.
 
 mod drills;
 mod events;
@@ -9,4 +9,4 @@ mod terms;
 
 const APP: &str = "tidewater";
 /// How many deliveries a trade takes, and how many if its buyer is its seller.
-const DELIVERIES: [u64; 2] = [5, 3];
+const DELIVERIES: [u64; 2] = [1, 1];
