@@ -15,7 +15,6 @@ fn stories(folder: &str) -> Vec<(String, Story)> {
 }
 
 #[test]
-#[ignore = "the kernel has no transactions yet"]
 fn the_first_seeds_have_a_serial_order() {
     let app = App::build();
     for seed in 0..1_000 {
@@ -28,13 +27,20 @@ fn the_first_seeds_have_a_serial_order() {
 }
 
 #[test]
-#[ignore = "the kernel has no transactions yet"]
 fn every_interleaving_of_each_case_has_a_serial_order() {
     let app = App::build();
     for (name, story) in stories("cases") {
         let states =
             explore(&app, &story).unwrap_or_else(|violation| panic!("{name}: {violation}"));
         assert!(states > 10, "{name} has only {states} states");
+    }
+}
+
+#[test]
+fn the_stories_that_once_failed_pass() {
+    let app = App::build();
+    for (name, story) in stories("stories") {
+        story.run(&app, false).unwrap_or_else(|violation| panic!("{name}: {violation}"));
     }
 }
 

@@ -191,6 +191,8 @@ impl Crank<'_> {
         let scope = &mut self.work.scope;
         if scope.record.id().number == 0 {
             scope.record.tape.clear();
+            // The next record would save them, but not on a replica that is restored meanwhile.
+            scope.record.terms = Default::default();
             return Ok(());
         }
         if let Some(is_leg) = scope.run.committed_as_leg {
@@ -304,6 +306,7 @@ impl Crank<'_> {
         let Some(record) = found.and_then(|txn: TxnId| self.state.take_record(txn)) else {
             return Ok(false);
         };
+        self.note_resumed(&record);
         let own = mem::replace(&mut self.work.scope.record, record);
         self.start_again(Setback::Failed(failure()))?;
         self.work.scope.record = own;

@@ -7,12 +7,12 @@ use crate::api::rules::{CHECK_MS, GLANCE_FUEL, LOCK_FUEL, WAITING_MAX};
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::message::Lane;
-use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage};
 use crate::state::State;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Kernels, Record, Told, Wait};
 use crate::txn::scope::Interrupt;
-use crate::{Content, Fault, Sent, Source, Time, escrow};
+use crate::{Fault, Source, Time, escrow};
 
 impl Crank<'_> {
     /// Whether this run takes locks, or could meet one.
@@ -93,8 +93,8 @@ impl Crank<'_> {
         lane: Lane,
         left: Option<LogicalTime>,
     ) -> Result<(), Halt> {
-        if !self.state.txns.locks.is_empty() {
-            self.pass_lock(Lock::of_lane(lane), Mode::Shared, lane.to)?;
+        if self.minds_locks() {
+            self.follow_unsent_messages(lane)?;
         }
         let Some(oldest) = self.state.mail.oldest_in(lane) else { return Ok(()) };
         let terms = &self.work.scope.record.terms;
@@ -107,6 +107,22 @@ impl Crank<'_> {
             || lane.from.kernel(self.state.mail.slots) == Some(self.kernel_of(terms.id.txn.vat))
             || terms.lessons.renewed_for.contains(&lane);
         if is_certain { Ok(()) } else { Err(self.set_back(Setback::YoungerAhead(lane))) }
+    }
+
+    /// Waits for the parts that have a message for this lane, since their roots may have decided already.
+    ///
+    /// Once is enough. The lock is not kept, so to wait for it in every run could let younger ones take it and the next in turns.
+    fn follow_unsent_messages(&mut self, lane: Lane) -> Result<(), Halt> {
+        let lock = Lock::of_lane(lane);
+        if self.work.scope.record.flushed.contains(&lock) {
+            return Ok(());
+        }
+        self.pass_lock(lock, Mode::Shared, lane.to)?;
+        let record = &mut self.work.scope.record;
+        if matches!(record.wait, Wait::Lock { lock: awaited, .. } if awaited == lock) {
+            record.flushed.push(lock);
+        }
+        Ok(())
     }
 
     /// Precedes the refusal of a change. Another part's credit or hold may have been decided at its root already, and its
@@ -152,10 +168,6 @@ impl Crank<'_> {
             }
             _ => {}
         }
-        if let (Some(vat), Some(trace)) = (wait.vat(), &mut self.trace) {
-            let content = Content::Transaction(TxnMessage::Retry(record.id()).to_string());
-            trace.sends.push(Sent { vat: side_vat(vat), kernel: self.state.id, content });
-        }
         // A callee that is down must not keep others waiting for what this has locked or held.
         let holds_any =
             record.root.is_none() || !record.locks.is_empty() || !thread.visited.is_empty();
@@ -173,6 +185,7 @@ impl Crank<'_> {
         let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
         (record.check_at, record.last_crank) =
             (deadline.into_iter().chain(soon).min(), Some(self.id));
+        self.observe(|trace| trace.leaves_open = true);
         self.state.put_record(record);
     }
 
@@ -207,7 +220,7 @@ impl Crank<'_> {
 
 impl Record {
     /// What is sent for it by another's crank still belongs in its own trace.
-    fn source(&self) -> (Source, crate::api::origin::Account) {
+    pub(super) fn source(&self) -> (Source, crate::api::origin::Account) {
         let crank = self.last_crank.expect("a record is kept by a crank");
         (Source::Delivery(crank), self.terms.origin.account)
     }
