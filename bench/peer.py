@@ -39,7 +39,7 @@ def on_restate(run):
     """The same workload, on a Restate cluster instead of ours."""
 
     def run_on_restate(rig, settings):
-        restate = Restate(install(), rig.generator, rig.folder, rig.build.protocol)
+        restate = Restate(install(), rig.generator, rig.folder, "nine" if rig.build.protocol == "nine" else "five")
         with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as child:
             return child.submit(run_isolated, run, restate, settings).result()
 

@@ -37,12 +37,12 @@ export async function until(what, look) {
 export class Cluster {
   #cleaners = [];
 
-  /** Three nodes and four kernels that run Tidewater, unless the flags say otherwise. */
+  /** Three nodes and four kernels that run Tidewater's workflow, unless the flags say otherwise. */
   static async start(...flags) {
     const cluster = new Cluster();
     mkdirSync(join(TARGET, "tmp"), { recursive: true });
     const folder = (cluster.folder = mkdtempSync(join(TARGET, "tmp/console-")));
-    const dev = [CRANK, "dev", "--dir", folder, "--port", "0", "--app", app("tidewater")];
+    const dev = [CRANK, "dev", "--dir", folder, "--port", "0", "--app", app("tidewater-five")];
     const started = cluster.spawn("dev", [...dev, "--allow-faults", ...UNHURRIED, ...flags]);
     const description = join(folder, "cluster.json");
     await until("the cluster", () => {

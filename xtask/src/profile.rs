@@ -20,7 +20,7 @@ pub struct Options {}
 impl Options {
     pub fn run(self) -> Result<()> {
         let merger = merger()?;
-        for app in ["tidewater", "tidewater-nine", "savina"] {
+        for app in ["tidewater", "tidewater-five", "tidewater-nine", "savina"] {
             crank_forge::build_app(app, true)?;
         }
         quick(&["tidewater"])?;

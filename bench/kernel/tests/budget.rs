@@ -16,22 +16,24 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("small", &Recorded { fuel: 85_600, instructions: 146_100 });
+    check("tidewater", "small", &Recorded { fuel: 85_600, instructions: 146_100 });
+    check("tidewater-five", "small", &Recorded { fuel: 85_600, instructions: 146_100 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("streams", &Recorded { fuel: 86_300, instructions: 190_600 });
+    check("tidewater", "streams", &Recorded { fuel: 86_300, instructions: 190_600 });
+    check("tidewater-five", "streams", &Recorded { fuel: 86_300, instructions: 190_600 });
 }
 
-fn check(workload: &str, recorded: &Recorded) {
+fn check(app: &str, workload: &str, recorded: &Recorded) {
     let counts = tempfile::NamedTempFile::new().unwrap();
     let output = Command::new("valgrind")
         .args(["--tool=callgrind", "--instr-atstart=no", "--collect-atstart=no"])
         .arg(format!("--callgrind-out-file={}", counts.path().display()))
         .args([env!("CARGO_BIN_EXE_bench-kernel"), workload, "--module"])
-        .arg(crank_forge::app_path("tidewater"))
+        .arg(crank_forge::app_path(app))
         .arg(format!("--settlements={SETTLEMENTS}"))
         .output()
         .expect("this test needs valgrind: install it");
@@ -40,7 +42,7 @@ fn check(workload: &str, recorded: &Recorded) {
 
     let fuel = number_after(&report, " us and ", " fuel a settlement");
     let instructions = number_after(&log, "Collected : ", "\n") / SETTLEMENTS;
-    println!("{workload}: {fuel} fuel and {instructions} instructions a settlement");
+    println!("{app}, {workload}: {fuel} fuel and {instructions} instructions a settlement");
     for (what, now, then) in
         [("fuel", fuel, recorded.fuel), ("instructions", instructions, recorded.instructions)]
     {

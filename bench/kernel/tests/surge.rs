@@ -36,6 +36,7 @@ fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() 
 fn surge(options: &[&str]) -> impl Fn(&str) -> u64 + use<> {
     let output = Command::new(env!("CARGO_BIN_EXE_bench-kernel"))
         .args(["surge", &format!("--kernels={KERNELS}"), &format!("--settlements={TRADES}")])
+        .arg("--app=tidewater-five")
         .args(options)
         .output()
         .unwrap();

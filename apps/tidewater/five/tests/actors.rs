@@ -12,3 +12,5 @@ mod settlement;
 const APP: &str = "tidewater-five";
 /// How many deliveries a trade takes, and how many if its buyer is its seller.
 const DELIVERIES: [u64; 2] = [5, 3];
+/// How many holds a busy firm is given.
+const HOLDS: u64 = 10_000;

@@ -12,6 +12,8 @@ mod settlement;
 const APP: &str = "tidewater-nine";
 /// How many deliveries a trade takes, and how many if its buyer is its seller.
 const DELIVERIES: [u64; 2] = [9, 9];
+/// How many holds a busy firm is given.
+const HOLDS: u64 = 10_000;
 
 /// A symbol too long to be a key makes the open firm's hold fail, and not by its own choice.
 #[test]

@@ -26,7 +26,7 @@ fn a_fix_differs_only_where_the_fault_struck_even_in_tasks_that_outlast_a_leg() 
     cluster.drain();
     let record = Record::of(&cluster);
     let load = |app| Candidate::load(&SANDBOX, &crank_forge::app(app)).unwrap();
-    let (fix, faulty) = (load("tidewater"), load("tidewater-faulty"));
+    let (fix, faulty) = (load("tidewater-five"), load("tidewater-faulty"));
 
     let alone = record.auditor(1).what_if(&fix, None, Period::default(), 3).unwrap();
     assert_eq!((alone.different, alone.skipped, alone.differences.len()), (5, 0, 3));

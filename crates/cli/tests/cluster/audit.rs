@@ -28,8 +28,8 @@ fn replay_gives_every_replicas_hashes_and_fails_on_one_changed_byte() {
     let export = cluster.folder().join("export");
     let kernels = cluster.audit(&export).unwrap();
     let deliveries: u64 = kernels.iter().map(|kernel| kernel.deliveries).sum();
-    // A trade takes five deliveries, or three if a firm trades with itself, as about one in twenty does.
-    assert!(10 * deliveries >= 48 * report.settled, "{deliveries} deliveries for {report}");
+    // A trade takes one delivery if it stays on one kernel, and otherwise more.
+    assert!(deliveries > report.settled, "{deliveries} deliveries for {report}");
     let earlier = kernels[1].batch - 10;
     let hashes = cluster.all().into_iter().map(|node| cluster.hash_at(node, 1, earlier).unwrap());
     let hashes: Vec<_> = hashes.collect();

@@ -12,7 +12,7 @@ use crank_storage::envelope;
 use serde_json::{Value, json};
 
 use crate::archive::{offline, passes, path};
-use crate::stage::{CALM, Trading, body, crank, post, problem, setup};
+use crate::stage::{CALM, Trading, body, crank, post, problem, setup, with_workflow};
 
 fn duckdb() -> PathBuf {
     crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb")
@@ -94,8 +94,8 @@ fn closes_under_load_balance_and_can_be_checked_read_and_restored() {
 
 #[test]
 fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
-    let mut cluster =
-        setup(1, 2).shape(1, 2, 1).flags(CALM).flags(["--explain-niceness", "0"]).start().unwrap();
+    let one_node = with_workflow(setup(1, 2)).shape(1, 2, 1);
+    let mut cluster = one_node.flags(CALM).flags(["--explain-niceness", "0"]).start().unwrap();
     let [a, b] = [0, 1].map(|kernel| cluster.id_on(kernel, "firm", "f").unwrap());
     let [buyer, seller, contract] =
         [format!("firm/{a}"), format!("firm/{b}"), format!("contract/{b}:c")];

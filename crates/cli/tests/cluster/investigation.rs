@@ -24,7 +24,7 @@ wrong=$(books 'select count(*) from suspects')
 [ $(books "select count(*) from balances where asset = 'cash'") -ge $FIRMS ]
 [ "$(books 'from discrepancies')" = "$(suspect firm)|cash|$wrong" ]
 [ $(books 'select count(*) from deliveries where (request is null) != (idempotency_key is null)') = 0 ]
-crank what-if $WORK/history target/apps/tidewater.wasm --json | grep "\"different\":$wrong,"
+crank what-if $WORK/history target/apps/tidewater-five.wasm --json | grep "\"different\":$wrong,"
 crank what-if $WORK/history target/apps/tidewater-faulty.wasm --check
 
 # The query's balances are those that the cluster serves, for a firm that the fault did not touch.
@@ -49,7 +49,7 @@ fn the_walk_through_finds_the_trade_traces_it_and_tries_the_fix() {
     let blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let script: String = blocks.chain([CHECKS]).collect();
 
-    crank_forge::app_path("tidewater");
+    crank_forge::app_path("tidewater-five");
     let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap();
     let programs = Path::new(env!("CARGO_BIN_EXE_crank")).parent().unwrap();
     let path = format!("{}:{}:{}", programs.display(), duckdb.display(), env::var("PATH").unwrap());

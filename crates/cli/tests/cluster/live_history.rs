@@ -3,7 +3,7 @@
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use crate::stage::{Trading, body, setup};
+use crate::stage::{Trading, body, setup, with_workflow};
 
 fn ask(cluster: &mut Cluster, path: &str, status: u16) -> Value {
     let path = format!("/v1/history/{path}");
@@ -17,7 +17,7 @@ fn a_node_of_a_secure_cluster_traces_and_lists_what_other_nodes_hold() {
     let flags = ["--secure", "--checkpoint-bytes", "100000"];
     // At the lowest priority, a child would get no time at all on a machine that is busy with tests.
     let unhurried = ["--explain-niceness", "0", "--request-timeout-ms", "170000"];
-    let mut cluster = setup(4, 4).flags(flags).flags(unhurried).start().unwrap();
+    let mut cluster = with_workflow(setup(4, 4)).flags(flags).flags(unhurried).start().unwrap();
     let trading = Trading::begin(&mut cluster);
     let page = ask(&mut cluster, "kernels/0/deliveries?latest=true&limit=500", 200);
     trading.finish();

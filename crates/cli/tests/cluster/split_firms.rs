@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tidewater::actors::{self, Balance, Settlement, Status, Trade};
 
 use crate::archive::{offline, passes, path};
-use crate::stage::{CALM, body, crank, expect_notices, fresh_id, hosts, post, problem, setup};
+use crate::stage::{CALM, body, crank, expect_notices, fresh_id, hosts, post, problem, setup, with_workflow};
 
 const CASH: u64 = 1_000_000;
 const SHARES: u64 = 100_000;
@@ -260,7 +260,7 @@ fn is_pending(cluster: &Cluster, export: &str, request: &str, kernel: u32, word:
 /// their answers, and all that new trades send, are certain to be between kernels in the export.
 #[test]
 fn a_restored_cluster_finishes_the_trades_recall_and_merge_that_were_between_kernels() {
-    let mut old = calm().shape(3, 3, 1).start().unwrap();
+    let mut old = with_workflow(calm()).shape(3, 3, 1).start().unwrap();
     let (archive, export) = (path(&old, "archive"), path(&old, "export"));
     old.all().into_iter().for_each(|node| old.set_flag(node, "--archive", &archive).unwrap());
     let network = old.interpose().unwrap();

@@ -26,6 +26,11 @@ pub fn setup(nodes: u32, kernels: u32) -> Setup {
         .app(crank_forge::app_path("tidewater"))
 }
 
+/// Tidewater as a workflow, for tests that need tasks and holds.
+pub fn with_workflow(setup: Setup) -> Setup {
+    setup.without_app().app(crank_forge::app_path("tidewater-five"))
+}
+
 pub fn start(nodes: u32, kernels: u32) -> Cluster {
     setup(nodes, kernels).flags(["--checkpoint-bytes", CHECKPOINT_BYTES]).start().unwrap()
 }

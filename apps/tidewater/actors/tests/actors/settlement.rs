@@ -2,8 +2,8 @@
 
 use serde_json::{Map, Value, json};
 
-use crate::DELIVERIES;
 use crate::exchange::{Exchange, Reply};
+use crate::{DELIVERIES, HOLDS};
 
 const MAX: i64 = i64::MAX;
 
@@ -138,13 +138,13 @@ fn a_large_busy_firm_costs_what_an_empty_one_does() {
     let buyer = open_here(&mut large, "firm/b", &opening);
     assert_eq!(large.view(&format!("firm/{buyer}/balance")).unwrap()["holdings"], json!(holdings));
 
-    // Sellers on the kernel that never answers leave the buyer's holds open.
+    // Sellers on the kernel that never answers leave the buyer's holds open, if its trades take any.
     let terms = |seller: &str| json!({"buyer": buyer, "seller": seller, "symbol": "ACME"});
     let open_holds = |large: &Exchange| {
         large.view(&format!("firm/{buyer}/balance")).unwrap()["open_holds"].as_u64().unwrap()
     };
     for seller in 0..100 {
-        if open_holds(&large) < 10_000 {
+        if open_holds(&large) != HOLDS {
             let seller = format!("far{seller}");
             let contract = open_here(&mut large, &format!("contract/{seller}-"), &terms(&seller));
             large
@@ -153,7 +153,7 @@ fn a_large_busy_firm_costs_what_an_empty_one_does() {
             large.now_ms += 1000;
         }
     }
-    assert_eq!(open_holds(&large), 10_000);
+    assert_eq!(open_holds(&large), HOLDS);
 
     let opening = json!({"cash": 0, "holdings": {"ACME": 1_u64 << 40}});
     let seller = open_here(&mut large, "firm/s", &opening);
