@@ -13,7 +13,7 @@ fn gain(delivery: &Delivery) -> i64 {
     let Some(handler) = &delivery.handler else { return 0 };
     let argument = Json::of(&handler.argument).to_string();
     let is_merge = argument == r#""close""# || argument.starts_with(r#"{"absorb""#);
-    if crank_abi::home_id(&handler.actor.id) != "a" || is_merge {
+    if is_merge {
         return 0;
     }
     let owned = |value: Option<&[u8]>| {
@@ -21,8 +21,8 @@ fn gain(delivery: &Delivery) -> i64 {
         account["owned"].as_i64().unwrap_or(0)
     };
     let is_cash = |key: &[u8]| key.starts_with(b"cash");
-    let writes =
-        delivery.writes.iter().filter(|it| it.row.as_ref().is_some_and(|it| is_cash(&it.1)));
+    let own = delivery.writes.iter().filter(|it| crank_abi::home_id(&it.actor.id) == "a");
+    let writes = own.filter(|it| it.row.as_ref().is_some_and(|it| is_cash(&it.1)));
     writes.map(|it| owned(it.after.as_deref()) - owned(it.before.as_deref())).sum()
 }
 

@@ -7,7 +7,8 @@ use std::process::Command;
 
 use crank_client::Method;
 use crank_client::api::Outcome::Refused;
-use crank_harness::Cluster;
+use crank_client::Request;
+use crank_harness::{Cluster, Setup};
 use crank_storage::envelope;
 use serde_json::{Value, json};
 
@@ -29,8 +30,18 @@ fn ask(cluster: &Cluster, query: &str) -> String {
 
 #[test]
 fn closes_under_load_balance_and_can_be_checked_read_and_restored() {
+    close_under_load(setup(3, 4), false);
+}
+
+#[test]
+fn so_do_closes_amid_workflows_which_are_restored_exactly_as_they_show() {
+    close_under_load(with_workflow(setup(3, 4)), true);
+}
+
+/// A close waits for workflows that trade, but not for transactions. A restore goes on with those that were open.
+fn close_under_load(app: Setup, waits_for_trades: bool) {
     let flags = ["--checkpoint-bytes", "200000", "--explain-niceness", "0"];
-    let mut cluster = setup(3, 4).flags(flags).start().unwrap();
+    let mut cluster = app.flags(flags).start().unwrap();
     let keys = path(&cluster, "keys.json");
     crank(&cluster, &["history", "keys", &keys]);
     let trading = Trading::begin(&mut cluster);
@@ -76,8 +87,16 @@ fn closes_under_load_balance_and_can_be_checked_read_and_restored() {
     }
 
     let folder = path(&cluster, "monday");
-    let restored = setup(3, 4).without_app().flags(["--restore", &folder]).start().unwrap();
-    for firm in &firms {
+    let mut restored = setup(3, 4).without_app().flags(["--restore", &folder]).start().unwrap();
+    let all_cash = "select sum(amount) from 'monday/balances/*.parquet' where asset = 'cash'";
+    let all_cash: u64 = ask(&cluster, all_cash).parse().unwrap();
+    let adds_up = |restored: &Cluster| {
+        let ids = listed["ids"].as_array().unwrap().iter().flat_map(|id| id.as_str());
+        let cash = ids.map(|id| restored.result::<u64>(&Request::view("firm", id, "cash")).unwrap());
+        (cash.sum::<u64>() == all_cash).then_some(())
+    };
+    restored.wait_for("the restored firms' cash to add up", adds_up).unwrap();
+    for firm in firms.iter().filter(|_| waits_for_trades) {
         assert_eq!(
             crank(&restored, &["read", &format!("firm/{firm}"), "cash"])["result"],
             cash("monday", firm)

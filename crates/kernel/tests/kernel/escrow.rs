@@ -313,7 +313,7 @@ fn answers_are_exact_whatever_comes_between_a_split_and_the_first_use_of_a_symbo
 /// The change that makes a firm hot also pays for sending the names of its assets to every kernel.
 #[test]
 fn a_firm_with_long_symbols_splits_on_many_kernels_and_fails_no_trade() {
-    let mut cluster = Cluster::new(128, &["tidewater"], Calm, 0);
+    let mut cluster = Cluster::new(128, &["tidewater-five"], Calm, 0);
     let mut holdings: BTreeMap<_, _> = (0..600).map(|it| (format!("Z{it:0999}"), 9999)).collect();
     holdings.insert("ACME".into(), 9999);
     cluster.call("firm/f", "open", &json!({"cash": 9999, "holdings": holdings})).bytes();

@@ -146,7 +146,7 @@ fn few_trades_are_taken_on_for_a_kernel_once_it_has_been_silent_for_a_while() {
 /// Its warning may never be withdrawn, so it must count only for the trades that go through it.
 #[test]
 fn a_first_firms_kernel_that_warned_of_the_second_and_then_went_down_delays_no_others() {
-    let mut cluster = Cluster::with_settings(&cramped(3), &["tidewater"], Calm, 0);
+    let mut cluster = Cluster::with_settings(&cramped(3), &["tidewater-five"], Calm, 0);
     let [near, far, seller] = [0, 1, DOWN].map(|it| cluster.open_firm(it, (1000, 1000), false));
     let [direct, roundabout] = [near, far].map(|buyer| cluster.open_contract(0, &buyer, &seller));
     cut_off(&mut cluster);

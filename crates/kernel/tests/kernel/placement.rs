@@ -20,8 +20,17 @@ fn placing(besides: [Option<&str>; 3]) -> Vec<u8> {
 }
 
 #[test]
-fn a_trade_on_one_kernel_is_one_batch_of_five_deliveries_and_no_packet() {
-    let mut cluster = Cluster::new(4, &["tidewater-five"], Calm, 0);
+fn a_trade_on_one_kernel_is_one_delivery_and_no_packet() {
+    trade_on_one_kernel("tidewater", 1);
+}
+
+#[test]
+fn as_a_workflow_it_is_one_batch_of_five_deliveries() {
+    trade_on_one_kernel("tidewater-five", 5);
+}
+
+fn trade_on_one_kernel(app: &str, deliveries: u64) {
+    let mut cluster = Cluster::new(4, &[app], Calm, 0);
     let small = cluster.open_firm(1, (100, 100), false);
     let neighbor = cluster.open_firm(1, (100, 100), false);
     let [large, other] = [2, 3].map(|kernel| cluster.open_firm(kernel, (1000, 1000), true));
@@ -37,7 +46,7 @@ fn a_trade_on_one_kernel_is_one_batch_of_five_deliveries_and_no_packet() {
         cluster.drain();
         let since = cluster.members.iter().zip(lengths).flat_map(|(it, length)| &it.log[length..]);
         let work = since.map(|(_, outputs)| (outputs.deliveries, outputs.packets.len()));
-        assert_eq!(work.filter(|it| *it != (0, 0)).collect::<Vec<_>>(), [(5, 0)]);
+        assert_eq!(work.filter(|it| *it != (0, 0)).collect::<Vec<_>>(), [(deliveries, 0)]);
     }
     assert_eq!([&small, &large].map(|firm| cluster.books(firm)), [(94, 102, 0), (994, 1002, 0)]);
 }

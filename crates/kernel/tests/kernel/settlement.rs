@@ -36,6 +36,12 @@ fn random_traffic_conserves_cash_and_shares_and_keeps_send_order() {
     }
 }
 
+/// The request, two calls with their replies, and two commits.
+#[test]
+fn a_transaction_over_three_kernels_is_answered_once_every_read_shows_it() {
+    settle_across_three_kernels("tidewater", 7);
+}
+
 #[test]
 fn a_settlement_is_five_deliveries_and_is_answered_once_both_firms_have_it() {
     settle_across_three_kernels("tidewater-five", 5);

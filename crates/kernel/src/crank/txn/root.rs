@@ -13,7 +13,7 @@ use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
-use crate::messages::txn::{Commit, Deadline, Obstacle, Setback, TxnId, TxnMessage};
+use crate::messages::txn::{Commit, Deadline, Obstacle, Setback, TxnId, TxnMessage, side_vat};
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
@@ -403,10 +403,10 @@ impl Crank<'_> {
         if !must_be_admitted && waits_at.is_none() {
             return None;
         }
-        self.work
-            .effects
-            .located
-            .extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
+        // A later run will call those that this one has only looked for, and such calls wait in lanes of their own.
+        let located = &mut self.work.effects.located;
+        (0..located.len()).for_each(|nth| located.push(side_vat(located[nth])));
+        located.extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
         let is_full =
             self.state.txns.bytes() > OPEN_BYTES_MAX || must_be_admitted && self.is_restrained();
         let detail = "this kernel has too much unfinished work of this kind; try again shortly";
