@@ -4,3 +4,19 @@
 |---|---|---|
 | `lost_updates`: `two_arms_that_each_read_wait_and_write_conflict_and_others_do_not`, `a_join_that_loses_no_update_goes_through`, `a_helper_that_overwrites_a_changed_member_or_list_conflicts`, the Rust half of `an_arm_conflicts_only_if_it_overwrites_what_another_has_written`, and two that were expected to fail | An isolated arm that overwrites another's write stalls, and others go through | `an_isolated_rust_method_writes_after_a_join_and_never_beside_an_open_await`: every write in an arm fails, in either order of replies, and leaves the total as it was. A write after the join goes through |
 | `kept_fields`: `a_rust_step_with_an_undo_is_refused_if_it_may_have_kept_a_field` | Such a step panics | Deleted with that guess. `a_rust_step_is_undone_exactly_if_its_fields_differ_whatever_it_keeps` has two cases in which the field counts as the step's |
+
+## Tidewater's trade as a transaction
+
+Tests whose point is the workflow's tasks, holds or five deliveries are unchanged, but deploy `tidewater-five`:
+
+- In the kernel: two of `cancels`, two of `cuts`, `placement::the_nearer_firm_goes_first..`, `settlement::a_settlement_is_five..`, those of `traps`,
+  `outages::a_first_firms_kernel_that_warned..` (a transaction's first firm calls nobody), and `escrow::a_firm_with_long_symbols..` (its trades are with itself, which a transaction rolls back, so they cause no split).
+- On real clusters: `live_history`, `closes::a_trade_that_stays_open..`, `split_firms::a_restored_cluster_finishes..`, and the console's tests.
+- The walk-through of `auditing.md` and `candidates`, since the faulty app is a copy of the workflow. `bench/kernel`'s `surge`.
+
+| Test | Demanded | Now |
+|---|---|---|
+| `closes::closes_under_load_balance..` | Three firms of a restored close have the cash that its tables show | The same for the workflow. A restore goes on with the transactions that were open, so for both apps the cash of all firms must come to the tables' sum |
+| `audit` | At least 4.8 deliveries a trade | More than one |
+| `settlement::a_large_busy_firm..` of Tidewater | The firm has 10,000 open holds | The same in `five` and `nine`. The transaction's firm has 2,000 symbols and no holds |
+| `budget` | A settlement's cost is within a tenth of its record | The same for the workflow, and records of its own for the transaction |

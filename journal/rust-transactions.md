@@ -38,3 +38,18 @@ happened to come last, so a program could pass its tests and fail in production.
 
 A variant of `Refusal` would have broken every exhaustive `match` on an escrow's refusal, where it never occurs. A flag beside `refusal: None` would have let old code read it as
 "does not exist". So `TransferRefusal::refusal` has a type of its own, `PartyRefusal`, which is stored as before. Only code that looks inside a transfer's refusal must change.
+
+## Tidewater
+
+| A settlement, by `bench/kernel/tests/budget.rs` | Workflow: fuel, instructions | Transaction |
+|---|---|---|
+| On one kernel | 85,600, 146,100 | 59,000, 121,300 |
+| On four | 86,300, 190,600 | 114,100, 338,500 |
+
+Across kernels the root runs again for each reply, and nothing has been tuned yet.
+
+The workflow chose its first firm by where the firms were, so the reason for a rejection could depend on placement. Now the firm that asks goes first, or else the buyer.
+
+The contract keeps the field `pending`, which it only reads. A migration that dropped it would make the workflow's tasks panic if they were under way during the upgrade.
+
+The switch showed one gap in the kernel. A request was refused only if its first callee's queue was full, since calls wait in lanes of their own. So trades with a dead second firm piled up.

@@ -10,8 +10,9 @@ use crate::record::Record;
 
 /// What a delivery added to the cash of `firm/a`. A merge only moves it between the parts.
 fn gain(delivery: &Delivery) -> i64 {
-    let Some(handler) = &delivery.handler else { return 0 };
-    let argument = Json::of(&handler.argument).to_string();
+    // The commit of a transaction runs no handler.
+    let argument = delivery.handler.as_ref().map(|it| Json::of(&it.argument).to_string());
+    let argument = argument.unwrap_or_default();
     let is_merge = argument == r#""close""# || argument.starts_with(r#"{"absorb""#);
     if is_merge {
         return 0;
