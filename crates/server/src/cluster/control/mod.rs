@@ -11,6 +11,7 @@
 mod incarnations;
 pub mod issuers;
 mod rounds;
+pub mod vacancies;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,6 +123,7 @@ impl Control {
             if is_news {
                 let rules = map.policy().rules;
                 Arc::make_mut(map).apply(delta);
+                self.incarnations.learn(vacancies::moves(map));
                 if map.policy().rules != rules {
                     self.inbox.announce(|| Event::Rules(map.policy().rules));
                 }

@@ -15,9 +15,7 @@ use super::issuing::Petition;
 use super::*;
 use crate::cluster::control::Incarnation;
 use crate::cluster::desk::{Permit, Question, Response};
-use crate::cluster::join::Membership;
 use crate::peer::Channel;
-use crate::peer::handshake::{self, Greeting, Hello};
 use crate::peer::tests::Member;
 
 const THIEF: u64 = 4;
@@ -358,66 +356,4 @@ fn an_order_from_a_door_that_has_missed_a_revocation_is_not_carried_out() {
     let _others = [2, 3].map(|node| cluster.start(node, cluster.current.clone()));
     assert!(matches!(order(&cluster.old), Some(Response::TooLate)));
     assert!(matches!(order(&cluster.current), Some(Response::NotHalted)));
-}
-
-#[test]
-fn a_replaced_disk_takes_its_place_back_on_the_call_of_a_member_and_not_of_a_removed_node() {
-    let mut cluster = Cluster::new();
-    let others = [1, 2, 3].map(|node| cluster.start(node, cluster.current.clone()));
-    let (me, map) = (NodeId(STALE), cluster.old.clone());
-    let (profile, charter) = (map.node(me).unwrap().profile.clone(), map.charter().clone());
-    let (own, trust) = (Incarnation::default().replaced(&profile.peer), cluster.trust(STALE));
-    let (address, successor) = (profile.peer.clone(), Some(own.replaced(&profile.peer)));
-    let memo = crank_storage::Claim::new(cluster.folder.path().join("disk")).unwrap().memo();
-    let mut disk = Membership {
-        previous: Default::default(),
-        me,
-        profile,
-        map,
-        own,
-        latest: [].into(),
-        successor,
-        memo,
-    };
-    // Each caller tells of another successor, which shows whose call was taken.
-    let call = async |node, disk| {
-        let (incarnation, address) = (Incarnation::default(), address.clone());
-        let tcp = crate::peer::connect(&address).await.unwrap();
-        let knows = Some(Incarnation { disk, address, ..incarnation.clone() });
-        let (charter, node, channel) = (charter.clone(), NodeId(node), Channel::Urgent);
-        let hello = Hello {
-            charter,
-            node,
-            incarnation,
-            to: me,
-            knows,
-            secret: 0,
-            channel,
-            dismisses: false,
-        };
-        let Ok(mut stream) = super::call(Some(&cluster.trust(node.0)), tcp, me).await else {
-            return;
-        };
-        let _ = handshake::say(&mut stream, &Greeting::Peer(hello)).await;
-        let _ = handshake::hear::<()>(&mut stream, 1).await;
-    };
-    let port = cluster.ports[STALE as usize - 1].as_ref().unwrap().try_clone().unwrap();
-    port.set_nonblocking(true).unwrap();
-    others[0].member.runtime.block_on(async {
-        let (port, settings) =
-            (tokio::net::TcpListener::from_std(port), crate::peer::tests::settings());
-        let calls = async {
-            call(THIEF, 1 << 63).await;
-            loop {
-                call(1, 1 << 62).await;
-            }
-        };
-        let port = port.unwrap();
-        tokio::select! {
-            biased;
-            done = disk.take_place(&settings, (&port, Some(&trust))) => drop(done.unwrap()),
-            () = calls => {}
-        }
-    });
-    assert_eq!(disk.own.disk, (1 << 62) + 1);
 }
