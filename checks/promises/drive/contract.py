@@ -110,7 +110,7 @@ def http(stage):
     probe.post("any content type", {"status": 200}, "drill/odd/nap", {"ms": 1}, **{"Content-Type": "image/png"})
     probe.post("an unknown type", _refused(404, "unknown_type"), "ghost/odd/nap", {})
     probe.post("an unknown method", _refused(404, "unknown_method"), "drill/odd/ghost", {})
-    for method in ("exchange", "decide", "check", "escrow", "notice"):
+    for method in ("make", "check", "escrow", "notice"):
         probe.post("a method that is not public", _refused({"one of": [403, 404]}), f"firm/ada/{method}", {})
     probe.get("a method is not a view", {"body": {"outcome": "refused"}}, "/v1/actors/firm/odd/open?args=%7B%22cash%22:1%7D")
     probe.ask("another verb", _refused(405), "DELETE", "/v1/actors/firm/ada/balance")

@@ -129,7 +129,7 @@ class FewMembers(Members):
         self._repeat(0.2, lambda: len(self.market.trades) > 400 or self.market.extend())
 
     def _trade_with_a_busy_firm(self) -> None:
-        """A trade can be cancelled only until its first firm gets round to it."""
+        """A trade can be cancelled only until it commits."""
         if not (trade := self.next_trade()):
             return
         floods = [
