@@ -42,7 +42,6 @@ pub fn script(id: KernelId, settings: Settings, batches: u64, trades: u64) -> Ve
     let record = |index: u64| {
         let mut inputs = Vec::new();
         if index == 1 {
-            inputs.push(Input::Command(Command::AdoptRules { rules: crank_kernel::RULES }));
             inputs.push(Input::Command(Command::Install { module: MODULE.clone() }));
             inputs.push(Input::Command(Command::Activate { module: Hash::of(&MODULE) }));
             let opening = json!({"cash": 1_u64 << 40, "holdings": {"ACME": 1_u64 << 40}});

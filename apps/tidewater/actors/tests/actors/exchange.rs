@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use crank_kernel::{
     ActorId, Answer, BATCH_FUEL, Batch, Command, Event, Hash, Input, Kernel, KernelId, Key, Notice,
-    Optimize, Outcome, Query, RULES, Request, Sandbox, Settings, Time,
+    Optimize, Outcome, Query, Request, Sandbox, Settings, Time,
 };
 use serde_json::{Value, json};
 
@@ -49,7 +49,7 @@ impl Exchange {
         };
         let wasm = crank_forge::app(crate::APP);
         let activate = Command::Activate { module: Hash::of(&wasm) };
-        let commands = [Command::AdoptRules { rules: RULES }, Command::Install { module: wasm.into() }, activate];
+        let commands = [Command::Install { module: wasm.into() }, activate];
         exchange.run(commands.map(Input::Command).into());
         exchange
     }
