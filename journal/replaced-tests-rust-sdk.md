@@ -11,7 +11,7 @@ Tests whose point is the workflow's tasks, holds or five deliveries are unchange
 
 - In the kernel: two of `cancels`, two of `cuts`, `placement::the_nearer_firm_goes_first..`, `settlement::a_settlement_is_five..`, those of `traps`,
   `outages::a_first_firms_kernel_that_warned..` (a transaction's first firm calls nobody), and `escrow::a_firm_with_long_symbols..` (its trades are with itself, which a transaction rolls back, so they cause no split).
-- On real clusters: `live_history`, `closes::a_trade_that_stays_open..`, `split_firms::a_restored_cluster_finishes..`, and the console's tests.
+- On real clusters: `live_history`, `levers::the_hottest_firm..` (it looks for a lane to the paused firm), `closes::a_trade_that_stays_open..`, `split_firms::a_restored_cluster_finishes..`, and the console's tests.
 - The walk-through of `auditing.md` and `candidates`, since the faulty app is a copy of the workflow. `bench/kernel`'s `surge`.
 
 | Test | Demanded | Now |

@@ -52,4 +52,5 @@ The workflow chose its first firm by where the firms were, so the reason for a r
 
 The contract keeps the field `pending`, which it only reads. A migration that dropped it would make the workflow's tasks panic if they were under way during the upgrade.
 
-The switch showed one gap in the kernel. A request was refused only if its first callee's queue was full, since calls wait in lanes of their own. So trades with a dead second firm piled up.
+The switch showed two gaps in the kernel. A request was refused only if its first callee's queue was full, since calls wait in lanes of their own. So trades with a dead second firm piled up.
+And `crank top` showed those lanes' vats by their numbers, in place of the firms.

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use crank_client::Method;
-use crank_client::api::Outcome::Refused;
 use crank_client::Request;
+use crank_client::api::Outcome::Refused;
 use crank_harness::{Cluster, Setup};
 use crank_storage::envelope;
 use serde_json::{Value, json};
@@ -92,7 +92,8 @@ fn close_under_load(app: Setup, waits_for_trades: bool) {
     let all_cash: u64 = ask(&cluster, all_cash).parse().unwrap();
     let adds_up = |restored: &Cluster| {
         let ids = listed["ids"].as_array().unwrap().iter().flat_map(|id| id.as_str());
-        let cash = ids.map(|id| restored.result::<u64>(&Request::view("firm", id, "cash")).unwrap());
+        let cash =
+            ids.map(|id| restored.result::<u64>(&Request::view("firm", id, "cash")).unwrap());
         (cash.sum::<u64>() == all_cash).then_some(())
     };
     restored.wait_for("the restored firms' cash to add up", adds_up).unwrap();

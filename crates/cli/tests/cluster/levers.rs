@@ -12,7 +12,9 @@ use crank_kernel::RULES;
 use serde_json::{Value, json};
 
 use crate::combined_reads::open_split_firm;
-use crate::stage::{CALM, Trading, body, crank, fresh_id, hosts, problem, setup, try_to_open};
+use crate::stage::{
+    CALM, Trading, body, crank, fresh_id, hosts, problem, setup, try_to_open, with_workflow,
+};
 
 fn column(rows: &Value, name: &str) -> Vec<Value> {
     rows.as_array().unwrap().iter().map(|row| row[name].clone()).collect()
@@ -20,7 +22,7 @@ fn column(rows: &Value, name: &str) -> Vec<Value> {
 
 #[test]
 fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
-    let mut cluster = setup(3, 3).flags(CALM).start().unwrap();
+    let mut cluster = with_workflow(setup(3, 3)).flags(CALM).start().unwrap();
     let trading = Trading::begin(&mut cluster);
     let hottest = crank(&cluster, &["top"])["vats"][0]["vat"].as_str().unwrap().to_owned();
     assert!(hottest.starts_with("firm/"), "{hottest}");

@@ -12,7 +12,9 @@ use serde_json::{Value, json};
 use tidewater::actors::{self, Balance, Settlement, Status, Trade};
 
 use crate::archive::{offline, passes, path};
-use crate::stage::{CALM, body, crank, expect_notices, fresh_id, hosts, post, problem, setup, with_workflow};
+use crate::stage::{
+    CALM, body, crank, expect_notices, fresh_id, hosts, post, problem, setup, with_workflow,
+};
 
 const CASH: u64 = 1_000_000;
 const SHARES: u64 = 100_000;

@@ -10,12 +10,13 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use crank_abi::VatId;
+use crank_abi::{Address, VatId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Body, Message};
+use crate::messages::txn::{TxnMessage, side_vat};
 use crate::{NAME_BYTES_MAX, Time};
 
 /// A report covers the period under way and the one before.
@@ -53,6 +54,22 @@ pub(crate) struct Share {
     pub actor: Option<ActorName>,
 }
 
+/// The vat that a message's work is for, and its actor if it names one. A transaction's own messages go to a side vat.
+fn receiver(message: &Message) -> (VatId, Option<Address<'_>>) {
+    let vat = message.lane.to;
+    match message.open().map(|letter| letter.body) {
+        Ok(Body::Start(start)) => (vat, Some(start.envelope.to)),
+        Ok(Body::Txn(_, bytes)) => match TxnMessage::read(bytes) {
+            Some(TxnMessage::Calls(calls)) => {
+                (side_vat(vat), calls.calls.first().map(|call| call.envelope.to))
+            }
+            Some(TxnMessage::Probe(..)) => (vat, None),
+            _ => (side_vat(vat), None),
+        },
+        _ => (vat, None),
+    }
+}
+
 impl Heat {
     /// Returns whether the crank that spent this is a sample.
     #[inline]
@@ -72,7 +89,7 @@ impl Heat {
             let idle = || Period { began: now, ..Period::default() };
             self.previous = if age_ms < 2 * PERIOD_MS { ended } else { idle() };
         }
-        let vat = message.lane.to;
+        let (vat, actor) = receiver(message);
         self.current.fuel += stands_for;
         if self.current.vats.get(&vat).is_none() {
             self.current.vats.add(vat, Share::default());
@@ -81,10 +98,9 @@ impl Heat {
         share.fuel += stands_for;
         share.deliveries += stands_for as f64 / fuel as f64;
         if share.actor.is_none()
-            && let Ok(Body::Start(start)) = message.open().map(|letter| letter.body)
-            && start.envelope.to.actor_type.len() <= NAME_BYTES_MAX
+            && let Some(actor) = actor.filter(|it| it.actor_type.len() <= NAME_BYTES_MAX)
         {
-            share.actor = Some(ActorName::new(vat, start.envelope.to));
+            share.actor = Some(ActorName::new(vat, actor));
         }
         self.current.samples += 1;
         if self.current.samples.is_multiple_of(SAMPLES) {

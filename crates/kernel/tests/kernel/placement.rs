@@ -52,6 +52,16 @@ fn trade_on_one_kernel(app: &str, deliveries: u64) {
 }
 
 #[test]
+fn a_firm_that_transactions_call_from_another_kernel_is_named_as_the_hottest_vat() {
+    let mut cluster = Cluster::new(2, &["tidewater"], Calm, 0);
+    let [buyer, seller] = [0, 1].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    (0..20).for_each(|_| assert_eq!(cluster.trade(&contract, 1, 1), "settled"));
+    let hottest = &cluster.traffic(1).vats[0];
+    assert!(hottest.vat.name == format!("firm/{seller}") && hottest.deliveries > 20, "{hottest:?}");
+}
+
+#[test]
 fn the_nearer_firm_goes_first_so_a_trade_crosses_between_kernels_twice() {
     let mut cluster = Cluster::new(3, &["tidewater-five"], Calm, 0);
     let [buyer, seller] = [1, 2].map(|kernel| cluster.open_firm(kernel, (100, 100), false));
