@@ -35,6 +35,8 @@ export interface Problem extends Partial<Receipt> {
   status: number;
   code: string;
   outcome: Outcome;
+  /** With `failed`: a workflow's own undos took its effects back, which no node can check. */
+  compensated?: true;
   detail: string;
 }
 

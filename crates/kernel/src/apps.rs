@@ -42,7 +42,7 @@ use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
-pub(crate) use self::schema::{Difference, Outline, containers, fingerprints, members, sorted};
+pub(crate) use self::schema::{Outline, are_equal, containers, fingerprints, members, sorted};
 use crate::api::id::ModuleTag;
 use crate::api::objection::{Objection, require};
 use crate::api::rules::{OFFER_MS, Rules};

@@ -67,7 +67,7 @@ impl Workload for Programs {
         for Ended { call, result, times } in aftermath.ended() {
             let Some(request) = self.request(call) else { continue };
             let result = result.clone().map_err(|outcome| match outcome {
-                Outcome::Failed(failure) => failure,
+                Outcome::Failed(failure) | Outcome::Compensated(failure) => failure,
                 other => panic!("{call:?} has ended as {other:?}"),
             });
             history.answer(request, span(*times), result);

@@ -119,7 +119,7 @@ impl Workload for Sagas {
             let name = call.argument["name"].as_str().expect("a script has a name");
             let (_, sum) = sums.entry(name).or_insert((call, Some(0)));
             match result {
-                Err(Outcome::Failed(_)) => {}
+                Err(Outcome::Failed(_) | Outcome::Compensated(_)) => {}
                 // An operator may have decided that a stalled one has returned.
                 Err(_) | Ok(Value::Null) => {
                     assert!(!is_plain(&call.argument), "promise 1: {call:?} ended as {result:?}");
@@ -161,7 +161,7 @@ impl Workload for Spending {
             match result {
                 _ if call.method != "spend" => {}
                 Ok(_) => cash -= call.argument[0].as_u64().expect("it is an amount"),
-                Err(Outcome::Failed(_)) => {}
+                Err(Outcome::Failed(_) | Outcome::Compensated(_)) => {}
                 Err(outcome) => panic!("promise 1: {call:?} ended as {outcome:?}"),
             }
         }

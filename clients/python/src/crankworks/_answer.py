@@ -52,6 +52,8 @@ class Problem:
     kernel: int | None = None
     batch: int | None = None
     hash: str | None = None
+    compensated: bool = False
+    """With `failed`: a workflow's own undos took its effects back, which no node can check."""
 
     @property
     def will_pass(self) -> bool:

@@ -111,7 +111,7 @@ fn effects(manifests: &[&Manifest], delivery: &Delivery) -> Vec<String> {
     lines.extend(delivery.events.iter().map(|it| format!("emits {} {}", it.topic, cbor(&it.data))));
     lines.extend(delivery.outcome.iter().map(|outcome| match outcome {
         Outcome::Returned(result) => format!("returns {}", cbor(result)),
-        Outcome::Failed(failure) => format!("fails: {failure}"),
+        Outcome::Failed(failure) | Outcome::Compensated(failure) => format!("fails: {failure}"),
         Outcome::Stalled(failure) => format!("stalls: {failure}"),
     }));
     lines
@@ -154,7 +154,7 @@ pub fn invocation(Invocation { actor, method, argument }: &Invocation) -> String
 fn told(outcome: &Outcome) -> String {
     match outcome {
         Outcome::Returned(result) => cbor(result),
-        Outcome::Failed(failure) | Outcome::Stalled(failure) => format!("a failure: {failure}"),
+        Outcome::Failed(failure) | Outcome::Compensated(failure) | Outcome::Stalled(failure) => format!("a failure: {failure}"),
     }
 }
 

@@ -21,7 +21,6 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::Stamp;
-use crate::tasks::undo_order::UndoQueue;
 use crate::{
     ActorId, Attempt, DeliveryId, Fault, Hash, Invocation, Outcome, RequestId, Source, Time,
 };
@@ -93,7 +92,7 @@ impl Incident {
         let calls = calls.chain(repairs).map(|call| call.actor.id.len() + call.argument.len());
         let outcomes = self.repairs.iter().filter_map(|repair| match repair.outcome.as_ref()? {
             Outcome::Returned(result) => Some(result.len()),
-            Outcome::Failed(why) | Outcome::Stalled(why) => Some(why.message.len()),
+            Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why) => Some(why.message.len()),
         });
         let holds = self.holds.iter().map(|hold| hold.row.len());
         let parts = calls.chain(outcomes).chain(holds).chain([self.failure.message.len()]);
@@ -163,11 +162,9 @@ pub struct Repair {
     pub(crate) command: Hash,
 }
 
-/// An operator's retry of a stalled task's undos, which [take turns](crate::tasks::undo_order).
+/// An operator's retry of a stalled task's undos, which [take turns](crate::tasks::unwinding).
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Retry {
-    /// By their [names](Incident::name_of).
-    pub queue: UndoQueue<u64>,
     /// Stands for the losses that were known when it began.
     pub losses: u32,
 }

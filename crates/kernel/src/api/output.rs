@@ -112,10 +112,22 @@ pub struct Finished {
 pub enum Outcome {
     /// With this result, as CBOR.
     Returned(Bytes),
-    /// It left no effect, or all were undone.
+    /// It left no effect, apart from what the app chose to keep.
     Failed(Failure),
     /// It failed midway and waits for an operator.
     Stalled(Failure),
+    /// It failed, and the app's own code took its effects back. The kernel cannot check that nothing is left.
+    Compensated(Failure),
+}
+
+impl Outcome {
+    /// Why it failed, if it left nothing for an operator to mend.
+    pub fn clean_failure(&self) -> Option<&Failure> {
+        match self {
+            Self::Failed(why) | Self::Compensated(why) => Some(why),
+            Self::Returned(_) | Self::Stalled(_) => None,
+        }
+    }
 }
 
 /// Something that an actor told the world.

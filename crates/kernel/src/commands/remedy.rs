@@ -16,7 +16,7 @@ use crate::crank::work::Work;
 use crate::messages::message::{Handle, Manner, Start, Waiter};
 use crate::parts::ESCROW;
 use crate::state::State;
-use crate::tasks::undo_order::UndoQueue;
+use crate::tasks::joint_undo::JointUndo;
 use crate::{
     ActorId, Attempt, Code, Finished, Hash, Incident, Invocation, Outcome, Problem,
     REMEDY_BYTES_MAX, Remedy, Repair,
@@ -50,7 +50,7 @@ impl State {
         if matches!(remedy, Remedy::Call(_)) && self.head.rules()?.keeps_repair_keys_apart {
             let had_key = |it: &crate::Repair| {
                 let earlier = (key, &Remedy::Call(it.invocation.clone()));
-                !matches!(it.outcome, Some(Outcome::Failed(_)))
+                !matches!(it.outcome, Some(Outcome::Failed(_) | Outcome::Compensated(_)))
                     && it.command == Hash::of(encode(&mut work.scratch, &earlier))
             };
             let advice =
@@ -59,10 +59,16 @@ impl State {
         }
         // A discard does not call a repair back, and a letter that was discarded must never run.
         let is_quiet = incident.repairs.iter().all(|repair| repair.outcome.is_some());
-        let gives_up = kind == Kind::Stalled && *remedy == Remedy::Discard;
+        // An incident with holds cannot be discarded, so any decision may give its repairs up.
+        let is_final = *remedy == Remedy::Discard
+            || matches!(remedy, Remedy::Decide(_)) && !incident.holds.is_empty();
+        let gives_up = kind == Kind::Stalled && is_final;
         let advice = "a repair is under way, and cannot be called back; wait for its outcome";
         require(is_quiet || gives_up, Code::Conflict, advice)?;
 
+        let advice = "it has holds, whose other legs may have moved; \
+                      close it as succeeded to commit them, or as failed to release them";
+        require(*remedy != Remedy::Discard || incident.holds.is_empty(), Code::Conflict, advice)?;
         if let Remedy::Decide(_) | Remedy::Discard = remedy {
             let decision = self.decide(&incident, remedy)?;
             let commits = matches!(remedy, Remedy::Decide(Outcome::Returned(_)));
@@ -73,7 +79,7 @@ impl State {
             return Ok(decision);
         }
         if incident.repairs.len() >= REPAIRS_MAX {
-            incident.repairs.retain(|it| !matches!(it.outcome, Some(Outcome::Failed(_))));
+            incident.repairs.retain(|it| !matches!(it.outcome, Some(Outcome::Failed(_) | Outcome::Compensated(_))));
         }
         let commands = incident.repairs.chunk_by(|one, other| one.command == other.command).count();
         let advice = format!("it has had {REPAIRS_MAX} repairs; close it");
@@ -104,11 +110,11 @@ impl State {
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;
 
         let (is_retry, source) = (*remedy == Remedy::Retry, incident.source(attempt));
-        if calls.len() > 1 && self.head.rules()?.undoes_in_turn {
-            let names = calls.iter().rev().map(|it| incident.name_of(kind, it));
-            let (queue, losses) = (UndoQueue::new(names.collect()), self.restores.mark);
-            self.incidents.put_retry(number, Retry { queue, losses });
-            calls.truncate(1);
+        if let Some((count, first)) = JointUndo::next_of(&calls) {
+            if count < calls.len() {
+                self.incidents.put_retry(number, Retry { losses: self.restores.mark });
+            }
+            calls = vec![first];
         }
         let mandate = Mandate { principal, command, source, is_retry, may_repeat };
         for ((to, call), sender) in vats.into_iter().zip(calls).zip(senders) {
@@ -186,7 +192,7 @@ fn calls_for(
             Ok((failed.actor, incident.failed_undos.clone()))
         }
         (Kind::Stalled, _) => Err(conflict(
-            "it has no failed undo call to make again, and its handler cannot be run twice; \
+            "it owes no undo call, and its handler cannot be run twice; \
              make the calls that it owes, one by one",
         )),
     }

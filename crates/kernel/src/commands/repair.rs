@@ -94,12 +94,12 @@ impl State {
             }
         }
         // Only a call that left no effect may be made again.
-        if !matches!(outcome, Outcome::Failed(_)) {
+        if !matches!(outcome, Outcome::Failed(_) | Outcome::Compensated(_)) {
             let (owed, made) = (&mut incident.failed_undos, &repair.invocation);
-            if let Some(place) = owed.iter().position(|it| it == made) {
+            if let Some((count, _)) = JointUndo::next_of(owed).filter(|it| it.1 == *made) {
+                owed.drain(..count);
+            } else if let Some(place) = owed.iter().position(|it| it == made) {
                 owed.remove(place);
-            } else if JointUndo::of_listed(owed).as_ref() == Some(made) {
-                owed.retain(|it| !JointUndo::default().add_listed(it));
             }
         }
         let ended = repair.outcome.replace(outcome).is_none().then(|| repair.clone());
@@ -121,21 +121,11 @@ impl Crank<'_> {
         // After a further loss the rest may have been made already, so it needs a new command.
         let losses = state.restores.mark;
         let retry = state.incidents.take_retry(number).filter(|it| it.losses == losses);
-        let Some(mut retry) = retry else { return Ok(()) };
-        let has_failed = matches!(ended.outcome, Some(Outcome::Failed(_)));
-        if has_failed && retry.queue.current().is_none() {
-            // They are refused even together.
+        let (Some(retry), Some(Outcome::Returned(_))) = (retry, &ended.outcome) else {
             return Ok(());
-        }
-        retry.queue.advance(has_failed, ended.invocation.method == ESCROW);
-
-        let (kind, mut incident) = state.incidents.find(number).expect("it stays open");
-        let is_next = |it: &&Invocation| Some(incident.name_of(kind, it)) == retry.queue.current();
-        let next = match retry.queue.current() {
-            Some(_) => incident.failed_undos.iter().find(is_next).cloned(),
-            None => JointUndo::of_listed(&incident.failed_undos),
         };
-        let Some(undo) = next else { return Ok(()) };
+        let (kind, mut incident) = state.incidents.find(number).expect("it stays open");
+        let Some((count, undo)) = JointUndo::next_of(&incident.failed_undos) else { return Ok(()) };
         let is_receivers = undo.method == ESCROW || incident.is_receivers_undo(&undo);
         let failed = incident.invocation.as_ref().filter(|_| !is_receivers);
         let sender = failed.unwrap_or(&undo).actor.clone();
@@ -149,8 +139,10 @@ impl Crank<'_> {
         };
         let message =
             state.open_repair((kind, &mut incident), (&sender, to, undo), mandate, self.work);
+        if count < incident.failed_undos.len() {
+            state.incidents.put_retry(number, retry);
+        }
         state.incidents.set(kind, number, Some(incident));
-        state.incidents.put_retry(number, retry);
         self.post(message)
     }
 }

@@ -214,7 +214,7 @@ impl Crank<'_> {
             cold_path();
             // It has answered, and stays only to see that hold released.
             task.undos.mark();
-            if !self.work.effects.is_undone && self.state.head.rules()?.undoes_exactly {
+            if !self.work.effects.is_undone {
                 task.undos.make_final();
             }
             let words = "the handler ended without waiting for a hold that it had asked for";
@@ -342,18 +342,12 @@ impl Crank<'_> {
 
     /// Adds this crank's calls and undos to its task.
     fn account(&mut self, task: &mut Task) {
-        let (notes_amounts, noted) =
-            (self.withholds_undos(), task.undos.left_behind().count_calls());
         let effects = &mut self.work.effects;
         task.claims.commit(&mut effects.claims);
-        task.undos.commit(&mut effects.undos, notes_amounts);
+        task.undos.commit(&mut effects.undos);
         task.offspring.add(effects.offspring);
         task.next_call += effects.calls.len() as u32;
         effects.calls.iter().for_each(|call| task.calls.push(*call));
-        if task.undos.left_behind().count_calls() > noted {
-            let has_open = task.calls.iter().any(|it| it.wait.is_for_call());
-            task.undos.place_calls(noted, has_open, has_open);
-        }
     }
 
     fn commit_writes(&mut self) -> Result<(), Fault> {
@@ -451,11 +445,7 @@ impl Crank<'_> {
         let handle = task.handle.take();
         // A one-way message that fails becomes a dead letter, whose retry would not repeat what its forwarder did.
         let has_heir = handle.is_some_and(|it| is_forward || matches!(it.waiter, Waiter::Task(..)));
-        if has_heir {
-            self.note_own_call(task, is_forward)?;
-        }
-        let tells_of_dropped = self.state.head.rules()?.tells_of_dropped_undos;
-        let handover = task.undos.hand_over(has_heir.then_some(buffer), tells_of_dropped);
+        let handover = task.undos.hand_over(has_heir.then_some(buffer));
         self.fuel += BYTE_FUEL * handover.undos.len() as u64;
         Ok((handle, handover))
     }

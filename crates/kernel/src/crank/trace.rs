@@ -311,7 +311,8 @@ impl From<Verdict<'_>> for Outcome {
                 Self::Returned(Bytes::copy_from_slice(split_notes(result).0))
             }
             Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) => Self::Failed(failure),
-            Verdict::Stalled(failure) | Verdict::StalledWith(failure, _) => Self::Stalled(failure),
+            Verdict::Compensated(failure) => Self::Compensated(failure),
+            Verdict::Stalled(failure) | Verdict::StalledInFormat6(failure, _) => Self::Stalled(failure),
         }
     }
 }

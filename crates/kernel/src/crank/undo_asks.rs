@@ -5,65 +5,46 @@ use crank_abi::{Caller, Envelope, home_id};
 use crate::Fault;
 use crate::actors::{Place, Written};
 use crate::api::rules::{COMPARED_BYTE_FUEL, TASK_CALLS_MAX, UNDO_BYTES_MAX};
-use crate::apps::Difference;
+use crate::apps::are_equal;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, encode};
 use crate::crank::writer::{Writer, check_envelope};
-use crate::escrow::Change;
 use crate::guest::Halt;
 use crate::messages::message::Waiter;
 use crate::parts::ESCROW;
-use crate::tasks::mark::Kind;
 use crate::tasks::task::Purpose;
 use crate::tasks::undo::{Status, Undo};
 
 impl Writer<'_, '_> {
-    pub(super) fn undo_step(
-        &mut self,
-        envelope: Envelope<'_>,
-        difference: Difference,
-    ) -> Result<(), Halt> {
-        self.check_undo(envelope)?;
-        match difference {
-            Difference::Certain => return self.register_undo(envelope, Status::Due),
-            Difference::Doubtful => {
-                self.register_undo(envelope, Status::InDoubt { is_received: false })?
-            }
-            Difference::None => {}
+    /// Registers the undo of the step under way, if that has changed anything.
+    pub(super) fn undo_step(&mut self, undo: Envelope<'_>, has_changed: bool) -> Result<(), Halt> {
+        self.check_undo(undo)?;
+        if has_changed {
+            return self.register_undo(undo, Status::Due);
         }
         self.crank.work.effects.undos.excuse_step();
         Ok(())
     }
 
     /// Whether the step under way leaves any value other than it found it. To store one in a newer shape is no change.
-    pub(super) fn judge_step(&self, converted: &mut u64) -> Result<Difference, Halt> {
+    pub(super) fn has_step_changed(&self, converted: &mut u64) -> Result<bool, Halt> {
         let (lens, undos) = (self.lens(), &self.crank.work.effects.undos);
-        let mut stretches = undos.step_changes(&lens.state.actors).peekable();
-        let (mut most, mut changes) = (Difference::None, Vec::new());
-        while most < Difference::Certain
-            && let Some(Written { place, before, after, .. }) = stretches.next()
-        {
-            let Place::Row(row) = &place else { return Ok(Difference::Certain) };
-            let is_last = stretches.peek().is_none_or(|next| next.place != place);
-            if is_last && changes.is_empty() && (before.is_none() || after.is_none()) {
-                return Ok(Difference::Certain);
-            }
-            let [before, after] = [before, after].map(|value| {
-                value.map(|it| lens.show(Some(row.map()), it.read()?, converted)).transpose()
-            });
-            let (before, after) = (before?, after?);
-            *converted += COMPARED_BYTE_FUEL * after.as_ref().map_or(0, |it| it.len() as u64);
-            changes.push([before, after]);
-            if is_last {
-                let own = self.program.manifest.actor_type(self.actor.actor_type);
-                let map = own.and_then(|it| it.maps.iter().find(|it| it.name == row.map()));
-                let schema = map.map_or("", |it| &it.value_schema);
-                let shown = changes.iter().map(|it| it.each_ref().map(Option::as_deref)).collect();
-                most = most.max(Difference::of(schema, shown, lens.state.head.rules()?, converted));
-                changes.clear();
+        for Written { place, before, after, .. } in undos.step_changes(&lens.state.actors) {
+            // An SDK stores the fields only if they differ.
+            let (Place::Row(row), Some(before), Some(after)) = (&place, before, after) else {
+                return Ok(true);
+            };
+            let before = lens.show(Some(row.map()), before.read()?, converted)?;
+            let after = lens.show(Some(row.map()), after.read()?, converted)?;
+            *converted += COMPARED_BYTE_FUEL * after.len() as u64;
+            let own = self.program.manifest.actor_type(self.actor.actor_type);
+            let map = own.and_then(|it| it.maps.iter().find(|it| it.name == row.map()));
+            let schema = map.map_or("", |it| &it.value_schema);
+            if !are_equal(schema, [&before, &after], lens.state.head.rules()?, converted) {
+                return Ok(true);
             }
         }
-        Ok(most)
+        Ok(false)
     }
 
     /// Precedes the end of a step, which needs no undo if it has only put rows back as they were.
@@ -72,46 +53,15 @@ impl Writer<'_, '_> {
         let (state, undos) = (&*self.crank.state, &self.crank.work.effects.undos);
         if !self.task.undos.is_marked()
             && undos.is_marked_only_by_rows(&state.actors)
-            && state.head.rules()?.undoes_exactly
         {
-            match self.judge_step(converted) {
-                Ok(Difference::None) => self.crank.work.effects.undos.forget_step(),
-                Ok(_) => {}
+            match self.has_step_changed(converted) {
+                Ok(false) => self.crank.work.effects.undos.forget_step(),
+                Ok(true) => {}
                 // A row that cannot be converted counts as changed.
                 Err(halt) => _ = halt.into_failure()?,
             }
         }
         Ok(())
-    }
-
-    /// Notes changes to the escrow that have no undo.
-    #[inline]
-    pub fn note_amounts(&mut self, changes: &[Change<'_>]) {
-        if self.crank.withholds_undos() {
-            let actor = self.minds_calls().then_some(self.actor);
-            self.crank.work.effects.undos.note_amounts(changes, actor);
-        }
-    }
-
-    /// Whether a message that is sent now could do the work of one of the request's undos.
-    #[inline]
-    pub(super) fn minds_calls(&self) -> bool {
-        let effects = &self.crank.work.effects;
-        let mut calls = self.task.calls.iter().chain(&effects.calls);
-        (self.task.undos.minds_calls()
-            || !effects.undos.list().is_empty()
-            || calls.any(|it| it.wait.is_for_call()))
-            && self.crank.withholds_undos()
-    }
-
-    /// Notes a one-way message or a timer. It has no undo, and no reply will tell of it.
-    #[inline]
-    pub(super) fn note_message(&mut self, message: Envelope<'_>, kind: Kind) {
-        self.crank.work.effects.undos.note_effect();
-        // A step may register its undo only as it ends.
-        if self.minds_calls() || message.to == self.actor && self.crank.withholds_undos() {
-            self.crank.work.effects.undos.note_message(message, kind);
-        }
     }
 
     pub(super) fn attach_undo(&mut self, envelope: Envelope<'_>) -> Result<(), Halt> {

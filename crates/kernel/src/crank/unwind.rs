@@ -1,7 +1,7 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
 //! The task first waits for its open calls, timed-out ones too, since their replies may bring
-//! [undos](crate::tasks::undo). Its undos then go out [in turn](crate::tasks::undo_order).
+//! [undos](crate::tasks::undo). Its undos then go out [all or none](crate::tasks::unwinding).
 //! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
 //! meanwhile. A handler that fails in its first crank passes through all of this at once.
@@ -13,18 +13,16 @@ use crank_abi::{CallId, Caller, Failure};
 use crate::admin::incident::Kind;
 use crate::api::rules::{EFFECT_FUEL, Rules};
 use crate::checkpoint::chain::Link;
-use crate::collections::encoding::{encode, take};
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
-    CallName, Handle, Handover, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
+    CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
 };
 use crate::parts::ESCROW;
-use crate::tasks::dropped_undos::UNDOS_DROPPED;
-use crate::tasks::mark::Mark;
+use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
-use crate::tasks::undo_order::Unwinding;
+use crate::tasks::unwinding::Unwinding;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
 
 const UNDOS_UNSENT: &str =
@@ -49,9 +47,7 @@ impl Crank<'_> {
 
     /// Whether a task has answered with success, and ends like a failed one only to have a hold released.
     pub fn has_succeeded(&self, task: &Task) -> bool {
-        task.answered
-            && task.undos.is_final()
-            && self.state.head.rules().is_ok_and(|it| it.undoes_exactly)
+        task.answered && task.undos.is_final()
     }
 
     /// Goes on with a failed task, one of whose calls has ended.
@@ -61,79 +57,46 @@ impl Crank<'_> {
         call: CallId,
         verdict: &Verdict<'_>,
     ) -> Result<(), Fault> {
-        match &mut task.phase {
-            Phase::Undoing(..) => self.hear_of_wave(task, call, verdict)?,
-            Phase::Unwinding(unwinding) => match unwinding.current() {
-                Some(place) => {
-                    let undo = task.undos.list()[place as usize].envelope()?;
-                    unwinding.hear(verdict, undo.method == ESCROW);
-                }
-                None => unwinding.hear_of_joint(verdict),
-            },
-            _ => {}
+        format_6::resume_undoing(task, call, verdict)?;
+        if let Phase::Unwinding(unwinding) = &mut task.phase {
+            unwinding.hear(verdict);
         }
         self.unwind(task)
     }
 
     fn unwind(&mut self, task: &mut Task) -> Result<(), Fault> {
-        if task.calls.is_empty()
-            && let Phase::Draining(failure) = &task.phase
-        {
-            let (mut failure, rules) = (failure.clone(), self.state.head.rules()?);
-            if rules.tells_of_dropped_undos && task.undos.take_notes() {
-                failure.message += UNDOS_DROPPED;
-                if task.undos.has_changed_escrow() {
-                    task.undos.add_mark(&Mark::ANY_AMOUNTS);
-                }
-            }
-            if rules.undoes_exactly {
-                task.undos.drop_final(self.has_succeeded(task))?;
-            }
-            match rules.undoes_in_turn {
-                true => {
-                    task.phase = Phase::Unwinding(Unwinding::new(failure, &mut task.undos)?.into())
-                }
-                false => self.begin_waves(task, failure)?,
-            }
+        if !task.calls.is_empty() {
+            return Ok(());
         }
-        match &mut task.phase {
-            _ if !task.calls.is_empty() => Ok(()),
-            Phase::Undoing(failure, _) => {
-                let failure = failure.clone();
-                self.report(task, failure)
-            }
-            Phase::Unwinding(unwinding) => {
-                let next = match unwinding.current() {
-                    Some(place) => Some(task.undos.list()[place as usize].clone()),
-                    None => unwinding.join_refused(&task.undos)?,
-                };
-                if let Some(undo) = next {
-                    let id = CallId(task.next_call);
-                    // No other call is open, so an id may come round again.
-                    task.next_call = task.next_call.wrapping_add(1);
-                    return self.send_undo(task, &undo, id);
-                }
-                if unwinding.leaves_effects() {
-                    task.undos.mark();
-                }
-                let failure = unwinding.failure();
-                self.report(task, failure)
-            }
-            _ => Ok(()),
+        if let Phase::Draining(failure) = &task.phase {
+            task.undos.convert_old();
+            task.undos.drop_final(self.has_succeeded(task))?;
+            let unwinding = Unwinding::new(failure.clone(), &task.undos, task.claims.has_holds())?;
+            task.phase = Phase::Unwinding(unwinding.into());
         }
+        let Phase::Unwinding(unwinding) = &mut task.phase else { return Ok(()) };
+        if let Some(undo) = unwinding.next(&task.undos)? {
+            return self.send_undo(task, &undo);
+        }
+        if unwinding.leaves_effects() {
+            task.undos.mark();
+        }
+        let failure = unwinding.failure().clone();
+        self.report(task, failure)
     }
 
-    pub(super) fn send_undo(
-        &mut self,
-        task: &mut Task,
-        undo: &Undo,
-        id: CallId,
-    ) -> Result<(), Fault> {
+    fn send_undo(&mut self, task: &mut Task, undo: &Undo) -> Result<(), Fault> {
+        let id = CallId(task.next_call);
+        // No other call is open, so an id may come round again.
+        task.next_call = task.next_call.wrapping_add(1);
         let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
         task.calls.push(OpenCall::plain(name, Wait::LateReply));
         let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
         // It is made in the name of the actor that wrote it, so a caller needs no right to its method.
         let envelope = undo.envelope()?;
+        if envelope.method != ESCROW {
+            task.undos.note_compensation();
+        }
         let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
         let (written_for, lineage) = (undo.written_for, undo.lineage);
@@ -142,78 +105,6 @@ impl Crank<'_> {
         let message = self.address(Start { lineage, written_for, origin, premise, ..start });
         self.fuel += EFFECT_FUEL;
         self.post(message)
-    }
-
-    /// Takes the undos and the mark of a call that has ended.
-    #[inline(always)]
-    pub fn take_undos(&self, task: &mut Task, call: OpenCall, verdict: &Verdict<'_>) {
-        let before = task.undos.list().len();
-        let noted = task.undos.left_behind().count_calls();
-        task.undos.end_call(call, verdict);
-        if task.undos.is_final() && call.purpose == Purpose::Plain {
-            self.note_undos_past_return(task, verdict);
-        }
-        if task.undos.left_behind().count_calls() > 0 {
-            let oldest = task.calls.iter().filter(|it| it.wait.is_for_call()).map(|it| it.id).min();
-            task.undos.place_calls(noted, oldest.is_some_and(|it| it < call.id), oldest.is_some());
-        }
-        if let Verdict::Returned { handover, .. } = verdict
-            && call.purpose != Purpose::HeldBack
-        {
-            self.note_dropped_undos(task, *handover, before);
-        }
-    }
-
-    /// A task past its point of no return drops a reply's undos, so their changes stay.
-    #[cold]
-    fn note_undos_past_return(&self, task: &mut Task, verdict: &Verdict<'_>) {
-        if let Verdict::Returned { handover, .. } = verdict
-            && let Some((undos, trailer)) = take::<Vec<Undo>>(handover.undos)
-            && !undos.is_empty()
-            && self.withholds_undos()
-        {
-            task.undos.add_mark(&Mark::from_trailer(trailer).after_stall());
-            task.undos.add_mark(&Mark::of_dropped(undos.iter()));
-        }
-    }
-
-    /// Ends a call whose callee has stalled, and has told what it leaves.
-    #[cold]
-    pub fn end_stalled_call(
-        &mut self,
-        (task, place): (&mut Task, usize),
-        reply: &Message,
-        (failure, mark): (&Failure, &Mark),
-    ) -> Result<(), Fault> {
-        if task.calls[place].purpose != Purpose::HeldBack {
-            task.undos.add_mark(mark);
-        }
-        self.end_call(task, place, (reply, &Verdict::Stalled(failure.clone())))
-    }
-
-    /// Precedes the answer of a task whose call may have effects that no undo takes back.
-    #[inline]
-    pub fn note_own_call(&self, task: &mut Task, is_forward: bool) -> Result<(), Fault> {
-        if task.undos.minds_calls() && self.withholds_undos() {
-            let Start { envelope, handover, .. } = open_start(&task.start)?;
-            task.undos.note_own_call(envelope, handover.undos, is_forward);
-        }
-        Ok(())
-    }
-
-    pub fn withholds_undos(&self) -> bool {
-        self.state.head.rules().is_ok_and(|it| it.withholds_unsafe_undos)
-    }
-
-    /// Follows a handover to a task that had so many undos.
-    #[inline(always)]
-    pub fn note_dropped_undos(&self, task: &mut Task, handover: Handover<'_>, before: usize) {
-        if matches!(handover.undos, [1..=u8::MAX, ..])
-            && task.undos.list().len() == before
-            && self.state.head.rules().is_ok_and(|it| it.tells_of_dropped_undos)
-        {
-            task.undos.note_dropped();
-        }
     }
 
     /// Ends a task that has failed.
@@ -231,16 +122,7 @@ impl Crank<'_> {
             let premises = premises_of_failed_undos(task, &incident, self.state.head.rules()?)?;
             self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
             self.state.incidents.add_stalled(incident);
-            self.note_own_call(task, false)?;
-            let (mark, waiter) = (task.undos.left_behind(), task.handle.map(|it| it.waiter));
-            let verdict = match mark.has_details() && matches!(waiter, Some(Waiter::Task(..))) {
-                true => Verdict::StalledWith(
-                    failure,
-                    encode(&mut Vec::new(), &mark.after_stall()).into(),
-                ),
-                false => Verdict::Stalled(failure),
-            };
-            return self.reply(task.handle, verdict);
+            return self.reply(task.handle, Verdict::Stalled(failure));
         }
         if task.handle.is_none() {
             let incident = self.incident(Some(task), failure.clone())?;
@@ -248,6 +130,9 @@ impl Crank<'_> {
             let has_changed_escrow = open_start(&task.start)?.handover.has_changed_escrow;
             self.bind_dead_letter(task, incident.number)?;
             self.state.incidents.add_dead_letter(Incident { has_changed_escrow, ..incident });
+        }
+        if task.undos.is_compensated() {
+            return self.reply(task.handle, Verdict::Compensated(failure));
         }
         let is_repair = matches!(task.handle, Some(Handle { waiter: Waiter::Repair(..), .. }));
         if is_repair && task.offspring == Default::default() && task.undos.list().is_empty() {

@@ -12,7 +12,7 @@ use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::id::InVat;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
-use crate::apps::{Difference, Program};
+use crate::apps::Program;
 use crate::collections::encoding::{append, encode, take};
 use crate::crank::emit::{check_app, emit, names_fuel, recipients};
 use crate::crank::lens::Lens;
@@ -26,7 +26,6 @@ use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Wai
 use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
-use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::{CRANK_FUEL, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -148,10 +147,14 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
-            Ask::Undo(undo) => self.undo_step(undo, Difference::Certain)?,
-            Ask::UndoIfChanged(undo) => self.undo_step(undo, self.judge_step(converted)?)?,
+            Ask::Undo(undo) => self.undo_step(undo, true)?,
+            Ask::UndoIfChanged(undo) => self.undo_step(undo, self.has_step_changed(converted)?)?,
+            // An older SDK cannot tell whether the fields have changed, so an operator must.
             Ask::UndoInDoubt(undo) => {
-                self.undo_step(undo, self.judge_step(converted)?.max(Difference::Doubtful))?
+                if !self.has_step_changed(converted)? {
+                    self.crank.work.effects.undos.mark();
+                }
+                self.undo_step(undo, true)?
             }
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {
@@ -168,7 +171,7 @@ impl Answers for Writer<'_, '_> {
                 let envelope = Envelope { to: self.actor, method, argument };
                 check_envelope(envelope)?;
                 let timer = self.set_timer(Time(at_ms), envelope)?;
-                self.note_message(envelope, Kind::Timer(Kind::timer_key(self.actor, timer)));
+                self.crank.work.effects.undos.note_effect();
                 append(answer, &timer);
             }
             Ask::CancelTimer(timer) => {
@@ -263,7 +266,7 @@ impl<'a> Writer<'a, '_> {
 
     fn send_one_way(&mut self, message: &Envelope<'_>) -> Result<u64, Halt> {
         check_envelope(*message)?;
-        self.note_message(*message, Kind::Made);
+        self.crank.work.effects.undos.note_effect();
         self.crank.work.effects.has_fallible_send = true;
         self.send(*message, Manner::OneWay);
         Ok(EFFECT_FUEL)
@@ -385,12 +388,9 @@ impl<'a> Writer<'a, '_> {
         timeout_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
         let stamp = Stamp::of_call(self.crank.work.seed, self.has_changed_escrow());
-        let undos =
-            if envelope.method != ESCROW && self.minds_calls() { Mark::FOR_CALLEES } else { &[] };
         let call = self.open_call((Wait::Reply, purpose), stamp, timeout_ms)?;
         let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
-        let mut start = self.start(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
-        start.handover.undos = undos;
+        let start = self.start(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
         let message = self.crank.address(start);
         self.crank.work.effects.messages.push(message);
         let Effects { calls, messages, .. } = &mut self.crank.work.effects;
@@ -489,8 +489,7 @@ impl<'a> Writer<'a, '_> {
             .effects
             .alarms
             .push((InVat(decode_own(due.read()?)?, self.crank.vat), None));
-        let nothing = Envelope { to: self.actor, method: "", argument: &[] };
-        self.note_message(nothing, Kind::Cancel(Kind::timer_key(self.actor, timer)));
+        self.crank.work.effects.undos.note_effect();
         Ok(true)
     }
 

@@ -58,7 +58,7 @@ fn convert(state: &State, old: &old::Task<'_>, messages: &MessageConverter) -> R
             actor: ActorName::new(message.lane.to, start.envelope.to),
         },
         old::Phase::Draining(failure) => Phase::Draining(failure.clone()),
-        old::Phase::Undoing(failure, failed) => Phase::Undoing(failure.clone(), failed.clone()),
+        old::Phase::Undoing(failure, failed) => Phase::UndoingAtOnce(failure.clone(), failed.clone()),
         old::Phase::New | old::Phase::Done => return Err(damaged("a task does not wait")),
     };
     (task.origin, task.answered, task.next_call) =
@@ -80,7 +80,7 @@ fn convert(state: &State, old: &old::Task<'_>, messages: &MessageConverter) -> R
     let app_has_escrow = app_had_escrow(&state.apps, start.envelope.to.actor_type);
     task.undos = Undos::of_old_task(undos, (old.effects, is_marked), app_has_escrow);
     // One whose undos have left ends as it would have.
-    if !matches!(task.phase, Phase::Undoing(..)) {
+    if !matches!(task.phase, Phase::UndoingAtOnce(..)) {
         task.undos.list_only();
     }
     Ok(task)

@@ -248,7 +248,7 @@ pub(crate) struct Handover<'a> {
     pub is_marked: bool,
     /// Whether an escrow may have changed. A close [waits](crate::inspect::in_flight) for such a request.
     pub has_changed_escrow: bool,
-    /// The encoded undos and perhaps [a mark](crate::tasks::mark::Mark::append_to), or no bytes.
+    /// The encoded undos and perhaps a byte of flags, or no bytes.
     #[serde(with = "serde_bytes")]
     pub undos: &'a [u8],
 }
@@ -274,11 +274,29 @@ pub(crate) enum Verdict<'a> {
     Stalled(Failure),
     /// A repair has failed before it sent anything, so its lineage can be used again.
     FailedAtOnce(Failure, Lineage),
-    /// A stall, with the encoded mark that it leaves behind. The caller takes that, and then hears of a plain one.
-    StalledWith(Failure, Vec<u8>),
+    /// A stall, with details that are no longer read.
+    StalledInFormat6(Failure, Vec<u8>),
+    /// It has failed, and the app's own code has taken its changes back.
+    Compensated(Failure),
 }
 
 impl Verdict<'_> {
+    /// Why the method has not returned.
+    pub fn failure(&self) -> Option<&Failure> {
+        match self {
+            Self::Returned { .. } => None,
+            Self::Failed(why)
+            | Self::Stalled(why)
+            | Self::FailedAtOnce(why, _)
+            | Self::StalledInFormat6(why, _)
+            | Self::Compensated(why) => Some(why),
+        }
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        matches!(self, Self::Stalled(_) | Self::StalledInFormat6(..))
+    }
+
     /// Whether the method has succeeded, and may have changed something.
     pub fn tells_of_effects(&self) -> bool {
         matches!(self, Self::Returned { handover, .. } if handover.has_effects)

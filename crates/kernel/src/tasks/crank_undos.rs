@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use crank_abi::{Address, CallId, Envelope};
+use crank_abi::CallId;
 
 use crate::actors::{Actors, Written};
-use crate::escrow::Change;
-use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::step::StepWrites;
 use crate::tasks::undo::{Status, Undo};
 
@@ -17,7 +15,7 @@ pub(crate) struct CrankUndos {
     pub(super) heard: Vec<CallId>,
     pub(super) has_effects: bool,
     pub(super) has_changed_escrow: bool,
-    pub(super) mark: Mark,
+    mark: bool,
     pub(super) is_final: bool,
     pub(super) is_undone_by_hand: bool,
     step_writes: StepWrites,
@@ -34,7 +32,7 @@ impl CrankUndos {
 
     pub fn register(&mut self, undo: Undo) {
         self.step_has_undo |= undo.status == Status::Due && self.waivers == 0;
-        self.has_effects |= undo.status == Status::Due || undo.is_in_doubt();
+        self.has_effects |= undo.status == Status::Due;
         self.list.push(undo);
     }
 
@@ -58,7 +56,7 @@ impl CrankUndos {
 
     /// Whether nothing marks the crank but the step under way, which has not written the fields.
     pub fn is_marked_only_by_rows(&self, actors: &Actors) -> bool {
-        !self.mark.is_set() && self.is_marked() && self.step_writes.has_only_rows(actors)
+        !self.mark && self.is_marked() && self.step_writes.has_only_rows(actors)
     }
 
     pub fn forget_step(&mut self) {
@@ -76,6 +74,10 @@ impl CrankUndos {
     pub fn note_event(&mut self) {
         self.has_effects = true;
         self.mark |= self.waivers == 0;
+    }
+
+    pub fn mark(&mut self) {
+        self.mark = true;
     }
 
     pub fn end_step(&mut self) {
@@ -96,24 +98,6 @@ impl CrankUndos {
     pub fn note_deposit(&mut self) {
         self.has_changed_escrow = true;
         self.note_effect();
-    }
-
-    /// Notes in which directions such a change goes.
-    /// With its actor, it is also noted exactly.
-    pub fn note_amounts(&mut self, changes: &[Change<'_>], actor: Option<Address<'_>>) {
-        if self.waivers == 0 && !self.is_bookkeeping {
-            if let Some(actor) = actor {
-                changes.iter().for_each(|it| self.mark.add_change(actor, *it));
-            }
-            self.mark.add(&Mark::of_amounts(changes.iter().map(|it| it.1.into())), || 0);
-        }
-    }
-
-    /// Notes a one-way message or a timer, unless it is meant to stay beside the undos.
-    pub fn note_message(&mut self, message: Envelope<'_>, kind: Kind) {
-        if self.waivers == 0 && !self.is_bookkeeping || matches!(kind, Kind::Cancel(_)) {
-            self.mark.add_call(message, 0, kind);
-        }
     }
 
     pub fn has_effects(&self) -> bool {
@@ -154,6 +138,6 @@ impl CrankUndos {
     }
 
     pub fn is_marked(&self) -> bool {
-        self.mark.is_set() || self.step_writes.has_unwaived() && !self.step_has_undo
+        self.mark || self.step_writes.has_unwaived() && !self.step_has_undo
     }
 }

@@ -5,15 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::{Address, Envelope};
+use crank_abi::Envelope;
 
 use crate::escrow::{Aim, Message, Party, Transfer};
 use crate::parts::{ESCROW, wire};
 use crate::{Invocation, VALUE_BYTES_MAX};
 
-/// By actor type and id.
 #[derive(Default)]
-pub(crate) struct JointUndo(BTreeMap<(String, String), Share>);
+pub(crate) struct JointUndo {
+    /// By actor type and id.
+    shares: BTreeMap<(String, String), Share>,
+    count: usize,
+}
 
 #[derive(Default)]
 struct Share {
@@ -34,40 +37,21 @@ impl JointUndo {
             _ => return false,
         };
         for Party { actor_type, id, changes, known_by } in parties {
-            let share = self.0.entry((actor_type, id)).or_default();
+            let share = self.shares.entry((actor_type, id)).or_default();
             share.known_by = share.known_by.into_iter().chain(known_by).min();
             for (asset, change) in changes {
                 *share.sums.entry(asset).or_default() += i128::from(change);
             }
         }
+        self.count += 1;
         true
     }
 
-    /// The same for one that an incident lists.
-    pub fn add_listed(&mut self, undo: &Invocation) -> bool {
-        self.add(Envelope { argument: &undo.sent_argument(), ..undo.envelope() })
-    }
-
-    /// Each actor's change to each asset.
-    pub fn changes(&self) -> impl Iterator<Item = (Address<'_>, &str, i128)> {
-        self.0.iter().flat_map(|((actor_type, id), share)| {
-            share.sums.iter().map(|(asset, sum)| (Address { actor_type, id }, &**asset, *sum))
-        })
-    }
-
-    /// By how much it changes each asset's total.
-    pub fn totals(&self) -> impl Iterator<Item = i128> {
-        let mut totals = BTreeMap::new();
-        for (asset, sum) in self.0.values().flat_map(|it| &it.sums) {
-            *totals.entry(asset).or_default() += sum;
-        }
-        totals.into_values()
-    }
-
-    /// The argument of the call that makes it, unless that is too large.
-    pub fn into_argument(self) -> Option<Vec<u8>> {
+    /// How many undos it has, and the argument of the call that makes them, if there are several and their sum is not too large.
+    pub fn finish(self) -> Option<(usize, Vec<u8>)> {
+        (self.count > 1).then_some(())?;
         let mut parties = Vec::new();
-        for ((actor_type, id), Share { sums, known_by }) in self.0 {
+        for ((actor_type, id), Share { sums, known_by }) in self.shares {
             let fit =
                 |(asset, sum)| Some((asset, i64::try_from(sum).ok().filter(|it| *it > i64::MIN)?));
             let changes =
@@ -75,15 +59,21 @@ impl JointUndo {
             parties.push(Party { actor_type, id, changes, known_by });
         }
         let transfer = Transfer { aim: Aim::Undo, birth: None, deadline_ms: None, parties };
-        Some(wire::write(&Message::Transfer(transfer.into())))
-            .filter(|it| it.len() <= VALUE_BYTES_MAX)
+        let argument = wire::write(&Message::Transfer(transfer.into()));
+        (argument.len() <= VALUE_BYTES_MAX).then_some((self.count, argument))
     }
 
-    /// The call for all such undos in an incident's list, if it has several.
-    pub fn of_listed(undos: &[Invocation]) -> Option<Invocation> {
-        let mut joint = Self::default();
-        let parts = Vec::from_iter(undos.iter().filter(|it| joint.add_listed(it)));
-        let [first, _, ..] = parts[..] else { return None };
-        Some(Envelope { argument: &joint.into_argument()?, ..first.envelope() }.into())
+    /// The next call of a retry of these undos, and how many of them it makes.
+    pub fn next_of(undos: &[Invocation]) -> Option<(usize, Invocation)> {
+        let (newest, mut sum) = (undos.first()?, Self::default());
+        for undo in undos {
+            if !sum.add(Envelope { argument: &undo.sent_argument(), ..undo.envelope() }) {
+                break;
+            }
+        }
+        Some(match &sum.finish() {
+            Some((count, argument)) => (*count, Envelope { argument, ..newest.envelope() }.into()),
+            None => (1, newest.clone()),
+        })
     }
 }

@@ -1,6 +1,5 @@
 //! A handler between its cranks, and what must be known should it fail.
 
-use std::collections::BTreeSet;
 
 use crank_abi::{CallId, Failure, VatId};
 use crank_sandbox::Image;
@@ -20,7 +19,8 @@ use crate::tasks::coordination::Coordination;
 use crate::tasks::effects::Effects;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::undo::{Status, Undos};
-use crate::tasks::undo_order::Unwinding;
+use crate::tasks::unwinding::Unwinding;
+use crate::tasks::format_6;
 use crate::{Fault, Hash, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -68,32 +68,31 @@ pub(crate) enum Phase {
     Deciding { since: Time, ended: u64 },
     /// It has failed, and waits for its open calls: their replies may bring undos.
     Draining(Failure),
-    /// It waits for its undo calls. Those that have failed cleanly are listed by their place in `undos`.
-    Undoing(Failure, Vec<u32>),
+    /// It was sending its undos in waves at the upgrade from [format 6](format_6), and these have failed.
+    UndoingAtOnce(Failure, Vec<u32>),
     /// Its handler has returned.
     Done,
     /// It has no guest, and [coordinates a transfer](crate::crank::transfers).
     Coordinating(Box<Coordination>),
-    /// It waits for one of its undo calls, which [take turns](crate::tasks::undo_order). Under earlier rules it would be `Undoing`.
+    /// It was sending them one at a time at that upgrade.
+    UndoingInTurn(Box<format_6::InTurn>),
+    /// It waits for one of its undo calls.
     Unwinding(Box<Unwinding>),
 }
 
 impl Phase {
     pub fn is_undoing(&self) -> bool {
-        matches!(self, Self::Undoing(..) | Self::Unwinding(_))
+        matches!(self, Self::UndoingAtOnce(..) | Self::UndoingInTurn(_) | Self::Unwinding(_))
     }
 
     pub fn has_failed(&self) -> bool {
         matches!(self, Self::Draining(_)) || self.is_undoing()
     }
 
-    /// The places of the undos that have failed and left no effect, in the order for a retry.
+    /// The places of the undos that are left to an operator, newest first.
     pub fn failed_undos(&self) -> Vec<u32> {
         match self {
-            Self::Undoing(_, failed) => {
-                BTreeSet::from_iter(failed).into_iter().rev().copied().collect()
-            }
-            Self::Unwinding(unwinding) => unwinding.failed().to_vec(),
+            Self::Unwinding(unwinding) => unwinding.owed().to_vec(),
             _ => Vec::new(),
         }
     }
@@ -218,7 +217,7 @@ impl Task {
             | Phase::Deciding { .. }
             | Phase::Coordinating(_)
             | Phase::Draining(_) => true,
-            Phase::Undoing(..) | Phase::Unwinding(_) => !self.calls.is_empty(),
+            Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) => !self.calls.is_empty(),
             Phase::New | Phase::Done => false,
         }
     }
@@ -243,7 +242,7 @@ impl Task {
         let undos = self.undos.list().iter().map(|undo| &undo.message);
         let kept = undos.chain(&self.early).map(|it| ALARM_ENTRY_BYTES + it.len() as u64);
         let bytes = self.start.letter.len() + self.image_bytes();
-        let calls = ALARM_ENTRY_BYTES * self.calls.len() as u64 + self.undos.left_behind().bytes();
+        let calls = ALARM_ENTRY_BYTES * self.calls.len() as u64;
         TASK_ENTRY_BYTES + bytes as u64 + calls + kept.sum::<u64>() + self.claims.weight()
     }
 

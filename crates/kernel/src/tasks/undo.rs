@@ -3,10 +3,10 @@
 //! 1. Whoever makes a change registers its undo in the same step. The undo covers that step's own fields and rows, or one
 //!    escrow change, or one request to the outside. It exists exactly if that was committed.
 //! 2. A handler that succeeds hands its undos over with its reply, or with its forward.
-//! 3. A handler that fails waits for its open calls, and then [sends](crate::crank::unwind) every undo that it has.
-//! 4. Any other effect *marks* the task, unless it is waived. The mark is handed over too.
-//! 5. A marked task is `stalled`, and any other is `failed`.
-//! 6. A marked task leaves an undo to an operator if its request [may have done that undo's work already](crate::tasks::mark).
+//! 3. Any other effect *marks* the task, unless it is waived. The mark is one bit, and is handed over too.
+//! 4. A handler that fails waits for its open calls. If it is marked, it then sends no undo, and is `stalled`.
+//! 5. Otherwise it [sends them](crate::tasks::unwinding), newest first. It is `failed` if all succeed, and stalls at the first that does not.
+//! 6. The kernel cannot check an undo that an app has written. So a request in which one has run fails as *compensated*.
 //!
 //! When a branch asks its home for a change, the home's reply brings an undo like any other. The crank that hears that
 //! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
@@ -14,20 +14,20 @@
 
 mod call;
 
-use std::collections::BTreeSet;
-
-use crank_abi::Envelope;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::call::{Status, Undo};
 use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
-use crate::collections::encoding::{append, encode, take};
+use crate::collections::encoding::{append, take};
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handover, Verdict};
 use crate::tasks::crank_undos::CrankUndos;
-use crate::tasks::mark::{Kind, Mark};
+use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Purpose};
 use crate::{Fault, VALUE_BYTES_MAX, escrow};
+
+/// Follows the undos of a handover, if the request is compensated. Format 6 had other flags there, all of them smaller.
+const COMPENSATED: u8 = 16;
 
 /// The undos and the mark of a task: those of its committed cranks, and those that were handed to it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -36,12 +36,39 @@ pub(crate) struct Undos {
     list: Vec<Undo>,
     has_effects: bool,
     has_changed_escrow: bool,
-    mark: Mark,
+    #[serde(deserialize_with = "format_6::read_mark")]
+    is_marked: bool,
     /// Whether the task has passed the point of no return. It then keeps only the undos of unheard changes.
     is_final: bool,
     is_list_only: bool,
-    /// Whether its last crank has [promised](crank_abi::Ask::UndoByHand) that.
-    is_undone_by_hand: bool,
+    by_app: ByApp,
+}
+
+/// The app's own part in taking a task back. Format 6 had a `bool` here, which has the bytes of the first two.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum ByApp {
+    #[default]
+    None,
+    /// The task's last crank has [promised](crank_abi::Ask::UndoByHand) to undo its work by hand.
+    Promised,
+    /// The app's code has taken something back, in this task or in one that it has called.
+    Compensated,
+    Both,
+}
+
+impl ByApp {
+    fn new(is_promised: bool, is_compensated: bool) -> Self {
+        match (is_promised, is_compensated) {
+            (false, false) => Self::None,
+            (true, false) => Self::Promised,
+            (false, true) => Self::Compensated,
+            (true, true) => Self::Both,
+        }
+    }
+
+    fn is_promised(self) -> bool {
+        matches!(self, Self::Promised | Self::Both)
+    }
 }
 
 impl Undos {
@@ -52,7 +79,7 @@ impl Undos {
         app_has_escrow: bool,
     ) -> Self {
         let has_changed_escrow = has_effects && app_has_escrow;
-        Self { list, has_effects, mark: is_marked.into(), has_changed_escrow, ..Self::default() }
+        Self { list, has_effects, is_marked, has_changed_escrow, ..Self::default() }
     }
 
     /// Has the task send and hand over no undo, so that any effect marks it. This is for code that was built for format 5. It
@@ -81,57 +108,21 @@ impl Undos {
 
     /// Whether its undos would leave an effect behind.
     pub fn is_marked(&self) -> bool {
-        self.mark.is_set() || self.is_list_only && self.has_effects
+        self.is_marked || self.is_list_only && self.has_effects
     }
 
     pub fn mark(&mut self) {
         self.has_effects = true;
-        self.mark |= true;
+        self.is_marked = true;
     }
 
-    /// Adds what has happened since its newest undo was registered.
-    #[inline]
-    pub fn add_mark(&mut self, mark: &Mark) {
-        self.mark.add(mark, || self.list.iter().filter(|it| !it.is_unheard()).count());
+    /// Whether the app's own code has taken back any part of the request.
+    pub fn is_compensated(&self) -> bool {
+        matches!(self.by_app, ByApp::Compensated | ByApp::Both)
     }
 
-    /// What has no undo.
-    pub fn left_behind(&self) -> &Mark {
-        &self.mark
-    }
-
-    /// Whether a call that is made now could be the work of an undo, this task's or a caller's.
-    #[inline]
-    pub fn minds_calls(&self) -> bool {
-        !self.list.is_empty() || self.mark.follows_undos()
-    }
-
-    /// Notes the call that the task has run, which came with these undos. It ends here unless it is forwarded.
-    pub fn note_own_call(&mut self, call: Envelope<'_>, forwarded_undos: &[u8], goes_on: bool) {
-        let before = take::<usize>(forwarded_undos).map_or(0, |it| it.0);
-        // The undos of other actors cannot take back what it has done at its own.
-        let is_here = |it: &Undo| it.envelope().is_ok_and(|it| it.to == call.to);
-        let stands = self.mark.is_set() && !goes_on && !self.list.iter().skip(before).any(is_here);
-        self.mark.add_call(call, before, if stands { Kind::Made } else { Kind::Open });
-        if !goes_on {
-            self.mark.answer_calls(self.list.iter().filter(|it| !it.is_unheard()).count());
-        }
-    }
-
-    /// Follows a crank or a reply, before which the mark had so many calls. Older calls may be open, and bring undos later.
-    #[cold]
-    pub fn place_calls(&mut self, before: usize, has_older: bool, has_any: bool) {
-        if has_older {
-            self.mark.await_undos(before);
-        } else if !has_any {
-            self.mark.stop_awaiting(self.list.len());
-        }
-    }
-
-    /// The places of the undos that are left to an operator.
-    pub fn take_withheld(&mut self) -> Result<BTreeSet<u32>, Fault> {
-        let is_marked = self.mark.is_set();
-        self.mark.take_repeats((0..).zip(&self.list).filter(|it| is_marked && !it.1.is_unheard()))
+    pub fn note_compensation(&mut self) {
+        self.by_app = ByApp::new(self.by_app.is_promised(), true);
     }
 
     /// A timer's handler is no part of the trade that set it. If it has the other half, the imbalance shows that.
@@ -140,7 +131,7 @@ impl Undos {
     }
 
     pub fn is_undone_by_hand(&self) -> bool {
-        self.is_undone_by_hand && !self.is_final
+        self.by_app.is_promised() && !self.is_final
     }
 
     /// Whether an undo would take an amount out of an escrow, and so could find too little there.
@@ -164,9 +155,10 @@ impl Undos {
         self.list.push(undo);
     }
 
-    /// Removes the [notes of dropped undos](crate::tasks::dropped_undos), and says whether there were any.
-    pub fn take_notes(&mut self) -> bool {
-        self.list.extract_if(.., |undo| undo.is_note()).count() > 0
+    /// Precedes the sending of a list, which may be from [format 6](format_6).
+    pub fn convert_old(&mut self) {
+        self.is_marked |= self.list.iter().any(format_6::is_mark);
+        self.list.retain(|undo| !format_6::is_note(undo));
     }
 
     pub fn has_unheard_hold(&self) -> bool {
@@ -188,7 +180,7 @@ impl Undos {
     }
 
     /// Takes over from a crank that is being committed.
-    pub fn commit(&mut self, crank: &mut CrankUndos, notes_amounts: bool) {
+    pub fn commit(&mut self, crank: &mut CrankUndos) {
         if !crank.heard.is_empty() {
             std::hint::cold_path();
             crank.heard.sort_unstable();
@@ -202,15 +194,11 @@ impl Undos {
         if !crank.list.is_empty() {
             self.list.append(&mut crank.list);
         }
-        self.add_mark(&crank.mark);
-        if (self.is_final || crank.is_final) && notes_amounts {
-            self.add_mark(&Mark::of_dropped(self.list.iter()));
-        }
         self.has_effects |= crank.has_effects;
         self.has_changed_escrow |= crank.has_changed_escrow;
-        self.mark |= crank.is_marked() || crank.is_final;
+        self.is_marked |= crank.is_marked() || crank.is_final;
         self.is_final |= crank.is_final;
-        self.is_undone_by_hand = crank.is_undone_by_hand;
+        self.by_app = ByApp::new(crank.is_undone_by_hand, self.is_compensated());
         if self.is_final {
             self.list.retain(Undo::is_unheard);
         }
@@ -220,7 +208,7 @@ impl Undos {
     pub fn end_call(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
         if self.is_list_only
             && !verdict.tells_of_effects()
-            && !matches!(verdict, Verdict::Stalled(_))
+            && !verdict.has_stalled()
         {
             self.list.retain(|undo| undo.status != Status::Old(Some(call.id)));
         }
@@ -231,7 +219,11 @@ impl Undos {
             }
             Verdict::Returned { handover, .. } => *handover,
             Verdict::Failed(_) | Verdict::FailedAtOnce(..) => Handover::default(),
-            Verdict::Stalled(_) | Verdict::StalledWith(..) => return self.mark(),
+            Verdict::Compensated(_) => {
+                self.note_compensation();
+                Handover::default()
+            }
+            Verdict::Stalled(_) | Verdict::StalledInFormat6(..) => return self.mark(),
         };
         self.has_changed_escrow |= call.purpose.is_escrows() && handover.has_effects;
         match call.purpose {
@@ -260,73 +252,52 @@ impl Undos {
     pub fn receive(&mut self, handover: Handover<'_>, status: Status) {
         self.has_effects |= handover.has_effects;
         self.has_changed_escrow |= handover.has_changed_escrow;
-        self.mark |= handover.is_marked;
-        match handover.undos {
-            [] => {}
-            [0, trailer @ ..] => self.add_mark(&Mark::from_trailer(trailer)),
-            undos => self.receive_undos(undos, status),
+        self.is_marked |= handover.is_marked;
+        if !handover.undos.is_empty() {
+            self.receive_undos(handover.undos, status);
         }
     }
 
     #[inline(never)]
     fn receive_undos(&mut self, undos: &[u8], status: Status) {
-        if self.is_final && status == Status::Received {
+        let Some((mut undos, flags)) = take::<Vec<Undo>>(undos) else { return self.mark() };
+        if flags == [COMPENSATED] {
+            self.note_compensation();
+        }
+        if undos.is_empty() || self.is_final && status == Status::Received {
             return;
         }
-        let Some((mut undos, trailer)) = take::<Vec<Undo>>(undos) else { return self.mark() };
-        self.add_mark(&Mark::from_trailer(trailer));
-        for undo in &mut undos {
-            undo.status =
-                if undo.is_in_doubt() { Status::InDoubt { is_received: true } } else { status };
-        }
+        self.is_marked |= undos.iter().any(format_6::is_mark);
+        undos.iter_mut().for_each(|undo| undo.status = status);
         if self.has_room_for(&undos) { self.list.append(&mut undos) } else { self.mark() }
     }
 
     /// Gives up the undos of a task that answers. They are encoded into `buffer` if anybody is there to take them.
-    pub fn hand_over<'b>(
-        &mut self,
-        buffer: Option<&'b mut Vec<u8>>,
-        tells_of_dropped: bool,
-    ) -> Handover<'b> {
+    pub fn hand_over<'b>(&mut self, buffer: Option<&'b mut Vec<u8>>) -> Handover<'b> {
         let Self { has_effects, has_changed_escrow, .. } = *self;
-        if self.is_list_only {
-            return Handover {
-                has_effects,
-                is_marked: has_effects,
-                has_changed_escrow,
-                undos: &[],
-            };
-        }
         // A point of no return after which nothing was changed does not concern the caller.
-        let mut handover = Handover {
-            has_effects,
-            is_marked: self.mark.is_set() && has_effects,
-            has_changed_escrow,
-            undos: &[],
-        };
+        let is_marked = self.is_marked() && has_effects;
+        let mut handover = Handover { has_effects, is_marked, has_changed_escrow, undos: &[] };
         // A handler that goes on can no longer take back what it has answered for.
-        let stays_marked = self.mark.is_set() || has_effects;
-        let mark = std::mem::replace(&mut self.mark, stays_marked.into());
-        if self.list.is_empty() {
-            return Handover { undos: buffer.map_or(&[], |it| mark.without_undos(it)), ..handover };
+        self.is_marked |= has_effects;
+        if self.is_list_only || self.list.is_empty() && !self.is_compensated() {
+            return handover;
         }
-        let due =
-            Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due() || undo.is_in_doubt()));
+        let mut due = Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due()));
         handover.is_marked |= !self.list.is_empty();
         self.list.retain(Undo::is_for_unheard_hold);
-        if let Some(buffer) = buffer {
+        let Some(buffer) = buffer else {
+            return Handover { has_effects, is_marked: has_effects, ..handover };
+        };
+        append(buffer, &due);
+        if buffer.len() > VALUE_BYTES_MAX {
+            handover = Handover { has_changed_escrow, ..Handover::MARKED };
+            due.clear();
+            buffer.clear();
             append(buffer, &due);
-            if buffer.len() <= VALUE_BYTES_MAX {
-                mark.append_to(buffer);
-                return Handover { undos: buffer, ..handover };
-            }
-            if tells_of_dropped {
-                encode(buffer, &vec![Undo::note_of_dropped()]);
-                mark.append_to(buffer);
-                return Handover { has_changed_escrow, undos: buffer, ..Handover::MARKED };
-            }
         }
-        Handover { has_changed_escrow, ..Handover::MARKED }
+        buffer.extend(self.is_compensated().then_some(COMPENSATED));
+        Handover { undos: buffer, ..handover }
     }
 
     /// Passes the point of no return, for a task that has answered with success.
@@ -355,7 +326,8 @@ impl Undos {
     pub fn forget(&mut self) {
         self.is_list_only = false;
         self.list.retain(Undo::is_unheard);
-        self.mark = self.list.iter().any(|undo| !undo.is_for_unheard_hold()).into();
+        self.is_marked = self.list.iter().any(|undo| !undo.is_for_unheard_hold());
+        self.note_compensation();
     }
 
     pub fn prefetch(&self) {
@@ -388,7 +360,7 @@ fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() 
 
     let mut callee = Undos { list: vec![undo(Status::Due)], has_effects: true, ..Undos::default() };
     let mut buffer = Vec::new();
-    let handover = callee.hand_over(Some(&mut buffer), true);
+    let handover = callee.hand_over(Some(&mut buffer));
     let verdict = Verdict::Returned { result: &[], handover, account: Default::default() };
     caller.end_call(OpenCall::plain(name, Wait::Reply), &verdict);
     assert_eq!(Vec::from_iter(caller.list().iter().map(|it| it.status)), [own]);

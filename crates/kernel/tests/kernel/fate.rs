@@ -40,7 +40,7 @@ impl Fate {
     #[track_caller]
     pub fn failure(&self) -> &Failure {
         match self {
-            Self::Finished(Finished { outcome: Outcome::Failed(failure), .. }) => failure,
+            Self::Finished(Finished { outcome: Outcome::Failed(failure) | Outcome::Compensated(failure), .. }) => failure,
             other => panic!("expected `failed`, got {other:?}"),
         }
     }

@@ -55,7 +55,7 @@ static LOGS: LazyLock<Vec<Log>> = LazyLock::new(|| {
             .filter(|notice| matches!(notice, Notice::Finished(end) if wanted(&end.outcome)))
             .count()
     };
-    assert!(ended(|outcome| matches!(outcome, Outcome::Failed(_))) >= 10);
+    assert!(ended(|outcome| matches!(outcome, Outcome::Failed(_) | Outcome::Compensated(_))) >= 10);
     assert!(ended(|outcome| matches!(outcome, Outcome::Stalled(_))) >= 10);
     cluster.members.into_iter().map(|member| member.log).collect()
 });

@@ -246,7 +246,7 @@ fn a_trap_never_releases_a_hold_after_a_yes_and_is_failed_only_if_nothing_change
                     Outcome::Returned(_) => {
                         assert!(traps == 0 && has_moved == [says_yes; 2], "{story}");
                     }
-                    Outcome::Failed(_) => {
+                    Outcome::Failed(_) | Outcome::Compensated(_) => {
                         assert!(traps > 0 && after == before, "{story}");
                         // The contract has all its room again.
                         assert!(

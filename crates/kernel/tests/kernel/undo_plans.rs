@@ -158,7 +158,7 @@ fn run(cluster: &mut Cluster, seed: u64, ending: Ending) -> Option<String> {
 
     let (after, incidents) = (books(cluster), cluster.all_incidents());
     let is_right = match (&outcome, ending) {
-        (Outcome::Failed(_), Ending::Fails | Ending::FailsAfterReplacement) => {
+        (Outcome::Failed(_) | Outcome::Compensated(_), Ending::Fails | Ending::FailsAfterReplacement) => {
             after == expected && incidents.is_empty()
         }
         (Outcome::Stalled(_), Ending::FailsAfterReplacement) => {

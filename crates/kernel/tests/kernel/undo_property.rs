@@ -198,7 +198,7 @@ fn check(
     let sum = |books: Books| books.iter().flat_map(|it| it.0).sum::<i64>();
     let standing = (sum(after) - sum(before)).rem_euclid(UNIT);
     assert_eq!(standing & !generator.changes, 0, "a change was undone wrongly: {story}");
-    if let (Some(mint), Outcome::Failed(_)) = (&mint, &outcome) {
+    if let (Some(mint), Outcome::Failed(_) | Outcome::Compensated(_)) = (&mint, &outcome) {
         assert_eq!(
             cluster.combined::<([i64; 3], u64)>(mint, "books"),
             ([0, 0, FUNDS], 0),
@@ -206,7 +206,7 @@ fn check(
         );
     }
     match &outcome {
-        Outcome::Failed(_) => assert_eq!((after, incidents.len()), (before, 0), "{story}"),
+        Outcome::Failed(_) | Outcome::Compensated(_) => assert_eq!((after, incidents.len()), (before, 0), "{story}"),
         Outcome::Stalled(_) => assert!(!generator.is_careful && !incidents.is_empty(), "{story}"),
         Outcome::Returned(_) => assert!(!generator.is_careful || incidents.is_empty(), "{story}"),
     }
@@ -273,7 +273,7 @@ fn fail_at_each_point(seeds: Range<u64>) -> (u64, u64) {
     let (mut failed, mut stalled) = (0, 0);
     at_each_point(seeds, false, |cluster, generator, ops| {
         match check(cluster, generator, ops, |_, _| {}) {
-            Outcome::Failed(_) => failed += 1,
+            Outcome::Failed(_) | Outcome::Compensated(_) => failed += 1,
             Outcome::Stalled(_) => stalled += 1,
             Outcome::Returned(_) => {}
         }
@@ -294,7 +294,7 @@ fn cancel_at_each_point(seeds: Range<u64>) -> (u64, u64) {
             answer = cluster.wait(cancel);
         });
         let is_true = match (&answer, &outcome) {
-            (Fate::Done, Outcome::Failed(why)) => why.kind == FailureKind::Cancelled,
+            (Fate::Done, Outcome::Failed(why) | Outcome::Compensated(why)) => why.kind == FailureKind::Cancelled,
             (Fate::Refused(problem), _) => {
                 too_late += u64::from(problem.code == Code::TooLate);
                 // No handler has heard of it either.

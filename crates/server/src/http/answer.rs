@@ -143,6 +143,7 @@ pub fn ended(finished: Finished) -> Result<Success, ApiError> {
     match outcome {
         Outcome::Returned(result) => Ok(Success { result: Some(result), receipt }),
         Outcome::Failed(failure) => Err(ApiError::failed(failure, receipt)),
+        Outcome::Compensated(failure) => Err(ApiError::compensated(failure, receipt)),
         Outcome::Stalled(failure) => Err(ApiError::stalled(failure, receipt)),
     }
 }

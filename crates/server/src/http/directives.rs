@@ -130,6 +130,11 @@ pub fn describe_outcome(outcome: &Outcome) -> Value {
             return json!({"outcome": "returned", "result": as_json(result)});
         }
         Outcome::Failed(failure) => ("failed", failure),
+        Outcome::Compensated(failure) => {
+            let mut failed = describe_outcome(&Outcome::Failed(failure.clone()));
+            failed["compensated"] = true.into();
+            return failed;
+        }
         Outcome::Stalled(failure) => ("stalled", failure),
     };
     json!({"outcome": outcome, "code": failure_code(failure.kind), "detail": failure.message})

@@ -22,12 +22,13 @@ struct Members {
     code: &'static str,
     detail: String,
     outcome: &'static str,
+    is_compensated: bool,
     receipt: Option<Receipt>,
 }
 
 impl ApiError {
     fn new(status: StatusCode, code: &'static str, outcome: &'static str, detail: String) -> Self {
-        Self(Box::new(Members { status, code, detail, outcome, receipt: None }))
+        Self(Box::new(Members { status, code, detail, outcome, is_compensated: false, receipt: None }))
     }
 
     /// This attempt has had no effect and never will.
@@ -82,6 +83,13 @@ impl ApiError {
         Self::ran(StatusCode::UNPROCESSABLE_ENTITY, "failed", failure, receipt)
     }
 
+    /// It ran and failed, and the app's own code took its effects back.
+    pub fn compensated(failure: Failure, receipt: Receipt) -> Self {
+        let mut error = Self::failed(failure, receipt);
+        error.0.is_compensated = true;
+        error
+    }
+
     /// It failed midway.
     pub fn stalled(failure: Failure, receipt: Receipt) -> Self {
         Self::ran(StatusCode::INTERNAL_SERVER_ERROR, "stalled", failure, receipt)
@@ -104,7 +112,7 @@ impl ApiError {
 
     /// Appends the members of its JSON object, all but `status`.
     pub fn write_members(&self, out: &mut Vec<u8>) {
-        let Members { status, code, detail, outcome, receipt } = &*self.0;
+        let Members { status, code, detail, outcome, is_compensated, receipt } = &*self.0;
         for (name, text) in [
             ("\"title\":", status.canonical_reason().unwrap_or_default()),
             (",\"code\":", code),
@@ -113,6 +121,9 @@ impl ApiError {
         ] {
             out.extend_from_slice(name.as_bytes());
             write_string(out, text);
+        }
+        if *is_compensated {
+            out.extend_from_slice(b",\"compensated\":true");
         }
         if self.will_pass() {
             out.extend_from_slice(b",\"retry_after\":");

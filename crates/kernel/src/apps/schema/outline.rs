@@ -1,7 +1,7 @@
 //! Which members of a stored value its reader would pass over.
 
 mod cbor;
-mod difference;
+mod equality;
 mod edit;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
 pub(crate) use self::cbor::{containers, fingerprints, members, sorted};
-pub(crate) use self::difference::Difference;
+pub(crate) use self::equality::are_equal;
 use super::case::Case;
 use super::spread::spread;
 use super::{Demand, KEYS, STEPS_PER_BYTE, Search, list, notes};

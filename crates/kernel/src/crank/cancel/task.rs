@@ -105,7 +105,7 @@ impl Crank<'_> {
     ) -> Result<bool, Fault> {
         let Some(mut cancel) = self.state.cancels.take_task(task.name()) else { return Ok(false) };
         let has_callee_decided = cancel.poll.forget(call) == Some(Progress::Deciding)
-            && matches!(verdict, Verdict::Failed(why) | Verdict::Stalled(why) if why.kind == FailureKind::Cancelled);
+            && verdict.failure().is_some_and(|why| why.kind == FailureKind::Cancelled);
         let ends = cancel.may_decide
             && !cancel.poll.is_decided()
             && takes_part(task)?
@@ -254,7 +254,7 @@ fn takes_part(task: &Task) -> Result<bool, Fault> {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),
         Phase::Coordinating(ref coordination) => coordination.is_at_rest(),
-        Phase::New | Phase::Undoing(..) | Phase::Unwinding(_) | Phase::Done => false,
+        Phase::New | Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) | Phase::Done => false,
     })
 }
 

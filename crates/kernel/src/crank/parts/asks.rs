@@ -212,7 +212,7 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         let undos = &mut self.store.writer().crank.work.effects.undos;
         undos.note_escrow_change(kind != ChangeKind::Apply, call);
         match kind {
-            ChangeKind::Apply => self.store.writer().note_amounts(changes),
+            ChangeKind::Apply => {}
             ChangeKind::ApplyUndoable => self.register_undo(Action::Apply, changes, recovery)?,
             // It needs no undo, since a task that ends with a hold is listed as stalled.
             ChangeKind::Hold => return Ok(Progress::Held(self.claims().add_hold(list, recovery))),
@@ -282,9 +282,6 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         let commits = end != HoldEnd::Release;
         let undos = &mut self.store.writer().crank.work.effects.undos;
         undos.note_escrow_change(end != HoldEnd::Commit, None);
-        if end == HoldEnd::Commit {
-            self.store.writer().note_amounts(changes);
-        }
         if let Some(number) = self.branch {
             if Branch::load(&mut self.store, number).end_hold(changes, commits, recovery).is_err() {
                 let changes = own_all(changes);
@@ -310,7 +307,6 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         }
         if !amounts.is_empty() {
             self.store.writer().crank.work.effects.undos.note_deposit();
-            self.store.writer().note_amounts(&amounts);
         }
         Ok(Progress::Done)
     }

@@ -198,11 +198,6 @@ impl Writer<'_, '_> {
                 self.register_undo(undo.envelope()?, Status::Due)?;
                 self.crank.work.effects.undos.waive(false);
             }
-            (ChangeKind::Apply, Some(undo)) => {
-                if let Some(Message::Revert { changes, .. }) = undo.for_escrow()? {
-                    self.note_amounts(&Vec::from_iter(changes.iter().map(|it| (&*it.0, -it.1))));
-                }
-            }
             // A task that had no room for that undo is marked.
             _ => {}
         }

@@ -225,7 +225,7 @@ impl Crank<'_> {
     /// Moves the undos of the running handler's latest steps to its frame.
     pub(super) fn collect_undos(&mut self) {
         let mut steps = mem::take(&mut self.work.effects.undos);
-        self.work.scope.run.frame.undos.commit(&mut steps, true);
+        self.work.scope.run.frame.undos.commit(&mut steps);
     }
 
     /// What the transaction's handlers may yet spend.
@@ -397,7 +397,7 @@ impl Crank<'_> {
         let mut handover = Handover::default();
         if end.is_ok() && self.work.scope.record.terms.keeps_undos {
             self.collect_undos();
-            handover = self.work.scope.run.frame.undos.hand_over(Some(&mut buffer), true);
+            handover = self.work.scope.run.frame.undos.hand_over(Some(&mut buffer));
         }
         let own = self.work.effects.begin_callee();
         let result =

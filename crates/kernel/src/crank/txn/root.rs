@@ -375,7 +375,7 @@ impl Crank<'_> {
         if self.work.scope.record.terms.keeps_undos {
             let (mut undos, mut buffer) =
                 (mem::take(&mut self.work.scope.run.frame.undos), Vec::new());
-            task.undos.receive(undos.hand_over(Some(&mut buffer), true), Status::Received);
+            task.undos.receive(undos.hand_over(Some(&mut buffer)), Status::Received);
         }
         let effects = &self.work.effects;
         let goes_on = self.work.scope.run.thread.has_sent

@@ -38,7 +38,7 @@ pub(crate) enum Status {
     Received,
     /// A module of format 5 has registered it, to any actor. It is dropped if this call turns out to have had no effect.
     Old(Option<CallId>),
-    /// Its step [may have changed nothing](crate::apps::Difference), so it is left to an operator.
+    /// [Format 6](crate::tasks::format_6) could not tell whether its step had changed anything. It marks its task.
     InDoubt { is_received: bool },
 }
 
@@ -57,11 +57,7 @@ impl Undo {
     }
 
     pub fn is_due(&self) -> bool {
-        matches!(self.status, Status::Due | Status::Received)
-    }
-
-    pub fn is_in_doubt(&self) -> bool {
-        matches!(self.status, Status::InDoubt { .. })
+        matches!(self.status, Status::Due | Status::Received | Status::InDoubt { .. })
     }
 
     fn trailer(&self) -> Result<Option<(Premise, DeliveryId)>, Fault> {
