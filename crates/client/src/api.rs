@@ -32,6 +32,9 @@ pub struct Problem {
     pub detail: String,
     /// What became of the attempt that got this answer.
     pub outcome: Outcome,
+    /// With `Failed`: a workflow's own undos took its effects back, which no node can check.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub compensated: bool,
     /// The request's name in the history, if it was saved.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request: Option<String>,
@@ -245,7 +248,7 @@ impl Problem {
     /// The problem of an attempt that never left this process.
     pub(crate) fn unsent(detail: impl Into<String>) -> Self {
         let (code, outcome) = ("unreachable".to_owned(), Outcome::Refused);
-        Self { status: 503, code, detail: detail.into(), outcome, request: None, receipt: None }
+        Self { status: 503, code, detail: detail.into(), outcome, compensated: false, request: None, receipt: None }
     }
 
     /// The problem of an attempt that never left, because it would only have added to an overload.
@@ -256,7 +259,7 @@ impl Problem {
     /// The problem of an attempt that left, and got no answer that could be read.
     pub(crate) fn unanswered(detail: impl Into<String>) -> Self {
         let (code, outcome) = ("unanswered".to_owned(), Outcome::Unknown);
-        Self { status: 504, code, detail: detail.into(), outcome, request: None, receipt: None }
+        Self { status: 504, code, detail: detail.into(), outcome, compensated: false, request: None, receipt: None }
     }
 
     /// The problem of an attempt that wanted a result, and was told only that its request is saved.
@@ -268,6 +271,7 @@ impl Problem {
             code: "running".to_owned(),
             detail,
             outcome: Outcome::Unknown,
+            compensated: false,
             request,
             receipt: None,
         }

@@ -33,7 +33,6 @@ use crank_abi::Manifest;
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::added_fields::OutdatedMap;
 use self::added_fields::Outlines;
 use self::file::ModuleFile;
 pub use self::listed::{App, Role, Version};
@@ -42,7 +41,7 @@ use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
-pub(crate) use self::schema::{Outline, are_equal, containers, fingerprints, members, sorted};
+pub(crate) use self::schema::{Outline, are_equal, sorted};
 use crate::api::id::ModuleTag;
 use crate::api::objection::{Objection, require};
 use crate::api::rules::{OFFER_MS, Rules};

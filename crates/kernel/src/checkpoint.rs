@@ -99,8 +99,6 @@ pub(crate) enum Section {
     ForwardedRequests = 114,
     AsideMessages = 140,
     AsideReasons = 141,
-    RowsInHand = 142,
-    RowsInHandWeights = 143,
     Waits = 160,
     Ceilings = 165,
     Transactions = 170,

@@ -14,8 +14,6 @@ pub mod joint_undo;
 pub mod live;
 pub mod lives;
 mod residents;
-pub mod rows_in_hand;
-pub mod shown;
 pub mod step;
 pub mod task;
 pub mod turnover;
@@ -43,7 +41,6 @@ use crate::tasks::holders::Holders;
 use crate::tasks::isolation::WriteCounters;
 use crate::tasks::lives::{CrankLife, Lives, Making};
 use crate::tasks::residents::Residents;
-use crate::tasks::rows_in_hand::RowsInHand;
 use crate::tasks::task::{Phase, Task};
 use crate::{Fault, Hash};
 
@@ -56,7 +53,6 @@ pub(crate) struct Tasks {
     table: HashedTable<InVat<TaskId>, Arc<Task>>,
     write_counters: WriteCounters,
     lives: Lives,
-    pub rows_in_hand: RowsInHand,
     /// Derived. There are seldom more than two.
     counts: Counts,
     /// Derived: the sum of their weights.
@@ -78,11 +74,10 @@ impl Tasks {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let table = HashedTable::<InVat<TaskId>, Arc<Task>>::restore(Section::Tasks, saved)?;
         let (mut counts, mut bytes, mut undecided) = (Counts::new(), 0, BTreeMap::new());
-        let rows_in_hand = RowsInHand::restore(saved)?;
         for (_, task) in table.sorted() {
             count(&mut counts, task, 1);
             count_undecided(&mut undecided, task, 1);
-            bytes += task.weight() + rows_in_hand.weight(task.name());
+            bytes += task.weight();
         }
         let (write_counters, usage) = (WriteCounters::restore(saved)?, OnceCell::new());
         Ok(Self {
@@ -95,7 +90,6 @@ impl Tasks {
             undecided,
             holders: Holders::default(),
             lives: Lives::restore(saved)?,
-            rows_in_hand,
             residents: Residents::default(),
         })
     }
@@ -107,7 +101,7 @@ impl Tasks {
         }
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
-        self.weigh(task.origin, self.weight_of(&task).cast_signed());
+        self.weigh(task.origin, task.weight().cast_signed());
         self.holders.note(&task, true);
         self.residents.note(&task, true);
         self.table.add(&task.name(), task);
@@ -121,7 +115,7 @@ impl Tasks {
         }
         count(&mut self.counts, &task, -1);
         count_undecided(&mut self.undecided, &task, -1);
-        self.weigh(task.origin, -self.weight_of(&task).cast_signed());
+        self.weigh(task.origin, -task.weight().cast_signed());
         self.holders.note(&task, false);
         self.residents.note(&task, false);
         Some(task)
@@ -206,7 +200,7 @@ impl Tasks {
     pub fn usage(&self) -> &Usage {
         self.usage.get_or_init(|| {
             let mut usage = Box::new(Usage::new());
-            self.table.values().for_each(|task| usage.add(task.origin, self.weight_of(task)));
+            self.table.values().for_each(|task| usage.add(task.origin, task.weight()));
             usage
         })
     }
@@ -216,11 +210,6 @@ impl Tasks {
         if self.bytes < UNCOUNTED_BYTES {
             self.usage.take();
         }
-    }
-
-    #[inline]
-    fn weight_of(&self, task: &Task) -> u64 {
-        task.weight() + self.rows_in_hand.weight(task.name())
     }
 
     #[inline]
@@ -300,7 +289,6 @@ impl Part for Tasks {
         self.table.checkpoint(delta);
         self.write_counters.checkpoint(delta);
         self.lives.checkpoint(delta);
-        self.rows_in_hand.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -314,13 +302,11 @@ impl Part for Tasks {
             undecided,
             holders: _,
             lives,
-            rows_in_hand,
             residents: _,
         } = self;
         table.list(listing);
         write_counters.list(listing);
         lives.list(listing);
-        rows_in_hand.list(listing);
         listing.unsaved("Tasks::usage", || (bytes, self.usage().describe()));
         listing.unsaved("Tasks::undecided", || undecided);
         listing.unsaved("Tasks::counts", || BTreeSet::from_iter(counts));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
-use crank_abi::{ActorType, Map};
+use crank_abi::ActorType;
 
 use super::program::places;
 use super::schema::{Demand, Outline, compare, names_with_own_null};
@@ -22,49 +22,9 @@ type Position<'a> = (&'a str, Option<&'a str>, usize);
 pub(super) struct Outlines {
     outdated: OnceLock<BTreeMap<String, Outline>>,
     of_migrations: OnceLock<BTreeMap<String, Outline>>,
-    of_maps: OnceLock<Vec<OutdatedMap>>,
-}
-
-/// A map whose rows have further fields, or a later shape, in another release.
-pub(crate) struct OutdatedMap {
-    pub actor_type: String,
-    pub name: String,
-    pub own: Outline,
-    pub newer: Vec<(Shape, Outline)>,
 }
 
 impl Apps {
-    /// Those of a module.
-    pub fn outdated_maps(&self, module: &Program) -> &[OutdatedMap] {
-        let Ok(kept) = self.find(module.hash) else { return &[] };
-        kept.outlines.of_maps.get_or_init(|| {
-            let all = schemas_by_position(released(self.of_app(kept.app())));
-            let maps = module
-                .manifest
-                .types
-                .iter()
-                .flat_map(|of| of.maps.iter().map(move |it| (&*of.name, it)));
-            let outdated = maps.filter_map(|(of, Map { name, value_schema: own, .. })| {
-                let (map, shape) = (Some(&**name), usize::from(module.shape_of(of, Some(name)).0));
-                let later = all.range((of, map, shape)..=(of, map, usize::MAX));
-                let newer = later.flat_map(|(at, schemas)| schemas.iter().map(|it| (at.2, *it)));
-                let newer = Vec::from_iter(
-                    newer.filter(|(at, it)| *at > shape || !covers(own, it, self.rules)),
-                );
-                let nulls =
-                    BTreeSet::from_iter(newer.iter().flat_map(|it| names_with_own_null(it.1)));
-                let outline = |it: &str| Outline::of(it, 2 * it.len(), nulls.clone(), self.rules);
-                (!newer.is_empty()).then(|| OutdatedMap {
-                    actor_type: of.into(),
-                    name: name.clone(),
-                    own: outline(own),
-                    newer: newer.iter().map(|(at, it)| (Shape(*at as u8), outline(it))).collect(),
-                })
-            });
-            outdated.collect()
-        })
-    }
-
     /// The outlines of those schemas of a module that lack another release's field, by their text.
     pub fn outdated_schemas(&self, module: &Program) -> Option<&BTreeMap<String, Outline>> {
         let kept =

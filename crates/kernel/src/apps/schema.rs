@@ -13,7 +13,7 @@ use serde_json::Value;
 use self::case::{Case, SHOWN_MAX, describe, kind_of, weight, whole_weight};
 pub(super) use self::literal::takes_value;
 pub(super) use self::notes::names_with_own_null;
-pub(crate) use self::outline::{Outline, are_equal, containers, fingerprints, members, sorted};
+pub(crate) use self::outline::{Outline, are_equal, sorted};
 use self::spread::spread;
 
 mod case;

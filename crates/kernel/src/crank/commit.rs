@@ -14,7 +14,7 @@ use crate::apps::Program;
 use crate::checkpoint::chain::Link;
 use crate::crank::admit::room::Prospect;
 use crate::crank::lens::Lens;
-use crate::crank::old_writes::without_notes;
+use crate::tasks::format_6::without_notes;
 use crate::crank::rehearsal::Rehearsal;
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
@@ -197,9 +197,6 @@ impl Crank<'_> {
         self.send_all(task, (run.program, run.actor), image.is_some())?;
 
         if let Some(paused) = image {
-            if let Some(shown) = &self.work.effects.shown {
-                self.state.tasks.rows_in_hand.commit(task.name(), shown);
-            }
             let Work { live, chain, .. } = self.work;
             let image = live.keep(task, paused, self.state.mail.has_direct(), chain);
             if let Phase::Waiting { image: earlier, .. } = &mut task.phase {
@@ -468,14 +465,12 @@ impl Writer<'_, '_> {
         let told = lens.write_entry(
             &mut self.crank.work.entry,
             without_notes(cause).as_ref().unwrap_or(cause),
-            (self.task.isolation, true),
+            self.task.isolation,
             (now, None),
             &mut self.crank.fuel,
         )?;
-        match told {
-            Ok(None) => {}
-            Ok(from) => self.shown().ambiguous_from = from,
-            Err(failure) => return Ok(Err(failure)),
+        if let Err(failure) = told {
+            return Ok(Err(failure));
         }
         let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {
@@ -493,7 +488,7 @@ impl Writer<'_, '_> {
         }
         if end.is_ok()
             && self.crank.state.apps.has_old_writes()
-            && let Err(halt) = self.check_old_writes(cause)
+            && let Err(halt) = self.check_old_writes()
         {
             return halt.into_failure().map(Err);
         }

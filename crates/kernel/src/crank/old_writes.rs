@@ -10,39 +10,52 @@
 //! A row of a map that the code neither has nor retires is new as a whole. Only `destroy` can reach it.
 //!
 //! The rule is applied to the net effect of a crank. To remove a row and write its key again in one crank is to overwrite it.
-//! Two kinds of write overwrite nothing, and are judged apart: [`copies`] of a
-//! row, and an assignment that leaves an [`ambiguous`] root value as it was shown.
-
-mod ambiguous;
-mod asks;
-mod copies;
-mod replies;
+//!
+//! New fields belong to the key, and not to the value. To write back the bytes that were shown is no write, and a row under a
+//! new key gets `up(written)`. Nothing follows copies: if a copy must never lack a field, `down` must fail while that is set.
 
 use std::collections::BTreeMap;
 
 use crank_abi::{Address, Direction, Failure, FailureKind};
 use minicbor::Decoder;
 
-use self::copies::Read;
-pub(crate) use self::replies::{split_notes, without_notes};
 use crate::actors::Place;
 use crate::actors::shape::{Shape, mark, unmark};
 use crate::api::rules::BYTE_FUEL;
 use crate::apps::{Outline, sorted};
 use crate::crank::lens::{Lens, name_value};
+use crate::crank::writer::Writer;
 use crate::guest::Halt;
 
 /// For each byte of a value that is looked through or sorted.
 const OUTLINE_BYTE_FUEL: u64 = 16 * BYTE_FUEL;
 const ALLOW_REMOVAL: &str = "`ALLOW_REMOVAL` (`allowRemoval` in TypeScript)";
 
+impl Writer<'_, '_> {
+    /// An SDK also stores fields that its handler has not changed. That must not overwrite what a newer version has stored.
+    #[inline]
+    pub fn keeps_newer_root(&self) -> Result<bool, Halt> {
+        Ok(self.crank.state.apps.has_migrations()
+            && self.crank.work.effects.undos.is_bookkeeping()
+            && has_newer_root(self.lens())?)
+    }
+
+    /// Fails a run that would lose what a newer version has stored, and stores what the migrations merge.
+    #[cold]
+    pub fn check_old_writes(&mut self) -> Result<(), Halt> {
+        let mut fuel = 0;
+        let merged = check_old_writes(self.lens(), &mut fuel);
+        self.crank.fuel += fuel;
+        // A merge only completes a write of the handler's, so it is no effect of its own.
+        for (place, value) in merged? {
+            self.crank.state.actors.write(self.name, place, Some(&value));
+        }
+        Ok(())
+    }
+}
+
 /// Applies the rule to the writes of the crank under way. Returns the merged values that must be stored in their places.
-fn check_old_writes(
-    lens: Lens<'_>,
-    read: Read<'_>,
-    sent: &[&[u8]],
-    fuel: &mut u64,
-) -> Result<Vec<(Place, Vec<u8>)>, Halt> {
+fn check_old_writes(lens: Lens<'_>, fuel: &mut u64) -> Result<Vec<(Place, Vec<u8>)>, Halt> {
     // For each place that had a newer value: that value, and what the crank has left there.
     let mut changes = BTreeMap::new();
     let mut is_destroyed = false;
@@ -74,20 +87,16 @@ fn check_old_writes(
         let written = after.filter(|_| !is_destroyed).map(|it| it.read()).transpose()?;
         let (map, outline) = (map_of(place), outline_of(map_of(place)));
         let value = match (written.map(|it| unmark(it).1), outline) {
+            (Some(written), _) if check.is_as_shown(map, outline, stored, written)? => {
+                Some(mark(stored.0, stored.1).into_owned())
+            }
             (Some(written), Some(outline)) => {
                 check.overwrite_outdated(map, outline, stored, written)?
             }
             (Some(written), None) => check.overwrite(map, stored, written)?,
-            (None, _) => check.remove(map, outline, stored, "removes").map(|()| None)?,
+            (None, _) => check.remove(map, outline, stored).map(|()| None)?,
         };
         merged.extend(value.map(|value| (place.clone(), value)));
-    }
-    check.copies(read, sent)?;
-    if let Some(from) = read.in_crank.ambiguous_from
-        && read.in_crank.is_root_given_back
-        && !changes.contains_key(&Place::Root)
-    {
-        return Err(ambiguous::refusal(lens.actor, from));
     }
     Ok(merged)
 }
@@ -151,6 +160,23 @@ struct Check<'a, 'f> {
 }
 
 impl<'a> Check<'a, '_> {
+    /// Whether the code has written back just what it saw of a value.
+    fn is_as_shown(
+        &mut self,
+        map: Option<&str>,
+        outline: Option<&Outline>,
+        stored: (Shape, &[u8]),
+        written: &[u8],
+    ) -> Result<bool, Halt> {
+        let given = match self.as_given(map, stored) {
+            Ok(given) => given,
+            // Code that cannot read a value may still overwrite it, if there is a `merge`.
+            Err(halt) => return Ok(halt.into_failure().map(|_| false)?),
+        };
+        let seen = outline.and_then(|it| it.without_unknown(&given));
+        Ok(written == given || seen.is_some_and(|it| it == written))
+    }
+
     /// What to store, if not what the code has written.
     fn overwrite(
         &mut self,
@@ -247,21 +273,20 @@ impl<'a> Check<'a, '_> {
         map: Option<&'a str>,
         outline: Option<&Outline>,
         (shape, stored): (Shape, &[u8]),
-        action: &str,
     ) -> Result<(), Halt> {
         let mut lowest = self.lens.own_shape(map);
         if let Some(outline) = outline
             && !(self.next_shape(map).is_some() && self.allows_removal(map, lowest)?)
             && let Some([key, _]) = outline.unknown_in(&self.as_given(map, (shape, stored))?).pop()
         {
-            return Err(self.refusal_for_field(map, key, action, ALLOW_REMOVAL));
+            return Err(self.refusal_for_field(map, key, "removes", ALLOW_REMOVAL));
         }
         while lowest < shape && self.allows_removal(map, lowest)? {
             lowest.0 += 1;
         }
         for (from, stored) in self.after_each_migration(map, stored, (lowest, shape))? {
             if !self.allows_removal(map, from)? && !self.survives_round_trip(map, from, &stored)? {
-                return Err(self.refusal(map, from, action, ALLOW_REMOVAL));
+                return Err(self.refusal(map, from, "removes", ALLOW_REMOVAL));
             }
         }
         Ok(())

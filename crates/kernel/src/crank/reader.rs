@@ -1,11 +1,9 @@
 //! The asks that change nothing, and the runs that may make no others: views and migrations.
 
-use std::borrow::Cow;
 
 use crank_abi::{Ask, Cause, EscrowAsk, Failure, LogLevel, Rows, Scene};
 use crank_sandbox::Module;
 
-use crate::actors::shape::Shape;
 use crate::actors::{Place, RowName, Span};
 use crate::api::rules::{ASK_FUEL, RANGE_BYTES_MAX, ROW_KEY_BYTES_MAX};
 use crate::collections::encoding::append;
@@ -18,7 +16,6 @@ use crate::guest::wire::write_entry;
 use crate::guest::{Answers, Halt, NoActor, Returning, Viewed, check_size, run_guest};
 use crate::parts::rows;
 use crate::tasks::isolation::Isolation;
-use crate::tasks::shown::Shown;
 use crate::{CRANK_FUEL, Fault, NAME_BYTES_MAX, Time};
 
 #[inline(always)]
@@ -46,27 +43,11 @@ pub(crate) struct Reader<'a> {
     pub logs: Option<&'a mut Vec<(LogLevel, String)>>,
     /// Only a view that a client reads has these, since a crank cannot wait for other kernels.
     pub branches: Option<&'a Branches<'a>>,
-    /// Where to note the rows that old code reads. Nothing for a run whose result no handler could copy.
-    pub shown: Option<&'a mut Option<Box<Shown>>>,
 }
 
 impl Reader<'_> {
     /// Answers an ask that has no effect, and refuses any other.
     pub fn read(
-        &mut self,
-        ask: Ask<'_>,
-        answer: &mut Vec<u8>,
-        converted: &mut u64,
-    ) -> Result<u64, Halt> {
-        let start = answer.len();
-        let fuel = self.look_up(ask.clone(), answer, converted)?;
-        if let (Some(lens), Some(shown)) = (self.lens, &mut self.shown) {
-            *converted += lens.note_rows(&ask, &answer[start..], shown)?;
-        }
-        Ok(fuel)
-    }
-
-    fn look_up(
         &mut self,
         ask: Ask<'_>,
         answer: &mut Vec<u8>,
@@ -199,31 +180,24 @@ impl Lens<'_> {
     }
 
     /// Writes what a guest is told as its run starts. That fails if the root value cannot be converted.
-    /// For a run that `may_write`, it names the migration by which that value is [ambiguous](Self::mark_if_ambiguous).
     #[inline]
     pub fn write_entry(
         &self,
         entry: &mut Vec<u8>,
         cause: &Cause<'_>,
-        (isolation, may_write): (Isolation, bool),
+        isolation: Isolation,
         (Time(now_ms), overlay): (Time, Option<&Overlay>),
         fuel: &mut u64,
-    ) -> Result<Result<Option<Shape>, Failure>, Fault> {
+    ) -> Result<Result<(), Failure>, Fault> {
         let stored = self.state.actors.root(self.name)?.filter(|_| !isolation.is_outlived());
         let stored = overlay.map_or(stored, |it| it.over(&Place::Root, stored));
-        let mut root = match stored.map(|stored| self.show(None, stored, fuel)).transpose() {
+        let root = match stored.map(|stored| self.show(None, stored, fuel)).transpose() {
             Ok(root) => root,
             Err(halt) => return halt.into_failure().map(Err),
         };
-        let ambiguous_from = match (stored, &mut root) {
-            (Some(stored), Some(Cow::Owned(shown))) if may_write => {
-                self.mark_if_ambiguous(stored, shown, fuel)?
-            }
-            _ => None,
-        };
         let scene = Scene { actor: self.actor, now_ms, root: root.as_deref() };
         write_entry(entry, scene, cause, isolation.is_overtaken());
-        Ok(Ok(ambiguous_from))
+        Ok(Ok(()))
     }
 
     /// Runs a view.
@@ -233,19 +207,18 @@ impl Lens<'_> {
         cause: Cause<'_>,
         logs: Option<&mut Vec<(LogLevel, String)>>,
         branches: Option<&Branches<'_>>,
-        shown: Option<&mut Option<Box<Shown>>>,
     ) -> Result<Viewed, Fault> {
         let mut fuel = 0;
         if let Err(failure) = self.write_entry(
             entry,
             &cause,
-            (Isolation::Unwatched, false),
+            Isolation::Unwatched,
             (self.state.head.time, overlay_of(branches)),
             &mut fuel,
         )? {
             return Ok((fuel, Err(failure)));
         }
-        let (spent, result) = Reader { lens: Some(self), logs, branches, shown }.run(
+        let (spent, result) = Reader { lens: Some(self), logs, branches }.run(
             &self.program.module,
             self.program.is_old,
             entry,

@@ -20,7 +20,7 @@ use crate::apps::Program;
 use crate::collections::encoding::decode;
 use crate::crank::Crank;
 use crate::crank::lens::Lens;
-use crate::crank::old_writes::split_notes;
+use crate::tasks::format_6::bare_result;
 use crate::crank::writer::Writer;
 use crate::messages::message::{Start, Waiter};
 use crate::messages::txn::Setback;
@@ -186,7 +186,7 @@ impl Crank<'_> {
         let lens = Lens { state: self.state, program: candidate.program(), actor, name };
         let result = match self.refusal(candidate.program(), start) {
             Some(failure) => Err(failure),
-            None => lens.view(&mut self.work.entry, start.cause(), None, None, None)?.1,
+            None => lens.view(&mut self.work.entry, start.cause(), None, None)?.1,
         };
         let [recorded, candidate] = [recorded.clone(), result].map(|result| {
             let ending = result.map_or_else(Ending::Failed, |it| Ending::Returned(it.into()));
@@ -234,7 +234,7 @@ impl Crank<'_> {
         }
         conduct.ending = match decode(&effects.answer) {
             Some(Ask::Return(result)) => {
-                Some(Ending::Returned(Bytes::copy_from_slice(split_notes(result).0)))
+                Some(Ending::Returned(Bytes::copy_from_slice(bare_result(result))))
             }
             Some(Ask::Undone(why)) => Some(Ending::Failed(Failure::new(FailureKind::Error, why))),
             Some(Ask::Forward(envelope)) => Some(Ending::Forwarded(envelope.into())),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{Place, Value, Written};
 use crate::api::id::Due;
 use crate::api::slots::Slots;
-use crate::crank::old_writes::split_notes;
+use crate::tasks::format_6::bare_result;
 use crate::messages::message::{Body, Message, Verdict};
 use crate::messages::txn::TxnMessage;
 use crate::parts::rows::{shown_name, shown_value};
@@ -308,7 +308,7 @@ impl From<Verdict<'_>> for Outcome {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
             Verdict::Returned { result, .. } => {
-                Self::Returned(Bytes::copy_from_slice(split_notes(result).0))
+                Self::Returned(Bytes::copy_from_slice(bare_result(result)))
             }
             Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) => Self::Failed(failure),
             Verdict::Compensated(failure) => Self::Compensated(failure),

@@ -16,11 +16,11 @@ use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
-    CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
+    CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter,
 };
 use crate::parts::ESCROW;
 use crate::tasks::format_6;
-use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
+use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
 use crate::tasks::unwinding::Unwinding;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};

@@ -4,7 +4,7 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK, HAS,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK,
     Location, PROBE, TimerId,
 };
 
@@ -71,7 +71,7 @@ impl Answers for Writer<'_, '_> {
         } else if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
             // None of these owns anything.
             match *ManuallyDrop::new(read_usual_ask(question)) {
-                Some(Ask::Get { map, key }) if !self.crank.state.apps.has_old_writes() => {
+                Some(Ask::Get { map, key }) => {
                     return self.lens().get((map, key), answer, converted);
                 }
                 Some(Ask::SetRoot(value)) => return self.set_root(value),
@@ -116,9 +116,7 @@ impl Answers for Writer<'_, '_> {
                 }
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                let shown =
-                    (!question.starts_with(&HAS)).then_some(&mut self.crank.work.effects.shown);
-                return Reader { lens, logs, branches: None, shown }.read(ask, answer, converted);
+                return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
             Ask::Escrow(ask) => return self.ask_escrow(ask, answer),
             Ask::SetRoot(value) => return self.set_root(value),

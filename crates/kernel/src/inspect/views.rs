@@ -61,7 +61,7 @@ impl State {
         let (mut entry, name) = (Vec::with_capacity(256), ActorName::new(target.vat, to));
         let cause = Cause::Start { caller, method, argument };
         let lens = Lens { state: self, program: target.program, actor: to, name: &name };
-        let (spent, result) = lens.view(&mut entry, cause, None, Some(branches), None)?;
+        let (spent, result) = lens.view(&mut entry, cause, None, Some(branches))?;
         *fuel += spent;
         Ok(Answer::View(result.map(Bytes::from)))
     }

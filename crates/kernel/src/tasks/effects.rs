@@ -12,7 +12,6 @@ use crate::tasks::conditions::CrankConditions;
 use crate::tasks::crank_undos::CrankUndos;
 use crate::tasks::isolation::Access;
 use crate::tasks::lives::CrankLife;
-use crate::tasks::shown::Shown;
 use crate::tasks::task::OpenCall;
 use crate::{EventLog, Fetch};
 
@@ -51,8 +50,6 @@ pub(crate) struct Effects {
     pub life: CrankLife,
     /// Nothing unless it has looked at a condition.
     pub conditions: Option<Box<CrankConditions>>,
-    /// Nothing unless it runs old code.
-    pub shown: Option<Box<Shown>>,
 }
 
 impl Effects {
@@ -102,7 +99,7 @@ impl Effects {
         }
         self.access = Access::default();
         self.life = CrankLife::default();
-        (self.conditions, self.shown) = (None, None);
+        self.conditions = None;
         self.offspring = Offspring::default();
         self.calls.clear();
         self.undos = CrankUndos::default();

@@ -1,9 +1,10 @@
-//! Reads the undos that format 6 has left in tasks and in messages.
+//! Reads the undos and the notes that format 6 has left in tasks and in messages.
 //!
 //! They are converted as they are read, and not by the upgrade, since a message that is under way is part of its stream's hash.
 //! A detailed mark, a note of dropped undos and an undo in doubt all become the one bit.
 
-use crank_abi::{CallId, Failure};
+use crank_abi::{CallId, Cause, Failure};
+use minicbor::Decoder;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Fault;
@@ -45,6 +46,34 @@ pub(super) fn is_mark(undo: &Undo) -> bool {
 
 pub(super) fn is_note(undo: &Undo) -> bool {
     undo.status == Status::Received && undo.envelope().is_ok_and(|it| it.method == DROPPED)
+}
+
+/// Ends the notes by which format 6 followed rows through old code's replies.
+const END_OF_NOTES: &[u8] = b"\xffrows\xff";
+
+/// A reply's result, without such notes.
+#[inline]
+pub(crate) fn bare_result(reply: &[u8]) -> &[u8] {
+    let Some(both) = reply.strip_suffix(END_OF_NOTES) else { return reply };
+    let mut result = Decoder::new(both);
+    if result.skip().is_ok() { &both[..result.position()] } else { reply }
+}
+
+/// What a guest is told, if that is not the cause itself.
+#[inline]
+pub(crate) fn without_notes<'a>(cause: &Cause<'a>) -> Option<Cause<'a>> {
+    let bare = |reply: &Result<&'a [u8], Failure>| reply.clone().map(bare_result);
+    let has_notes =
+        |reply: &Result<&[u8], _>| matches!(reply, Ok(it) if it.ends_with(END_OF_NOTES));
+    match cause {
+        Cause::Resume { call, reply } if has_notes(reply) => {
+            Some(Cause::Resume { call: *call, reply: bare(reply) })
+        }
+        Cause::ResumeAll(all) if all.iter().any(|it| has_notes(&it.1)) => {
+            Some(Cause::ResumeAll(all.iter().map(|(call, reply)| (*call, bare(reply))).collect()))
+        }
+        _ => None,
+    }
 }
 
 /// A task that was sending its undos one at a time.

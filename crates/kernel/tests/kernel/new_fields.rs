@@ -47,9 +47,6 @@ const OVERWRITES: [&str; 10] = [
     "put back",
 ];
 
-/// Those of them that also put it elsewhere in the crank that read it. No `merge` excuses that.
-const COPIES: [&str; 3] = ["swap", "move and blank", "archive and blank"];
-
 /// An old task that sleeps, and so many cards, in a cluster that has just been upgraded.
 fn stage(way: &str, cards: u64) -> (Cluster, Ticket) {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
@@ -80,8 +77,6 @@ fn assert_held_back(cluster: &Cluster, task: Ticket, way: &str) {
     assert!(cluster.fate(task).is_open(), "{way}: the new field is lost");
     let [(pause, _)] = cluster.standing(0).paused.try_into().unwrap();
     let remedy = if OVERWRITES.contains(&way) { "`merge`" } else { "`ALLOW_REMOVAL`" };
-    let is_copy = COPIES.contains(&way) && pause.note.contains("copies or moves");
-    let remedy = if is_copy { "`ALLOW_REMOVAL`" } else { remedy };
     assert!(pause.note.contains(remedy), "{way}: {}", pause.note);
 }
 
@@ -96,7 +91,7 @@ fn an_old_task_is_held_back_until_the_migration_says_what_becomes_of_the_new_fie
 
         cluster.deploy(&build(MERGING, 0)).unwrap();
         cluster.drain();
-        if REMOVALS.contains(&way) || COPIES.contains(&way) {
+        if REMOVALS.contains(&way) {
             assert_held_back(&cluster, task, way);
             cluster.deploy(&build(LENIENT, 0)).unwrap();
         }
@@ -150,15 +145,11 @@ fn roll_back_from(version: u8) -> Cluster {
 fn code_that_was_rolled_back_to_does_not_drop_a_field_by_writing_a_row_back() {
     for version in [STRICT, MERGING] {
         let mut cluster = roll_back_from(version);
-        let touch = cluster.call(PURSE, "touch", &());
-        match version {
-            STRICT => assert_eq!(touch.refusal().code, Code::MigrationFailed),
-            _ => _ = touch.bytes(),
-        }
+        cluster.call(PURSE, "touch", &()).bytes();
         let poke = cluster.start("purse/boss", "handle", &"poke");
         cluster.drain();
         wake(&mut cluster);
-        assert_eq!(cluster.fate(poke).is_open(), version == STRICT);
+        assert!(!cluster.fate(poke).is_open());
         activate(&mut cluster, version);
         cluster.drain();
         assert_eq!(frozen(&cluster), ["holder 0"]);

@@ -1,13 +1,14 @@
 //! An undo covers its whole step, since only its author knows which changes are meant to stay.
 
-use crank_kernel::{RULES, Settings};
+use crank_kernel::Outcome;
 
 use crate::cluster::Cluster;
+use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::typescript::build_project;
 
 fn cards(module: &[u8]) -> Cluster {
-    let mut cluster = Cluster::under_rules(RULES, &Settings::new(2), &[], Calm, 0);
+    let mut cluster = Cluster::new(2, &[], Calm, 0);
     cluster.deploy(module).unwrap();
     cluster
 }
@@ -42,11 +43,9 @@ fn nor_does_one_that_leaves_a_change_to_its_callers_undo() {
     }
 }
 
-/// To the kernel this is the case `next_id`: see journal/bugs/k18-undo-covers-whole-step.md.
+/// To the kernel this is the case `next_id`, so it does not vouch for the result.
 #[test]
-#[should_panic(expected = "the point stays")]
-fn a_change_that_its_steps_undo_has_forgotten_stalls_a_failure() {
-    let mut cluster = cards(&crank_forge::app("bank"));
-    cluster.call("card/c", "regret", &"bonus_point");
-    assert_eq!(cluster.all_incidents().len(), 1, "the point stays");
+fn a_failure_whose_undo_has_forgotten_a_change_says_that_the_app_took_it_back() {
+    let fate = cards(&crank_forge::app("bank")).call("card/c", "regret", &"bonus_point");
+    assert!(matches!(fate, Fate::Finished(it) if matches!(it.outcome, Outcome::Compensated(_))));
 }

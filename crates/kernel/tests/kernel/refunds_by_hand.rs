@@ -22,21 +22,17 @@ fn a_refund_that_is_wholly_undone_withholds_nothing() {
     }
 }
 
-/// This and the next two are open: see journal/withheld-undos.md.
 #[test]
-#[should_panic(expected = "money was made")]
 fn a_refund_that_has_an_undo_for_its_count_is_not_repeated() {
     assert_eq!(stall("charge refund fail", "refunds").0, 0, "money was made");
 }
 
 #[test]
-#[should_panic(expected = "money was made")]
 fn a_refund_that_a_callee_has_made_final_is_not_repeated() {
     assert_eq!(stall("charge refund+final fail", "cash refunds").0, 0, "money was made");
 }
 
 #[test]
-#[should_panic(expected = "money was made")]
 fn a_refund_by_the_handler_of_a_one_way_message_is_not_repeated() {
     assert_eq!(stall("charge order_refund fail", ""), REFUNDED_ONCE, "money was made");
 }

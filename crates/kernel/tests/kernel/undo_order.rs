@@ -110,3 +110,13 @@ fn one_retry_takes_a_whole_chain_of_transfers_back() {
     }
     cluster.assert_replays(1);
 }
+
+#[test]
+fn the_first_undo_that_fails_keeps_the_older_ones_back() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let older = Undoable(1, vec![Put(1, "undone".into())]);
+    let newer = Call(b, vec![Undoable(1, vec![Refuse])]);
+    cluster.perform(&a, &[older, newer, Refuse]).stall();
+    assert_ne!(cluster.peek(&a, &[Get(1)]), ["undone"]);
+    assert_eq!(cluster.all_incidents()[0].failed_undos.len(), 2);
+}

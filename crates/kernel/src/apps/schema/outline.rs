@@ -11,7 +11,8 @@ use minicbor::data::Type;
 use serde_json::Value;
 
 use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
-pub(crate) use self::cbor::{containers, fingerprints, members, sorted};
+pub(crate) use self::cbor::sorted;
+use self::cbor::members;
 pub(crate) use self::equality::are_equal;
 use super::case::Case;
 use super::spread::spread;
@@ -83,40 +84,6 @@ impl Outline {
         }
         let grafts = rules.keeps_old_writes_exact;
         Self { parts, own_nulls: if grafts { own_nulls } else { BTreeSet::new() }, grafts }
-    }
-
-    /// Whether another outline names all the members that this one does.
-    pub fn is_within(&self, other: &Self) -> bool {
-        let (mut left, mut seen) = (vec![(0, 0)], BTreeSet::new());
-        while let Some(pair) = left.pop() {
-            match (&self.parts[pair.0], &other.parts[pair.1]) {
-                _ if !seen.insert(pair) => {}
-                (
-                    Part::Object { named, others, .. },
-                    Part::Object { named: all, others: rest, .. },
-                ) => {
-                    for (name, part) in named {
-                        let Some(same) = all.get(name) else { return false };
-                        left.push((*part, *same));
-                    }
-                    left.extend(others.zip(*rest));
-                }
-                (Part::Array { first, others }, Part::Array { first: all, others: rest }) => {
-                    left.extend(
-                        first.iter().copied().zip(all.iter().copied()).chain(others.zip(*rest)),
-                    );
-                }
-                _ => {}
-            }
-        }
-        true
-    }
-
-    /// Whether two values differ only in order, and in members that the schema does not name.
-    pub fn look_alike(&self, values: [&[u8]; 2]) -> bool {
-        let [one, other] =
-            values.map(|it| self.digest(0, &mut Decoder::new(it), 0, &mut Vec::new()));
-        one.is_some() && one == other
     }
 
     /// The members, at any depth, that the schema does not name and that are set. They are sorted.

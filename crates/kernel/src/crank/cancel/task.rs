@@ -233,8 +233,6 @@ impl Crank<'_> {
         step(self, Arc::make_mut(&mut task))?;
         if task.waits() {
             self.state.tasks.insert(task);
-        } else {
-            self.state.tasks.rows_in_hand.forget(name);
         }
         Ok(())
     }

@@ -139,7 +139,7 @@ impl Writer<'_, '_> {
     /// Ends a stretch in which only this handler has written.
     fn end_stretch(&mut self) -> Result<(), Halt> {
         if self.crank.state.apps.has_old_writes() {
-            self.check_old_writes(&Cause::ResumeAll(Vec::new()))?;
+            self.check_old_writes()?;
         }
         let mut fuel = 0;
         self.excuse_idle_step(&mut fuel)?;

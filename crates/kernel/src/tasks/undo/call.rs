@@ -77,11 +77,11 @@ impl Undo {
         Ok(Some(argument).filter(|_| method == ESCROW).and_then(wire::read))
     }
 
-    pub(super) fn is_unheard(&self) -> bool {
+    pub fn is_unheard(&self) -> bool {
         matches!(self.status, Status::UnheardChange(_) | Status::UnheardHold(_))
     }
 
-    pub(super) fn is_for_unheard_hold(&self) -> bool {
+    pub fn is_for_unheard_hold(&self) -> bool {
         matches!(self.status, Status::UnheardHold(_))
     }
 }

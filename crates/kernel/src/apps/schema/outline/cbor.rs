@@ -69,19 +69,6 @@ pub(super) fn join(kind: Type, parts: &[Vec<u8>]) -> Option<Vec<u8>> {
     Some([&head.get_ref()[..head.position()], &parts.concat()].concat())
 }
 
-/// Each map and array in a value.
-pub(crate) fn containers(value: &[u8]) -> Vec<&[u8]> {
-    let (mut left, mut all) = (vec![(value, 0)], Vec::new());
-    while let Some((value, depth)) = left.pop() {
-        let parts = items(value).or_else(|| Some(members(value)?.iter().map(|it| it[1]).collect()));
-        if let Some(parts) = parts.filter(|_| depth < DEPTH_MAX) {
-            left.extend(parts.into_iter().map(|part| (part, depth + 1)));
-            all.push(value);
-        }
-    }
-    all
-}
-
 /// A hash of each map and array in a value, with the value's own last. The order of members does not count, nor do null ones.
 pub(crate) fn fingerprints(value: &[u8]) -> Vec<Hash> {
     let mut all = Vec::new();

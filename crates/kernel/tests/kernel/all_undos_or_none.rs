@@ -1,10 +1,11 @@
-//! A stalled request leaves to an operator the undos that could make or lose money.
+//! A workflow that has made a change with no undo sends none, and leaves them all to an operator.
 
 use bank_actors::Op::{self, *};
 use bank_actors::{End, Target};
-use crank_kernel::{RULES, Remedy, Settings};
+use crank_kernel::{Outcome, Remedy};
 
 use crate::cluster::Cluster;
+use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::typescript::build_project;
 
@@ -17,8 +18,8 @@ fn cash(cluster: &Cluster) -> [i64; 2] {
 }
 
 /// Two ledgers that had 100 each, after a request has taken these steps and stalled.
-fn stall(module: &[u8], rules: u8, is_split: bool, ops: &[Op]) -> Cluster {
-    let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &[], Calm, 0);
+fn stall(module: &[u8], is_split: bool, ops: &[Op]) -> Cluster {
+    let mut cluster = Cluster::new(2, &[], Calm, 0);
     cluster.deploy(module).unwrap();
     for name in ["ledger/a", "ledger/b"] {
         cluster.call(name, "fund", &100).bytes();
@@ -44,9 +45,8 @@ fn half_of_a_payment_is_not_undone_if_the_other_half_has_no_undo() {
         [debit, Forward(b(), 1, b(), vec![Apply(100, false)])],
         [at("a", &[Hold(-100, vec![], End::Commit)]), credit],
     ] {
-        assert_ne!(cash(&stall(bank, 2, false, &ops)).iter().sum::<i64>(), 200);
         for is_split in [false, true] {
-            let cluster = stall(bank, RULES, is_split, &ops);
+            let cluster = stall(bank, is_split, &ops);
             assert_eq!(cash(&cluster), [0, 200], "{ops:?}");
             assert_eq!(cluster.all_incidents().iter().flat_map(|it| &it.failed_undos).count(), 1);
             cluster.assert_replays(1);
@@ -58,7 +58,7 @@ fn half_of_a_payment_is_not_undone_if_the_other_half_has_no_undo() {
 fn an_operator_can_send_a_withheld_undo_in_either_language() {
     for module in [crank_forge::app("bank").to_vec(), build_project("ledgers")] {
         let ops = [at("a", &[Apply(-100, true)]), at("b", &[Apply(1, false)])];
-        let mut cluster = stall(&module, RULES, false, &ops);
+        let mut cluster = stall(&module, false, &ops);
         assert_eq!(cash(&cluster), [0, 101]);
         cluster.resolve(&cluster.all_incidents()[0], Remedy::Retry);
         cluster.drain();
@@ -66,21 +66,9 @@ fn an_operator_can_send_a_withheld_undo_in_either_language() {
     }
 }
 
-#[test]
-fn undos_are_sent_if_they_balance_or_if_what_stays_cannot_be_their_other_half() {
-    let (debit, credit) = (at("a", &[Apply(-50, true)]), at("b", &[Apply(50, true)]));
-    for (ops, left) in [
-        (vec![debit.clone(), credit, at("b", &[Apply(1, false)])], [100, 101]),
-        (vec![debit.clone(), at("b", &[Apply(-1, false)])], [100, 99]),
-        (vec![debit, at("c", &[Field(1, false)])], [100, 100]),
-    ] {
-        assert_eq!(cash(&stall(&crank_forge::app("bank"), RULES, false, &ops)), left);
-    }
-}
-
 /// What a wallet of 1,000 has after one of the shop's cases has stalled, and how many undos are withheld.
-fn after_case(rules: u8, case: &str) -> (i64, usize) {
-    let mut cluster = Cluster::under_rules(rules, &Settings::new(2), &["bank"], Calm, 0);
+fn after_case(case: &str) -> (i64, usize) {
+    let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
     cluster.call("wallet/w", "deposit", &1000).bytes();
     cluster.call("shop/s", "attempt", &case).stall();
     cluster.drain();
@@ -96,15 +84,14 @@ fn after_case(rules: u8, case: &str) -> (i64, usize) {
 fn an_undo_that_its_request_has_made_by_hand_is_not_made_again() {
     for way in ["call", "message", "forward", "callee", "callees_message", "stalled_callee"] {
         let case = format!("refund_by_{way}");
-        assert_eq!(after_case(2, &case), (1100, 0), "{case}");
-        assert_eq!(after_case(RULES, &case), (1000, 1), "{case}");
+        assert_eq!(after_case(&case), (1000, 1), "{case}");
     }
 }
 
 #[test]
 fn nor_is_one_that_arrives_after_that_call() {
     for case in ["deposit_after_timeout", "deposit_in_join", "expired"] {
-        assert_eq!(after_case(RULES, case), (1000, 1), "{case}");
+        assert_eq!(after_case(case), (1000, 1), "{case}");
     }
 }
 
@@ -117,46 +104,56 @@ fn nor_if_that_call_has_brought_another_actors_undo() {
 }
 
 #[test]
-fn a_call_that_is_cancelled_or_undone_withholds_nothing() {
-    assert_eq!(["confirmed", "taken_back"].map(|it| after_case(RULES, it)), [(1000, 0); 2]);
-}
-
-#[test]
-fn a_payment_that_was_paid_back_by_hand_is_not_reversed_again() {
-    let back = [at("b", &[Apply(-50, false)]), at("a", &[Apply(50, false)])];
-    let legs = vec![at("a", &[Apply(-50, true)]), at("b", &[Apply(50, true)])];
-    let transfer = |amount| Transfer("a".into(), "b".into(), amount, None);
-    for payments in [legs, vec![transfer(50), transfer(1)], vec![transfer(50), transfer(50)]] {
-        let ops = [&payments[..], &back].concat();
-        for is_split in [false, true] {
-            assert_eq!(cash(&stall(&crank_forge::app("bank"), RULES, is_split, &ops)), [100, 100]);
-        }
+fn any_change_with_no_undo_keeps_all_of_them_back() {
+    let (debit, credit) = (at("a", &[Apply(-50, true)]), at("b", &[Apply(50, true)]));
+    for is_split in [false, true] {
+        let ops = [debit.clone(), credit.clone(), at("c", &[Field(1, false)])];
+        let mut cluster = stall(&crank_forge::app("bank"), is_split, &ops);
+        assert_eq!(cash(&cluster), [50, 150]);
+        let [incident] = cluster.all_incidents().try_into().unwrap();
+        assert_eq!(incident.failed_undos.len(), 2);
+        assert!(incident.failure.message.contains("its undos were not sent"));
+        cluster.resolve(&incident, Remedy::Retry);
+        cluster.drain();
+        assert_eq!(cash(&cluster), [100, 100]);
     }
 }
 
 #[test]
-fn a_call_that_came_before_a_change_is_not_taken_for_its_undo() {
-    assert_eq!(after_case(RULES, "deposit_first"), (1100, 0));
-}
-
-/// What no rule can give: see journal/withheld-undos.md.
-#[test]
-#[should_panic(expected = "money was made")]
 fn a_debit_is_not_refunded_beside_a_credit_to_a_field() {
     let ops = [at("a", &[Field(-100, true)]), at("b", &[Field(100, false)])];
-    let cluster = stall(&crank_forge::app("bank"), RULES, false, &ops);
+    let cluster = stall(&crank_forge::app("bank"), false, &ops);
     let field = |name| cluster.combined::<([i64; 3], u64)>(name, "books").0[0];
-    assert_eq!(field("ledger/a") + field("ledger/b"), 0, "money was made");
+    assert_eq!([field("ledger/a"), field("ledger/b")], [-100, 100]);
 }
 
-/// Likewise. The callee cannot know whether its caller will go on.
 #[test]
-#[should_panic(expected = "money was made")]
-fn a_failed_callee_is_refunded_only_if_its_caller_makes_up_for_an_earlier_credit() {
-    let (bank, a) = (crank_forge::app("bank"), Target { id: "a".into(), is_nearest: false });
-    let first =
-        [at("b", &[Apply(50, false)]), Try(a, 9000, vec![Apply(-50, true), Sleep(1), Refuse])];
-    let second_try = [&first[..], &[at("a", &[Apply(-50, false)])]].concat();
-    assert_eq!(cash(&stall(&bank, RULES, false, &second_try)), [50, 150]);
-    assert_eq!(cash(&stall(&bank, RULES, false, &first)), [50, 150], "money was made");
+fn an_incident_with_a_hold_sends_no_undo_and_cannot_be_discarded() {
+    let ops = [at("b", &[Apply(50, true)]), Apply(70, true), Hold(-50, vec![Sleep(1), Panic], End::Commit)];
+    let mut cluster = stall(&crank_forge::app("bank"), false, &ops);
+    assert_eq!(cash(&cluster), [100, 150]);
+    let [incident] = cluster.all_incidents().try_into().unwrap();
+    assert_eq!(incident.holds.len(), 1);
+    assert!(cluster.resolve(&incident, Remedy::Discard).refusal().detail.contains("has holds"));
+    assert_eq!(cluster.all_incidents().len(), 1);
+}
+
+/// Whether the failure of these steps is said to be compensated.
+fn is_compensated(ops: &[Op]) -> bool {
+    let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
+    let fate = cluster.call("ledger/deal", "run", &[ops, &[Refuse]].concat());
+    fate.failure();
+    cluster.assert_replays(1);
+    matches!(fate, Fate::Finished(it) if matches!(it.outcome, Outcome::Compensated(_)))
+}
+
+#[test]
+fn a_failure_is_compensated_exactly_if_an_undo_of_the_app_has_run() {
+    assert!(!is_compensated(&[Field(1, true)]), "its only crank was rolled back");
+    assert!(!is_compensated(&[at("a", &[Apply(5, true)])]), "the kernel wrote that undo");
+    assert!(is_compensated(&[at("a", &[Field(1, true)])]));
+    let a = Target { id: "a".into(), is_nearest: false };
+    let caught = [Try(a, 9000, vec![Field(1, true), Sleep(1), Refuse])];
+    assert!(is_compensated(&caught), "a callee has undone its own work");
+    assert!(is_compensated(&[at("b", &caught)]), "so has the callee of one that succeeded");
 }
