@@ -30,18 +30,12 @@ pub(crate) struct Rules {
     pub undoes_exactly: bool,
     /// Isolation holds across a forward to the same actor.
     pub isolates_forwards: bool,
-    /// A task whose undos did not all fit says so when it stalls.
-    pub tells_of_dropped_undos: bool,
     /// Every kernel is told of an escrow's pause at once, and admits no request that needs that vat.
     pub announces_pauses: bool,
     /// A change takes a place for every asset that it lacks, and no funds that come after its deadline.
     pub keeps_lines_strictly: bool,
     /// A task that calls on and on stops at its next reply when it is asked about a cancel.
     pub halts_long_tasks: bool,
-    /// Undos go out one at a time, and those that an escrow refuses are tried again after the others.
-    pub undoes_in_turn: bool,
-    /// An undo is left to an operator if a change that has no undo may be its other half, or may have made it already.
-    pub withholds_unsafe_undos: bool,
 
     /// Replaced code runs only a message that was written for it, and that no later release can take.
     pub routes_each_message: bool,
@@ -92,12 +86,9 @@ impl Rules {
             tells_successors_apart: version >= 3,
             undoes_exactly: version >= 3,
             isolates_forwards: version >= 3,
-            tells_of_dropped_undos: version >= 3,
             announces_pauses: version >= 3,
             keeps_lines_strictly: version >= 3,
             halts_long_tasks: version >= 3,
-            undoes_in_turn: version >= 3,
-            withholds_unsafe_undos: version >= 3,
 
             routes_each_message: version >= 3,
             keeps_old_writes_exact: version >= 3,

@@ -1,7 +1,7 @@
 //! Old code never overwrites or removes fields that it cannot see, unless the migration says what becomes of them.
 //! The versions are in `purses/src/cards.rs`.
 
-use crank_kernel::{Code, Command, Hash};
+use crank_kernel::{Command, Hash};
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
