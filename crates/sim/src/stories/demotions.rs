@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::KernelId;
-use crank_node::{NodeId, ReplicaState};
+use crank_node::{Event, NodeId, ReplicaState};
 use serde_json::{Value, json};
 
 use super::{Node, Stage, call, links, world};
@@ -109,15 +109,32 @@ fn a_kernel_goes_on_by_itself_though_a_voter_is_removed_during_a_demotion() {
     assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
 }
 
-/// See `journal/bugs/k116-kernel-waits-for-a-dead-node.md`.
 #[test]
-#[should_panic(expected = "the kernel waits")]
-fn two_of_three_go_on_after_a_power_cut_from_which_the_third_never_returns() {
+fn two_of_three_go_on_after_a_power_cut_once_the_third_disk_is_given_up() {
+    // Node 2 misses the call, so only one of the disks that are left has it.
+    let mut stage = Stage::of_three(&tidewater());
+    stage.world.stop(NODES[1], Death::PowerLoss);
+    let opening = call("firm/a", "open", json!({"cash": 100}));
+    assert_eq!(stage.call(Node(AWAY), opening, None), "firm/a open: done");
+    [NODES[0], AWAY].into_iter().for_each(|node| stage.world.stop(node, Death::PowerLoss));
+    NODES[1..].iter().for_each(|&node| stage.world.start(node));
+    stage.wait(ms(60_000));
+    assert_eq!(stage.world.leader(KERNEL), None);
+    assert!(stage.status().contains("crank nodes lost"), "{}", stage.status());
+    NODES[1..].iter().for_each(|&node| stage.world.post(node, Event::DiskLost(NODES[0])));
+    stage.wait(ms(10_000));
+    stage.assert_has_the_call();
+}
+
+#[test]
+fn a_disk_that_is_given_up_and_a_wiped_one_are_too_many() {
     let mut stage = Stage::of_three(&tidewater());
     NODES.into_iter().for_each(|node| stage.world.stop(node, Death::PowerLoss));
+    stage.world.swap_disk(NODES[1], Disk::default());
     NODES[..2].iter().for_each(|&node| stage.world.start(node));
-    stage.wait(ms(60_000));
-    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+    NODES[..2].iter().for_each(|&node| stage.world.post(node, Event::DiskLost(AWAY)));
+    stage.wait(ms(30_000));
+    assert!(stage.world.status(NODES[0], KERNEL).unwrap().shut, "{}", stage.status());
 }
 
 #[test]
