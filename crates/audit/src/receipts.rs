@@ -209,7 +209,11 @@ impl Receipt {
             (Some(result), _, Some(Outcome::Returned(cbor))) if self.has_result(result, cbor) => {
                 Ok(())
             }
-            (None, Some("failed" | "revoked"), Some(Outcome::Failed(_) | Outcome::Compensated(_)))
+            (
+                None,
+                Some("failed" | "revoked"),
+                Some(Outcome::Failed(_) | Outcome::Compensated(_)),
+            )
             | (None, Some("stalled"), Some(Outcome::Stalled(_)))
             | (None, None, _) => Ok(()),
             _ => Err(format!("request {request} ended otherwise than its answer says")),

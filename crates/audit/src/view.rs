@@ -331,7 +331,9 @@ impl From<&Outcome> for OutcomeView {
     fn from(outcome: &Outcome) -> Self {
         match outcome {
             Outcome::Returned(result) => Self::Returned { result: Json::of(result) },
-            Outcome::Failed(failure) | Outcome::Compensated(failure) => Self::Failed { failure: failure.clone() },
+            Outcome::Failed(failure) | Outcome::Compensated(failure) => {
+                Self::Failed { failure: failure.clone() }
+            }
             Outcome::Stalled(failure) => Self::Stalled { failure: failure.clone() },
         }
     }

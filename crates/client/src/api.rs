@@ -248,7 +248,15 @@ impl Problem {
     /// The problem of an attempt that never left this process.
     pub(crate) fn unsent(detail: impl Into<String>) -> Self {
         let (code, outcome) = ("unreachable".to_owned(), Outcome::Refused);
-        Self { status: 503, code, detail: detail.into(), outcome, compensated: false, request: None, receipt: None }
+        Self {
+            status: 503,
+            code,
+            detail: detail.into(),
+            outcome,
+            compensated: false,
+            request: None,
+            receipt: None,
+        }
     }
 
     /// The problem of an attempt that never left, because it would only have added to an overload.
@@ -259,7 +267,15 @@ impl Problem {
     /// The problem of an attempt that left, and got no answer that could be read.
     pub(crate) fn unanswered(detail: impl Into<String>) -> Self {
         let (code, outcome) = ("unanswered".to_owned(), Outcome::Unknown);
-        Self { status: 504, code, detail: detail.into(), outcome, compensated: false, request: None, receipt: None }
+        Self {
+            status: 504,
+            code,
+            detail: detail.into(),
+            outcome,
+            compensated: false,
+            request: None,
+            receipt: None,
+        }
     }
 
     /// The problem of an attempt that wanted a result, and was told only that its request is saved.

@@ -156,7 +156,9 @@ impl Recorder {
                 };
                 let result = match &finished.outcome {
                     Outcome::Returned(result) => Ok(decode(result)),
-                    Outcome::Failed(failure) | Outcome::Compensated(failure) => Err(failure.clone()),
+                    Outcome::Failed(failure) | Outcome::Compensated(failure) => {
+                        Err(failure.clone())
+                    }
                     Outcome::Stalled(failure) => {
                         self.history.violate("a request has stalled", format!("{path}: {failure}"));
                         Err(failure.clone())

@@ -145,7 +145,10 @@ pub fn is_revoked(outcome: &Outcome) -> bool {
 /// Whether two answers tell a client the same. The words of a failure may name times and places.
 pub fn is_same(one: &Outcome, other: &Outcome) -> bool {
     match (one, other) {
-        (Outcome::Failed(one) | Outcome::Compensated(one), Outcome::Failed(other) | Outcome::Compensated(other))
+        (
+            Outcome::Failed(one) | Outcome::Compensated(one),
+            Outcome::Failed(other) | Outcome::Compensated(other),
+        )
         | (Outcome::Stalled(one), Outcome::Stalled(other)) => one.kind == other.kind,
         _ => one == other,
     }
@@ -216,8 +219,8 @@ impl Reader {
             unreachable!("that is its place until it ends");
         };
         // Its client may have paid in another way since, so it must not take effect now.
-        let had_no_effect =
-            matches!(outcome, Outcome::Failed(_) | Outcome::Compensated(_)) || ran.rolled_back.contains(&request.key);
+        let had_no_effect = matches!(outcome, Outcome::Failed(_) | Outcome::Compensated(_))
+            || ran.rolled_back.contains(&request.key);
         retry.redo.outcome = had_no_effect.then(|| outcome.clone());
         retry.first = Some(outcome.clone());
         if ran.time.0 - time.0 <= PROMPT_MS {

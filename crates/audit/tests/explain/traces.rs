@@ -59,7 +59,10 @@ fn every_request_of_a_tangle_is_traced_whole_whatever_the_network_and_the_clocks
                     told,
                     (None, None)
                         | (Some(Outcome::Returned(_)), Some(OutcomeView::Returned { .. }))
-                        | (Some(Outcome::Failed(_) | Outcome::Compensated(_)), Some(OutcomeView::Failed { .. }))
+                        | (
+                            Some(Outcome::Failed(_) | Outcome::Compensated(_)),
+                            Some(OutcomeView::Failed { .. })
+                        )
                         | (Some(Outcome::Stalled(_)), Some(OutcomeView::Stalled { .. }))
                 ),
                 "{told:?}"

@@ -194,10 +194,14 @@ impl Run {
             Ending::Ran(Outcome::Returned(result)) => {
                 return Ok(Heard::Ended(number, Ok(story::value(&result))));
             }
-            Ending::Ran(Outcome::Failed(failure) | Outcome::Compensated(failure)) if failure.kind == FailureKind::Forbidden => {
+            Ending::Ran(Outcome::Failed(failure) | Outcome::Compensated(failure))
+                if failure.kind == FailureKind::Forbidden =>
+            {
                 (Refused, failure.message)
             }
-            Ending::Ran(Outcome::Failed(failure) | Outcome::Compensated(failure)) => (Failed, failure.message),
+            Ending::Ran(Outcome::Failed(failure) | Outcome::Compensated(failure)) => {
+                (Failed, failure.message)
+            }
             Ending::Ran(Outcome::Stalled(failure)) => (Stalled, failure.message),
             Ending::Refused(problem)
                 if kind == Kind::Deploy

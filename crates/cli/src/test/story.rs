@@ -154,7 +154,9 @@ pub fn invocation(Invocation { actor, method, argument }: &Invocation) -> String
 fn told(outcome: &Outcome) -> String {
     match outcome {
         Outcome::Returned(result) => cbor(result),
-        Outcome::Failed(failure) | Outcome::Compensated(failure) | Outcome::Stalled(failure) => format!("a failure: {failure}"),
+        Outcome::Failed(failure) | Outcome::Compensated(failure) | Outcome::Stalled(failure) => {
+            format!("a failure: {failure}")
+        }
     }
 }
 

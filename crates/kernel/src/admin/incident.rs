@@ -92,7 +92,9 @@ impl Incident {
         let calls = calls.chain(repairs).map(|call| call.actor.id.len() + call.argument.len());
         let outcomes = self.repairs.iter().filter_map(|repair| match repair.outcome.as_ref()? {
             Outcome::Returned(result) => Some(result.len()),
-            Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why) => Some(why.message.len()),
+            Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why) => {
+                Some(why.message.len())
+            }
         });
         let holds = self.holds.iter().map(|hold| hold.row.len());
         let parts = calls.chain(outcomes).chain(holds).chain([self.failure.message.len()]);

@@ -26,7 +26,9 @@ impl Remedy {
         match self {
             Self::Call(call) => call.argument.len(),
             Self::Decide(Outcome::Returned(result)) => result.len(),
-            Self::Decide(Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why)) => why.message.len(),
+            Self::Decide(
+                Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why),
+            ) => why.message.len(),
             Self::Retry | Self::Discard => 0,
         }
     }

@@ -79,7 +79,9 @@ impl State {
             return Ok(decision);
         }
         if incident.repairs.len() >= REPAIRS_MAX {
-            incident.repairs.retain(|it| !matches!(it.outcome, Some(Outcome::Failed(_) | Outcome::Compensated(_))));
+            incident.repairs.retain(|it| {
+                !matches!(it.outcome, Some(Outcome::Failed(_) | Outcome::Compensated(_)))
+            });
         }
         let commands = incident.repairs.chunk_by(|one, other| one.command == other.command).count();
         let advice = format!("it has had {REPAIRS_MAX} repairs; close it");

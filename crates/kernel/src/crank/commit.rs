@@ -14,7 +14,6 @@ use crate::apps::Program;
 use crate::checkpoint::chain::Link;
 use crate::crank::admit::room::Prospect;
 use crate::crank::lens::Lens;
-use crate::tasks::format_6::without_notes;
 use crate::crank::rehearsal::Rehearsal;
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
@@ -24,6 +23,7 @@ use crate::guest::{Halt, run_guest};
 use crate::messages::message::{Handle, Handover, Manner, Start, Verdict, Waiter};
 use crate::parts::rows::is_garbled_silently;
 use crate::tasks::effects::Effects;
+use crate::tasks::format_6::without_notes;
 use crate::tasks::task::{Phase, Task, Wait, open_start};
 use crate::{ActorId, Alarm, Fault, Problem, Write};
 

@@ -116,8 +116,11 @@ impl Lens<'_> {
 
         let mut entry = Vec::with_capacity(2 * value.len() + 64);
         encode(&mut entry, &Entry::Migrate(Conversion { actor_type, migration, value, direction }));
-        let (spent, converted) = Reader { lens: None, logs: None, branches: None }
-            .run(&program.module, program.is_old, &entry)?;
+        let (spent, converted) = Reader { lens: None, logs: None, branches: None }.run(
+            &program.module,
+            program.is_old,
+            &entry,
+        )?;
         *fuel += spent;
         converted.map_err(|failure| failed(&failure.message))
     }

@@ -1,6 +1,5 @@
 //! The asks that change nothing, and the runs that may make no others: views and migrations.
 
-
 use crank_abi::{Ask, Cause, EscrowAsk, Failure, LogLevel, Rows, Scene};
 use crank_sandbox::Module;
 

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{Place, Value, Written};
 use crate::api::id::Due;
 use crate::api::slots::Slots;
-use crate::tasks::format_6::bare_result;
 use crate::messages::message::{Body, Message, Verdict};
 use crate::messages::txn::TxnMessage;
 use crate::parts::rows::{shown_name, shown_value};
+use crate::tasks::format_6::bare_result;
 use crate::{
     ActorId, DeliveryId, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Source,
     Time, Trial,
@@ -312,7 +312,9 @@ impl From<Verdict<'_>> for Outcome {
             }
             Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) => Self::Failed(failure),
             Verdict::Compensated(failure) => Self::Compensated(failure),
-            Verdict::Stalled(failure) | Verdict::StalledInFormat6(failure, _) => Self::Stalled(failure),
+            Verdict::Stalled(failure) | Verdict::StalledInFormat6(failure, _) => {
+                Self::Stalled(failure)
+            }
         }
     }
 }

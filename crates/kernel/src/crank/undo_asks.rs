@@ -51,9 +51,7 @@ impl Writer<'_, '_> {
     #[inline]
     pub fn excuse_idle_step(&mut self, converted: &mut u64) -> Result<(), Fault> {
         let (state, undos) = (&*self.crank.state, &self.crank.work.effects.undos);
-        if !self.task.undos.is_marked()
-            && undos.is_marked_only_by_rows(&state.actors)
-        {
+        if !self.task.undos.is_marked() && undos.is_marked_only_by_rows(&state.actors) {
             match self.has_step_changed(converted) {
                 Ok(false) => self.crank.work.effects.undos.forget_step(),
                 Ok(true) => {}

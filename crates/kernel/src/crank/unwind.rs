@@ -15,9 +15,7 @@ use crate::api::rules::{EFFECT_FUEL, Rules};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{
-    CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter,
-};
+use crate::messages::message::{CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter};
 use crate::parts::ESCROW;
 use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};

@@ -4,8 +4,8 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK,
-    Location, PROBE, TimerId,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK, Location,
+    PROBE, TimerId,
 };
 
 use crate::actors::{ActorName, Place};

@@ -58,7 +58,9 @@ fn convert(state: &State, old: &old::Task<'_>, messages: &MessageConverter) -> R
             actor: ActorName::new(message.lane.to, start.envelope.to),
         },
         old::Phase::Draining(failure) => Phase::Draining(failure.clone()),
-        old::Phase::Undoing(failure, failed) => Phase::UndoingAtOnce(failure.clone(), failed.clone()),
+        old::Phase::Undoing(failure, failed) => {
+            Phase::UndoingAtOnce(failure.clone(), failed.clone())
+        }
         old::Phase::New | old::Phase::Done => return Err(damaged("a task does not wait")),
     };
     (task.origin, task.answered, task.next_call) =

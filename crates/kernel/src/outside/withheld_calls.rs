@@ -157,7 +157,9 @@ fn answer_of(remedy: &Remedy) -> Result<HttpAnswer, Problem> {
             let response = serde_cbor_2::from_slice(response).map_err(|_| conflict(advice))?;
             return Ok(HttpAnswer::Response(response));
         }
-        Remedy::Decide(Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why)) => &why.message,
+        Remedy::Decide(
+            Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why),
+        ) => &why.message,
         Remedy::Discard => "an operator has discarded it",
         Remedy::Retry | Remedy::Call(_) => {
             return Err(conflict("its task still waits, and owes no call"));

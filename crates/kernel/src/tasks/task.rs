@@ -1,6 +1,5 @@
 //! A handler between its cranks, and what must be known should it fail.
 
-
 use crank_abi::{CallId, Failure, VatId};
 use crank_sandbox::Image;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -17,10 +16,10 @@ use crate::parts::claims::Claims;
 use crate::tasks::calls::Calls;
 use crate::tasks::coordination::Coordination;
 use crate::tasks::effects::Effects;
+use crate::tasks::format_6;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::undo::{Status, Undos};
 use crate::tasks::unwinding::Unwinding;
-use crate::tasks::format_6;
 use crate::{Fault, Hash, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -217,7 +216,9 @@ impl Task {
             | Phase::Deciding { .. }
             | Phase::Coordinating(_)
             | Phase::Draining(_) => true,
-            Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) => !self.calls.is_empty(),
+            Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) => {
+                !self.calls.is_empty()
+            }
             Phase::New | Phase::Done => false,
         }
     }

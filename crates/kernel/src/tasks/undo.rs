@@ -206,10 +206,7 @@ impl Undos {
 
     /// Takes over from a call that has ended.
     pub fn end_call(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
-        if self.is_list_only
-            && !verdict.tells_of_effects()
-            && !verdict.has_stalled()
-        {
+        if self.is_list_only && !verdict.tells_of_effects() && !verdict.has_stalled() {
             self.list.retain(|undo| undo.status != Status::Old(Some(call.id)));
         }
         let handover = match verdict {

@@ -129,7 +129,11 @@ fn a_debit_is_not_refunded_beside_a_credit_to_a_field() {
 
 #[test]
 fn an_incident_with_a_hold_sends_no_undo_and_cannot_be_discarded() {
-    let ops = [at("b", &[Apply(50, true)]), Apply(70, true), Hold(-50, vec![Sleep(1), Panic], End::Commit)];
+    let ops = [
+        at("b", &[Apply(50, true)]),
+        Apply(70, true),
+        Hold(-50, vec![Sleep(1), Panic], End::Commit),
+    ];
     let mut cluster = stall(&crank_forge::app("bank"), false, &ops);
     assert_eq!(cash(&cluster), [100, 150]);
     let [incident] = cluster.all_incidents().try_into().unwrap();

@@ -245,7 +245,10 @@ fn of_tasks_that_race_no_two_succeed_on_the_same_reading() {
         let mut readings = Vec::new();
         for ticket in tickets {
             match cluster.wait(ticket) {
-                Fate::Finished(Finished { outcome: Outcome::Failed(failure) | Outcome::Compensated(failure), .. }) => {
+                Fate::Finished(Finished {
+                    outcome: Outcome::Failed(failure) | Outcome::Compensated(failure),
+                    ..
+                }) => {
                     assert_eq!(failure.kind, FailureKind::Conflict);
                 }
                 fate => readings.push(fate.result::<Vec<String>>()[0].parse::<i64>().unwrap()),

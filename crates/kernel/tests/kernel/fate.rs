@@ -40,7 +40,10 @@ impl Fate {
     #[track_caller]
     pub fn failure(&self) -> &Failure {
         match self {
-            Self::Finished(Finished { outcome: Outcome::Failed(failure) | Outcome::Compensated(failure), .. }) => failure,
+            Self::Finished(Finished {
+                outcome: Outcome::Failed(failure) | Outcome::Compensated(failure),
+                ..
+            }) => failure,
             other => panic!("expected `failed`, got {other:?}"),
         }
     }

@@ -46,7 +46,10 @@ fn a_dead_letter_is_retried_in_its_senders_name_until_it_is_delivered_once() {
 
     assert_eq!(cluster.resolve(&letter, Remedy::Retry), Fate::Done);
     let [repair] = only(&mut cluster, 1).repairs.try_into().unwrap();
-    assert!(matches!(repair.outcome, Some(Outcome::Failed(_) | Outcome::Compensated(_))) && repair.principal == "olga");
+    assert!(
+        matches!(repair.outcome, Some(Outcome::Failed(_) | Outcome::Compensated(_)))
+            && repair.principal == "olga"
+    );
 
     cluster.tell(&b, &[Add(-1)]);
     let retry = Command::Resolve {

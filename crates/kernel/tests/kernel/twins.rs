@@ -148,7 +148,9 @@ fn compare(seed: u64) {
                         *truth.get_mut(&(*shop, *asset)).unwrap() += change;
                     }
                 }
-                Some(Outcome::Failed(failure) | Outcome::Compensated(failure)) => _ = seen.insert(failure.message.clone()),
+                Some(Outcome::Failed(failure) | Outcome::Compensated(failure)) => {
+                    _ = seen.insert(failure.message.clone())
+                }
                 Some(other) => panic!("seed {seed}, turn {turn}: {order:?} came to {other:?}"),
                 None => _ = seen.insert("an open hold".into()),
             }

@@ -29,7 +29,9 @@ fn attempt(cluster: &mut Cluster, case: &str) -> End {
     let cash = |cluster: &Cluster| cluster.view::<i64>(WALLET, "cash", &());
     let before = (cash(cluster), cluster.all_incidents().len());
     let outcome = match cluster.call(SHOP, "attempt", &case) {
-        Fate::Finished(Finished { outcome: Outcome::Failed(_) | Outcome::Compensated(_), .. }) => "failed",
+        Fate::Finished(Finished {
+            outcome: Outcome::Failed(_) | Outcome::Compensated(_), ..
+        }) => "failed",
         Fate::Finished(Finished { outcome: Outcome::Stalled(_), .. }) => "stalled",
         other => panic!("{case} came to {other:?}"),
     };

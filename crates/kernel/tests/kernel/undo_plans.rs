@@ -158,9 +158,10 @@ fn run(cluster: &mut Cluster, seed: u64, ending: Ending) -> Option<String> {
 
     let (after, incidents) = (books(cluster), cluster.all_incidents());
     let is_right = match (&outcome, ending) {
-        (Outcome::Failed(_) | Outcome::Compensated(_), Ending::Fails | Ending::FailsAfterReplacement) => {
-            after == expected && incidents.is_empty()
-        }
+        (
+            Outcome::Failed(_) | Outcome::Compensated(_),
+            Ending::Fails | Ending::FailsAfterReplacement,
+        ) => after == expected && incidents.is_empty(),
         (Outcome::Stalled(_), Ending::FailsAfterReplacement) => {
             after[replaced] == expected[replaced]
                 && incidents.iter().any(|it| !it.failed_undos.is_empty())

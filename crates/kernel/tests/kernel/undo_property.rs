@@ -206,7 +206,9 @@ fn check(
         );
     }
     match &outcome {
-        Outcome::Failed(_) | Outcome::Compensated(_) => assert_eq!((after, incidents.len()), (before, 0), "{story}"),
+        Outcome::Failed(_) | Outcome::Compensated(_) => {
+            assert_eq!((after, incidents.len()), (before, 0), "{story}")
+        }
         Outcome::Stalled(_) => assert!(!generator.is_careful && !incidents.is_empty(), "{story}"),
         Outcome::Returned(_) => assert!(!generator.is_careful || incidents.is_empty(), "{story}"),
     }
@@ -294,7 +296,9 @@ fn cancel_at_each_point(seeds: Range<u64>) -> (u64, u64) {
             answer = cluster.wait(cancel);
         });
         let is_true = match (&answer, &outcome) {
-            (Fate::Done, Outcome::Failed(why) | Outcome::Compensated(why)) => why.kind == FailureKind::Cancelled,
+            (Fate::Done, Outcome::Failed(why) | Outcome::Compensated(why)) => {
+                why.kind == FailureKind::Cancelled
+            }
             (Fate::Refused(problem), _) => {
                 too_late += u64::from(problem.code == Code::TooLate);
                 // No handler has heard of it either.

@@ -28,7 +28,14 @@ struct Members {
 
 impl ApiError {
     fn new(status: StatusCode, code: &'static str, outcome: &'static str, detail: String) -> Self {
-        Self(Box::new(Members { status, code, detail, outcome, is_compensated: false, receipt: None }))
+        Self(Box::new(Members {
+            status,
+            code,
+            detail,
+            outcome,
+            is_compensated: false,
+            receipt: None,
+        }))
     }
 
     /// This attempt has had no effect and never will.

@@ -136,7 +136,9 @@ impl Metrics {
             let (ending, waits) = match reply {
                 Reply::Finished(finished) => match finished.outcome {
                     Outcome::Returned(_) => (Ending::Ok, Some(&mut calls)),
-                    Outcome::Failed(_) | Outcome::Compensated(_) => (Ending::Failed, Some(&mut calls)),
+                    Outcome::Failed(_) | Outcome::Compensated(_) => {
+                        (Ending::Failed, Some(&mut calls))
+                    }
                     Outcome::Stalled(_) => (Ending::Stalled, Some(&mut calls)),
                 },
                 Reply::Refused(_) | Reply::Read(Answer::Refused(_), _) => (Ending::Refused, None),

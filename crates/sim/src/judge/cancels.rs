@@ -14,7 +14,9 @@ impl Judge {
         let outcome_of =
             |id: RequestId| replays[id.kernel.0 as usize].finished(id).map(|it| &it.outcome);
         let is_cancelled = |request| match outcome_of(request) {
-            Some(Outcome::Failed(why) | Outcome::Compensated(why)) => why.kind == FailureKind::Cancelled,
+            Some(Outcome::Failed(why) | Outcome::Compensated(why)) => {
+                why.kind == FailureKind::Cancelled
+            }
             Some(Outcome::Stalled(why)) if why.kind == FailureKind::Cancelled => {
                 panic!("a cancel has stalled {request}: {why}")
             }

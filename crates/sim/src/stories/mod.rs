@@ -278,7 +278,9 @@ fn spell(reply: Reply, member: Option<&str>) -> String {
     match reply {
         Reply::Finished(finished) => match finished.outcome {
             Outcome::Returned(result) => show(&result),
-            Outcome::Failed(failure) | Outcome::Compensated(failure) => format!("failed: {failure}"),
+            Outcome::Failed(failure) | Outcome::Compensated(failure) => {
+                format!("failed: {failure}")
+            }
             Outcome::Stalled(failure) => format!("stalled: {failure}"),
         },
         Reply::Read(Answer::View(Ok(result)), _) => show(&result),

@@ -138,7 +138,9 @@ fn reply(notice: Notice) -> Option<Reply> {
         Notice::Refused(_, problem) => Some(Err(format!("{:?}: {problem}", problem.code))),
         Notice::Finished(finished) => Some(match finished.outcome {
             Outcome::Returned(bytes) => Ok(value(&bytes)),
-            Outcome::Failed(failure) | Outcome::Compensated(failure) => Err(format!("Failed: {failure}")),
+            Outcome::Failed(failure) | Outcome::Compensated(failure) => {
+                Err(format!("Failed: {failure}"))
+            }
             Outcome::Stalled(failure) => panic!("stalled: {failure}"),
         }),
         _ => None,

@@ -63,7 +63,9 @@ impl Holdings {
 pub(super) fn large_bytes(outcome: &Outcome) -> Option<u64> {
     let bytes = match outcome {
         Outcome::Returned(result) => result.len(),
-        Outcome::Failed(failure) | Outcome::Compensated(failure) | Outcome::Stalled(failure) => failure.message.len(),
+        Outcome::Failed(failure) | Outcome::Compensated(failure) | Outcome::Stalled(failure) => {
+            failure.message.len()
+        }
     };
     (bytes > SMALL_OUTCOME_BYTES).then_some(bytes as u64)
 }

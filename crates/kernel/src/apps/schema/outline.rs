@@ -1,8 +1,8 @@
 //! Which members of a stored value its reader would pass over.
 
 mod cbor;
-mod equality;
 mod edit;
+mod equality;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +10,9 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 use serde_json::Value;
 
-use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
-pub(crate) use self::cbor::sorted;
 use self::cbor::members;
+pub(crate) use self::cbor::sorted;
+use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
 pub(crate) use self::equality::are_equal;
 use super::case::Case;
 use super::spread::spread;

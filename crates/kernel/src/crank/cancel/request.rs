@@ -82,7 +82,8 @@ impl Crank<'_> {
         match asker.claim.map(|claim| self.state.look_up_key(claim)).transpose()? {
             Some(Err(problem)) => return refused(problem),
             Some(Ok(Some(earlier))) => {
-                if let Some((.., Outcome::Failed(why) | Outcome::Compensated(why))) = earlier.ended {
+                if let Some((.., Outcome::Failed(why) | Outcome::Compensated(why))) = earlier.ended
+                {
                     return refused(Problem::new(Code::TooLate, why.message));
                 }
             }
@@ -147,13 +148,17 @@ impl Crank<'_> {
 
 fn notice_of(Asker { attempt, .. }: Asker, outcome: &Outcome) -> Notice {
     let (code, detail) = match outcome {
-        Outcome::Failed(why) | Outcome::Compensated(why) if why.kind == FailureKind::Cancelled => return Notice::Done(attempt),
+        Outcome::Failed(why) | Outcome::Compensated(why) if why.kind == FailureKind::Cancelled => {
+            return Notice::Done(attempt);
+        }
         Outcome::Stalled(why) if why.kind == FailureKind::Cancelled => (
             Code::UndoFailed,
             "the request was cancelled, but an undo failed; it waits for an operator",
         ),
         Outcome::Returned(_) => (Code::AlreadyEnded, "the request has succeeded"),
-        Outcome::Failed(_) | Outcome::Compensated(_) => (Code::AlreadyEnded, "the request has failed by itself"),
+        Outcome::Failed(_) | Outcome::Compensated(_) => {
+            (Code::AlreadyEnded, "the request has failed by itself")
+        }
         Outcome::Stalled(_) => (Code::AlreadyEnded, "the request has stalled"),
     };
     Notice::Refused(attempt, Problem::new(code, detail))

@@ -252,7 +252,11 @@ fn takes_part(task: &Task) -> Result<bool, Fault> {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),
         Phase::Coordinating(ref coordination) => coordination.is_at_rest(),
-        Phase::New | Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) | Phase::Done => false,
+        Phase::New
+        | Phase::UndoingAtOnce(..)
+        | Phase::UndoingInTurn(_)
+        | Phase::Unwinding(_)
+        | Phase::Done => false,
     })
 }
 
