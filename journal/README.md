@@ -72,6 +72,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Slow leaders](slow-leaders.md): signs of a slow or silent machine that load does not produce.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
 - [Taking a node's place](taking-a-place.md): when a copied folder counts as a move.
+- [A failed workflow sends all its undos or none](all-undos-or-none.md): why the mark is one bit, and what `compensated` says.
+- [New fields belong to the key](new-fields-belong-to-the-key.md): why the kernel follows no copies. [The tests that these two replaced](replaced-tests-workflows.md).
 - [Identity is never inferred](identity.md): why a move and a lost disk are orders, and the store judges nobody. [Its replaced tests](replaced-tests-identity.md).
 - [The shared store as a witness](the-store-as-witness.md): how two sides that share no peer learn of each other.
 - [The model check of rejoining](rejoin-model.md): its scenarios, and the harm that each rule prevents.

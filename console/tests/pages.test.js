@@ -257,16 +257,18 @@ test("a stalled task shows its open holds, and each remedy says what becomes of 
     for (const [name, words] of [
       ["Succeed", "holds are committed"],
       ["Fail", "holds are released"],
-      ["Discard", "holds are released"],
     ]) {
       await stalled.getByRole("button", { name }).click();
       await shows(dialog, words);
-      if (name === "Discard") await dialog.getByRole("button", { name }).click();
-      else await page.keyboard.press("Escape");
+      await page.keyboard.press("Escape");
       await dialog.waitFor({ state: "detached" });
     }
-    await shows(stalled, "No task has stalled");
+    assert.equal(await stalled.getByRole("button", { name: "Discard" }).count(), 0);
     await page.unrouteAll({ behavior: "wait" });
+    await page.reload();
+    await stalled.getByRole("button", { name: "Discard" }).click();
+    await dialog.getByRole("button", { name: "Discard" }).click();
+    await shows(stalled, "No task has stalled");
   });
 });
 

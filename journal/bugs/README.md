@@ -477,7 +477,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [feed-stays-at-cut-off-node](feed-stays-at-cut-off-node.md): A feed at a node that is cut off looks quiet.
 - [fence-is-tried-only-once](fence-is-tried-only-once.md): An old cluster that came back with its store was never told to stop.
 - [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
-- [final-refund-is-repeated](final-refund-is-repeated.md): A stalled request refunded twice if a callee had made its refund final. **Open.**
+- [final-refund-is-repeated](final-refund-is-repeated.md): A stalled request refunded twice if a callee had made its refund final.
 - [flattened-row-still-undone](flattened-row-still-undone.md): A step that writes back a row with a flattened hash map has its undo sent.
 - [follower-misses-last-events](follower-misses-last-events.md): A follower of `/v1/events` whom an actor had let in never got that actor's last event.
 - [forged-seam-panics-replay](forged-seam-panics-replay.md): A forged index made a replay panic.
@@ -502,7 +502,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then.
 - [join-still-loses-update](join-still-loses-update.md): Two arms of a join in an isolated method each add 100, the call gets 200, and the till has gained 100.
 - [joined-undos-in-wrong-order](joined-undos-in-wrong-order.md): Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money.
-- [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind. **Fixed in part.**
+- [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind.
 - [k10-one-gap-ends-all-backups](k10-one-gap-ends-all-backups.md): One lost segment ended all backups (K10).
 - [k100-promises-without-a-rule](k100-promises-without-a-rule.md): Restores, repairs, upgrades, destroys and scopes had no rule in the outside check. **Fixed in part.**
 - [k101-fuzzers-lack-transfers](k101-fuzzers-lack-transfers.md): The fuzzers knew neither cancels nor transfers, and no run was recorded for format 6. **Fixed in part.**
@@ -536,14 +536,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
 - [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
 - [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new.
-- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Open.**
+- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay.
 - [k19-absent-row-keeps-undo](k19-absent-row-keeps-undo.md): A `failed` request gives a wallet 100, with no incident.
-- [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields. **Fixed in part.**
+- [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields.
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
 - [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`.
 - [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Fixed in part.**
-- [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit. **Fixed in part.**
-- [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails. **Fixed in part.**
+- [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit.
+- [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails.
 - [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own.
 - [k26-history-of-two-builds](k26-history-of-two-builds.md): A history that two builds had made could be replayed on neither.
 - [k27-late-notice-hides-demotion](k27-late-notice-hides-demotion.md): A late notice might make a demoted member say that it serves. **No bug.**
@@ -721,7 +721,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed in part.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
-- [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count. **Open.**
+- [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
 - [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
@@ -787,7 +787,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [stale-copies-bar-live-folders](stale-copies-bar-live-folders.md): Stale copies that booted while the cluster was down barred its own folders.
 - [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the store passed as whole though a kernel had stopped uploading.
 - [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green.
-- [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks. **Fixed in part.**
+- [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks.
 - [standing-order-is-never-undone-again](standing-order-is-never-undone-again.md): After a forced recovery, every later failure of a standing order stalls. **Open.**
 - [stateless-actor-cannot-refuse](stateless-actor-cannot-refuse.md): An actor that stored nothing could not shut an open stream out.
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
@@ -859,7 +859,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [upgraded-gap-stops-backup](upgraded-gap-stops-backup.md): After `crank upgrade --accept-gaps`, the shared store lacked every call since the last checkpoint.
 - [upgraded-row-still-undone](upgraded-row-still-undone.md): After an upgrade, a step that writes a row back unchanged has its undo sent.
 - [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After an upgrade, a backup that passed its replay could not be restored.
-- [view-after-rollback-pauses-its-actor](view-after-rollback-pauses-its-actor.md): After a rollback, a view that returns very many rows to a handler pauses its actor. **Open.**
+- [view-after-rollback-pauses-its-actor](view-after-rollback-pauses-its-actor.md): After a rollback, a view that returns very many rows to a handler pauses its actor.
 - [viewed-row-is-copied-unseen](viewed-row-is-copied-unseen.md): After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed.
 - [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
 - [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.

@@ -1,6 +1,6 @@
 # A stalled request refunded twice if a callee had made its refund final
 
-**Open.** An independent check of [withheld undos](../withheld-undos.md) found it.
+**Ended** by [an exact rule](../all-undos-or-none.md). What follows is the account from before it. An independent check of [withheld undos](../withheld-undos.md) found it.
 
 A request charged a wallet. Its callee made the undo's very call, which had an undo too, and passed its point of no return. The request failed, and the wallet got 100 too much.
 

@@ -1,6 +1,6 @@
 # A request is `failed`, with no incident, and the 5 points that it gave stay
 
-**Open.** An independent check of the rules for money found it. A fix was built and undone, and none is possible.
+**Ended** by [an exact rule](../all-undos-or-none.md). What follows is the account from before it. An independent check of the rules for money found it. A fix was built and undone, and none is possible.
 
 K18. It takes a step that changes two fields, and an undo that forgets one. That breaks B3 and D3. The guide says that nothing checks this.
 

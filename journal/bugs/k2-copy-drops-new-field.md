@@ -1,6 +1,6 @@
 # Old code's copy of a row lacks its new fields
 
-**Fixed in part.** It was known, and an independent check of apps showed it on a cluster.
+**Ended** by [an exact rule](../new-fields-belong-to-the-key.md). What follows is the account from before it. It was known, and an independent check of apps showed it on a cluster.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stalled request refunds its debit and keeps its credit
 
-**Fixed in part.** An independent check of the rules for money found it.
+**Ended** by [an exact rule](../all-undos-or-none.md). What follows is the account from before it. An independent check of the rules for money found it.
 
 K23. A request debits with an undo, credits without one, and fails. It stalls with the debit refunded, so 100 in cash is 200 until an operator acts.
 

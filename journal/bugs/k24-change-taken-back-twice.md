@@ -1,6 +1,6 @@
 # A change that its caller reverses by hand is taken back again when that caller fails
 
-**Fixed in part.** An independent check of undo found it.
+**Ended** by [an exact rule](../all-undos-or-none.md). What follows is the account from before it. An independent check of undo found it.
 
 K24. A callee charges 100 with an undo. Its caller has the 100 paid back, and then fails. The request stalled, and the customer had gained 100.
 

@@ -1,6 +1,6 @@
 # A stalled request refunded twice if its own refund had an undo for a count
 
-**Open.** An independent check of [withheld undos](../withheld-undos.md) found it.
+**Ended** by [an exact rule](../all-undos-or-none.md). What follows is the account from before it. An independent check of [withheld undos](../withheld-undos.md) found it.
 
 A request charged a wallet, made the undo's very call itself, and failed. That call paid with no undo, and raised a count at the same wallet with one. The wallet got 100 too much.
 

@@ -1,6 +1,6 @@
 # A stalled request still makes money if its credit and its debit are in different tasks
 
-**Fixed in part.** An independent check of the fixes for [K23](k23-debit-refunded-credit-stays.md) and [K24](k24-change-taken-back-twice.md) found it.
+**Ended** by [an exact rule](../all-undos-or-none.md). What follows is the account from before it. An independent check of the fixes for [K23](k23-debit-refunded-credit-stays.md) and [K24](k24-change-taken-back-twice.md) found it.
 
 A callee that forwarded to an undo's own method had a wallet refunded twice. And a callee that debits and fails is refunded, though its caller has credited with no undo.
 

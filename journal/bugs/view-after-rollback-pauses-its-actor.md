@@ -1,6 +1,6 @@
 # After a rollback, a view that returns very many rows to a handler pauses its actor
 
-**Open.** An independent check of [the fix for viewed rows](viewed-row-is-copied-unseen.md) found it, and that fix caused it. Nothing is lost.
+**Ended** by [an exact rule](../new-fields-belong-to-the-key.md). What follows is the account from before it. An independent check of [the fix for viewed rows](viewed-row-is-copied-unseen.md) found it, and that fix caused it. Nothing is lost.
 
 **Cause.** A reply notes a hash for each row that has a newer version's fields. If the result and those notes together pass 1 MiB, as with 30,000 small rows, the actor is held back until that version is deployed again.
 

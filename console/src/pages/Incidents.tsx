@@ -162,11 +162,8 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
               )}
             </>
           )}
-          {remedy(
-            "Discard",
-            () => '"discard"',
-            `It is closed for good.${released || " No other change is made."}`,
-          )}
+          {of.holds.length === 0 &&
+            remedy("Discard", () => '"discard"', "It is closed for good. No other change is made.")}
         </div>
       </div>
       <Facts

@@ -47,7 +47,7 @@ pub enum Command {
         /// What its client is told
         reason: String,
     },
-    /// Close an incident, and release its holds if it has any
+    /// Close an incident that has no holds
     Discard(Incident),
 }
 
