@@ -8,3 +8,6 @@
 | `old_writes` | An assignment of the value that was shown is merged or refused | It is no write |
 
 The tests of following copies (`returned_rows`, and seven in `old_writes`) went with that mechanism.
+
+These now expect that a stalled request has sent no undo, where they expected it to have sent all: one test each in `bad_input/steps`, `cancels` and `undo`, and two in `regrets`.
+`rewrites` takes a reordered record for no change, and `kept_fields` judges rows by the exact rule, in a test of their own. Tests that closed incidents with holds now fail them, and no longer discard them.

@@ -47,7 +47,7 @@ impl State {
         if incident.repairs.iter().any(|repair| repair.command == command) {
             return Ok(None);
         }
-        if matches!(remedy, Remedy::Call(_)) && self.head.rules()?.keeps_repair_keys_apart {
+        if matches!(remedy, Remedy::Call(_)) {
             let had_key = |it: &crate::Repair| {
                 let earlier = (key, &Remedy::Call(it.invocation.clone()));
                 !matches!(it.outcome, Some(Outcome::Failed(_) | Outcome::Compensated(_)))

@@ -40,7 +40,7 @@ impl Writer<'_, '_> {
             let own = self.program.manifest.actor_type(self.actor.actor_type);
             let map = own.and_then(|it| it.maps.iter().find(|it| it.name == row.map()));
             let schema = map.map_or("", |it| &it.value_schema);
-            if !are_equal(schema, [&before, &after], lens.state.head.rules()?, converted) {
+            if !are_equal(schema, [&before, &after], converted) {
                 return Ok(true);
             }
         }

@@ -11,7 +11,7 @@ use std::mem;
 use crank_abi::{CallId, Caller, Failure};
 
 use crate::admin::incident::Kind;
-use crate::api::rules::{EFFECT_FUEL, Rules};
+use crate::api::rules::EFFECT_FUEL;
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
@@ -69,7 +69,7 @@ impl Crank<'_> {
         if let Phase::Draining(failure) = &task.phase {
             task.undos.convert_old();
             task.undos.drop_final(self.has_succeeded(task))?;
-            let unwinding = Unwinding::new(failure.clone(), &task.undos, task.claims.has_holds())?;
+            let unwinding = Unwinding::new(failure.clone(), &task.undos, task.claims.has_own_holds())?;
             task.phase = Phase::Unwinding(unwinding.into());
         }
         let Phase::Unwinding(unwinding) = &mut task.phase else { return Ok(()) };
@@ -99,7 +99,7 @@ impl Crank<'_> {
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
         let (written_for, lineage) = (undo.written_for, undo.lineage);
         let origin = task.origin.undoing();
-        let premise = undo.premise(self.state.head.rules()?)?;
+        let premise = undo.premise()?;
         let message = self.address(Start { lineage, written_for, origin, premise, ..start });
         self.fuel += EFFECT_FUEL;
         self.post(message)
@@ -117,7 +117,7 @@ impl Crank<'_> {
                 incident.failure.message += UNDOS_UNSENT;
                 incident.has_unsent_undos = true;
             }
-            let premises = premises_of_failed_undos(task, &incident, self.state.head.rules()?)?;
+            let premises = premises_of_failed_undos(task, &incident)?;
             self.state.tasks.lives_mut().set_failed_undos(incident.number, premises);
             self.state.incidents.add_stalled(incident);
             return self.reply(task.handle, Verdict::Stalled(failure));
@@ -201,11 +201,10 @@ impl Crank<'_> {
 fn premises_of_failed_undos(
     task: &Task,
     incident: &Incident,
-    rules: &Rules,
 ) -> Result<Vec<(u64, Premise)>, Fault> {
     let (failed, mut premises) = (task.phase.failed_undos(), Vec::new());
     for ((place, undo), call) in (0..).zip(task.undos.list()).zip(&incident.undos) {
-        if let Some(premise) = undo.premise(rules)?.filter(|_| failed.contains(&place)) {
+        if let Some(premise) = undo.premise()?.filter(|_| failed.contains(&place)) {
             premises.push((incident.name_of(Kind::Stalled, call), premise));
         }
     }

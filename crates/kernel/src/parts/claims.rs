@@ -52,7 +52,12 @@ pub(crate) struct CrankClaims {
 
 impl Claims {
     pub fn has_holds(&self) -> bool {
-        self.has_left_holds || self.list.iter().any(|it| matches!(it.stage, Stage::Held { .. }))
+        self.has_left_holds || self.has_own_holds()
+    }
+
+    /// Whether it has any that have not become rows, as those of a cancelled task do when they get their undos.
+    pub fn has_own_holds(&self) -> bool {
+        self.list.iter().any(|it| matches!(it.stage, Stage::Held { .. }))
     }
 
     /// About how much memory they take.

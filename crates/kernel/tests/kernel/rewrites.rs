@@ -25,13 +25,18 @@ fn a_row_that_is_written_back_in_the_same_bytes_is_no_change() {
 }
 
 #[test]
+fn a_row_whose_record_is_only_reordered_is_no_change() {
+    touch("queues", 1).failure();
+}
+
+#[test]
 fn a_row_that_is_only_stored_in_its_newer_shape_is_no_change() {
     touch("migrated", 0).failure();
 }
 
 #[test]
 fn a_row_that_is_stored_anew_without_an_undo_makes_a_failure_stall() {
-    for (table, change) in [("migrated", 1), ("reordered", 1), ("queues", 1)] {
+    for (table, change) in [("migrated", 1), ("reordered", 1)] {
         touch(table, change).stall();
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bank_actors::{End, Op, Target};
 use crank_abi::FailureKind;
-use crank_kernel::{Code, Finished, Outcome, Remedy};
+use crank_kernel::{Code, Finished, Outcome};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -212,7 +212,7 @@ fn check(
         Outcome::Stalled(_) => assert!(!generator.is_careful && !incidents.is_empty(), "{story}"),
         Outcome::Returned(_) => assert!(!generator.is_careful || incidents.is_empty(), "{story}"),
     }
-    incidents.iter().for_each(|incident| _ = cluster.resolve(incident, Remedy::Discard));
+    incidents.iter().for_each(|incident| _ = cluster.give_up(incident));
     outcome
 }
 

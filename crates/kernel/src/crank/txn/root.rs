@@ -54,11 +54,11 @@ impl Crank<'_> {
     #[inline]
     pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
         let MethodKind::Transaction { fuel_factor } = kind else { return };
-        let scope = &mut self.work.scope;
+        let (first, scope) = (self.state.first_beginning(start.manner), &mut self.work.scope);
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
         let terms = &mut scope.record.terms;
         if scope.record.tape.len() == 0 {
-            (terms.now, terms.seed) = (self.state.head.time, self.work.seed);
+            (terms.now, terms.seed) = first.unwrap_or((self.state.head.time, self.work.seed));
         }
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
@@ -250,6 +250,8 @@ impl Crank<'_> {
         let (txn, terms) = (record.id(), &mut record.terms);
         let (root, lessons) = (record.root.as_mut().expect("it is a root"), &mut terms.lessons);
         terms.id.attempt = terms.id.attempt.saturating_add(1);
+        // Whoever's turn it is, a root's messages leave from its side vat, whose lanes keep their order and are never blocked.
+        let turn = mem::replace(&mut self.vat, txn.vat);
         let mut keep_deadline = |deadline: &Deadline| {
             lessons.deadlines.retain(|it| it.wait != deadline.wait);
             lessons.deadlines.push(deadline.clone());
@@ -292,6 +294,7 @@ impl Crank<'_> {
         if let Wait::Turn = record.wait {
             self.signal(txn.vat, &TxnMessage::Retry(txn))?;
         }
+        self.vat = turn;
         self.keep_record(record, false);
         Ok(())
     }

@@ -4,21 +4,21 @@ use std::collections::BTreeMap;
 
 use super::cbor::{items, may_be_equal, members, name_in};
 use super::{DEPTH_MAX, Outline, Part};
-use crate::api::rules::{CONVERSION_FUEL, Rules, SCHEMA_BYTE_FUEL};
+use crate::api::rules::{CONVERSION_FUEL, SCHEMA_BYTE_FUEL};
 
 /// For each value that is looked at, and for each of its bytes.
 const VALUE_FUEL: u64 = 500;
 const VALUE_BYTE_FUEL: u64 = 16;
 
 /// Whether two rows of this schema differ only in the order of their maps, and in fields that are unset in one and absent in the other.
-pub(crate) fn are_equal(schema: &str, rows: [&[u8]; 2], rules: &Rules, fuel: &mut u64) -> bool {
+pub(crate) fn are_equal(schema: &str, rows: [&[u8]; 2], fuel: &mut u64) -> bool {
     let [one, other] = rows;
     if one == other || !may_be_equal(one, other) {
         return one == other;
     }
     *fuel += SCHEMA_BYTE_FUEL * schema.len() as u64;
     let own_nulls = crate::apps::schema::names_with_own_null(schema);
-    Outline::of(schema, 2 * schema.len(), own_nulls, rules).are_equal(Some(0), rows, 0, fuel)
+    Outline::of(schema, 2 * schema.len(), own_nulls).are_equal(Some(0), rows, 0, fuel)
 }
 
 impl Outline {
@@ -72,7 +72,7 @@ fn a_field_that_is_added_unset_is_no_change_but_a_new_key_is() {
     let schema = json!({"type": "object", "properties": fields}).to_string();
     let is_unchanged = |after: Value| {
         let [before, after] = [json!({"keys": {}}), after].map(|it| crate::parts::to_cbor(&it));
-        are_equal(&schema, [&before, &after], Rules::of(crate::RULES).unwrap(), &mut 0)
+        are_equal(&schema, [&before, &after], &mut 0)
     };
     assert!(is_unchanged(json!({"memo": null, "keys": {}})));
     assert!(!is_unchanged(json!({"memo": "paid", "keys": {}})));
@@ -81,7 +81,7 @@ fn a_field_that_is_added_unset_is_no_change_but_a_new_key_is() {
 
 #[test]
 fn the_order_of_a_map_means_nothing_but_that_of_a_list_does() {
-    let same = |rows| are_equal("true", rows, Rules::of(crate::RULES).unwrap(), &mut 0);
+    let same = |rows| are_equal("true", rows, &mut 0);
     assert!(same([b"\xa2\x61a\x01\x61b\x02", b"\xa2\x61b\x02\x61a\x01"]));
     assert!(!same([b"\xa2\x61a\x01\x61b\x02", b"\xa2\x61b\x01\x61a\x02"]));
     assert!(!same([b"\x82\x01\x02", b"\x82\x02\x01"]));
