@@ -26,6 +26,8 @@ pub(crate) enum Queue {
     Kernel(KernelId),
     /// Those that a peer has sent to a vat since it was told that the vat is full. It keeps any further ones in its outbox.
     Share(VatId, KernelId),
+    /// It counts as full while that vat is paused, so that other kernels can tell their clients why they refuse them.
+    Pause(VatId),
 }
 
 /// What a kernel says of one of its queues.
@@ -127,11 +129,11 @@ impl Backpressure {
         (self.heard.len() > 0).then(|| Trail::of(kernel, request))
     }
 
-    /// The kernels on which a request like this one has fed a queue that is still full.
-    pub fn blamers(&self, trail: Trail) -> impl Iterator<Item = KernelId> {
+    /// The queues that a request like this one has fed, and that are still full, with their kernels.
+    pub fn blamers(&self, trail: Trail) -> impl Iterator<Item = (KernelId, Queue)> {
         [trail.principal, trail.actor, trail.argument].into_iter().map(Some).flat_map(|likeness| {
             let from = self.heard.range((likeness, KernelId(0), Queue::Vat(VatId(0)))..);
-            from.map_while(move |((found, teller, _), ())| (*found == likeness).then_some(*teller))
+            from.map_while(move |((found, teller, queue), ())| (*found == likeness).then_some((*teller, *queue)))
         })
     }
 }

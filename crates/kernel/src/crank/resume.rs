@@ -31,15 +31,15 @@ impl Crank<'_> {
                 return crank.resume(task, (woken.name(), Some(woken)), Ok(&[]));
             }
             (task.calls[place].wait, task.calls[place].alarm) = (Wait::LateReply, None);
-            let message = "no reply came in time; the call may still take effect";
-            crank.resume(
-                task,
-                (woken.name(), Some(woken)),
-                Err(Failure::new(FailureKind::Timeout, message)),
-            )
+            if woken.wait.is_awaited() {
+                let message = "no reply came in time; the call may still take effect";
+                let timeout = Failure::new(FailureKind::Timeout, message);
+                crank.resume(task, (woken.name(), Some(woken)), Err(timeout))?;
+            }
+            crank.withdraw(task, call)
         };
         // The reply may have come, or the task failed, while this waited in its lane.
-        self.with_task((id, call), |it| it.wait.is_awaited(), step).map(drop)
+        self.with_task((id, call), |it| it.wait.is_awaited() || it.alarm.is_some(), step).map(drop)
     }
 
     /// Runs the handler with the end of a call or sleep. If an alarm has brought that about, `woken` is the call as it was.

@@ -18,7 +18,7 @@ use crate::messages::lineage::Lineage;
 use crate::messages::message::{CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter};
 use crate::parts::ESCROW;
 use crate::tasks::format_6;
-use crate::tasks::task::{OpenCall, Phase, Task, Wait, open_start};
+use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
 use crate::tasks::unwinding::Unwinding;
 use crate::{ActorId, Attempt, Fault, Incident, Invocation};
@@ -32,9 +32,12 @@ impl Crank<'_> {
         self.work.chain.add(Link::Failure, &failure);
         self.observe(|trace| trace.failure = Some(failure.clone()));
         for &call in mem::take(&mut task.calls).iter() {
-            self.cancel_alarm(call.alarm);
+            // A call to an actor keeps its timeout, at which it is withdrawn.
+            let is_to_actor = call.purpose == Purpose::Plain && call.callee.is_some();
+            let alarm = call.alarm.filter(|_| is_to_actor);
+            self.cancel_alarm(call.alarm.filter(|_| !is_to_actor));
             if call.wait != Wait::Sleep {
-                task.calls.push(OpenCall { wait: Wait::LateReply, alarm: None, ..call });
+                task.calls.push(OpenCall { wait: Wait::LateReply, alarm, ..call });
             }
         }
         task.early.clear();

@@ -52,6 +52,8 @@ pub(crate) enum Step {
     Release,
     /// From the caller's alarm: nobody had the handle, which may have been on its way.
     AskAgain,
+    /// To the kernel of this callee: the call has timed out, so fail it unless it has begun to take effect.
+    Withdraw(VatId),
 }
 
 /// How an ask finds whoever has the handle.
@@ -104,6 +106,7 @@ impl fmt::Display for Cancel<'_> {
                 return write!(formatter, "too late, since {why}");
             }
             Step::Release => "it is called off",
+            Step::Withdraw(_) => "it has timed out, so withdraw it if it has had no effect",
             Step::AskAgain => "look for the call again",
         })
     }

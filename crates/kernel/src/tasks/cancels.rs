@@ -213,6 +213,10 @@ impl Cancels {
         self.dropped_calls.insert(call, ());
     }
 
+    pub fn is_dropped(&self, call: Handle) -> bool {
+        self.dropped_calls.get(&call).is_some()
+    }
+
     /// Whether a call whose turn has come was cancelled while it waited.
     #[inline(always)]
     pub fn take_dropped(&mut self, call: Option<Handle>) -> bool {

@@ -113,7 +113,7 @@ fn no_kernel_admits_a_trade_with_a_paused_firm_whether_that_would_go_first_or_se
     for buy in buys.iter().chain([&far]) {
         let ticket = cluster.offer(buy, 1, 1);
         cluster.drain();
-        cluster.fate(ticket).refusal();
+        assert_eq!(cluster.fate(ticket).refusal().code, Code::Paused);
     }
     assert_spends_nothing_until_resumed(&mut cluster, &firm, &buys);
 }

@@ -2,6 +2,7 @@
 
 use crank_abi::VatId;
 
+use crate::admission::backpressure::Queue;
 use crate::api::origin::{Account, Origin};
 use crate::state::State;
 use crate::streams::parcel::Frame;
@@ -39,7 +40,10 @@ impl State {
         }
         let heeds = |kernel| self.heeds(kernel);
         let blame = || {
-            let teller = self.mail.backpressure.blamers(origin.trail?).find(|&it| heeds(it))?;
+            let (teller, queue) = self.mail.backpressure.blamers(origin.trail?).find(|it| heeds(it.0))?;
+            if let Queue::Vat(vat) = queue && self.mail.knows_of_pause(vat) {
+                return Some((teller, self.mail.turn_away(vat, "vat")));
+            }
             let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \
                           try again shortly";
             Some((teller, Problem::new(Code::Overloaded, detail)))

@@ -48,7 +48,10 @@ impl Crank<'_> {
     }
 
     /// Whether a call still waits for its turn, and nothing would be lost by dropping it.
-    fn is_queued(&mut self, call: Handle, callee: VatId) -> Result<bool, Fault> {
+    pub(super) fn is_queued(&mut self, call: Handle, callee: VatId) -> Result<bool, Fault> {
+        if self.state.cancels.is_dropped(call) {
+            return Ok(false);
+        }
         let lane = Lane { to: callee, from: Sender::Vat(call.vat) };
         for message in self.state.mail.queued_in(lane).take(CANCEL_LANE_MAX) {
             self.fuel += GLANCE_FUEL;

@@ -34,6 +34,7 @@ impl Mail {
                     self.quotas.kernel_backlog.min(limit),
                 )
             }
+            Queue::Pause(vat) => (self.is_paused(vat).into(), 1),
             Queue::Share(vat, peer) => {
                 let share = self.backpressure.share(vat, peer);
                 let share = share.filter(|_| !self.excuses_senders(vat)).unwrap_or(0);
@@ -136,6 +137,7 @@ impl Mail {
     pub fn announce_pause(&mut self, vat: VatId) {
         for kernel in (0..self.slots.kernels).map(KernelId) {
             if kernel != self.id {
+                self.tell_full(Queue::Pause(vat), kernel);
                 self.tell_full(Queue::Vat(vat), kernel);
             }
         }
@@ -154,6 +156,9 @@ impl Mail {
             }
         // Others' settlements would wait for a paused vat with their holds open.
         } else if backlog >= self.backlog_limit(vat) || self.levers.is_paused(vat) {
+            if self.is_paused(vat) {
+                self.tell_full(Queue::Pause(vat), peer);
+            }
             self.tell_full(Queue::Vat(vat), peer);
         }
     }
@@ -172,7 +177,7 @@ impl Mail {
     pub(super) fn review_queues(&mut self, now: Time) {
         self.credits.review(now, |queue| match queue {
             Queue::Vat(vat) => self.run_queue.lane_length(vat),
-            Queue::Kernel(_) | Queue::Share(..) => 1,
+            Queue::Kernel(_) | Queue::Share(..) | Queue::Pause(_) => 1,
         });
         for queue in self.backpressure.full() {
             let (backlog, limit) = self.fill(queue);

@@ -100,12 +100,17 @@ impl Mail {
         self.levers.limits.get(&vat).map_or_else(usual, |(_, limit)| *limit)
     }
 
+    /// Whether a vat of any kernel is paused, as far as this one has heard.
+    pub fn knows_of_pause(&self, vat: VatId) -> bool {
+        self.is_paused(vat) || self.backpressure.has_heard(self.slots.owner(vat), Queue::Pause(vat))
+    }
+
     /// The refusal of a request that needs a vat, given `what` is overloaded.
     pub fn turn_away(&self, vat: VatId, what: &str) -> Problem {
         // Its name and the operator's note are none of a client's business.
-        let (code, state) = match self.levers.is_paused(vat) {
-            true => (Code::Paused, "is paused; try again later"),
-            false => (Code::Overloaded, "has too much waiting; try again shortly"),
+        let (code, what, state) = match self.knows_of_pause(vat) {
+            true => (Code::Paused, "vat", "is paused; try again later"),
+            false => (Code::Overloaded, what, "has too much waiting; try again shortly"),
         };
         Problem::new(code, format!("a {what} that this request needs {state}"))
     }
