@@ -36,7 +36,7 @@ impl Crank<'_> {
                 let timeout = Failure::new(FailureKind::Timeout, message);
                 crank.resume(task, (woken.name(), Some(woken)), Err(timeout))?;
             }
-            crank.withdraw(task, call)
+            crank.withdraw_call(task, call)
         };
         // The reply may have come, or the task failed, while this waited in its lane.
         self.with_task((id, call), |it| it.wait.is_awaited() || it.alarm.is_some(), step).map(drop)

@@ -14,7 +14,7 @@ use crate::tasks::task::{OpenCall, Purpose, Task, Wait};
 
 impl Crank<'_> {
     /// Follows a call's timeout.
-    pub fn withdraw(&mut self, task: &Task, call: CallId) -> Result<(), Fault> {
+    pub fn withdraw_call(&mut self, task: &Task, call: CallId) -> Result<(), Fault> {
         // The handler's run may have been taken back, and will then hear of the timeout again.
         let Some(call @ OpenCall { wait: Wait::LateReply, purpose: Purpose::Plain, callee: Some(callee), .. }) =
             task.find_call(call).map(|place| task.calls[place])
