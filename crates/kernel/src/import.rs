@@ -81,10 +81,6 @@ pub enum Obstacle {
         "an incident's undos are being retried: let the old cluster run, and resume any vat that they are for"
     )]
     RetryUnderWay,
-    #[error(
-        "a task that began on an older version of its app has read rows that a newer one stored: let the old cluster run until it has ended"
-    )]
-    TaskHasNewerRows,
 }
 
 impl Converter {

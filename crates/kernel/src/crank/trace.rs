@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use crate::actors::{Place, Value, Written};
 use crate::api::id::Due;
 use crate::api::slots::Slots;
-use crate::crank::old_writes::split_notes;
 use crate::messages::message::{Body, Message, Verdict};
 use crate::messages::txn::TxnMessage;
 use crate::parts::rows::{shown_name, shown_value};
+use crate::tasks::format_6::bare_result;
 use crate::{
     ActorId, DeliveryId, Event, Fault, Fetch, Invocation, KernelId, Outcome, RequestId, Source,
     Time, Trial,
@@ -308,10 +308,13 @@ impl From<Verdict<'_>> for Outcome {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
             Verdict::Returned { result, .. } => {
-                Self::Returned(Bytes::copy_from_slice(split_notes(result).0))
+                Self::Returned(Bytes::copy_from_slice(bare_result(result)))
             }
             Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) => Self::Failed(failure),
-            Verdict::Stalled(failure) | Verdict::StalledWith(failure, _) => Self::Stalled(failure),
+            Verdict::Compensated(failure) => Self::Compensated(failure),
+            Verdict::Stalled(failure) | Verdict::StalledInFormat6(failure, _) => {
+                Self::Stalled(failure)
+            }
         }
     }
 }

@@ -44,7 +44,14 @@ impl Cluster {
         self.resolve_with(incident, remedy, false)
     }
 
-    /// The same, for a repair that may repeat what lost batches did.
+    /// Closes an incident, and releases its holds.
+    pub fn give_up(&mut self, incident: &Incident) -> Fate {
+        let failed = crank_abi::Failure::new(crank_abi::FailureKind::Error, "given up");
+        let release = Remedy::Decide(crank_kernel::Outcome::Failed(failed));
+        self.resolve(incident, if incident.holds.is_empty() { Remedy::Discard } else { release })
+    }
+
+    /// The same as `resolve`, for a repair that may repeat what lost batches did.
     pub fn resolve_accepting_repeat(&mut self, incident: &Incident, remedy: Remedy) -> Fate {
         self.resolve_with(incident, remedy, true)
     }

@@ -1,8 +1,8 @@
 //! Which members of a stored value its reader would pass over.
 
 mod cbor;
-mod difference;
 mod edit;
+mod equality;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +10,10 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 use serde_json::Value;
 
+use self::cbor::members;
+pub(crate) use self::cbor::sorted;
 use self::cbor::{Member, has_next, is_nothing, join, name_in, take};
-pub(crate) use self::cbor::{containers, fingerprints, members, sorted};
-pub(crate) use self::difference::Difference;
+pub(crate) use self::equality::are_equal;
 use super::case::Case;
 use super::spread::spread;
 use super::{Demand, KEYS, STEPS_PER_BYTE, Search, list, notes};
@@ -78,40 +79,6 @@ impl Outline {
             });
         }
         Self { parts, own_nulls }
-    }
-
-    /// Whether another outline names all the members that this one does.
-    pub fn is_within(&self, other: &Self) -> bool {
-        let (mut left, mut seen) = (vec![(0, 0)], BTreeSet::new());
-        while let Some(pair) = left.pop() {
-            match (&self.parts[pair.0], &other.parts[pair.1]) {
-                _ if !seen.insert(pair) => {}
-                (
-                    Part::Object { named, others, .. },
-                    Part::Object { named: all, others: rest, .. },
-                ) => {
-                    for (name, part) in named {
-                        let Some(same) = all.get(name) else { return false };
-                        left.push((*part, *same));
-                    }
-                    left.extend(others.zip(*rest));
-                }
-                (Part::Array { first, others }, Part::Array { first: all, others: rest }) => {
-                    left.extend(
-                        first.iter().copied().zip(all.iter().copied()).chain(others.zip(*rest)),
-                    );
-                }
-                _ => {}
-            }
-        }
-        true
-    }
-
-    /// Whether two values differ only in order, and in members that the schema does not name.
-    pub fn look_alike(&self, values: [&[u8]; 2]) -> bool {
-        let [one, other] =
-            values.map(|it| self.digest(0, &mut Decoder::new(it), 0, &mut Vec::new()));
-        one.is_some() && one == other
     }
 
     /// The members, at any depth, that the schema does not name and that are set. They are sorted.
