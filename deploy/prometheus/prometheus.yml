@@ -8,7 +8,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: crank
     scheme: https
-    # crank token new --principal prometheus --role operator --lifetime 90d
+    # crank token new --principal prometheus --role monitor --lifetime 90d
     authorization: {credentials_file: crank.token}
     tls_config: {ca_file: ca.pem}
     # A list such as [{"targets": ["alpha:7401", "beta:7401"]}]. docs/operations/monitoring.md makes it from the cluster.

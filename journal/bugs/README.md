@@ -456,7 +456,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [earlier-close-fails-its-check](earlier-close-fails-its-check.md): A true close of 96095e44 failed its check.
 - [earlier-close-needs-dead-cluster](earlier-close-needs-dead-cluster.md): Restoring an earlier close needed the lost cluster.
 - [earlier-key-cannot-be-traced](earlier-key-cannot-be-traced.md): A call from before an upgrade could not be found by its key.
-- [early-202-at-a-clean-stop](early-202-at-a-clean-stop.md): A node that stops answers 202 before the call's time limit. **Open.**
+- [early-202-at-a-clean-stop](early-202-at-a-clean-stop.md): A node that stops answers 202 before the call's time limit.
 - [endless-timeout-panics](endless-timeout-panics.md): The Rust client panicked at a timeout of `Duration::MAX`.
 - [equal-item-withholds-undo](equal-item-withholds-undo.md): A step's change to a list is not seen if a kept change adds or removes an equal item.
 - [event-data-reaches-the-terminal](event-data-reaches-the-terminal.md): An event's data could command the terminal.
@@ -755,7 +755,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
 - [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
 - [returned-row-is-still-copied](returned-row-is-still-copied.md): An old task copied a row that new code had returned, and the copy lacked its new fields.
-- [rewritten-close-fails-its-check](rewritten-close-fails-its-check.md): The close that a cluster was restored to fails `--check --keys`, if that cluster writes it out again. **Open.**
+- [rewritten-close-fails-its-check](rewritten-close-fails-its-check.md): The close that a cluster was restored to fails `--check --keys`, if that cluster writes it out again.
 - [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 - [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.
 - [rollback-refuses-update-in-place](rollback-refuses-update-in-place.md): After a rollback, a timer that adds 1 to each row pauses its vat as a "copy", though it moves nothing and the migration has the manual's `merge`.

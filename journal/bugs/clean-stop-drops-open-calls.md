@@ -16,7 +16,7 @@ After a second and a half, the door ends every operation as at its deadline: wit
 
 ## Test
 
-`a_call_that_outlasts_a_clean_stop_is_answered_as_saved`.
+`a_call_that_outlasts_a_clean_stop_is_sent_to_another_node_and_runs_once`, since [the 202 came too early](early-202-at-a-clean-stop.md).
 
 ## Cost
 

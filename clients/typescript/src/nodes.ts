@@ -159,12 +159,15 @@ export class Nodes {
       const isProxied = hasPassedAProxy(response);
       if (isProxied) message.onProxy?.();
       const isGood = response.statusCode === 200 || response.statusCode === 202;
-      let unread = "";
+      let [unread, lastCharacter] = ["", ""];
       for await (const chunk of response.setEncoding("utf8")) {
         // The time that the reader takes is not the node's silence.
         clearTimeout(timer);
         unread += chunk;
-        if (isGood && end !== undefined) {
+        // What came before has been searched, but an end may straddle two chunks.
+        const fresh = lastCharacter + chunk;
+        lastCharacter = fresh.slice(-1);
+        if (isGood && end !== undefined && fresh.includes(end)) {
           const pieces = unread.split(end);
           unread = pieces.pop()!;
           yield* pieces;

@@ -93,6 +93,9 @@ impl Options {
                 exported.incomplete_checkpoints.join(", ")
             );
         }
+        if let Some(why) = &exported.left_over {
+            words += &format!("\nsome replaced files were not deleted, and only take room: {why}");
+        }
         let mut json = serde_json::to_value(&exported)?;
         json["ok"] = exported.short.is_empty().into();
         report.result(&json, words);

@@ -159,6 +159,7 @@ impl Options {
             give_up_results_of: self.give_up_results_of,
             allow_faults: self.allow_faults,
             outbound: self.limits.outbound()?,
+            secrets: self.limits.secrets()?,
             security: self.security.with(&self.limits),
         };
         settings.shape().check().map_err(Usage)?;

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crank_server::{Allowed, Security};
+use crank_server::{Allowed, Secrets, Security};
 
 use crate::report::Usage;
 
@@ -56,6 +56,9 @@ pub struct SecurityLimits {
         value_delimiter = ','
     )]
     allow_outbound: Vec<String>,
+    /// A JSON file of API keys that actors' calls name as {{secret:NAME}}, so that no history has them
+    #[arg(long, env = "CRANK_OUTBOUND_SECRETS", value_name = "FILE")]
+    outbound_secrets: Option<PathBuf>,
 }
 
 impl SecurityFlags {
@@ -81,6 +84,13 @@ impl SecurityLimits {
             .map_err(|why| Usage(format!("--allow-outbound: {why}")))
     }
 
+    pub fn secrets(&self) -> Result<Secrets, Usage> {
+        let Some(file) = &self.outbound_secrets else { return Ok(Secrets::default()) };
+        let text = crank_files::read_text(file).map_err(|error| error.to_string());
+        text.and_then(|text| text.parse())
+            .map_err(|why| Usage(format!("--outbound-secrets {}: {why}", file.display())))
+    }
+
     /// The same, as a node's flags.
     pub fn flags(&self) -> impl Iterator<Item = String> {
         let lifetime = self.certificate_lifetime.map(|lifetime| format!("{}s", lifetime.as_secs()));
@@ -90,6 +100,7 @@ impl SecurityLimits {
             ("--certificate-lifetime", lifetime),
             ("--map-lease", self.map_lease.map(|lease| format!("{}s", lease.as_secs()))),
             ("--allow-outbound", Some(self.allow_outbound.join(",")).filter(|it| !it.is_empty())),
+            ("--outbound-secrets", self.outbound_secrets.as_ref().map(|it| it.display().to_string())),
         ];
         flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten()
     }

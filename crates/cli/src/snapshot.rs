@@ -53,9 +53,6 @@ pub struct Options {
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let folder = self.destination.display().to_string();
-        if folder.contains("://") {
-            bail!(Usage("DEST must be a folder; --history may be an s3:// URL".into()));
-        }
         let place = self.history.clone().map_or_else(|| location(&folder), Ok)?;
         self.machine.yield_if_asked()?;
         if self.check {

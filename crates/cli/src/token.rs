@@ -28,7 +28,7 @@ pub struct New {
     /// Whom it speaks for, in the log and to actors
     #[arg(long, value_name = "NAME")]
     principal: String,
-    /// client, auditor, operator or admin
+    /// client, monitor, auditor, operator or admin
     #[arg(long, default_value = "client")]
     role: Role,
     /// What a client may reach, such as 'firm/f1/*'. Give as many as it needs

@@ -57,8 +57,24 @@ struct Career {
     /// The number of its latest release, or 0.
     release: u64,
     time: Time,
-    /// When it was installed, if no release has followed.
-    offered: Option<Time>,
+    last_step: Step,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Step {
+    /// It was installed, and then released.
+    #[default]
+    Deployed,
+    /// It was installed at this time, and no release has followed.
+    Offered(Time),
+    /// It was released again without an install.
+    RolledBackTo,
+}
+
+impl Career {
+    fn offered(&self) -> Option<Time> {
+        if let Step::Offered(time) = self.last_step { Some(time) } else { None }
+    }
 }
 
 struct Kept {
@@ -152,7 +168,7 @@ impl Apps {
             self.modules.insert(hash, ModuleFile::new(wasm));
             self.kept.push(Kept::new(program));
         }
-        self.careers.insert(hash, Career { offered: Some(now), ..career });
+        self.careers.insert(hash, Career { last_step: Step::Offered(now), ..career });
         self.derive();
         Ok(())
     }
@@ -171,9 +187,14 @@ impl Apps {
 
     /// Takes note of a release, and says whether it was news.
     pub fn release(&mut self, release: Release, now: Time) -> Result<bool, Problem> {
-        let mut career = Career { offered: None, ..self.find(release.module)?.career };
+        let mut career = self.find(release.module)?.career;
         require(release.number > 0, Code::BadArgument, "releases are numbered from 1")?;
         let is_news = release.number > career.release;
+        career.last_step = match career.last_step {
+            Step::Offered(_) => Step::Deployed,
+            _ if is_news => Step::RolledBackTo,
+            unchanged => unchanged,
+        };
         if is_news {
             (career.release, career.time) = (release.number, now);
         }
@@ -208,7 +229,7 @@ impl Apps {
     /// Drops the modules that nothing needs any more.
     pub fn drop_spare(&mut self, tasks: &Tasks, now: Time) {
         let is_spare = |apps: &Self, kept: &Kept| {
-            let has_lapsed = kept.career.offered.is_none_or(|offered| {
+            let has_lapsed = kept.career.offered().is_none_or(|offered| {
                 // Only a release shows that the app has moved on. An install may be a late copy.
                 let released = apps.of_app(kept.app()).filter(|it| it.career.release > 0);
                 let mut times = released.map(|it| it.career.time);
@@ -281,6 +302,7 @@ impl Apps {
     /// App by app, with the latest release first.
     pub fn versions(&self, tasks: &Tasks) -> Vec<Version> {
         let version = |kept: &Kept| Version {
+            is_rollback: kept.career.last_step == Step::RolledBackTo,
             app: kept.app().into(),
             version: kept.program.manifest.version.clone(),
             release: kept.release(),
@@ -315,7 +337,7 @@ impl Apps {
         }
         // Of the modules without a release, the last to be installed is the likeliest to get one.
         self.kept.sort_by_key(|Kept { program, career, .. }| {
-            Reverse((career.release, career.offered.filter(|_| career.release == 0), program.hash))
+            Reverse((career.release, career.offered().filter(|_| career.release == 0), program.hash))
         });
         self.has_migrations = self.kept.iter().any(|kept| kept.program.has_migrations());
         self.types.clear();
@@ -340,7 +362,7 @@ impl Apps {
                 Some(0) => Role::Active,
                 Some(1) => Role::Previous,
                 _ if knows_more => Role::Converter,
-                _ if kept.career.offered.is_some() => Role::Installed,
+                _ if kept.career.offered().is_some() => Role::Installed,
                 _ => Role::Draining,
             };
         }

@@ -137,12 +137,14 @@ impl Door {
         false
     }
 
-    /// Ends every client's operation with what is known of it.
+    /// Ends every client's operation. A call that is saved is sent on to another node too, since "saved" would tell its
+    /// client that its time is up.
     pub fn dismiss_clients(&mut self, cx: &mut Context) {
         for (&kernel, queue) in &mut self.pending {
             for (_, mut pending) in queue.extract_if(|_, it| matches!(it.waiter, Waiter::Client(_)))
             {
                 pending.abandon_try();
+                pending.saved = None;
                 let code = if pending.maybe_saved { Code::Timeout } else { Code::Unavailable };
                 let detail = "this node is stopping; retry at another with the same key";
                 pending.give_up(cx, kernel, Problem::new(code, detail));

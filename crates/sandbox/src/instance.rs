@@ -58,6 +58,11 @@ impl Instance {
         Arc::ptr_eq(&self.module, module)
     }
 
+    /// Whether its module can still be asked to run.
+    pub fn is_wanted(&self) -> bool {
+        self.module.holders() > 0
+    }
+
     pub fn module_hash(&self) -> &[u8; 32] {
         &self.module.hash
     }

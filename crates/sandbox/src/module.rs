@@ -1,7 +1,7 @@
 //! A module that is ready to run.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use wasmtime::InstancePre;
 
@@ -14,13 +14,26 @@ use crate::{Fault, Host, Image, Paused, Run, warm};
 
 /// A module that was checked, rewritten and compiled. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
-pub struct Module(pub(crate) Arc<Compiled>);
+pub struct Module(pub(crate) Arc<Compiled>, #[expect(dead_code, reason = "it is only counted")] Arc<Holders>);
+
+/// Counts the clones of a [`Module`], apart from its instances.
+struct Holders;
 
 /// What all instances of a module share.
 pub(crate) struct Compiled {
     pub hash: [u8; 32],
     pub linked: InstancePre<Link>,
     pub pristine: Arc<Pristine>,
+    /// The size of its machine code and data, unless those are another module's.
+    pub bytes: usize,
+    holders: Weak<Holders>,
+}
+
+impl Compiled {
+    /// How many clones of its [`Module`] there are. With none, nobody can ask for an instance again.
+    pub fn holders(&self) -> usize {
+        self.holders.strong_count()
+    }
 }
 
 /// Why a module cannot be loaded.
@@ -48,13 +61,21 @@ impl Module {
     ) -> Result<Self, LoadError> {
         let outline = inspect(wasm)?;
         let linked = imports::link(&compiler.compile(wasm, &outline, &hash)?)?;
-        Ok(Self(Arc::new(Compiled { hash, linked, pristine: outline.pristine().into() })))
+        let image = linked.module().image_range();
+        let bytes = image.end.addr() - image.start.addr();
+        Ok(Self::new(hash, linked, outline.pristine().into(), bytes))
+    }
+
+    fn new(hash: [u8; 32], linked: InstancePre<Link>, pristine: Arc<Pristine>, bytes: usize) -> Self {
+        let count = Arc::new(Holders);
+        let holders = Arc::downgrade(&count);
+        Self(Arc::new(Compiled { hash, linked, pristine, bytes, holders }), count)
     }
 
     /// The same code under another hash.
     pub(crate) fn renamed(&self, hash: [u8; 32]) -> Self {
         let Compiled { linked, pristine, .. } = &*self.0;
-        Self(Arc::new(Compiled { hash, linked: linked.clone(), pristine: Arc::clone(pristine) }))
+        Self::new(hash, linked.clone(), Arc::clone(pristine), 0)
     }
 
     /// The BLAKE3 hash of the module as it was given.

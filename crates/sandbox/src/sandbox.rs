@@ -9,12 +9,16 @@ use crate::{CodeCache, Fault, LoadError, Module, Optimize};
 /// How many modules are remembered. One that is forgotten lives on for as long as it is held.
 const MAX_MODULES: usize = 64;
 
+/// How much machine code is remembered that nobody holds. A module in TypeScript has about 20 MiB.
+const IDLE_BYTES_MAX: usize = 48 << 20;
+
 /// Compiles modules and remembers them by hash. Clones share one cache.
 #[derive(Clone)]
 pub struct Sandbox {
     compiler: Compiler,
     /// The most recently asked for comes last.
     loads: Arc<Mutex<VecDeque<Arc<Load>>>>,
+    idle_bytes_max: usize,
 }
 
 /// One module's loading, which the first thread to want it performs while the others wait.
@@ -23,10 +27,20 @@ struct Load {
     outcome: OnceLock<Result<Module, LoadError>>,
 }
 
+impl Load {
+    /// The memory that forgetting it would free.
+    fn idle_bytes(&self) -> usize {
+        match self.outcome.get() {
+            Some(Ok(module)) if module.0.holders() == 1 => module.0.bytes,
+            _ => 0,
+        }
+    }
+}
+
 impl Sandbox {
     /// A sandbox with an empty cache.
     pub fn new(optimize: Optimize) -> Result<Self, Fault> {
-        Ok(Self { compiler: Compiler::new(optimize)?, loads: Arc::default() })
+        Ok(Self { compiler: Compiler::new(optimize)?, loads: Arc::default(), idle_bytes_max: IDLE_BYTES_MAX })
     }
 
     /// Looks there for a module's machine code before compiling it.
@@ -62,8 +76,21 @@ impl Sandbox {
         if loads.len() == MAX_MODULES {
             loads.pop_front();
         }
+        if known.is_none() {
+            self.forget_idle(&mut loads);
+        }
         loads.push_back(Arc::clone(&load));
         load
+    }
+
+    /// Forgets the oldest modules that nobody holds, until the rest of those are within the bound.
+    fn forget_idle(&self, loads: &mut VecDeque<Arc<Load>>) {
+        let mut total: usize = loads.iter().map(|load| load.idle_bytes()).sum();
+        loads.retain(|load| {
+            let bytes = if total > self.idle_bytes_max { load.idle_bytes() } else { 0 };
+            total = total.saturating_sub(bytes);
+            bytes == 0
+        });
     }
 
     fn loads(&self) -> MutexGuard<'_, VecDeque<Arc<Load>>> {
@@ -126,6 +153,21 @@ mod tests {
             done.send(()).unwrap();
         });
         finished.recv_timeout(std::time::Duration::from_secs(60)).expect("the jobs are stuck");
+    }
+
+    #[test]
+    fn modules_that_nobody_holds_are_freed_beyond_a_bound_in_bytes_though_they_have_run() {
+        let sandbox = Sandbox::new(Optimize::None).unwrap();
+        let held = sandbox.load(&numbered(0)).unwrap();
+        let sandbox = Sandbox { idle_bytes_max: held.0.bytes * 5 / 2, ..sandbox };
+        let run_once = |number| {
+            let module = sandbox.load(&numbered(number)).unwrap();
+            crate::warm::give_back(crate::warm::take(&module.0).unwrap());
+            Arc::downgrade(&module.0)
+        };
+        let modules = [1, 2, 3, 4, 5, 6].map(run_once);
+        assert_eq!(modules.map(|it| it.strong_count() > 0), [false, false, false, true, true, true]);
+        assert!(Arc::ptr_eq(&sandbox.load(&numbered(0)).unwrap().0, &held.0));
     }
 
     #[test]

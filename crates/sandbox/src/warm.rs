@@ -44,7 +44,15 @@ pub fn take(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
         warm.pop_if(|last| last.is_of(module))
             .or_else(|| Some(warm.remove(warm.iter().rposition(|it| it.is_of(module))?)))
     });
-    warm.map_or_else(|| Instance::new(module), Ok)
+    warm.map_or_else(|| make(module), Ok)
+}
+
+/// An instance keeps its module's machine code in memory, so those of forgotten modules make way for a new one.
+#[cold]
+fn make(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
+    INSTANCES.with_borrow_mut(|warm| warm.retain(|it| it.is_wanted()));
+    GROWN.with_borrow_mut(|grown| grown.take_if(|it| !it.is_wanted()));
+    Instance::new(module)
 }
 
 /// The same, or one that has grown by just so many pages. A large task that waits often then pays for its memory only once.

@@ -278,13 +278,17 @@ fn go_round(
     let round = |()| budget.spend(is_awaited, || uploader.round(leads, tail));
     let result = prepared.map_err(Into::into).and_then(round);
     // A round that reports an old gap has still sent all that is new.
-    let result = result.and(leader.map_or(Ok(()), |_| uploader.mark_current(began)));
+    let mut result = result.and(leader.map_or(Ok(()), |_| uploader.mark_current(began)));
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
     }
     // A store that is away has been waited for once already.
     if leads && !matches!(result, Err(UploaderError::Store(_))) {
-        for rot in trip.scrub.round(began.0).unwrap_or_default() {
+        let found = trip.scrub.round(began.0).unwrap_or_else(|error| {
+            result = Err(error.into());
+            Vec::new()
+        });
+        for rot in found {
             api.metrics.archive_damage.add(1);
             let words = format!(
                 "the shared store is damaged: {rot}; put that back from an export or an earlier version"

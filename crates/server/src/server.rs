@@ -166,6 +166,9 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     };
     tracing::info!("stopping: handing over");
     api.phase.send_replace(Phase::Draining);
+    if ended.is_ok() {
+        http::give_notice().await;
+    }
     tokio::select! {
         _ = timeout(HANDOVER_LIMIT, hand_over(&api)) => {}
         // No peer would hear it.
@@ -293,7 +296,7 @@ fn start(
             inbox: inbox.clone(),
         }),
         store_watch,
-        calls: Calls::new(settings.outbound.clone(), inbox.clone()),
+        calls: Calls::new(settings.outbound.clone(), settings.secrets.clone(), inbox.clone()),
         peers: Arc::clone(&peers),
         inbox: inbox.clone(),
     });

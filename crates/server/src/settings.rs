@@ -61,6 +61,8 @@ pub struct Settings {
     pub allow_faults: bool,
     /// Which servers actors may call.
     pub outbound: crate::Allowed,
+    /// What the node fills into the headers of those calls.
+    pub secrets: crate::Secrets,
     /// Whom it lets in.
     pub security: crate::Security,
 }

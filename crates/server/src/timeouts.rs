@@ -436,6 +436,10 @@ pub mod http_probes {
 
     /// Before a look at the node's thread, so that a crowd of probes shares one.
     pub const LOOK_SPACING: Duration = Duration::from_millis(2);
+    /// How long a node that stops goes on serving, so that a balancer which probes every 2 seconds fails it twice.
+    pub const BALANCER_NOTICE: Duration = Duration::from_secs(5);
+    /// After this long without a probe, no balancer is taken to be there.
+    pub const BALANCER_SILENCE_MAX: Duration = Duration::from_secs(60);
 }
 
 /// For `http/relay.rs`.

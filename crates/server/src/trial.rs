@@ -10,7 +10,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use crank_kernel::{Code, Optimize, Problem, Sandbox};
-use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::process::Resource;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
@@ -45,7 +45,7 @@ impl Trial {
             (Resource::Core, 0),
         ];
         for (resource, limit) in limits {
-            setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+            crate::lower_limit(resource, limit)?;
         }
         let mut module = Vec::new();
         io::stdin().read_to_end(&mut module)?;

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{Batch, BatchIndex, Hash, KernelId, Settings, Time};
+use crank_kernel::{Batch, BatchIndex, Command, Hash, Input, KernelId, Settings, Time};
 use crank_node::archive::Recorded;
 use serde::{Deserialize, Serialize};
 
@@ -168,14 +168,20 @@ impl Reader {
         };
 
         // Otherwise anyone who may read the history could have an old end of it signed as the latest.
-        let (mut next, mut as_of) = (batch.next(), None);
+        // A restored kernel's first batches are passed over, since they only repeat the time of the one before.
+        let (mut next, mut as_of, mut repeated) = (batch.next(), None, Time(0));
         while as_of.is_none()
             && let Some(segment) = holding(next)?
         {
             let batches = segment.batches().map_err(|damage| damaged(&segment, damage))?;
             let later = batches.iter().filter(|it| it.index >= next);
-            let mut times = later.flat_map(|it| Batch::decode(&it.batch)).map(|it| it.time);
-            (next, as_of) = (segment.span().last.next(), times.find(|&time| time > Time(0)));
+            as_of = later.flat_map(|it| Batch::decode(&it.batch)).find_map(|it| {
+                if it.inputs.iter().any(|it| matches!(it, Input::Command(Command::Restored { .. }))) {
+                    repeated = it.time;
+                }
+                (it.time > repeated).then_some(it.time)
+            });
+            next = segment.span().last.next();
         }
         let end = tail.map_or(kept.batch, |tail| tail.span().last);
         let as_of = as_of.or((next > end).then_some(now));

@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
 
 use crate::checkpoint::{Manifest, PieceId, landmark};
@@ -50,6 +51,9 @@ pub enum Rot {
     /// A file fails its check, or has gone.
     #[error("its {0} is damaged or missing")]
     File(String),
+    /// The store answers, but does not give this file, as when it has been moved to cold storage.
+    #[error("its {0} cannot be read ({1})")]
+    Unreadable(String, StoreError),
     /// No segment holds these batches.
     #[error("it has lost batches {} to {}", .0.first, .0.last)]
     Batches(Span),
@@ -73,14 +77,28 @@ impl Scrub {
             return if self.rest_rounds == 0 { self.begin_pass(chance) } else { Ok(Vec::new()) };
         }
         while let Some(&file) = self.due.front().filter(|_| self.debt < BYTES_A_ROUND) {
-            let bytes = self.store.get(&file.name())?.unwrap_or_default();
+            let read = self.read(file)?;
             self.due.pop_front();
+            let bytes = match read {
+                Ok(bytes) => bytes,
+                Err(cause) => return Ok(vec![Rot::Unreadable(file.name(), cause)]),
+            };
             self.debt += bytes.len().max(FILE_BYTES_MIN);
             if !self.check(file, &bytes) {
                 return Ok(vec![Rot::File(file.name())]);
             }
         }
         Ok(Vec::new())
+    }
+
+    /// The outer error is the whole store's, and the inner one is this file's alone.
+    fn read(&self, file: File) -> Result<Result<Bytes, StoreError>, StoreError> {
+        let get = || self.store.get(&file.name()).map(Option::unwrap_or_default);
+        if let Ok(bytes) = get() {
+            return Ok(Ok(bytes));
+        }
+        landmark::list(&*self.store)?;
+        Ok(get())
     }
 
     /// Lists the files of all that this replica has left to the store, and returns the gaps between them.

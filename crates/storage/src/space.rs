@@ -10,10 +10,13 @@ use std::path::{Path, PathBuf};
 /// Input is refused below this much free space, and taken again at twice as much.
 const SHORT_BYTES: u64 = 256 << 20;
 
+/// The same for the files that may yet be made. A checkpoint of many kernels makes hundreds.
+const SHORT_INODES: u64 = 4096;
+
 /// Several seconds of a busy node's log.
 const RESERVE_BYTES: u64 = 16 << 20;
 
-/// Watches the free space under a data folder.
+/// Watches the free bytes and inodes under a data folder.
 #[derive(Debug)]
 pub struct Space {
     folder: PathBuf,
@@ -31,18 +34,23 @@ impl Space {
 
     /// Whether new input should be refused. Cheap enough to ask several times a second.
     pub fn is_short(&mut self) -> bool {
-        let Ok(disk) = fs4::statvfs(&self.folder) else { return self.short };
-        self.short = is_short(self.short, disk.available_space(), disk.total_space());
+        let Ok(disk) = rustix::fs::statvfs(&self.folder) else { return self.short };
+        let total_bytes = disk.f_blocks.saturating_mul(disk.f_frsize);
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        self.short = is_short(self.short, (free_bytes, total_bytes), (disk.f_favail, disk.f_files));
         if !self.short {
-            Reserve::of(&self.folder).fill(RESERVE_BYTES.min(disk.total_space() / 32));
+            Reserve::of(&self.folder).fill(RESERVE_BYTES.min(total_bytes / 32));
         }
         self.short
     }
 }
 
-fn is_short(was_short: bool, free_bytes: u64, total_bytes: u64) -> bool {
-    let line = SHORT_BYTES.min(total_bytes / 8);
-    free_bytes < if was_short { 2 * line } else { line }
+/// Each pair is what is free, and the total. A file system with no limit on inodes has a total of 0.
+fn is_short(was_short: bool, bytes: (u64, u64), inodes: (u64, u64)) -> bool {
+    [(bytes, SHORT_BYTES), (inodes, SHORT_INODES)].into_iter().any(|((free, total), most)| {
+        let line = most.min(total / 8);
+        free < if was_short { 2 * line } else { line }
+    })
 }
 
 impl Reserve {
@@ -77,7 +85,7 @@ mod tests {
     fn hovering_around_the_line_does_not_flap() {
         let mut short = false;
         let answers = [300, 255, 257, 511, 512, 257].map(|free_mib: u64| {
-            short = is_short(short, free_mib << 20, 1 << 40);
+            short = is_short(short, (free_mib << 20, 1 << 40), (0, 0));
             short
         });
         assert_eq!(answers, [false, true, true, true, false, false]);
@@ -85,6 +93,12 @@ mod tests {
 
     #[test]
     fn a_small_disk_is_not_always_short() {
-        assert!(!is_short(true, 60 << 20, 64 << 20));
+        assert!(!is_short(true, (60 << 20, 64 << 20), (900, 1000)));
+    }
+
+    #[test]
+    fn a_disk_with_bytes_to_spare_is_short_without_inodes() {
+        let with = |free_inodes| is_short(false, (1 << 39, 1 << 40), (free_inodes, 1 << 20));
+        assert_eq!([0, 4095, 4096].map(with), [true, true, false]);
     }
 }

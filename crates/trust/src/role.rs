@@ -1,4 +1,4 @@
-//! The four roles, and what each is good for.
+//! The roles, and what each is good for.
 
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString, VariantArray};
@@ -18,6 +18,8 @@ pub enum Role {
     Operator,
     /// All of the above, and decides what code runs and who is let in.
     Admin,
+    /// Scrapes metrics, and sees nothing of actors or their failures.
+    Monitor,
 }
 
 /// What a route asks of whoever uses it.
@@ -33,6 +35,8 @@ pub enum Need {
     Call,
     /// Cancelling requests: a client's own, or anybody's for whoever may also operate.
     Cancel,
+    /// Reading `/metrics`.
+    Scrape,
     /// Seeing how the cluster fares, failed messages included.
     Watch,
     /// Reading history, and so all that anyone ever sent.
@@ -46,12 +50,13 @@ pub enum Need {
 impl Need {
     /// The roles that meet it.
     pub fn roles(self) -> &'static [Role] {
-        use Role::{Admin, Auditor, Client, Operator};
+        use Role::{Admin, Auditor, Client, Monitor, Operator};
         match self {
             Self::Nothing | Self::Token => Role::VARIANTS,
             Self::Read => &[Client, Auditor, Admin],
             Self::Call => &[Client, Admin],
             Self::Cancel => &[Client, Operator, Admin],
+            Self::Scrape => &[Auditor, Operator, Admin, Monitor],
             Self::Watch => &[Auditor, Operator, Admin],
             Self::Audit => &[Auditor, Admin],
             Self::Operate => &[Operator, Admin],

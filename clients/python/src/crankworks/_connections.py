@@ -165,7 +165,12 @@ def _is_open(connection: HTTPConnection) -> bool:
 
 def pieces(response: HTTPResponse, end: bytes) -> Iterator[bytes]:
     """Only whole ones, each as soon as it has come."""
-    unread = b""
+    unread = bytearray()
     while chunk := response.read1(1 << 16):
-        *whole, unread = (unread + chunk).split(end)
-        yield from whole
+        # What came before has been searched, but an end may straddle two chunks.
+        searched = max(0, len(unread) - len(end) + 1)
+        unread += chunk
+        if unread.find(end, searched) >= 0:
+            *whole, rest = bytes(unread).split(end)
+            unread = bytearray(rest)
+            yield from whole

@@ -29,6 +29,8 @@ pub struct Exported {
     pub short: Vec<String>,
     /// The checkpoints that are left out because no intact copy exists. They only make replays quicker.
     pub incomplete_checkpoints: Vec<String>,
+    /// Why files that it has replaced are still there, if they are. They only take room.
+    pub left_over: Option<String>,
     /// How many files there are.
     pub files: u64,
     /// How many bytes were written. Files that an earlier export left are not written again.
@@ -163,7 +165,8 @@ pub fn export_until(
         return Err(crank_storage::StoreError::Failed(words.into()).into());
     }
     store.put(INDEX, envelope::wrap_json(&index))?;
-    index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing))?;
+    // The export is whole by now, and a key for backups often may not delete.
+    let cleared = index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing));
 
     for listing in &index.kernels {
         short.extend(listing.gaps().into_iter().map(|Span { first, last }| {
@@ -183,6 +186,7 @@ pub fn export_until(
         unsigned: unsigned.map(|(listing, _)| listing.kernel).collect(),
         short,
         incomplete_checkpoints,
+        left_over: cleared.err().map(|error| error.to_string()),
         files: index.kernels.iter().map(|listing| listing.files.len() as u64).sum(),
         bytes: bytes.into_inner(),
     })

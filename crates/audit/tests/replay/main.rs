@@ -495,3 +495,32 @@ fn a_tail_that_other_replicas_contradict_is_not_exported() {
     let error = cluster.export(&MemoryStore::default()).unwrap_err();
     assert!(matches!(error, ExportError::Disputed(KernelId(1), BatchIndex(29))), "{error}");
 }
+
+/// A store whose key may not delete.
+struct Keeping(MemoryStore);
+
+impl Store for Keeping {
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.put(name, bytes)
+    }
+
+    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.0.get(name)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.0.list(folder)
+    }
+
+    fn delete(&self, _: &str) -> Result<(), StoreError> {
+        Err(StoreError::Failed("AccessDenied".into()))
+    }
+}
+
+#[test]
+fn an_export_grows_under_a_key_that_may_not_delete() {
+    let store = Keeping(MemoryStore::default());
+    assert_eq!(Cluster::new(&SCRIPTS, &[13, 13, 13]).export(&store).unwrap().left_over, None);
+    let grown = Cluster::new(&SCRIPTS, &[30, 30, 30]).export(&store).unwrap();
+    assert!(grown.short.is_empty() && grown.left_over.unwrap().contains("AccessDenied"));
+}

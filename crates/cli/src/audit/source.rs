@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail};
 use crank_audit::{AuditError, Auditor, Budget, Export, History, Live, Period};
 use crank_client::{Config, CredentialFlags};
 use crank_kernel::{BatchIndex, KernelId, Optimize};
-use rustix::process::{Resource, Rlimit, nice, setrlimit};
+use crank_server::lower_limit;
+use rustix::process::{Resource, nice};
 use tokio::runtime::{Builder, Runtime};
 
 use super::earlier::Earlier;
@@ -152,10 +153,9 @@ impl Machine {
     /// Call this before any thread starts: only those that come later inherit a priority.
     pub fn yield_if_asked(&self) -> Result<()> {
         if let Some(niceness) = self.gently {
-            let bytes = Some(self.memory_mib.saturating_mul(1 << 20));
             nice(niceness.into())?;
-            setrlimit(Resource::Data, Rlimit { current: bytes, maximum: bytes })?;
-            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+            lower_limit(Resource::Data, self.memory_mib.saturating_mul(1 << 20))?;
+            lower_limit(Resource::Core, 0)?;
             // Where the system must kill something for memory, let it be this. Only Linux listens.
             let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
         }

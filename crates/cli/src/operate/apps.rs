@@ -1,6 +1,6 @@
 //! `crank apps` and `crank rollback`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use crank_client::Method;
 use serde_json::{Value, json};
 
@@ -20,7 +20,7 @@ pub struct List {
 pub struct Rollback {
     /// The app's name
     app: String,
-    /// The hash of its previous module. With this, the command can safely be given again
+    /// The hash of its previous module. It is needed to finish a rollback, or to take one back
     #[arg(long, value_name = "MODULE")]
     to: Option<String>,
     #[command(flatten)]
@@ -61,14 +61,7 @@ impl Rollback {
         let Self { app, to, why, remote } = self;
         let module = match to {
             Some(module) => module,
-            None => {
-                let kept: Value = remote.ask(Method::GET, "/v1/kernels/0/versions").await?;
-                let is_it = |kept: &&Value| kept["name"] == *app && kept["role"] == "previous";
-                let previous = items(&kept["versions"]).find(is_it);
-                cell(
-                    &previous.with_context(|| format!("no app `{app}` has a previous module"))?["module"],
-                )
-            }
+            None => previous(&remote.ask(Method::GET, "/v1/kernels/0/versions").await?, &app)?,
         };
         let encoded: String = app.bytes().map(|byte| format!("%{byte:02x}")).collect();
         let (path, body) =
@@ -82,7 +75,24 @@ impl Rollback {
     }
 }
 
-/// A plain repeat of a rollback that may have happened would roll forward again. A module that is unfit stays so.
+/// The module before an app's last deploy. After a rollback there is none, since the previous module is then the newer one.
+fn previous(kept: &Value, app: &str) -> Result<String> {
+    let with_role = |role: &str| {
+        let found = items(&kept["versions"]).find(|it| it["name"] == app && it["role"] == role);
+        found.with_context(|| format!("no app `{app}` has a previous module"))
+    };
+    let (active, previous) = (with_role("active")?, cell(&with_role("previous")?["module"]));
+    ensure!(
+        active["is_rollback"] != true,
+        "{app} has been rolled back already, and nothing was changed\n\
+         to make sure that this has reached every kernel: crank rollback {app} --to {}\n\
+         to return to the module that it replaced: crank rollback {app} --to {previous}",
+        cell(&active["module"])
+    );
+    Ok(previous)
+}
+
+/// A plain repeat of a rollback that has begun is refused. A module that is unfit stays so.
 fn advise(error: anyhow::Error, app: &str, module: &str) -> anyhow::Error {
     match error.downcast_ref::<crank_client::Error>() {
         Some(refusal) if refusal.problem.code == "bad_module" => error,

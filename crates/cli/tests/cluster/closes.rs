@@ -276,6 +276,19 @@ fn a_close_passes_its_check_against_the_history_of_a_cluster_that_was_restored_t
 }
 
 #[test]
+fn a_cluster_that_was_restored_to_a_close_signs_it_so_that_it_passes_its_check() {
+    let lone = || setup(1, 1).shape(1, 1, 1).flags(CALM);
+    let old = lone().start().unwrap();
+    let [monday, again, keys] = ["monday", "again", "keys.json"].map(|it| path(&old, it));
+    crank(&old, &["history", "keys", &keys]);
+    let close = crank(&old, &["snapshot", &monday, "--close"]);
+    let new = lone().without_app().flags(["--restore", &monday]).start().unwrap();
+    crank(&new, &["history", "keys", &keys]);
+    crank(&new, &["snapshot", &again, "--id", close["id"].as_str().unwrap()]);
+    passes(&new, &["snapshot", &again, "--check", "--keys", &keys]);
+}
+
+#[test]
 fn a_restored_cluster_has_the_snapshots_that_its_export_reaches() {
     let lone = || setup(1, 1).shape(1, 1, 1).flags(CALM);
     let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();

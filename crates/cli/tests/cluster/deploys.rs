@@ -69,6 +69,9 @@ fn tidewater_is_upgraded_and_rolled_back_under_load_and_the_history_replays() {
     trading.goes_on(&mut cluster);
 
     let first = crank(&cluster, &["rollback", "tidewater"])["module"].as_str().unwrap().to_owned();
+    let repeat = cluster.crank().args(["rollback", "tidewater"]).output().unwrap();
+    let said = String::from_utf8_lossy(&repeat.stderr);
+    assert!(!repeat.status.success() && said.contains("rolled back already"), "{said}");
     crank(&cluster, &["rollback", "tidewater", "--to", &first]);
     assert_eq!(roles(&cluster), json!([["0.1.0", "active", 3], ["0.2.0", "previous", 3]]));
     trading.goes_on(&mut cluster);

@@ -16,6 +16,8 @@ pub struct Version {
     pub release: Release,
     /// When that was, or else when it was installed.
     pub time: Time,
+    /// Whether no install came before that release here. Kernel 0 is sent the install of every deploy.
+    pub is_rollback: bool,
     /// Why it is kept.
     pub role: Role,
     /// How many tasks wait on it.

@@ -52,6 +52,7 @@ pub fn routes() -> Vec<Route> {
     let version = object(json!({
         "name": text(), "version": text(), "module": text(), "release": number(), "time_ms": number(),
         "role": {"enum": ["active", "previous", "converter", "installed", "draining"]}, "tasks": number(),
+        "is_rollback": {"type": "boolean"},
     }));
     vec![
         Route::get("/v1/apps", Need::Token, list)
@@ -211,10 +212,11 @@ async fn versions(api: &ApiState, kernel: KernelId) -> Result<Vec<Version>, ApiE
     }
 }
 
-fn describe(Version { app, version, release, time, role, tasks }: &Version) -> Value {
+fn describe(Version { app, version, release, time, is_rollback, role, tasks }: &Version) -> Value {
     json!({
         "name": app, "version": version, "module": release.module.to_string(),
         "release": release.number, "time_ms": time, "role": role, "tasks": tasks,
+        "is_rollback": is_rollback,
     })
 }
 

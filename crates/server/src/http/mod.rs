@@ -64,6 +64,7 @@ use crank_kernel::{ActorId, KernelId};
 use crank_node::NodeId;
 use tokio::sync::watch;
 
+pub use self::probes::give_notice;
 pub use self::author::Author;
 pub use self::connections::serve;
 use self::error::ApiError;

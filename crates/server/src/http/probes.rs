@@ -13,7 +13,9 @@ use super::error::ApiError;
 use super::route::{Route, text};
 use super::{ApiState, Phase, Shared};
 use crate::metrics::Scrape;
-use crate::timeouts::http_probes::LOOK_SPACING;
+use crate::timeouts::http_probes::{BALANCER_NOTICE, BALANCER_SILENCE_MAX, LOOK_SPACING};
+
+static LAST_BALANCER_PROBE: parking_lot::Mutex<Option<Instant>> = parking_lot::Mutex::new(None);
 
 pub fn routes() -> Vec<Route> {
     vec![
@@ -26,7 +28,7 @@ pub fn routes() -> Vec<Route> {
         Route::get("/readyz/traffic", Need::Nothing, traffic_readiness)
             .named("trafficReadiness", "Whether a load balancer should send requests here")
             .answers_as(200, "text/plain", "It should.", text()),
-        Route::get("/metrics", Need::Watch, metrics)
+        Route::get("/metrics", Need::Scrape, metrics)
             .named("metrics", "Counters, gauges and histograms")
             .answers_as(200, "text/plain", "In Prometheus's text format.", text()),
     ]
@@ -48,7 +50,16 @@ async fn readiness(State(api): Shared) -> Result<&'static str, ApiError> {
 /// The trouble of one kernel does not count here. It shows on all of that kernel's nodes at once, and
 /// they still serve the other kernels.
 async fn traffic_readiness(State(api): Shared) -> Result<&'static str, ApiError> {
+    *LAST_BALANCER_PROBE.lock() = Some(Instant::now());
     probe(&api, traffic_obstacle).await
+}
+
+/// Waits until a load balancer can have seen that this node stops, if one has been asking.
+pub async fn give_notice() {
+    let last = *LAST_BALANCER_PROBE.lock();
+    if last.is_some_and(|it| it.elapsed() < BALANCER_SILENCE_MAX) {
+        sleep(BALANCER_NOTICE).await;
+    }
 }
 
 async fn probe(

@@ -32,6 +32,11 @@ impl Allowed {
         Ok((url, place))
     }
 
+    /// Whether some app may call this URL's server.
+    pub(super) fn has_origin_of(&self, url: &Url) -> bool {
+        self.0.iter().any(|it| it.origin == url.origin().ascii_serialization())
+    }
+
     pub(super) fn len(&self) -> usize {
         self.0.len()
     }

@@ -180,7 +180,7 @@ mod tests {
             may_be_repeat: false,
             requester: Default::default(),
         };
-        Call::prepare(&fetch, &allowed).unwrap()
+        Call::prepare(&fetch, &allowed, &Default::default()).unwrap()
     }
 
     fn next_request(listener: &TcpListener) -> TcpStream {

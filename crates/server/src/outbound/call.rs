@@ -14,8 +14,8 @@ use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, Method, Url};
 use tokio::time::{Instant, sleep_until};
 
-use super::Allowed;
 use super::departure::Departure;
+use super::{Allowed, Secrets};
 use crate::timeouts::outbound_attempts::{PATIENCE, PATIENCE_MAX};
 
 const HEADER_BYTES_MAX: usize = 16 << 10;
@@ -46,6 +46,8 @@ pub struct Call {
     url: Url,
     headers: HeaderMap,
     body: Bytes,
+    /// Those that its response may repeat.
+    secrets: Arc<Secrets>,
     pub patience: Duration,
     /// The attempts whose time ran out.
     open: Mutex<Vec<Exchange>>,
@@ -63,7 +65,7 @@ pub enum Ending {
 }
 
 impl Call {
-    pub fn prepare(fetch: &Fetch, allowed: &Allowed) -> Result<Self, String> {
+    pub fn prepare(fetch: &Fetch, allowed: &Allowed, secrets: &Secrets) -> Result<Self, String> {
         let request: HttpRequest = serde_cbor_2::from_slice(&fetch.request)
             .map_err(|error| format!("the request is malformed: {error}"))?;
         let (url, origin) = allowed.check(&fetch.app, &request.url)?;
@@ -76,6 +78,7 @@ impl Call {
         }
         let mut headers = HeaderMap::new();
         for (name, value) in &request.headers {
+            let value = secrets.fill(&fetch.app, &url, value)?;
             let known =
                 HeaderName::try_from(name).ok().filter(|it| !RESERVED.contains(&it.as_str()));
             let header = known.zip(HeaderValue::try_from(value).ok());
@@ -92,6 +95,7 @@ impl Call {
         Ok(Self {
             origin,
             method,
+            secrets: Arc::new(secrets.known_to(&url)),
             url,
             headers,
             body: request.body.into(),
@@ -119,7 +123,9 @@ impl Call {
             // Some servers refuse a POST that does not say so even when it is empty.
             request = request.header("content-length", self.body.len());
         }
-        let mut exchange: Exchange = Box::pin(async move { read(request.send().await?).await });
+        let secrets = Arc::clone(&self.secrets);
+        let mut exchange: Exchange =
+            Box::pin(async move { read(request.send().await?, &secrets).await });
         let ended = tokio::select! {
             biased;
             ended = &mut exchange => Ok(ended),
@@ -169,19 +175,18 @@ impl Ending {
     }
 }
 
-async fn read(mut response: reqwest::Response) -> reqwest::Result<Ending> {
+async fn read(mut response: reqwest::Response, secrets: &Secrets) -> reqwest::Result<Ending> {
     let status = response.status().as_u16();
     let unreadable = |headers, why| {
-        let response = HttpResponse { status, headers, body: String::new() };
+        let mut response = HttpResponse { status, headers, body: String::new() };
+        secrets.redact(&mut response);
         Ok(Ending::Unreadable(response, format!("the server said {status}, but {why}")))
     };
     let headers = response.headers().iter();
     let headers =
         headers.map(|(name, it)| (name.to_string(), String::from_utf8_lossy(it.as_bytes()).into()));
     let headers: Vec<(String, String)> = headers.collect();
-    if headers.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
-        > HEADER_BYTES_MAX
-    {
+    if bytes_of(&headers) > HEADER_BYTES_MAX {
         return unreadable(headers, format!("with over {HEADER_BYTES_MAX} bytes of headers"));
     }
     let mut body = Vec::new();
@@ -191,13 +196,59 @@ async fn read(mut response: reqwest::Response) -> reqwest::Result<Ending> {
         }
         body.extend_from_slice(&chunk);
     }
-    match String::from_utf8(body) {
-        Ok(body) => Ok(Ending::Answered(HttpResponse { status, headers, body })),
-        Err(_) => unreadable(headers, "its body is not UTF-8 text".to_owned()),
+    let Ok(body) = String::from_utf8(body) else {
+        return unreadable(headers, "its body is not UTF-8 text".to_owned());
+    };
+    let mut response = HttpResponse { status, headers, body };
+    secrets.redact(&mut response);
+    if bytes_of(&response.headers) > HEADER_BYTES_MAX || response.body.len() > FETCH_BYTES_MAX {
+        return unreadable(response.headers, "it is too large with its secrets named".to_owned());
     }
+    Ok(Ending::Answered(response))
+}
+
+fn bytes_of(headers: &[(String, String)]) -> usize {
+    headers.iter().map(|(name, value)| name.len() + value.len()).sum()
 }
 
 fn root_cause(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
     causes.last().expect("an error is its own first cause").to_string()
+}
+
+#[tokio::test]
+async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
+    use std::io::{BufRead, BufReader, Write};
+
+    use crank_kernel::{BatchIndex, DeliveryId, FetchKey, KernelId};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let server = std::thread::spawn(move || {
+        let mut socket = listener.accept().unwrap().0;
+        let head = BufReader::new(&socket).lines().map(Result::unwrap);
+        let head: Vec<_> = head.take_while(|line| !line.is_empty()).collect();
+        let key = head.iter().find_map(|it| it.strip_prefix("x-key: ")).unwrap().to_owned();
+        write!(socket, "HTTP/1.1 401 No\r\nx-bad: {key}\r\nconnection: close\r\n\r\nbad {key}").unwrap();
+        key
+    });
+    let secrets = serde_json::json!({"pay": {"for": url, "value": "sk_live_4eC39"}}).to_string();
+    let (allowed, headers) = (url.parse().unwrap(), vec![("x-key".into(), "{{secret:pay}}".into())]);
+    let request =
+        HttpRequest { method: "GET".into(), url, headers, body: String::new(), timeout_ms: None };
+    let fetch = Fetch {
+        key: FetchKey([0; 16]),
+        delivery: DeliveryId { kernel: KernelId(0), batch: BatchIndex(1), position: 0 },
+        opened: BatchIndex(1),
+        app: "shop".into(),
+        request: serde_cbor_2::to_vec(&request).unwrap().into(),
+        may_be_repeat: false,
+        requester: Default::default(),
+    };
+    let call = Call::prepare(&fetch, &allowed, &secrets.parse().unwrap()).unwrap();
+    let ending = call.attempt(&super::connect().unwrap(), Instant::now() + PATIENCE_MAX).await;
+    let Ending::Answered(response) = ending else { panic!("there was no answer") };
+    assert_eq!(server.join().unwrap(), "sk_live_4eC39");
+    assert_eq!(response.body, "bad {{secret:pay}}");
+    assert!(response.headers.contains(&("x-bad".into(), "{{secret:pay}}".into())));
 }

@@ -8,6 +8,7 @@ mod attempts;
 mod call;
 mod departure;
 mod overdue;
+mod secrets;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -22,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 pub use self::allowed::Allowed;
+pub use self::secrets::Secrets;
 use self::attempts::Attempts;
 use self::call::Call;
 use self::overdue::Overdue;
@@ -43,6 +45,7 @@ pub struct Calls {
 
 struct Caller {
     allowed: Allowed,
+    secrets: Secrets,
     /// One for each entry of `allowed`.
     turns: Vec<Semaphore>,
     /// Made at the first call, since it reads the system's certificates.
@@ -52,11 +55,12 @@ struct Caller {
 }
 
 impl Calls {
-    pub fn new(allowed: Allowed, inbox: Inbox) -> Self {
+    pub fn new(allowed: Allowed, secrets: Secrets, inbox: Inbox) -> Self {
         let share = (open_files_max() / 8 / allowed.len().max(1)).clamp(TURNS_MIN, TURNS_MAX);
         let turns = (0..allowed.len()).map(|_| Semaphore::new(share)).collect();
         let caller = Arc::new(Caller {
             allowed,
+            secrets,
             turns,
             client: OnceLock::new(),
             overdue: Overdue::default(),
@@ -81,7 +85,7 @@ impl Calls {
 impl Caller {
     async fn make(self: Arc<Self>, Outbound { kernel, term, fetch, is_inherited }: Outbound) {
         let mut attempts = Attempts::new(is_inherited);
-        let (answer, effects) = match Call::prepare(&fetch, &self.allowed) {
+        let (answer, effects) = match Call::prepare(&fetch, &self.allowed, &self.secrets) {
             Ok(call) => {
                 self.overdue.make_way(fetch.requester, &call).await;
                 let answer = match self.client.get_or_init(connect) {

@@ -70,6 +70,7 @@ pub fn settings() -> Settings {
         is_key_window_chosen: false,
         explaining: Default::default(),
         outbound: crate::Allowed::default(),
+        secrets: crate::Secrets::default(),
         allow_faults: false,
         security: Default::default(),
     }

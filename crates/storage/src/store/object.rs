@@ -190,9 +190,14 @@ impl Store for ObjectStore {
         Err(StoreError::Failed(format!("others keep replacing {name}")))
     }
 
-    /// In a folder, this is a hard link.
+    /// In a folder, this is a hard link, if the file system has those.
     fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
-        Ok(unless_absent(self.wait(self.store.copy(&from.into(), &to.into())))?.is_some())
+        match self.wait(self.store.copy(&from.into(), &to.into())) {
+            Err(error) if io_causes(&error).any(forbids_links) => {
+                Ok(self.get(from)?.map(|file| self.put(to, file)).transpose()?.is_some())
+            }
+            linked => Ok(unless_absent(linked)?.is_some()),
+        }
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -241,6 +246,23 @@ fn with_causes(error: &dyn Error) -> String {
 fn io_causes(error: &object_store::Error) -> impl Iterator<Item = &io::Error> {
     let causes = std::iter::successors(error.source(), |&cause| cause.source());
     causes.filter_map(|cause| cause.downcast_ref())
+}
+
+fn forbids_links(error: &io::Error) -> bool {
+    let causes = [Errno::PERM, Errno::OPNOTSUPP, Errno::NOSYS, Errno::XDEV, Errno::MLINK];
+    Errno::from_io_error(error).is_some_and(|it| causes.contains(&it))
+}
+
+/// No hard link leads from one file system to another.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_that_cannot_be_linked_is_copied() {
+    let (folder, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    std::os::unix::fs::symlink(other.path(), folder.path().join("far")).unwrap();
+    let store = ObjectStore::open(folder.path()).unwrap();
+    store.put("near/a", "words".into()).unwrap();
+    assert_eq!(store.copy("near/a", "far/a"), Ok(true));
+    assert_eq!(store.get("far/a"), Ok(Some("words".into())));
 }
 
 /// A lack of memory or of file descriptors says nothing about the file.

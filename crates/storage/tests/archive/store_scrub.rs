@@ -1,14 +1,20 @@
 //! History that only the shared store has is read back.
 
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
 use crank_kernel::BatchIndex;
 use crank_storage::segment::Span;
-use crank_storage::{Rot, Scrub, Store};
+use crank_storage::{Rot, Scrub, Store, StoreError};
 
 use crate::group::KERNEL;
 use crate::shared::Depot;
 
 fn pruned() -> Depot {
-    let mut depot = Depot::new(1);
+    prune(Depot::new(1))
+}
+
+fn prune(mut depot: Depot) -> Depot {
     depot.keep_until(40);
     depot.round(0, true).unwrap();
     assert_eq!(depot.group.files(0, "history").len(), 2);
@@ -46,4 +52,49 @@ fn a_segment_that_has_gone_is_found_wherever_it_was() {
         let lost = Span { first: BatchIndex(first), last: BatchIndex(last) };
         assert_eq!(scrub(&depot, 0), [Rot::Batches(lost)]);
     }
+}
+
+/// Gives and lists nothing whose name has this in it.
+struct Frozen(Arc<dyn Store>, Arc<Mutex<String>>);
+
+impl Frozen {
+    fn reach(&self, name: &str) -> Result<&dyn Store, StoreError> {
+        let is_frozen = name.contains(&*self.1.lock().unwrap());
+        if is_frozen { Err(StoreError::Failed("frozen".into())) } else { Ok(&*self.0) }
+    }
+}
+
+impl Store for Frozen {
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.put(name, bytes)
+    }
+
+    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.reach(name)?.get(name)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.reach(folder)?.list(folder)
+    }
+
+    fn delete(&self, name: &str) -> Result<(), StoreError> {
+        self.0.delete(name)
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_reported_and_hides_no_other_but_an_outage_is_no_damage() {
+    let frozen = Arc::new(Mutex::new("nothing".to_owned()));
+    let depot = prune(Depot::through(1, |disk| Arc::new(Frozen(disk, frozen.clone()))));
+    let names = depot.stored("history");
+    frozen.lock().unwrap().clone_from(&names[0]);
+    depot.disk.flip(&format!("kernels/0/{}", names[1]));
+    let cause = StoreError::Failed("frozen".into());
+    let expected = [Rot::Unreadable(names[0].clone(), cause.clone()), Rot::File(names[1].clone())];
+    assert_eq!(scrub(&depot, 0)[..2], expected);
+
+    let mut scrub = Scrub::new(&depot.reader(0), &depot.shared);
+    while scrub.round(0).unwrap().is_empty() {}
+    frozen.lock().unwrap().clear();
+    assert_eq!(scrub.round(0), Err(cause));
 }

@@ -38,6 +38,9 @@ fn check_policy(method: &Method, path: &str, operation: &Value) {
         is_public || is_actor || (FOR_CLIENTS.contains(&path) && (is_read || is_clients_post));
     assert_eq!(has("client"), for_clients, "{method} {path}");
     assert!(!has("auditor") || is_read || path == "/v1/batch", "an auditor may {method} {path}");
+    let is_for_all = ["client", "auditor", "operator"].into_iter().all(has);
+    assert_eq!(has("monitor"), is_for_all || path == "/metrics", "{method} {path}");
+    assert!(!has("monitor") || is_read || path == "/v1/batch", "a monitor may {method} {path}");
     let is_business = is_actor || is_deploy || path.contains("/history") || path == "/v1/tokens";
     let is_business = is_business || path.starts_with("/v1/state/") || path == "/v1/logs";
     assert!(!has("operator") || !is_business, "an operator may {method} {path}");
@@ -83,7 +86,7 @@ fn every_route_refuses_all_but_those_it_is_for() {
         let scope = if role == "client" { " --scope */*/*" } else { "" };
         Token::new(&cluster, &format!("--principal exchange --role {role}{scope}"))
     };
-    let roles = ["client", "auditor", "operator", "admin"].map(|role| (role, of_role(role)));
+    let roles = ["client", "monitor", "auditor", "operator", "admin"].map(|role| (role, of_role(role)));
     let anonymous = Credentials::new(None, cluster.credentials().ca_cert.as_deref()).unwrap();
     let anonymous = cluster.endpoint(4).unwrap().with_credentials(&anonymous);
 

@@ -10,6 +10,7 @@ mod listings;
 #[cfg(test)]
 mod tests;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, ClientOptions, HeaderMap, HeaderValue, ObjectStore, PutMode,
+    BackoffConfig, Certificate, ClientConfigKey, ClientOptions, HeaderMap, HeaderValue, ObjectStore, PutMode,
     RetryConfig,
 };
 use tokio::runtime::Runtime;
@@ -53,6 +54,8 @@ pub(super) struct Bucket {
     client: Arc<dyn ObjectStore>,
     uploads: Arc<dyn ObjectStore>,
     timeout: Duration,
+    /// Whether it has been seen to refuse a write whose condition failed.
+    heeds_conditions: Arc<AtomicBool>,
 }
 
 impl Bucket {
@@ -86,9 +89,14 @@ impl Bucket {
                 Ok(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout)) => timeout = value,
                 Ok(AmazonS3ConfigKey::Client(key)) => options = options.with_config(key, value),
                 Ok(key) => builder = builder.with_config(key, value),
+                Err(_) if name == "AWS_CA_BUNDLE" && !value.is_empty() => {
+                    let authorities = read_authorities(&value)?.into_iter();
+                    options = authorities.fold(options, ClientOptions::with_root_certificate);
+                }
                 Err(_) => {}
             }
         }
+        require_endpoint_of(name, &builder).map_err(|why| invalid(&why))?;
         let timeout = humantime::parse_duration(&timeout)
             .map_err(|error| StoreError::Failed(format!("AWS_TIMEOUT is invalid: {error}")))?;
         // It fails only if another part of this process has done the same.
@@ -114,6 +122,7 @@ impl Bucket {
             client: Arc::new(PrefixStore::new(client, prefix.clone())),
             uploads: Arc::new(PrefixStore::new(uploads, prefix)),
             timeout,
+            heeds_conditions: Arc::default(),
         })
     }
 
@@ -122,13 +131,33 @@ impl Bucket {
         Arc::clone(&self.client)
     }
 
-    /// Writes a file.
+    /// Writes a file. The first that must be new is written twice, since some stores take a condition and ignore it.
     pub async fn upload(
         &self,
         name: &Path,
         file: Bytes,
         mode: PutMode,
     ) -> object_store::Result<()> {
+        let must_probe = mode == PutMode::Create && !self.heeds_conditions.load(Relaxed);
+        self.send(name, file.clone(), mode).await?;
+        if must_probe {
+            match self.send(name, file, PutMode::Create).await {
+                Ok(()) => {
+                    let why = "this bucket ignores conditional writes (If-None-Match), \
+                               so nodes would overwrite each other's files; use another store";
+                    return Err(object_store::Error::Generic { store: "S3", source: why.into() });
+                }
+                Err(object_store::Error::AlreadyExists { .. }) => {
+                    self.heeds_conditions.store(true, Relaxed);
+                }
+                // The file is written, and the next one is probed.
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn send(&self, name: &Path, file: Bytes, mode: PutMode) -> object_store::Result<()> {
         let transfer = Duration::from_secs_f64(file.len() as f64 / UPLOAD_BYTES_PER_S_MIN);
         let limit = self.timeout + transfer;
         let timed_out = |_| object_store::Error::Generic {
@@ -138,6 +167,37 @@ impl Bucket {
         let upload = self.uploads.put_opts(name, file.into(), mode.into());
         tokio::time::timeout(limit, upload).await.map_err(timed_out)?.map(drop)
     }
+}
+
+/// A virtual-hosted endpoint is used as it is, so requests go to the bucket that it names, whichever was asked for.
+fn require_endpoint_of(bucket: &str, builder: &AmazonS3Builder) -> Result<(), String> {
+    use AmazonS3ConfigKey::{Endpoint, S3Endpoint, VirtualHostedStyleRequest};
+    let setting = |key| builder.get_config_value(&key);
+    let is_on = |it: String| ["1", "true", "on", "yes", "y"].contains(&&*it.to_ascii_lowercase());
+    let endpoint = setting(S3Endpoint).or_else(|| setting(Endpoint));
+    let Some(endpoint) = endpoint.filter(|_| setting(VirtualHostedStyleRequest).is_some_and(is_on))
+    else {
+        return Ok(());
+    };
+    let address = endpoint.split_once("://").map_or(&*endpoint, |it| it.1).trim_end_matches('/');
+    let names_it = match address.split_once('/') {
+        Some((_, path)) => path.rsplit('/').next() == Some(bucket),
+        None => address.strip_prefix(bucket).is_some_and(|it| it.is_empty() || it.starts_with(['.', ':'])),
+    };
+    names_it.then_some(()).ok_or_else(|| {
+        format!(
+            "the endpoint {endpoint} is not this bucket's; begin its host with `{bucket}.`, \
+             or give the service's endpoint and unset AWS_VIRTUAL_HOSTED_STYLE_REQUEST"
+        )
+    })
+}
+
+fn read_authorities(file: &str) -> Result<Vec<Certificate>, StoreError> {
+    let invalid =
+        |why: &dyn std::fmt::Display| StoreError::Failed(format!("AWS_CA_BUNDLE {file}: {why}"));
+    let pem = std::fs::read(file).map_err(|error| invalid(&error))?;
+    let authorities = Certificate::from_pem_bundle(&pem).map_err(|error| invalid(&error))?;
+    if authorities.is_empty() { Err(invalid(&"it holds no certificate")) } else { Ok(authorities) }
 }
 
 impl Retries {

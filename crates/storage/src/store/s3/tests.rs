@@ -12,7 +12,7 @@ use crate::{ObjectStore, Store};
 impl Bucket {
     pub fn in_memory() -> Self {
         let store = Arc::new(object_store::memory::InMemory::new());
-        Self { client: store.clone(), uploads: store, timeout: Duration::from_secs(60) }
+        Self { client: store.clone(), uploads: store, timeout: Duration::from_secs(60), heeds_conditions: Arc::default() }
     }
 }
 
@@ -166,4 +166,42 @@ fn a_page_that_is_no_listing_is_not_taken_for_an_empty_folder() {
     assert_eq!(list("<ListBucketResult></ListBucketResult>"), Ok(Vec::new()));
     assert!(list("<html><body>Back soon</body></html>").is_err());
     assert!(list("<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>").is_err());
+}
+
+fn configure(path: &str, variables: &[(&str, &str)]) -> Result<Bucket, crate::StoreError> {
+    let keys = [("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")];
+    let variables = variables.iter().chain(&keys).map(|&(name, value)| (name.into(), value.into()));
+    Bucket::configure(path, Retries::Few, variables)
+}
+
+#[test]
+fn a_virtual_hosted_endpoint_serves_only_the_bucket_that_it_names() {
+    for variable in ["AWS_ENDPOINT", "AWS_ENDPOINT_URL_S3"] {
+        for endpoint in ["https://books.s3.example", "http://127.0.0.1:9/books/"] {
+            let variables = [(variable, endpoint), ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true")];
+            configure("books/monday", &variables).unwrap();
+            for other in ["offsite/monday", "book"] {
+                let refusal = configure(other, &variables).unwrap_err().to_string();
+                assert!(refusal.contains("is not this bucket's"), "{refusal}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_bundle_of_authorities_that_cannot_be_used_is_named() {
+    let empty = tempfile::NamedTempFile::new().unwrap();
+    for file in [empty.path().to_owned(), empty.path().join("absent")] {
+        let refusal = configure("books", &[("AWS_CA_BUNDLE", file.to_str().unwrap())]);
+        assert!(refusal.unwrap_err().to_string().starts_with("AWS_CA_BUNDLE"));
+    }
+}
+
+#[test]
+fn a_bucket_that_ignores_conditions_is_refused_by_that_name() {
+    let careless = store(serve(|mut request| request.begin(200, 0)), Retries::Few, "30s");
+    for _ in 0..2 {
+        let refusal = careless.put_new("a", "".into()).unwrap_err().to_string();
+        assert!(refusal.contains("ignores conditional writes"), "{refusal}");
+    }
 }
