@@ -15,7 +15,7 @@ use crate::export::{Nodes, create_privately, location};
 use crate::lists::date;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
-use crate::report::{CheckFailed, Report, Usage};
+use crate::report::{CheckFailed, Report};
 
 /// Written last, so a folder that has it is whole.
 const DESCRIPTION: &str = "snapshot.json";
