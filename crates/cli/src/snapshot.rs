@@ -15,7 +15,7 @@ use crate::export::{Nodes, create_privately, location};
 use crate::lists::date;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
-use crate::report::{CheckFailed, Report, Usage};
+use crate::report::{CheckFailed, Report};
 
 /// Written last, so a folder that has it is whole.
 const DESCRIPTION: &str = "snapshot.json";
@@ -53,9 +53,6 @@ pub struct Options {
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let folder = self.destination.display().to_string();
-        if folder.contains("://") {
-            bail!(Usage("DEST must be a folder; --history may be an s3:// URL".into()));
-        }
         let place = self.history.clone().map_or_else(|| location(&folder), Ok)?;
         self.machine.yield_if_asked()?;
         if self.check {
