@@ -100,7 +100,10 @@ impl SecurityLimits {
             ("--certificate-lifetime", lifetime),
             ("--map-lease", self.map_lease.map(|lease| format!("{}s", lease.as_secs()))),
             ("--allow-outbound", Some(self.allow_outbound.join(",")).filter(|it| !it.is_empty())),
-            ("--outbound-secrets", self.outbound_secrets.as_ref().map(|it| it.display().to_string())),
+            (
+                "--outbound-secrets",
+                self.outbound_secrets.as_ref().map(|it| it.display().to_string()),
+            ),
         ];
         flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten()
     }

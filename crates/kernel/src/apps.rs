@@ -313,7 +313,11 @@ impl Apps {
         }
         // Of the modules without a release, the last to be installed is the likeliest to get one.
         self.kept.sort_by_key(|Kept { program, career, .. }| {
-            Reverse((career.release, career.offered().filter(|_| career.release == 0), program.hash))
+            Reverse((
+                career.release,
+                career.offered().filter(|_| career.release == 0),
+                program.hash,
+            ))
         });
         self.has_migrations = self.kept.iter().any(|kept| kept.program.has_migrations());
         self.types.clear();

@@ -14,7 +14,10 @@ use crate::{Fault, Host, Image, Paused, Run, warm};
 
 /// A module that was checked, rewritten and compiled. Cheap to clone, and usable from any thread.
 #[derive(Clone)]
-pub struct Module(pub(crate) Arc<Compiled>, #[expect(dead_code, reason = "it is only counted")] Arc<Holders>);
+pub struct Module(
+    pub(crate) Arc<Compiled>,
+    #[expect(dead_code, reason = "it is only counted")] Arc<Holders>,
+);
 
 /// Counts the clones of a [`Module`], apart from its instances.
 struct Holders;
@@ -66,7 +69,12 @@ impl Module {
         Ok(Self::new(hash, linked, outline.pristine().into(), bytes))
     }
 
-    fn new(hash: [u8; 32], linked: InstancePre<Link>, pristine: Arc<Pristine>, bytes: usize) -> Self {
+    fn new(
+        hash: [u8; 32],
+        linked: InstancePre<Link>,
+        pristine: Arc<Pristine>,
+        bytes: usize,
+    ) -> Self {
         let count = Arc::new(Holders);
         let holders = Arc::downgrade(&count);
         Self(Arc::new(Compiled { hash, linked, pristine, bytes, holders }), count)

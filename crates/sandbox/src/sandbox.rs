@@ -40,7 +40,11 @@ impl Load {
 impl Sandbox {
     /// A sandbox with an empty cache.
     pub fn new(optimize: Optimize) -> Result<Self, Fault> {
-        Ok(Self { compiler: Compiler::new(optimize)?, loads: Arc::default(), idle_bytes_max: IDLE_BYTES_MAX })
+        Ok(Self {
+            compiler: Compiler::new(optimize)?,
+            loads: Arc::default(),
+            idle_bytes_max: IDLE_BYTES_MAX,
+        })
     }
 
     /// Looks there for a module's machine code before compiling it.
@@ -166,7 +170,10 @@ mod tests {
             Arc::downgrade(&module.0)
         };
         let modules = [1, 2, 3, 4, 5, 6].map(run_once);
-        assert_eq!(modules.map(|it| it.strong_count() > 0), [false, false, false, true, true, true]);
+        assert_eq!(
+            modules.map(|it| it.strong_count() > 0),
+            [false, false, false, true, true, true]
+        );
         assert!(Arc::ptr_eq(&sandbox.load(&numbered(0)).unwrap().0, &held.0));
     }
 

@@ -176,7 +176,8 @@ impl Reader {
             let batches = segment.batches().map_err(|damage| damaged(&segment, damage))?;
             let later = batches.iter().filter(|it| it.index >= next);
             as_of = later.flat_map(|it| Batch::decode(&it.batch)).find_map(|it| {
-                if it.inputs.iter().any(|it| matches!(it, Input::Command(Command::Restored { .. }))) {
+                if it.inputs.iter().any(|it| matches!(it, Input::Command(Command::Restored { .. })))
+                {
                     repeated = it.time;
                 }
                 (it.time > repeated).then_some(it.time)

@@ -133,7 +133,9 @@ impl Backpressure {
     pub fn blamers(&self, trail: Trail) -> impl Iterator<Item = (KernelId, Queue)> {
         [trail.principal, trail.actor, trail.argument].into_iter().map(Some).flat_map(|likeness| {
             let from = self.heard.range((likeness, KernelId(0), Queue::Vat(VatId(0)))..);
-            from.map_while(move |((found, teller, queue), ())| (*found == likeness).then_some((*teller, *queue)))
+            from.map_while(move |((found, teller, queue), ())| {
+                (*found == likeness).then_some((*teller, *queue))
+            })
         })
     }
 }

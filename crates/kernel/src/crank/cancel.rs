@@ -26,7 +26,9 @@ impl Crank<'_> {
                 self.take_ask(ballot, decides, route)
             }
             Cancel::Step(ballot, Step::Release) => self.take_release(ballot),
-            Cancel::Step(ballot, Step::Withdraw(callee)) => self.take_withdrawal(ballot.call, callee),
+            Cancel::Step(ballot, Step::Withdraw(callee)) => {
+                self.take_withdrawal(ballot.call, callee)
+            }
             Cancel::Step(ballot, step) => match ballot.call.waiter {
                 Waiter::Client(key) => self.hear_for_request(key, ballot, step),
                 Waiter::Task(task, _) => self.hear_for_task(task, ballot, step),

@@ -72,7 +72,8 @@ impl Crank<'_> {
         if let Phase::Draining(failure) = &task.phase {
             task.undos.convert_old();
             task.undos.drop_final(self.has_succeeded(task))?;
-            let unwinding = Unwinding::new(failure.clone(), &task.undos, task.claims.has_own_holds())?;
+            let unwinding =
+                Unwinding::new(failure.clone(), &task.undos, task.claims.has_own_holds())?;
             task.phase = Phase::Unwinding(unwinding.into());
         }
         let Phase::Unwinding(unwinding) = &mut task.phase else { return Ok(()) };

@@ -4,8 +4,7 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, PROBE,
-    TimerId,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, PROBE, TimerId,
 };
 
 use crate::actors::{ActorName, Place};

@@ -46,7 +46,9 @@ pub(super) fn convert(
     is_control: bool,
 ) -> Result<Result<Option<(Bytes, Bytes)>, Obstacle>, Fault> {
     let value = match key.first().copied().unwrap_or(HEAD) {
-        RECENT_FRAMES | RECENT_MARKS | TRACES | ROWS_IN_HAND | ROWS_IN_HAND_WEIGHTS => return Ok(Ok(None)),
+        RECENT_FRAMES | RECENT_MARKS | TRACES | ROWS_IN_HAND | ROWS_IN_HAND_WEIGHTS => {
+            return Ok(Ok(None));
+        }
         RETRIES => Err(Obstacle::RetryUnderWay),
         HEAD => match decode_own::<Head>(value)? {
             mut head if is_control => {

@@ -81,7 +81,8 @@ fn a_row_has_changed_if_it_differs_after_any_stretch_of_writes_that_are_not_kept
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&build_project("probe")).unwrap();
     // The undo pays 100 back.
-    let steps = [("+count", 0.0), ("debit back +count", 0.0), ("turn", 0.0), ("debit +count back", 100.0)];
+    let steps =
+        [("+count", 0.0), ("debit back +count", 0.0), ("turn", 0.0), ("debit +count back", 100.0)];
     for (nth, (changes, gain)) in steps.into_iter().enumerate() {
         let tab = &format!("tab/{nth}");
         cluster.call(tab, "fill", &0).bytes();

@@ -31,7 +31,9 @@ fn assert_fails_cleanly(steps: &str) {
 
 #[test]
 fn a_write_to_a_field_does_not_get_the_undo_of_a_refused_change_sent() {
-    for (steps, expected) in [("visit apply_undoable", 100), ("visit one_undoable apply_undoable", 99)] {
+    for (steps, expected) in
+        [("visit apply_undoable", 100), ("visit one_undoable apply_undoable", 99)]
+    {
         for (fate, left, _) in regret(true, 500, steps) {
             assert_eq!(left, expected);
             fate.stall();

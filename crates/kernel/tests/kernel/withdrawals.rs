@@ -18,7 +18,8 @@ impl Scene {
     fn begin(kernel: usize) -> (Self, Ticket) {
         let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
         let kernels = [0, 0, kernel, kernel];
-        let ids: [_; 4] = std::array::from_fn(|nth| cluster.id_on(kernels[nth], "ledger", &format!("l{nth}-")));
+        let ids: [_; 4] =
+            std::array::from_fn(|nth| cluster.id_on(kernels[nth], "ledger", &format!("l{nth}-")));
         let book = |id: &String| {
             vec![Call(Target { id: id.clone(), is_nearest: false }, 1000, vec![Field(1, true)])]
         };

@@ -65,7 +65,6 @@ use crank_kernel::{ActorId, KernelId};
 use crank_node::NodeId;
 use tokio::sync::watch;
 
-pub use self::probes::give_notice;
 pub use self::author::Author;
 pub use self::connections::serve;
 pub use self::directives::describe_outcome;
@@ -77,6 +76,7 @@ use self::guard::Pass;
 pub use self::guard::{Guard, UNREAD};
 use self::identity::ClusterId;
 pub use self::offline::Offline;
+pub use self::probes::give_notice;
 pub(crate) use self::relay::get_from_node;
 use self::route::Route;
 pub use self::waiting::Waiting;

@@ -229,11 +229,13 @@ async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
         let head = BufReader::new(&socket).lines().map(Result::unwrap);
         let head: Vec<_> = head.take_while(|line| !line.is_empty()).collect();
         let key = head.iter().find_map(|it| it.strip_prefix("x-key: ")).unwrap().to_owned();
-        write!(socket, "HTTP/1.1 401 No\r\nx-bad: {key}\r\nconnection: close\r\n\r\nbad {key}").unwrap();
+        write!(socket, "HTTP/1.1 401 No\r\nx-bad: {key}\r\nconnection: close\r\n\r\nbad {key}")
+            .unwrap();
         key
     });
     let secrets = serde_json::json!({"pay": {"for": url, "value": "sk_live_4eC39"}}).to_string();
-    let (allowed, headers) = (url.parse().unwrap(), vec![("x-key".into(), "{{secret:pay}}".into())]);
+    let (allowed, headers) =
+        (url.parse().unwrap(), vec![("x-key".into(), "{{secret:pay}}".into())]);
     let request =
         HttpRequest { method: "GET".into(), url, headers, body: String::new(), timeout_ms: None };
     let fetch = Fetch {

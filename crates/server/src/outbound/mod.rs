@@ -23,10 +23,10 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 pub use self::allowed::Allowed;
-pub use self::secrets::Secrets;
 use self::attempts::Attempts;
 use self::call::Call;
 use self::overdue::Overdue;
+pub use self::secrets::Secrets;
 use crate::listen::open_files_max;
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::outbound_attempts::CONNECT_LIMIT;

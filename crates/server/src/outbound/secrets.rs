@@ -86,7 +86,9 @@ impl FromStr for Secrets {
         })?;
         let secret = |(name, Entry { r#for, value }): (String, Entry)| {
             if value.len() < VALUE_BYTES_MIN || HeaderValue::try_from(&value).is_err() {
-                return Err(format!("{name:?} must be one line of {VALUE_BYTES_MIN} bytes or more"));
+                return Err(format!(
+                    "{name:?} must be one line of {VALUE_BYTES_MIN} bytes or more"
+                ));
             }
             let allowed = r#for.parse().map_err(|why| format!("{name:?}: {why}"))?;
             Ok((name, Secret { allowed, value }))

@@ -86,7 +86,8 @@ fn every_route_refuses_all_but_those_it_is_for() {
         let scope = if role == "client" { " --scope */*/*" } else { "" };
         Token::new(&cluster, &format!("--principal exchange --role {role}{scope}"))
     };
-    let roles = ["client", "monitor", "auditor", "operator", "admin"].map(|role| (role, of_role(role)));
+    let roles =
+        ["client", "monitor", "auditor", "operator", "admin"].map(|role| (role, of_role(role)));
     let anonymous = Credentials::new(None, cluster.credentials().ca_cert.as_deref()).unwrap();
     let anonymous = cluster.endpoint(4).unwrap().with_credentials(&anonymous);
 

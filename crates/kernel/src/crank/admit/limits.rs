@@ -40,8 +40,11 @@ impl State {
         }
         let heeds = |kernel| self.heeds(kernel);
         let blame = || {
-            let (teller, queue) = self.mail.backpressure.blamers(origin.trail?).find(|it| heeds(it.0))?;
-            if let Queue::Vat(vat) = queue && self.mail.knows_of_pause(vat) {
+            let (teller, queue) =
+                self.mail.backpressure.blamers(origin.trail?).find(|it| heeds(it.0))?;
+            if let Queue::Vat(vat) = queue
+                && self.mail.knows_of_pause(vat)
+            {
                 return Some((teller, self.mail.turn_away(vat, "vat")));
             }
             let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \

@@ -16,8 +16,14 @@ impl Crank<'_> {
     /// Follows a call's timeout.
     pub fn withdraw_call(&mut self, task: &Task, call: CallId) -> Result<(), Fault> {
         // The handler's run may have been taken back, and will then hear of the timeout again.
-        let Some(call @ OpenCall { wait: Wait::LateReply, purpose: Purpose::Plain, callee: Some(callee), .. }) =
-            task.find_call(call).map(|place| task.calls[place])
+        let Some(
+            call @ OpenCall {
+                wait: Wait::LateReply,
+                purpose: Purpose::Plain,
+                callee: Some(callee),
+                ..
+            },
+        ) = task.find_call(call).map(|place| task.calls[place])
         else {
             return Ok(());
         };
@@ -40,5 +46,8 @@ impl Crank<'_> {
 }
 
 fn withdrawn() -> Failure {
-    Failure::new(FailureKind::Cancelled, "the call timed out, and was withdrawn before it took effect")
+    Failure::new(
+        FailureKind::Cancelled,
+        "the call timed out, and was withdrawn before it took effect",
+    )
 }

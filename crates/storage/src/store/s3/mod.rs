@@ -19,8 +19,8 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, Certificate, ClientConfigKey, ClientOptions, HeaderMap, HeaderValue, ObjectStore, PutMode,
-    RetryConfig,
+    BackoffConfig, Certificate, ClientConfigKey, ClientOptions, HeaderMap, HeaderValue,
+    ObjectStore, PutMode, RetryConfig,
 };
 use tokio::runtime::Runtime;
 
@@ -182,7 +182,9 @@ fn require_endpoint_of(bucket: &str, builder: &AmazonS3Builder) -> Result<(), St
     let address = endpoint.split_once("://").map_or(&*endpoint, |it| it.1).trim_end_matches('/');
     let names_it = match address.split_once('/') {
         Some((_, path)) => path.rsplit('/').next() == Some(bucket),
-        None => address.strip_prefix(bucket).is_some_and(|it| it.is_empty() || it.starts_with(['.', ':'])),
+        None => address
+            .strip_prefix(bucket)
+            .is_some_and(|it| it.is_empty() || it.starts_with(['.', ':'])),
     };
     names_it.then_some(()).ok_or_else(|| {
         format!(

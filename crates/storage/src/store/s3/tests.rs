@@ -12,7 +12,12 @@ use crate::{ObjectStore, Store};
 impl Bucket {
     pub fn in_memory() -> Self {
         let store = Arc::new(object_store::memory::InMemory::new());
-        Self { client: store.clone(), uploads: store, timeout: Duration::from_secs(60), heeds_conditions: Arc::default() }
+        Self {
+            client: store.clone(),
+            uploads: store,
+            timeout: Duration::from_secs(60),
+            heeds_conditions: Arc::default(),
+        }
     }
 }
 
