@@ -74,6 +74,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Slow leaders](slow-leaders.md): signs of a slow or silent machine that load does not produce.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
 - [Taking a node's place](taking-a-place.md): when a copied folder counts as a move.
+- [A failed workflow sends all its undos or none](all-undos-or-none.md): why the mark is one bit, and what `compensated` says.
+- [New fields belong to the key](new-fields-belong-to-the-key.md): why the kernel follows no copies. [The tests that these two replaced](replaced-tests-workflows.md).
 - [Identity is never inferred](identity.md): why a move and a lost disk are orders, and the store judges nobody. [Its replaced tests](replaced-tests-identity.md).
 - [The shared store as a witness](the-store-as-witness.md): how two sides that share no peer learn of each other.
 - [The model check of rejoining](rejoin-model.md): its scenarios, and the harm that each rule prevents.
@@ -153,7 +155,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Fuzzing](fuzzing.md): reaching what is behind a checksum.
 - [Breaking in](break-in.md): an independent attempt, what held and what did not.
 - [Did the fixed bugs stay fixed?](rerunning-reproductions.md): every reproduction run again, and those that passed for the wrong reason.
-- [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes. [The early ones](replaced-tests-early.md) and [those of the first fixes](replaced-tests-first-fixes.md) have pages of their own.
+- [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes. [The early ones](replaced-tests-early.md) and [those of the first fixes](replaced-tests-first-fixes.md) have pages of their own. So has [one of clean stops](replaced-tests-clean-stops.md).
 - [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
 - [Small machines on one large one](rig.md): a share of a core and a delay for each node, and what that shows.
 - [The first ten minutes](first-ten-minutes.md): two apps written from the docs alone, and every stumble.

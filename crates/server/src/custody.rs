@@ -288,13 +288,17 @@ fn go_round(
     let round = |()| budget.spend(is_awaited, || uploader.round(leads, tail));
     let result = prepared.map_err(Into::into).and_then(round);
     // A round that reports an old gap has still sent all that is new.
-    let result = result.and(if is_level { uploader.mark_current(began) } else { Ok(()) });
+    let mut result = result.and(if is_level { uploader.mark_current(began) } else { Ok(()) });
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
     }
     // A store that is away has been waited for once already.
     if leads && is_level && !matches!(result, Err(UploaderError::Store(_))) {
-        for rot in trip.scrub.round(began.0).unwrap_or_default() {
+        let found = trip.scrub.round(began.0).unwrap_or_else(|error| {
+            result = Err(error.into());
+            Vec::new()
+        });
+        for rot in found {
             api.metrics.archive_damage.add(1);
             let words = format!(
                 "the shared store is damaged: {rot}; put that back from an export or an earlier version"

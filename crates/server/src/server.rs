@@ -162,18 +162,21 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&api)));
 
     let ended = tokio::select! {
-            () = stop => Ok(()),
-    () = api.control.generations().until_decided() => {
-    // Whoever has ordered this is still to be answered.
-    sleep(HANDOVER_POLL).await;
-    std::mem::forget(folder);
-    return Err(StartError::Again);
-    }
-            why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
-            successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
-        };
+        () = stop => Ok(()),
+        () = api.control.generations().until_decided() => {
+            // Whoever has ordered this is still to be answered.
+            sleep(HANDOVER_POLL).await;
+            std::mem::forget(folder);
+            return Err(StartError::Again);
+        }
+        why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
+        successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
+    };
     tracing::info!("stopping: handing over");
     api.phase.send_replace(Phase::Draining);
+    if ended.is_ok() {
+        http::give_notice().await;
+    }
     tokio::select! {
         _ = timeout(HANDOVER_LIMIT, hand_over(&api)) => {}
         // No peer would hear it.
@@ -290,7 +293,7 @@ fn start(
             store: custody.store().cloned(),
             inbox: inbox.clone(),
         }),
-        calls: Calls::new(settings.outbound.clone(), inbox.clone()),
+        calls: Calls::new(settings.outbound.clone(), settings.secrets.clone(), inbox.clone()),
         peers: Arc::clone(&peers),
         inbox: inbox.clone(),
     });

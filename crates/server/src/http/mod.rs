@@ -76,6 +76,7 @@ use self::guard::Pass;
 pub use self::guard::{Guard, UNREAD};
 use self::identity::ClusterId;
 pub use self::offline::Offline;
+pub use self::probes::give_notice;
 pub(crate) use self::relay::get_from_node;
 use self::route::Route;
 pub use self::waiting::Waiting;
