@@ -39,7 +39,16 @@ A paused process still takes connections, so `--dead` tries the port and not the
 
 `crates/kernel/tests/kernel/recovery.rs` sends 300 trades among six firms on three kernels, with lost, repeated and reordered packets, and takes away the last two thirds of one kernel's log.
 
-NUMBERS
+| Answers that change | Trades as transactions | Trades as workflows |
+|---|---|---|
+| Every request survives, ample funds | None | None |
+| Every request survives, thin funds, five seeds | None | Some, from the first seed on |
+| A third of the requests are lost, ample funds | 0 of 144 | 0 of 140 |
+| The same with thin funds, three seeds | 42 of 134, 46 of 130, 28 of 144 | 70 of 129, 63 of 131, 63 of 136 |
+
+Thin means ten shares and ten in cash for each firm, with trades of one to six. The books were exact in every run that was checked to its end. Nothing checks that each revoked trade truly rests on a lost one.
+
+A workflow's "rejected" is an ordinary answer, so it is run again. It may then settle, and spoil the trades after it in that pass, so that more are revoked than need be.
 
 No recovery was timed under a heavy load.
 

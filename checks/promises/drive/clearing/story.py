@@ -9,7 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from .. import changes, disks, divergence, outages
-from ..hard import meddling, tools, recoveries
+from ..hard import meddling, recoveries, tools
 from ..hard import story as hard
 from ..hard.faults import active_module, insist_on
 from ..stage import Stage
