@@ -6,6 +6,7 @@
 //! Most records stay as they are, and [`format_6`] rewrites the others. One that then does not decode is an error.
 
 mod format_6;
+mod parts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -81,6 +82,10 @@ pub enum Obstacle {
         "an incident's undos are being retried: let the old cluster run, and resume any vat that they are for"
     )]
     RetryUnderWay,
+    #[error(
+        "the parts of {actor} have messages for each other under way: let the old cluster run, and resume the actor and its branches if they are paused"
+    )]
+    PartsAreTalking { actor: ActorId },
 }
 
 impl Converter {
@@ -108,6 +113,8 @@ impl Converter {
         let is_recovering = |it: &ActorId| kernel.state.escrow_status(it.address()).is_err();
         let recovering = kernel.actor_ids().into_iter().filter(is_recovering);
         refuse(recovering.map(|actor| Obstacle::ActorIsRecovering { actor }).collect())?;
+
+        refuse(parts::obstacles(&kernel.state)?)?;
 
         let (records, sum, seam) = seal(kernel);
         let copies = records.iter().map(|(key, value)| (key.clone(), value.clone()));

@@ -5,6 +5,7 @@ mod lost_calls;
 mod market;
 mod older;
 mod traces;
+mod unfinished;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
