@@ -8,6 +8,6 @@ It takes many transfers that have been woken, and then a change with no deadline
 
 **Fix.** Under rules 3 a long search leaves a subtotal at the place where the funds run out. It is kept up to date, and later searches begin there. Their answers are the same as before.
 
-**Test.** `a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken`, which compares the count of batches with that under rules 2.
+**Test.** `a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken`, which bounds the count of batches.
 
 **Cost.** One more row for such a line, and one more read for each change to any line.

@@ -48,7 +48,7 @@ impl Auditor<'_> {
             if span.last == outline.seam {
                 let old = format6::Segment::decode(kernel, &earlier.segment).map_err(finding)?;
                 let last = old.batches().map_err(finding)?.pop().expect("a span is never empty");
-                listing.batch = span.last;
+                (listing.batch, listing.seam) = (span.last, old.older_seam());
                 (listing.hash, listing.digest) = (Text(last.hash), Text(old.digest()));
             }
             self.progress.advance(span.last.0 + 1 - span.first.0);

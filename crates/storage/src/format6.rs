@@ -81,7 +81,7 @@ struct Summary {
     era: Era,
     members: Members,
     heard: BTreeMap<KernelId, Moment>,
-    _seam: BatchIndex,
+    seam: BatchIndex,
 }
 
 #[derive(Deserialize)]
@@ -117,6 +117,11 @@ impl<'a> Segment<'a> {
     /// What it says of the history before it.
     pub fn before(&self) -> crate::Summary {
         self.before.converted()
+    }
+
+    /// The last batch of a yet older format that came before it, or 0.
+    pub fn older_seam(&self) -> BatchIndex {
+        self.before.seam
     }
 
     /// What it says that the history's digest is at its end.

@@ -119,9 +119,13 @@ fn forge_seam(export: &Path) {
     let path = export.join("kernels/0").join(name);
     let segment = Segment::decode(kernel, &fs::read(&path).unwrap()).unwrap();
     let mut earlier = segment.earlier().unwrap().clone();
-    earlier.seam = Some(Hash::of(b"another state"));
-    let file = Segment::wrapping(kernel, earlier).unwrap().encode();
+    let seam = Hash::of(b"another state");
+    earlier.seam = Some(seam);
+    let forged = Segment::wrapping(kernel, earlier).unwrap();
+    let file = forged.encode();
     *hash = Hash::of(&file).to_string().into();
+    index["kernels"][0]["hash"] = seam.to_string().into();
+    index["kernels"][0]["digest"] = forged.digest().to_string().into();
     fs::write(path, file)
         .and_then(|()| fs::write(index_file, envelope::wrap_json(&index)))
         .unwrap();
