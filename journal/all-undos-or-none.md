@@ -20,3 +20,7 @@ Undos of amounts are written by the kernel, and do not set it. It is a new varia
 **A step.** Rows are compared as values, with maps sorted. The third answer, "in doubt", is gone. A module of an older SDK may still ask for it, which marks its task.
 
 **Format 6** is converted as it is read (`tasks/format_6.rs`), because undos also lie in messages whose bytes are part of a stream's hash. A task that was already sending its undos goes on with the rest.
+
+**A paused party.** A failed task waits for its open calls before it undoes, so a call to a paused actor kept a healthy party's reservation for as long as the pause. Now a timeout also asks the callee's kernel to withdraw the call, by the route that a cancel takes past a lane.
+The handler still hears the uncertain timeout at once, since that kernel may be down. Only the kernel's reply ends the call. A task that fails keeps its other calls' timeouts, or the second of two paused parties would never be withdrawn.
+The withdrawal is asked once. It misses a call that a full vat has left in its sender's outbox, or that a handler has forwarded, and that call is then waited for as before.
