@@ -83,14 +83,14 @@ def trade_with_old_firms(stage):
 
 
 def close_incidents(stage):
-    """Whatever stalled is discarded, which must free every hold. Each old firm's cash must then be what its shares imply."""
+    """Whatever stalled is closed as failed, which must free every hold. Each old firm's cash must then be what its shares imply."""
     legs, client = stage.traffic.market.legs, stage.client
     balances = lambda: {firm: seen for firm in legs if (seen := client.finish(read(firm))["body"].get("result"))}
 
     def is_free():
         for kernel in stage.groups:
             for each in client.ask("GET", f"/v1/kernels/{kernel}/stalled")["body"]["stalled"]:
-                client.ask("POST", f"/v1/kernels/{kernel}/incidents/{each['number']}/resolve", '{"remedy": "discard"}')
+                client.ask("POST", f"/v1/kernels/{kernel}/incidents/{each['number']}/resolve", '{"remedy": {"fail": "given up"}}')
         return not any(each["open_holds"] for each in balances().values())
 
     stage.record.wait("recoveries", "no hold is left once the incidents are closed", is_free, balances)

@@ -170,8 +170,8 @@ fn a_call_goes_only_where_it_may_and_a_failure_after_it_says_what_may_be_left() 
     assert_eq!(run(json!([post, "Refuse"]), &[("200 OK", "")]), Err(Stalled));
     assert_eq!(run(json!([post, "Refuse"]), &[("500 Oops", ""), ("401 No", "")]), Err(Stalled));
     let undo = json!({"Undoable": [0, [server.fetch("DELETE", "/")]]});
-    // The undo of a step is sent, but does not cover the request.
-    assert_eq!(run(json!([undo, post, "Refuse"]), &[("200 OK", ""), ("200 OK", "")]), Err(Stalled));
+    // The undo of a step does not cover the request, and so is not sent.
+    assert_eq!(run(json!([undo, post, "Refuse"]), &[("200 OK", "")]), Err(Stalled));
     // An attached undo is sent after a request that was carried out, and not after one that was turned down.
     let attached = json!([{"Post": [server.url, [server.fetch("DELETE", "/")]]}, "Refuse"]);
     assert_eq!(run(attached.clone(), &[("200 OK", ""), ("200 OK", "")]), Err(Failed));

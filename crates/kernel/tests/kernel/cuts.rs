@@ -172,10 +172,6 @@ fn transfer(credit: fn(Target) -> Op, kind: InFlightKind, complete: fn(&mut Clus
     cluster.call("ledger/b", "fund", &100).bytes();
     let ops = [Op::Apply(-10, false), credit(Target { id: "b".into(), is_nearest: false })];
     let ticket = cluster.start("ledger/a", "run", &ops);
-    if kind == InFlightKind::Call {
-        cluster.id_of(ticket);
-        cluster.pull("ledger/b", Command::Pause);
-    }
     cluster.drain();
     cluster.pass_time(1_000);
     cluster.wait(ticket).bytes();
@@ -200,8 +196,26 @@ fn a_trade_is_open_while_the_handler_of_its_message_waits() {
 #[test]
 fn a_trade_is_open_until_a_call_that_has_timed_out_has_ended() {
     transfer(|to| Op::Try(to, 1, late_credit()), InFlightKind::Task, |it| it.pass_time(60_000));
-    let resume = |cluster: &mut Cluster| cluster.pull("ledger/b", Command::Resume);
-    transfer(|to| Op::Try(to, 1, vec![Op::Apply(10, false)]), InFlightKind::Call, resume);
+}
+
+#[test]
+fn a_trade_stays_open_if_its_handler_has_ignored_a_timeout_and_that_call_was_withdrawn() {
+    let mut cluster = Cluster::new(3, &["bank"], Calm, 0);
+    cluster.call("ledger/a", "fund", &100).bytes();
+    let b = Target { id: "b".into(), is_nearest: false };
+    let ops = [Op::Apply(-10, false), Op::Try(b, 1, vec![Op::Apply(10, false)])];
+    let ticket = cluster.start("ledger/a", "run", &ops);
+    cluster.id_of(ticket);
+    cluster.pull("ledger/b", Command::Pause);
+    cluster.pass_time(1_000);
+    cluster.wait(ticket).bytes();
+    cluster.drain();
+    assert_eq!(cluster.open_trades(), [InFlightKind::Call, InFlightKind::DeadLetter]);
+
+    cluster.pull("ledger/b", Command::Resume);
+    cluster.drain();
+    assert_eq!(cluster.open_trades(), [InFlightKind::DeadLetter]);
+    assert!(cluster.all_incidents()[0].failure.message.contains("was withdrawn"));
 }
 
 #[test]
