@@ -12,7 +12,9 @@ use crank_kernel::RULES;
 use serde_json::{Value, json};
 
 use crate::combined_reads::open_split_firm;
-use crate::stage::{CALM, Trading, body, crank, fresh_id, hosts, problem, setup, try_to_open};
+use crate::stage::{
+    CALM, Trading, body, crank, fresh_id, hosts, problem, setup, try_to_open, with_workflow,
+};
 
 fn column(rows: &Value, name: &str) -> Vec<Value> {
     rows.as_array().unwrap().iter().map(|row| row[name].clone()).collect()
@@ -20,16 +22,22 @@ fn column(rows: &Value, name: &str) -> Vec<Value> {
 
 #[test]
 fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
-    let mut cluster = setup(3, 3).flags(CALM).start().unwrap();
+    let mut cluster = with_workflow(setup(3, 3)).flags(CALM).start().unwrap();
     let trading = Trading::begin(&mut cluster);
-    let hottest = crank(&cluster, &["top"])["vats"][0]["vat"].as_str().unwrap().to_owned();
-    assert!(hottest.starts_with("firm/"), "{hottest}");
+    // Heat is sampled, so at first any vat may lead, or none.
+    let hottest = |cluster: &Cluster| {
+        let top = crank(cluster, &["top"]);
+        let firm = top["vats"][0]["vat"].as_str().filter(|it| it.starts_with("firm/"))?;
+        Some(crank_abi::home_id(firm).to_owned())
+    };
+    let hottest = cluster.wait_for("a firm to be the hottest", hottest).unwrap();
 
     // Only a trade that is under way as the pause begins will wait.
     let waits = |cluster: &Cluster| {
         crank(cluster, &["vat", "resume", &hottest]);
         crank(cluster, &["vat", "pause", &hottest, "--note", "margin call"]);
-        column(&crank(cluster, &["top"])["lanes"], "to").contains(&json!(hottest)).then_some(())
+        let is_its = |to: &Value| to.as_str().map(crank_abi::home_id) == Some(&hottest);
+        column(&crank(cluster, &["top"])["lanes"], "to").iter().any(is_its).then_some(())
     };
     cluster.wait_for("a lane to the paused vat", waits).unwrap();
     // If the firm has split, its branches are listed too.
