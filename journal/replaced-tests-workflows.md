@@ -12,3 +12,4 @@ The tests of following copies (`returned_rows`, and seven in `old_writes`) went 
 These now expect that a stalled request has sent no undo, where they expected it to have sent all: one test each in `bad_input/steps`, `cancels` and `undo`, and two in `regrets`.
 `rewrites` takes a reordered record for no change, and `kept_fields` judges rows by the exact rule, in a test of their own. Tests that closed incidents with holds now fail them, and no longer discard them.
 In `cuts`, a call to a paused actor that has timed out no longer arrives after the resume. The test now demands that its trade stays open, as a dead letter. The cluster test `outbound` expects no undo beside a request that has none.
+In `levers` and `outages`, the requests that a paused vat turns away must now be refused as `paused`, and the bound on those admitted is the same.

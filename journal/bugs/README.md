@@ -724,6 +724,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
 - [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
+- [withdrawal-misses-a-call](withdrawal-misses-a-call.md): A paused actor can still keep a failed workflow's undos waiting. **Open.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
 - [rehearsal-passes-unseen](rehearsal-passes-unseen.md): A rehearsal passed unseen if its exchange held an earlier upgrade.
 - [rehearsal-stops-live-cluster](rehearsal-stops-live-cluster.md): A node of a drill that had neither flag stopped the live cluster.

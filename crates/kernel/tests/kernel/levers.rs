@@ -27,7 +27,7 @@ fn a_paused_vat_keeps_its_messages_in_order_and_closes_the_door_on_every_kernel(
     assert_eq!(cluster.query(1, &Query::Parked), Answer::Parked(Vec::new()));
 
     assert_eq!(cluster.perform(&b, &[Add(1)]).refusal().code, Code::Paused);
-    assert!(cluster.perform(&a, &[told("third")]).is_overloaded());
+    assert_eq!(cluster.perform(&a, &[told("third")]).refusal().code, Code::Paused);
     assert_eq!(cluster.count(&b), 0, "it can still be read");
 
     cluster.pull(&name(&b), Command::Resume);

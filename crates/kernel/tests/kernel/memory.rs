@@ -63,7 +63,7 @@ fn while_memory_is_full_tasks_and_undos_go_on_and_a_timer_that_grows_waits() {
     cluster.pass_time(1000);
     cluster.wait(goes_on).bytes();
     let failure = format!("{:?}", cluster.wait(calls_on));
-    assert!(failure.contains("Failed") && failure.contains("out of memory"), "{failure}");
+    assert!(failure.contains("Compensated") && failure.contains("out of memory"), "{failure}");
     assert_eq!(cluster.peek(&b, &[Count, Scan(0, 9)]), ["0", "7"]);
     assert_eq!(cluster.peek(&c, &[Get(1)]), ["none"]);
 

@@ -1,10 +1,11 @@
 //! A kernel that is down delays only the trades that need it, and those do not pile up without limit.
 
-use crank_kernel::{Command, KernelId, Settings};
+use crank_kernel::{Code, Command, KernelId, Settings};
 use probe_actors::Step::{self, Add, Call, Forward, Put, Send};
 
 use crate::cluster::{Cluster, Ticket, cramped};
 use crate::exchange::verdict;
+use crate::fate::Fate;
 use crate::network::Weather::Calm;
 
 const DOWN: usize = 2;
@@ -255,7 +256,9 @@ fn requests_do_not_pile_up_behind_a_paused_vat_that_is_two_hops_away() {
     let [first, middle, last] = ["a", "b", "c"].map(|stem| cluster.id_on(0, "puppet", stem));
     cluster.pull(&format!("puppet/{last}"), Command::Pause);
     let script = [Call(middle, vec![Call(last.clone(), vec![Add(1)])])];
-    let admitted = press(&mut cluster, |cluster, _| cluster.begin(&first, &script));
+    let mut admitted = press(&mut cluster, |cluster, _| cluster.begin(&first, &script));
+    assert_eq!(admitted.len(), 400, "none is told that the kernel is overloaded");
+    admitted.retain(|it| !matches!(cluster.fate(*it), Fate::Refused(why) if why.code == Code::Paused));
     assert!((40..70).contains(&admitted.len()), "{} were admitted", admitted.len());
     cluster.pull(&format!("puppet/{last}"), Command::Resume);
     cluster.drain();
