@@ -258,7 +258,8 @@ fn requests_do_not_pile_up_behind_a_paused_vat_that_is_two_hops_away() {
     let script = [Call(middle, vec![Call(last.clone(), vec![Add(1)])])];
     let mut admitted = press(&mut cluster, |cluster, _| cluster.begin(&first, &script));
     assert_eq!(admitted.len(), 400, "none is told that the kernel is overloaded");
-    admitted.retain(|it| !matches!(cluster.fate(*it), Fate::Refused(why) if why.code == Code::Paused));
+    admitted
+        .retain(|it| !matches!(cluster.fate(*it), Fate::Refused(why) if why.code == Code::Paused));
     assert!((40..70).contains(&admitted.len()), "{} were admitted", admitted.len());
     cluster.pull(&format!("puppet/{last}"), Command::Resume);
     cluster.drain();
