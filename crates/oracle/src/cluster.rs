@@ -81,6 +81,7 @@ impl<'a> Cluster<'a> {
             vat_backlog: Some(quotas.u64(2..=16)),
             kernel_backlog: Some(quotas.u64(8..=64)),
             window_messages: Some(quotas.u64(1..=8)),
+            runaway_backlog: Some(quotas.u64(1..=12)),
             ..QuotaChanges::default()
         };
         let cramping = (0, Purpose::Other, Input::Command(Command::SetQuotas(quotas)));

@@ -89,6 +89,7 @@ impl Arguments {
             let first = Vec::from_iter(failures.iter().take(8).map(|it| it.0));
             println!("{:>6} {rule}, first in {first:?}", failures.len());
             for (seed, violation) in failures.into_iter().take(self.show) {
+                println!("Shrinking seed {seed}, in which {violation}");
                 shown.push((seed, shrink(app, draw(*seed), violation.clone())));
             }
         }

@@ -3,8 +3,10 @@
 //! A message whose [transaction](crate::txn) is open has left its lane, but has not taken effect. Those behind it stay where they are,
 //! and so count towards every limit as before.
 
+use crank_abi::VatId;
+
 use super::Queue;
-use crate::messages::message::Lane;
+use crate::messages::message::{Lane, Sender};
 use crate::messages::txn::LogicalTime;
 use crate::queue::rotation::Turn;
 
@@ -29,6 +31,12 @@ impl Queue {
     #[inline]
     pub(super) fn is_blocked(&self, lane: Lane) -> bool {
         self.blocked.len() > 0 && self.blocked.contains(&(self.kernel, lane))
+    }
+
+    /// The blocked lanes to this vat and to all later ones, in order.
+    pub fn blocked_lanes(&self, from: VatId) -> impl Iterator<Item = Lane> {
+        let first = Lane { to: from, from: Sender::Client(0) };
+        self.blocked.range((self.kernel, first)..).map(|((_, lane), _)| *lane)
     }
 
     /// When the oldest message of a lane was sent that has yet to take effect.

@@ -3,6 +3,8 @@
 //! A parked vat takes no messages, so two vats that were parked for what they have sent each other would stay so for
 //! good. What waits for a parked vat is therefore not held against its senders, on this kernel or on another, and
 //! neither is what a vat has sent itself. A parked vat thus waits only for receivers that will get their turn.
+//!
+//! The same holds for what waits behind a message whose transaction is open, since that may have to call the sender back.
 
 use crank_abi::VatId;
 
@@ -48,18 +50,25 @@ impl Mail {
 
     /// Whether what waits for a vat is not to be held against its senders.
     pub(super) fn excuses_senders(&self, vat: VatId) -> bool {
-        self.is_parked(vat) && self.run_queue.backlog(vat) < PARKED_BACKLOG_MAX
+        let has_blocked_lane =
+            || self.run_queue.blocked_lanes(vat).next().is_some_and(|it| it.to == vat);
+        (self.is_parked(vat) || has_blocked_lane())
+            && self.run_queue.backlog(vat) < PARKED_BACKLOG_MAX
     }
 
     fn is_parked(&self, vat: VatId) -> bool {
         self.run_queue.is_suspended(vat) && !self.levers.is_paused(vat)
     }
 
-    /// How much of what a vat has sent would wait for parked vats, if it were parked itself.
+    /// How much of what a vat has sent would wait for parked vats or in blocked lanes, if it were parked itself.
     fn excused(&self, sender: VatId) -> u64 {
         let others = self.run_queue.suspended().filter(|it| *it != sender && self.is_parked(*it));
-        let parked = others.chain([sender]);
-        let excusing = parked.filter(|vat| self.run_queue.backlog(*vat) < PARKED_BACKLOG_MAX);
+        let is_other_lane = |lane: &Lane| {
+            lane.from == Sender::Vat(sender) && lane.to != sender && !self.is_parked(lane.to)
+        };
+        let blocked = self.run_queue.blocked_lanes(VatId(0)).filter(is_other_lane);
+        let waited_for = others.chain([sender]).chain(blocked.map(|lane| lane.to));
+        let excusing = waited_for.filter(|vat| self.run_queue.backlog(*vat) < PARKED_BACKLOG_MAX);
         excusing.map(|vat| self.sent_between(sender, vat)).sum()
     }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crank_abi::VatId;
 
 use super::Mail;
-use crate::messages::message::{Lane, Message};
+use crate::messages::message::{Lane, Message, Sender};
 use crate::messages::txn::LogicalTime;
 use crate::streams::parcel::Frame;
 
@@ -51,8 +51,11 @@ impl Mail {
             self.enqueue(self.id, message);
             self.run_queue.move_to_front(lane, 1);
         }
-        for (lane, sent) in self.between_turns.blocks.drain(..) {
+        for (lane, sent) in std::mem::take(&mut self.between_turns.blocks) {
             self.run_queue.set_blocked(lane, sent);
+            if let (Sender::Vat(sender), Some(_)) = (lane.from, sent) {
+                self.wake_if_due(sender);
+            }
         }
         self.between_turns.prompts.pop_front()
     }
