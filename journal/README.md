@@ -128,6 +128,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## Evidence
 
+- [oracle](oracle.md): how random transactions are judged, what that found, and which planted bugs it finds.
 - [Bugs](bugs.md): the early ones, and what found each. Later ones have [a file each](bugs/README.md).
 - [What the fixes cost](what-the-fixes-cost.md): speed, and the formats that changed.
 - [Metrics](metrics.md): timing a node that has no clock, and alerts that cannot be silent by mistake.

@@ -4,7 +4,8 @@
 //! is built there, and must find it. A bug that needs a rare coincidence names the faults that bring it about,
 //! in a line such as `Faults: majority-wipe,rollback` above the diff. Every seed then has those and no others.
 //! One that only the sagas can show has the line `App: sagas`, or `App: sagas, cancels`. One with the line `App: oracle` is in
-//! the protocol of transactions, and the oracle must find it on bare kernels.
+//! the protocol of transactions, and the oracle must find it on bare kernels: in its seeds, or in the one case that a line such as
+//! `Case: phantom` names.
 
 use std::fs;
 use std::path::Path;
@@ -97,14 +98,19 @@ fn simulate(scratch: &Path, seeds: u64, patch: &str) -> Result<bool> {
 }
 
 /// The same on bare kernels.
-fn ask_oracle(scratch: &Path, seeds: u64, _patch: &str) -> Result<bool> {
+fn ask_oracle(scratch: &Path, seeds: u64, patch: &str) -> Result<bool> {
     let build = ["build", "--release", "--package", "crank-oracle", "--target-dir", "target"];
     read(cargo(&build).current_dir(scratch))?;
     let oracle = scratch.join("target/release/oracle");
-    let output = command(oracle, &["--seeds", &seeds.to_string(), "--show", "0"]).output()?;
+    let arguments = match patch.lines().find_map(|line| line.strip_prefix("Case: ")) {
+        Some(case) => format!("crates/oracle/tests/cases/{case}.story --explore"),
+        None => format!("--seeds {seeds} --show 0"),
+    };
+    let output = command(oracle, &[]).args(arguments.split(' ')).current_dir(scratch).output()?;
     let printed = String::from_utf8(output.stdout)?;
-    ensure!(printed.contains(" seeds from "), "{}", String::from_utf8_lossy(&output.stderr));
-    printed.lines().for_each(|line| println!("    {line}"));
+    ensure!(!printed.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    let verdict = printed.lines().filter(|line| !line.contains(" k"));
+    verdict.for_each(|line| println!("    {line}"));
     Ok(!output.status.success())
 }
 
