@@ -30,6 +30,7 @@ The last fix has a cost. While a vat has a blocked lane, other kernels are not a
 
 - Comparing a kernel with one restored from its records misses state that is in neither, until a later crank saves it. A restored twin must run the next batch too.
 - Ordering the search by batch was enough for 24 requests, and took minutes with hundreds open. With the order of cranks within a batch, those seeds take 1 to 3 s.
+  A workflow's own writes had no time at all, which still cut 2 of 3,000 searches short. They now publish an event too.
 - Two planted bugs were no bugs. A root whose rerun makes fewer calls could commit, since the parts that it has not visited are aborted. And a refusal that is not pinned costs only a restart.
 - The model first held every message to its lane's order. One that waits for funds must be passed, or the deposit behind it would wait too.
 

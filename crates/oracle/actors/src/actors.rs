@@ -70,7 +70,8 @@ impl Cell {
                 }
             } else {
                 let job = Notes::new(&job).job(&path, &Program(vec![step.clone()]));
-                Interpreter::new(ctx, &job).run_at_once(&job).map(value_of)
+                let notes = Interpreter::new(ctx, &job).run_at_once(&job).map(value_of);
+                notes.inspect(|notes| ctx.emit(HANDLED, &(&job.path, notes)))
             };
             endings.push(result.unwrap_or_else(|error| match error.kind() {
                 FailureKind::Timeout | FailureKind::Cancelled if error.left_no_effect() => {

@@ -14,7 +14,7 @@ pub use program::{Leg, Method, Op, Program, Step};
 
 /// The topic of the events that the step `emit` publishes.
 pub const EMITTED: &str = "emitted";
-/// The topic of the event in which a message, a timer or a workflow's call reports its path and its notes.
+/// The topic of the event in which a message, a timer or a workflow's step reports its path and its notes.
 pub const HANDLED: &str = "handled";
 /// How many rows the step `scan` reads at most.
 pub const SCAN_ROWS: usize = 2;
