@@ -23,8 +23,9 @@ inside a trade. The protocol's first model was a Python program, without split a
 | A divergence: a waiting crank saved the terms that an earlier transaction had left in memory | 2 of 33 seeds of the whole cluster | `stories/leftover-terms` |
 | A deadlock: a root's probe left in its own lane, which a message blocked | 1 of 1,500 | `stories/probe-in-blocked-lane` |
 | A deadlock: a vat stayed parked for messages behind a transaction that had to call it | Seed 59 of the whole cluster | That seed, and the stories' low quotas |
+| A wrong refusal: an attempt took another path, and a transfer inherited the shortage of the wait that had had its number | Seed 36 of the whole cluster | `stories/another-wait` |
 
-The last fix has a cost. While a vat has a blocked lane, other kernels are not asked to hold back their messages to it, until 2,000,000 wait. Clients are still refused as before.
+The fix for parked vats has a cost. While a vat has a blocked lane, other kernels are not asked to hold back their messages to it, until 2,000,000 wait. Clients are still refused as before.
 
 ## Wrong guesses
 

@@ -46,7 +46,10 @@ impl Writer<'_, '_> {
             parties.iter().map(|it| Address { actor_type: &it.actor_type, id: &it.id }),
         );
         let (beginning, now) = (self.crank.beginning(), self.crank.work.scope.record.terms.now);
-        let deadline = deadline_ms.map(|at| self.deadline(Time(at), addresses[0])).transpose()?;
+        let changes = parties.iter().zip(&addresses).flat_map(|(party, to)| {
+            borrow_all(&party.changes).into_iter().map(|change| (*to, change))
+        });
+        let deadline = deadline_ms.map(|at| self.deadline(Time(at), addresses[0], changes)).transpose()?;
         if let Some(deadline) = &deadline {
             if deadline.at < now {
                 let (party, lacks) = (deadline.party.address(), deadline.lacks.as_deref());
@@ -99,7 +102,7 @@ impl Writer<'_, '_> {
         deadline_ms: u64,
     ) -> Result<Ruling, Halt> {
         let home = Address { id: home_id(self.actor.id), ..self.actor };
-        let deadline = self.deadline(Time(deadline_ms), home)?;
+        let deadline = self.deadline(Time(deadline_ms), home, changes.iter().map(|it| (home, *it)))?;
         let ruling = self.ask_home_now(changes, None, (true, kind == ChangeKind::ApplyUndoable))?;
         let may_wait = self.crank.work.scope.record.terms.now < deadline.at;
         match ruling {
@@ -111,28 +114,37 @@ impl Writer<'_, '_> {
     }
 
     /// The deadline of the wait that is being asked for. A handler may compute it from the time, so an earlier attempt's counts.
-    fn deadline(&mut self, asked: Time, party: Address<'_>) -> Result<Deadline, Halt> {
+    ///
+    /// That attempt may have taken another path. So a wait is known by its parties and assets too, and what was lacking counts only
+    /// for the same amounts.
+    fn deadline<'c>(
+        &mut self,
+        asked: Time,
+        party: Address<'_>,
+        changes: impl Iterator<Item = (Address<'c>, Change<'c>)>,
+    ) -> Result<Deadline, Halt> {
         let scope = &mut self.crank.work.scope;
         if scope.run.is_leaf {
             return Err(self.crank.set_back(Setback::NotALeaf));
         }
         let waits = &mut scope.run.thread.path.waits;
         *waits = waits.saturating_add(1);
-        // As a seed, so small a number would collide with a change to the last letter of a short id.
-        let wait = xxh3_64(home_id(self.actor.id).as_bytes()).wrapping_add((*waits).into());
-        let first = scope
-            .record
-            .terms
-            .lessons
-            .deadlines
-            .iter()
-            .find(|it| it.wait == wait && it.at <= asked);
-        Ok(first.cloned().unwrap_or_else(|| Deadline {
-            wait,
-            at: asked,
-            party: actor_id(party),
-            lacks: None,
-        }))
+        let (mut name, mut amounts) = (Vec::new(), Vec::new());
+        append(&mut name, &(home_id(self.actor.id), *waits));
+        for (actor, (asset, amount)) in changes {
+            append(&mut name, &(actor, asset, amount < 0));
+            append(&mut amounts, &amount);
+        }
+        let (name, amounts) = (xxh3_64(&name) as u32, xxh3_64(&amounts) as u32);
+        let wait = u64::from(amounts) << u32::BITS | u64::from(name);
+        let mut earlier = scope.record.terms.lessons.deadlines.iter().rev();
+        Ok(match earlier.find(|it| it.wait as u32 == name && it.at <= asked) {
+            Some(same) if same.wait == wait => same.clone(),
+            other => {
+                let at = other.map_or(asked, |it| it.at);
+                Deadline { wait, at, party: actor_id(party), lacks: None }
+            }
+        })
     }
 
     #[cold]
