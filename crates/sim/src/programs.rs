@@ -10,6 +10,9 @@ use crate::{
     Workload,
 };
 
+/// A kernel may cut several batches at one time, and the history's clock must keep them in order.
+const TICKS_PER_MICROSECOND: u64 = 1 << 20;
+
 /// A simulator whose seeds run the oracle's programs.
 pub fn simulator(optimize: Optimize) -> Simulator {
     // The next version is the same code, under another hash.
@@ -76,8 +79,12 @@ impl Workload for Programs {
             if let (Some(request), Some(result), true) =
                 (self.request(view), result, is_linearizable)
             {
-                let times =
-                    Times { began: *sent, ended: *sent, crank: 0, confirmed: Some(*answered) };
+                let times = Times {
+                    began: *sent,
+                    ended: *sent,
+                    crank: Default::default(),
+                    confirmed: Some(*answered),
+                };
                 history.answer(request, span(times), Ok(result.clone()));
             }
         }
@@ -99,15 +106,11 @@ impl Workload for Programs {
     }
 }
 
-fn span(Times { began, ended, crank, confirmed }: Times) -> Span {
-    Span {
-        began: ticks(began),
-        decided: ticks(ended),
-        crank,
-        ended: confirmed.map_or(u64::MAX, ticks),
-    }
+fn span(Times { began, ended, crank: (batch, crank), confirmed }: Times) -> Span {
+    let decided = ticks(ended) + batch.0 % TICKS_PER_MICROSECOND;
+    Span { began: ticks(began), decided, crank, ended: confirmed.map_or(u64::MAX, ticks) }
 }
 
 fn ticks(time: Duration) -> u64 {
-    time.as_nanos() as u64
+    time.as_micros() as u64 * TICKS_PER_MICROSECOND
 }

@@ -87,8 +87,8 @@ pub struct Times {
     pub began: Duration,
     /// When the batch that ended it was cut.
     pub ended: Duration,
-    /// The place of its last crank in that batch.
-    pub crank: u64,
+    /// That batch, and the place of its last crank there.
+    pub crank: (BatchIndex, u64),
     /// When any client was first shown that batch, or a later one of its kernel.
     pub confirmed: Option<Duration>,
 }
@@ -145,7 +145,12 @@ impl Aftermath<'_> {
     /// When something happened that a batch of this kernel has done by itself.
     pub(crate) fn times_of(&self, replay: &Replay, batch: BatchIndex) -> Times {
         let confirmed = self.world.judge.clients.first_shown(replay.id(), batch);
-        Times { began: replay.cut_at(batch), ended: replay.cut_at(batch), crank: 0, confirmed }
+        Times {
+            began: replay.cut_at(batch),
+            ended: replay.cut_at(batch),
+            crank: (batch, 0),
+            confirmed,
+        }
     }
 
     /// Reads the final state. Panics if the view fails.

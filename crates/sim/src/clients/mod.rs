@@ -295,7 +295,7 @@ impl Clients {
                     let times = Times {
                         began: admission.cut_at,
                         ended: replay.cut_at(finished.batch),
-                        crank: replay.last_crank(finished.request),
+                        crank: (finished.batch, replay.last_crank(finished.request)),
                         confirmed: world.judge.clients.first_shown(kernel, finished.batch),
                     };
                     let result = match &finished.outcome {

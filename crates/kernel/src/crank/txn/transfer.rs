@@ -49,7 +49,8 @@ impl Writer<'_, '_> {
         let changes = parties.iter().zip(&addresses).flat_map(|(party, to)| {
             borrow_all(&party.changes).into_iter().map(|change| (*to, change))
         });
-        let deadline = deadline_ms.map(|at| self.deadline(Time(at), addresses[0], changes)).transpose()?;
+        let deadline =
+            deadline_ms.map(|at| self.deadline(Time(at), addresses[0], changes)).transpose()?;
         if let Some(deadline) = &deadline {
             if deadline.at < now {
                 let (party, lacks) = (deadline.party.address(), deadline.lacks.as_deref());
@@ -102,7 +103,8 @@ impl Writer<'_, '_> {
         deadline_ms: u64,
     ) -> Result<Ruling, Halt> {
         let home = Address { id: home_id(self.actor.id), ..self.actor };
-        let deadline = self.deadline(Time(deadline_ms), home, changes.iter().map(|it| (home, *it)))?;
+        let deadline =
+            self.deadline(Time(deadline_ms), home, changes.iter().map(|it| (home, *it)))?;
         let ruling = self.ask_home_now(changes, None, (true, kind == ChangeKind::ApplyUndoable))?;
         let may_wait = self.crank.work.scope.record.terms.now < deadline.at;
         match ruling {
