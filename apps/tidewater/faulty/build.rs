@@ -1,9 +1,10 @@
-//! Copies Tidewater's actors and plants the fault, so that the real ones hold no trace of it.
+//! Copies the actors of Tidewater's workflow and plants the fault, so that the real ones hold no trace of it.
 
 use std::path::Path;
 use std::{env, fs, io};
 
-const ACTORS: &str = "../actors/src";
+/// The files of the workflow replace those of the transaction.
+const SOURCES: [&str; 2] = ["../actors/src", "../five/src"];
 
 /// Where `Firm::exchange` commits its own leg.
 const PLACE: &str = "hold.commit().await";
@@ -17,19 +18,21 @@ const FAULT: &str = r#"{
 }"#;
 
 fn main() -> io::Result<()> {
-    println!("cargo::rerun-if-changed={ACTORS}");
+    SOURCES.iter().for_each(|folder| println!("cargo::rerun-if-changed={folder}"));
     let copy = env::var_os("OUT_DIR").expect("Cargo sets it");
-    for entry in fs::read_dir(ACTORS)? {
+    let mut is_planted = false;
+    for entry in fs::read_dir(SOURCES[0])?.chain(fs::read_dir(SOURCES[1])?) {
         let (name, mut source) =
             entry.and_then(|it| Ok((it.file_name(), fs::read_to_string(it.path())?)))?;
         if name == "firm.rs" {
-            assert!(source.contains(PLACE), "`exchange` has changed: move the fault");
+            is_planted = source.contains(PLACE);
             source = source.replacen(PLACE, FAULT, 1);
         } else if name == "lib.rs" {
             // What is included cannot document the crate.
-            source = source.replace("//!", "//");
+            source = source.replace("//!", "//").replace("../../actors/src/", "");
         }
         fs::write(Path::new(&copy).join(name), source)?;
     }
+    assert!(is_planted, "`exchange` has changed: move the fault");
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! The end of a split actor, its deposits and its reads during a merge, in both languages.
 
-use crank_kernel::{ActorId, Command, KernelId, Remedy};
+use crank_kernel::{ActorId, Command, KernelId};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode};
@@ -74,7 +74,7 @@ fn regret_at_a_branch(steps: &[&str], check: fn(Fate, usize)) {
         let fate = cluster.wait(regret);
         (0..3).for_each(|_| cluster.pass_time(1_000));
         let incidents = cluster.all_incidents();
-        incidents.iter().for_each(|incident| _ = cluster.resolve(incident, Remedy::Discard));
+        incidents.iter().for_each(|incident| _ = cluster.give_up(incident));
         cluster.drain();
         assert_free(&mut cluster, 100);
         check(fate, incidents.len());

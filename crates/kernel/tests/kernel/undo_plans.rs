@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bank_actors::{Op, Target};
-use crank_kernel::{Finished, Outcome, Remedy, Settings};
+use crank_kernel::{Finished, Outcome, Settings};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -158,9 +158,10 @@ fn run(cluster: &mut Cluster, seed: u64, ending: Ending) -> Option<String> {
 
     let (after, incidents) = (books(cluster), cluster.all_incidents());
     let is_right = match (&outcome, ending) {
-        (Outcome::Failed(_), Ending::Fails | Ending::FailsAfterReplacement) => {
-            after == expected && incidents.is_empty()
-        }
+        (
+            Outcome::Failed(_) | Outcome::Compensated(_),
+            Ending::Fails | Ending::FailsAfterReplacement,
+        ) => after == expected && incidents.is_empty(),
         (Outcome::Stalled(_), Ending::FailsAfterReplacement) => {
             after[replaced] == expected[replaced]
                 && incidents.iter().any(|it| !it.failed_undos.is_empty())
@@ -168,7 +169,7 @@ fn run(cluster: &mut Cluster, seed: u64, ending: Ending) -> Option<String> {
         (Outcome::Stalled(_), Ending::FailsPastReturn) => after == expected,
         _ => false,
     };
-    incidents.iter().for_each(|incident| _ = cluster.resolve(incident, Remedy::Discard));
+    incidents.iter().for_each(|incident| _ = cluster.give_up(incident));
     (!is_right).then(|| format!("{ops:?} came to {outcome:?}, and left {after:?} for {expected:?}"))
 }
 
