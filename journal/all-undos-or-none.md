@@ -11,7 +11,7 @@ An operator's retry goes the same way. What it costs: a stray event used to leav
 
 - *An open hold counts as a change with no undo.* The operator may still commit it, which would be wrong if its other leg had been taken back. For the same reason such an incident cannot be discarded.
 - *What a home has done for a branch's crank that then failed is taken back even in a marked task.* At a whole actor the rollback would have done that, and no result may depend on a split. A transfer is a change like any other.
-- *Neighbouring undos of amounts are summed.* This replaces further passes over refused undos, which made up for a join's hearing of changes out of order. An undo of the app's between two of amounts can still leave one short. That stalls, and makes no money.
+- *Neighbouring undos of amounts are summed.* This replaces further passes over refused undos, which made up for a join's hearing of changes out of order. Summing only neighbours was not enough: the random plans of `undo_plans` found a join in which an undo of the app's lay between two transfers that were heard of backwards, and the request stalled. So a sum that is refused takes in the next older run of amounts, until none is left. That succeeds only if an older undo brings what a newer one lacks, and no undo of the app's ever passes a failed one.
 - *A callee that fails takes back its own work, whatever its caller has done.* The caller's mark is not passed down, since the caller may catch the error and go on.
 
 **Who took it back.** No runtime can check an undo that an app wrote, so such a failure says `compensated`. The bit travels with replies, also through a handler that catches the failure and succeeds.

@@ -60,7 +60,7 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         format_6::resume_undoing(task, call, verdict)?;
         if let Phase::Unwinding(unwinding) = &mut task.phase {
-            unwinding.hear(verdict);
+            unwinding.hear(verdict, &task.undos)?;
         }
         self.unwind(task)
     }

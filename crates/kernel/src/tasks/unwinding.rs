@@ -1,7 +1,8 @@
 //! Which of a failed task's undos go out, and in what order: all of them, newest first, or none.
 //!
 //! They go one at a time, since any of them may wait and could then be overtaken. The first that fails ends the series, since
-//! the older ones may rest on it. Neighbouring undos of amounts go out as [their sum](JointUndo).
+//! the older ones may rest on it. Neighbouring undos of amounts go out as [their sum](JointUndo). A join may hear of changes
+//! out of order, so a sum that is refused takes in the next older undos of amounts, and has failed only when there are none.
 //!
 //! What the kernel has done for a crank that was never committed is no change of the task's, and is taken back in any case.
 
@@ -87,13 +88,42 @@ impl Unwinding {
     }
 
     /// Hears how that call has ended.
-    pub fn hear(&mut self, verdict: &Verdict<'_>) {
+    pub fn hear(&mut self, verdict: &Verdict<'_>, undos: &Undos) -> Result<(), Fault> {
         let ended = std::mem::take(&mut self.under_way);
-        let Some(why) = verdict.failure() else { return };
+        let Some(why) = verdict.failure() else { return Ok(()) };
+        if !verdict.has_stalled() && self.widen(&ended, undos)? {
+            return Ok(());
+        }
         self.failure.message += &format!("; then an undo call failed: {why}");
         self.has_stalled |= verdict.has_stalled();
         let unmade = ended.into_iter().filter(|_| !verdict.has_stalled());
         self.owed.splice(..0, unmade.chain(self.left.drain(..).rev()));
+        Ok(())
+    }
+
+    /// Puts refused undos of amounts back, beside the next older ones. Says whether there are any.
+    fn widen(&mut self, refused: &[u32], undos: &Undos) -> Result<bool, Fault> {
+        let envelope = |place: &u32| undos.list()[*place as usize].envelope();
+        let mut sum = JointUndo::default();
+        for place in refused {
+            if !sum.add(envelope(place)?) {
+                return Ok(false);
+            }
+        }
+        let mut older = 0..0;
+        for (nth, place) in self.left.iter().enumerate().rev() {
+            match sum.add(envelope(place)?) {
+                true => older = nth..older.end.max(nth + 1),
+                false if older.is_empty() => {}
+                false => break,
+            }
+        }
+        if older.is_empty() || refused.is_empty() || sum.finish().is_none() {
+            return Ok(false);
+        }
+        let older = Vec::from_iter(self.left.drain(older));
+        self.left.extend(older.into_iter().chain(refused.iter().rev().copied()));
+        Ok(true)
     }
 
     pub fn owed(&self) -> &[u32] {

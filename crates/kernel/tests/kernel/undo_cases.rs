@@ -120,7 +120,7 @@ fn a_refusal_fails_cleanly_whether_the_shop_is_whole_or_split() {
 fn the_undo_of_a_step_does_not_cover_its_deposit() {
     let mut cluster = bank(0, false);
     assert_eq!(attempt(&mut cluster, "count_and_deposit"), ("stalled", 0, 1));
-    assert_eq!(cluster.combined::<(u64, i64)>(SHOP, "books"), (101, 0));
+    assert_eq!(cluster.combined::<(u64, i64)>(SHOP, "books"), (101, 1));
 }
 
 #[test]

@@ -63,8 +63,8 @@ fn the_healthy_party_is_released_and_the_paused_ones_never_get_the_call() {
 fn nothing_is_taken_back_until_the_kernel_of_the_callee_has_confirmed() {
     let (mut scene, deal) = Scene::begin(1);
     scene.cluster.network.cut_off = Some(KernelId(1));
-    scene.cluster.pass_time(1000);
-    (0..100).for_each(|_| scene.cluster.step());
+    // Each step takes a millisecond.
+    (0..2000).for_each(|_| scene.cluster.step());
     assert!(scene.cluster.fate(deal).is_open());
     assert_eq!(scene.booked(), [1, 0, 0]);
 
