@@ -718,6 +718,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
+- [rebuilt-index-exhausts-memory](rebuilt-index-exhausts-memory.md): A node that rebuilds its index can run short of memory. **Open.**
 - [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed in part.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
@@ -755,6 +756,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
 - [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
 - [returned-row-is-still-copied](returned-row-is-still-copied.md): An old task copied a row that new code had returned, and the copy lacked its new fields.
+- [reused-id-reads-old-feed](reused-id-reads-old-feed.md): Whoever reuses an id reads its predecessor's feed. **Open.**
 - [rewritten-close-fails-its-check](rewritten-close-fails-its-check.md): The close that a cluster was restored to fails `--check --keys`, if that cluster writes it out again.
 - [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 - [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.

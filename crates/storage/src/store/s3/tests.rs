@@ -127,8 +127,12 @@ fn a_command_outlasts_throttling_that_a_node_reports() {
 fn a_transfer_may_take_longer_than_the_timeout() {
     const PARTS: usize = 50;
     const PART: [u8; 8192] = [7; _];
-    let slow = |mut request: Request| {
+    let mut has_file = false;
+    let slow = move |mut request: Request| {
         let is_upload = request.head.starts_with("PUT");
+        if is_upload && std::mem::replace(&mut has_file, true) {
+            return request.fail(412, "PreconditionFailed");
+        }
         if is_upload {
             sleep(Duration::from_millis(50) * PARTS as u32);
             return request.begin(200, 0);
