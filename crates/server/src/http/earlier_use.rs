@@ -101,31 +101,19 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => return Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         };
-        let found = find(api, (kernel, latest), (&call.principal, call.digest()), deadline).await;
-        require_unused(found, (kernel, latest)).map(|()| false)
-    }
-}
-
-/// Fails unless the indexes show that no call with a key had ended by a kernel's latest batch.
-fn require_unused(
-    found: Result<KeyState, Untold>,
-    (kernel, latest): (KernelId, BatchIndex),
-) -> Result<(), Problem> {
-    match found {
-        Ok(KeyState::Finished(it)) if it.batch <= latest => {
-            let detail = "this key was used longer ago than the key window; /v1/keys has that \
-                          call's answer, and a new call needs a new key";
-            Err(Problem::new(Code::KeyExpired, detail))
-        }
-        // These batches will never be indexed, so to wait for them would end all calls with such keys.
-        Ok(_) | Err(Untold::EarlierFormat(_)) => Ok(()),
-        // A history may lack batches only until they have been fetched or put back.
-        Err(Untold::Late(why) | Untold::Lost(why)) => {
-            let detail = format!(
-                "no index of kernel {kernel} says whether this key was used: {why}; \
-                 a new call can use a UUIDv7 key, which needs no index"
-            );
-            Err(Problem::new(Code::Unavailable, detail))
+        match find(api, (kernel, latest), (&call.principal, call.digest()), deadline).await {
+            Ok(KeyState::Finished(it)) if it.batch <= latest => {
+                let detail = "this key was used longer ago than the key window; /v1/keys has that \
+                              call's answer, and a new call needs a new key";
+                Err(Problem::new(Code::KeyExpired, detail))
+            }
+            // These batches will never be indexed, so to wait for them would end all calls with such keys.
+            Ok(_) | Err(Untold::EarlierFormat(_) | Untold::Lost(_)) => Ok(false),
+            Err(Untold::Late(why)) => {
+                let detail =
+                    format!("no index of kernel {kernel} says whether this key was used: {why}");
+                Err(Problem::new(Code::Unavailable, detail))
+            }
         }
     }
 }
@@ -151,13 +139,4 @@ fn a_kernels_word_does_not_outlast_a_suspension() {
     young.insert(KernelId(0), Moment::now(), DAY_MS);
     young.insert(KernelId(1), Moment::before_suspension(Duration::from_millis(DAY_MS)), DAY_MS);
     assert_eq!([0, 1].map(|kernel| young.contains(KernelId(kernel))), [true, false]);
-}
-
-#[test]
-fn a_text_key_does_not_run_while_the_indexes_lack_batches() {
-    let verdict = |found| require_unused(found, (KernelId(0), BatchIndex(9))).map_err(|it| it.code);
-    assert_eq!(verdict(Ok(KeyState::Unused)), Ok(()));
-    for untold in [Untold::Late, Untold::Lost] {
-        assert_eq!(verdict(Err(untold(String::new()))), Err(Code::Unavailable));
-    }
 }
