@@ -24,6 +24,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## The kernel
 
+- [Transactions](transactions.md): waiting by delivering again, and reads that ask the roots.
+- [Converting format 6](converting-format-6.md): rewriting five kinds of record.
 - [Turns and floods](turns-and-floods.md): keeping one actor's backlog from everyone else.
 - [Upgrades](upgrades.md): how old tasks and new code share one actor's state.
 - [Converting format 5](converting-format-5.md): a kernel's whole state, with its tasks and split actors, by a pure function.
@@ -72,10 +74,14 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Slow leaders](slow-leaders.md): signs of a slow or silent machine that load does not produce.
 - [Rejoining](rejoin.md): why every start is taken for a loss of memory.
 - [Taking a node's place](taking-a-place.md): when a copied folder counts as a move.
+- [A failed workflow sends all its undos or none](all-undos-or-none.md): why the mark is one bit, and what `compensated` says.
+- [New fields belong to the key](new-fields-belong-to-the-key.md): why the kernel follows no copies. [The tests that these two replaced](replaced-tests-workflows.md).
+- [Identity is never inferred](identity.md): why a move and a lost disk are orders, and the store judges nobody. [Its replaced tests](replaced-tests-identity.md).
 - [The shared store as a witness](the-store-as-witness.md): how two sides that share no peer learn of each other.
 - [The model check of rejoining](rejoin-model.md): its scenarios, and the harm that each rule prevents.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
+- [One recovery](recovery.md): why the vouch gave way to a cut and a redo. [Its replaced tests](replaced-tests-recovery.md).
 - [The control plane](control-plane.md): where the map lives, who is alive, founding once and moving little.
 - [Founding](founding.md): why a new cluster takes `crank init`, and seeds under other names.
 

@@ -411,7 +411,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [all-disks-wait-to-be-dialled](all-disks-wait-to-be-dialled.md): Disks that had all been displaced waited for each other's call for ever.
 - [amounts-are-still-taken-back-twice](amounts-are-still-taken-back-twice.md): A stalled request refunds an escrow beside a final credit, or reverses a payment twice.
 - [answered-copies-replace-backup](answered-copies-replace-backup.md): Copies that start while the store is slow write there, though they are answered later.
-- [answered-copy-stops-live-kernel](answered-copy-stops-live-kernel.md): A forced recovery on copies that had been answered stopped the live kernel. **Fixed in part.**
+- [answered-copy-stops-live-kernel](answered-copy-stops-live-kernel.md): A forced recovery on copies that had been answered stopped the live kernel.
 - [authority-expires-unannounced](authority-expires-unannounced.md): An intermediate authority expires with no warning.
 - [batch-stalls-behind-nginx](batch-stalls-behind-nginx.md): Behind nginx, set up as docs/guide/http.md says, a /v1/batch body of a few hundred KB hangs on a healthy cluster.
 - [burst-jams-slow-link](burst-jams-slow-link.md): Large calls that shared a slow link all failed together.
@@ -477,7 +477,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [feed-stays-at-cut-off-node](feed-stays-at-cut-off-node.md): A feed at a node that is cut off looks quiet.
 - [fence-is-tried-only-once](fence-is-tried-only-once.md): An old cluster that came back with its store was never told to stop.
 - [fetches-all-cut-off](fetches-all-cut-off.md): Calls that had waited for a turn were sent too late to be answered.
-- [final-refund-is-repeated](final-refund-is-repeated.md): A stalled request refunded twice if a callee had made its refund final. **Open.**
+- [final-refund-is-repeated](final-refund-is-repeated.md): A stalled request refunded twice if a callee had made its refund final.
 - [flattened-row-still-undone](flattened-row-still-undone.md): A step that writes back a row with a flattened hash map has its undo sent.
 - [follower-misses-last-events](follower-misses-last-events.md): A follower of `/v1/events` whom an actor had let in never got that actor's last event.
 - [forged-seam-panics-replay](forged-seam-panics-replay.md): A forged index made a replay panic.
@@ -502,7 +502,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [instructions-outlive-deadline](instructions-outlive-deadline.md): In examples/instructions, an instruction with a deadline of 5 s is still `netting` 15 s after it, and then settles with cash that was paid in only then.
 - [join-still-loses-update](join-still-loses-update.md): Two arms of a join in an isolated method each add 100, the call gets 200, and the till has gained 100.
 - [joined-undos-in-wrong-order](joined-undos-in-wrong-order.md): Two transfers in one `join` are undone oldest first, so the request stalls half undone though nobody else has touched the money.
-- [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind. **Fixed in part.**
+- [k1-merge-thaws-a-moved-row](k1-merge-thaws-a-moved-row.md): Old code that swaps rows leaves their new fields behind.
 - [k10-one-gap-ends-all-backups](k10-one-gap-ends-all-backups.md): One lost segment ended all backups (K10).
 - [k100-promises-without-a-rule](k100-promises-without-a-rule.md): Restores, repairs, upgrades, destroys and scopes had no rule in the outside check. **Fixed in part.**
 - [k101-fuzzers-lack-transfers](k101-fuzzers-lack-transfers.md): The fuzzers knew neither cancels nor transfers, and no run was recorded for format 6. **Fixed in part.**
@@ -514,13 +514,13 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k107-damaged-key-files-untried](k107-damaged-key-files-untried.md): Two replicas with damaged files of keys were never tried.
 - [k108-logs-lost-before-a-checkpoint](k108-logs-lost-before-a-checkpoint.md): The loss of logs before the first checkpoint was no longer tried.
 - [k109-four-paths-without-a-test](k109-four-paths-without-a-test.md): Four paths of the kernel had no test.
-- [k11-two-machines-as-one-node](k11-two-machines-as-one-node.md): Replaced disks that are a majority by themselves, and hear nobody else, still served. **Fixed in part.**
+- [k11-two-machines-as-one-node](k11-two-machines-as-one-node.md): Replaced disks that are a majority by themselves, and hear nobody else, still served.
 - [k110-wide-model-checks-not-run](k110-wide-model-checks-not-run.md): The wide model checks had not been run for a long time. **Fixed in part.**
 - [k111-small-loosenings](k111-small-loosenings.md): Seven tests had been loosened a little. **No bug.**
 - [k113-late-repeat-runs-again](k113-late-repeat-runs-again.md): A text key ran again after the key window (K113).
 - [k114-revoked-token-at-cut-off-node](k114-revoked-token-at-cut-off-node.md): A revoked token worked for ever where the revocation was not known (K114).
 - [k115-removed-node-at-cut-off-node](k115-removed-node-at-cut-off-node.md): A removed node was heard for ever where the removal was not known (K115).
-- [k116-kernel-waits-for-a-dead-node](k116-kernel-waits-for-a-dead-node.md): A kernel waits for a dead node, though a majority is up. **Open.**
+- [k116-kernel-waits-for-a-dead-node](k116-kernel-waits-for-a-dead-node.md): A kernel waits for a dead node, though a majority is up.
 - [k117-old-request-is-given-up-for-ever](k117-old-request-is-given-up-for-ever.md): After two kernels were recovered, an old request's messages kept being given up.
 - [k118-lost-cancel](k118-lost-cancel.md): A forced recovery could lose a confirmed cancel.
 - [k119-admitted-request-lacks-room](k119-admitted-request-lacks-room.md): K119: an admitted request can fail for lack of room. **No bug.**
@@ -536,14 +536,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
 - [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
 - [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new.
-- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay. **Open.**
+- [k18-undo-covers-whole-step](k18-undo-covers-whole-step.md): A request is `failed`, with no incident, and the 5 points that it gave stay.
 - [k19-absent-row-keeps-undo](k19-absent-row-keeps-undo.md): A `failed` request gives a wallet 100, with no incident.
-- [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields. **Fixed in part.**
+- [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields.
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
 - [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`.
 - [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Fixed in part.**
-- [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit. **Fixed in part.**
-- [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails. **Fixed in part.**
+- [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit.
+- [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails.
 - [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own.
 - [k26-history-of-two-builds](k26-history-of-two-builds.md): A history that two builds had made could be replayed on neither.
 - [k27-late-notice-hides-demotion](k27-late-notice-hides-demotion.md): A late notice might make a demoted member say that it serves. **No bug.**
@@ -580,7 +580,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k57-starved-cluster-settles-little](k57-starved-cluster-settles-little.md): A starved cluster settled almost nothing in a surge (K57). **Fixed in part.**
 - [k58-requests-given-up-at-half-load](k58-requests-given-up-at-half-load.md): Some loads have requests given up at half of saturation (K58). **No bug.**
 - [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines, and has not been tried there since (K59). **Open.**
-- [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one. **Fixed in part.**
+- [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one.
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
 - [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **Fixed in part.**
 - [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
@@ -591,7 +591,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k67-hemmed-in-leader-returns](k67-hemmed-in-leader-returns.md): A leader that was hemmed in got the lead back every 24 s.
 - [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then. **Open.**
 - [k69-node-halts-again](k69-node-halts-again.md): A node halted again after `--give-up-results-of` or a repair.
-- [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody. **Fixed in part.**
+- [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody.
 - [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**
 - [k71-vats-stay-parked](k71-vats-stay-parked.md): K71: vats with 2,000,000 messages for each other stay parked. **No bug.**
 - [k72-guest-overflows-native-stack](k72-guest-overflows-native-stack.md): K72: a guest might overflow the native stack. **No bug.**
@@ -602,7 +602,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
 - [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
 - [k79-running-calls-count-as-ok](k79-running-calls-count-as-ok.md): Calls that were stuck counted as `ok` in the metrics.
-- [k8-given-up-results-change](k8-given-up-results-change.md): Answers can change after `--give-up-results-of`. **Open.**
+- [k8-given-up-results-change](k8-given-up-results-change.md): Answers can change after `--give-up-results-of`.
 - [k81-hidden-wait-builds-unmarked](k81-hidden-wait-builds-unmarked.md): A TypeScript method that waits behind `any`, or inside a package, builds with no mark.
 - [k82-timer-cancel-fails-after-split](k82-timer-cancel-fails-after-split.md): To cancel a timer fails its handler once the actor has split or merged. **Open.**
 - [k83-chosen-key-window-grows](k83-chosen-key-window-grows.md): A key window of 15 minutes becomes 24 hours at the upgrade from format 5. **No bug.**
@@ -637,14 +637,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [lapsed-credential-hides-a-charge](lapsed-credential-hides-a-charge.md): A charge is made, its answer is lost, and the repeat gets 401 since a credential has lapsed.
 - [large-call-fails-its-neighbours](large-call-fails-its-neighbours.md): Behind nginx, the Rust client ended small calls as `too_large` because of those beside them.
 - [late-connection-sends-timed-out-call](late-connection-sends-timed-out-call.md): A call left after its timeout, and nobody waited for its answer.
-- [leaderless-survivor-archives-nothing](leaderless-survivor-archives-nothing.md): A leader that outlives its followers does not send its history to the store. **Open.**
+- [leaderless-survivor-archives-nothing](leaderless-survivor-archives-nothing.md): A leader that outlives its followers does not send its history to the store.
 - [leads-of-apps](leads-of-apps.md): Leads about apps, the SDKs and the engine. **No bug.**
 - [leads-of-clients-and-feeds](leads-of-clients-and-feeds.md): Leads on clients, feeds and closes that are no bugs. **No bug.**
 - [leads-of-guards](leads-of-guards.md): Leads of the guards that were no bug, or had been fixed. **No bug.**
 - [leads-of-money](leads-of-money.md): Leads on money, undos and cancels.
 - [leads-of-operator](leads-of-operator.md): Leads on nodes and the operator's tools that were no further bugs. **No bug.**
 - [leads-of-server](leads-of-server.md): Leads on the server and its clients that are no bugs. **No bug.**
-- [left-behind-folders-stop-moved-cluster](left-behind-folders-stop-moved-cluster.md): Folders that a move had left behind stopped the moved cluster. **Fixed in part.**
+- [left-behind-folders-stop-moved-cluster](left-behind-folders-stop-moved-cluster.md): Folders that a move had left behind stopped the moved cluster.
 - [listing-tasks-stops-a-kernel](listing-tasks-stops-a-kernel.md): Lists of tasks stopped a kernel.
 - [lists-of-actors-fill-the-door](lists-of-actors-fill-the-door.md): One firm's lists of actors have others' calls refused.
 - [logs-hide-a-restart](logs-hide-a-restart.md): `crank logs` was empty after a restart, with `gap: false`.
@@ -714,7 +714,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [quiet-feed-cursor-expires](quiet-feed-cursor-expires.md): Yesterday's cursor expires on a feed that has long been quiet.
 - [quiet-feeds-shut-out-calls](quiet-feeds-shut-out-calls.md): A principal with 76 open feeds could open no more, and hardly call.
 - [quiet-kernel-hides-a-forked-store](quiet-kernel-hides-a-forked-store.md): After a forced recovery, a quiet kernel did not report the lost batches in the shared store.
-- [quiet-kernel-lets-copies-bar-live-folders](quiet-kernel-lets-copies-bar-live-folders.md): Snapshots of running nodes bar the true folders if one kernel was quiet. **Open.**
+- [quiet-kernel-lets-copies-bar-live-folders](quiet-kernel-lets-copies-bar-live-folders.md): Snapshots of running nodes bar the true folders if one kernel was quiet.
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
@@ -722,7 +722,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed in part.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
-- [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count. **Open.**
+- [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
 - [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
@@ -789,7 +789,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [stale-copies-bar-live-folders](stale-copies-bar-live-folders.md): Stale copies that booted while the cluster was down barred its own folders.
 - [stale-store-exports-as-whole](stale-store-exports-as-whole.md): An export from the store passed as whole though a kernel had stopped uploading.
 - [stall-raises-no-alert](stall-raises-no-alert.md): A request stalls, so the books do not balance, and no metric changes: `CrankRequestStalled` never fires, no node logs anything, and `crank status` is green.
-- [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks. **Fixed in part.**
+- [stalled-request-still-makes-money](stalled-request-still-makes-money.md): A stalled request still makes money if its credit and its debit are in different tasks.
 - [standing-order-is-never-undone-again](standing-order-is-never-undone-again.md): After a forced recovery, every later failure of a standing order stalls. **Open.**
 - [stateless-actor-cannot-refuse](stateless-actor-cannot-refuse.md): An actor that stored nothing could not shut an open stream out.
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
@@ -861,7 +861,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [upgraded-gap-stops-backup](upgraded-gap-stops-backup.md): After `crank upgrade --accept-gaps`, the shared store lacked every call since the last checkpoint.
 - [upgraded-row-still-undone](upgraded-row-still-undone.md): After an upgrade, a step that writes a row back unchanged has its undo sent.
 - [upgraded-store-cannot-be-restored](upgraded-store-cannot-be-restored.md): After an upgrade, a backup that passed its replay could not be restored.
-- [view-after-rollback-pauses-its-actor](view-after-rollback-pauses-its-actor.md): After a rollback, a view that returns very many rows to a handler pauses its actor. **Open.**
+- [view-after-rollback-pauses-its-actor](view-after-rollback-pauses-its-actor.md): After a rollback, a view that returns very many rows to a handler pauses its actor.
 - [viewed-row-is-copied-unseen](viewed-row-is-copied-unseen.md): After a rollback, old code copies a frozen card that another actor's view has returned, and the copy is thawed.
 - [waiting-transfers-have-no-bound](waiting-transfers-have-no-bound.md): One request's waiting transfers took four times its room.
 - [what-if-misses-isolation](what-if-misses-isolation.md): `crank what-if --check` passes a candidate that would have given other answers and other balances.

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era, Hash, KernelId, Time};
+use crank_kernel::{BatchIndex, Hash, KernelId, Time};
 use crank_node::NodeId;
 use crank_storage::{Inventory, SharedStore};
 
@@ -29,6 +29,15 @@ pub trait Origin: Sync {
     /// What [`Reader::file`](crank_storage::Reader::file) gives on a node. Having none is `NotFound`.
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
 
+    /// The inventory, and the node's log if it has one.
+    fn holding(
+        &self,
+        node: NodeId,
+        kernel: KernelId,
+    ) -> io::Result<(Bytes, Vec<crank_node::Entry>)> {
+        Ok((self.inventory(node, kernel)?, Vec::new()))
+    }
+
     /// Another way to the same cluster, for a kernel to keep, if that can be had.
     fn duplicate(&self) -> Option<Box<dyn Origin + Send>> {
         None
@@ -41,11 +50,6 @@ pub trait Origin: Sync {
 
     /// When a copy last had all of a kernel's history, if it says.
     fn current_at(&self, _: KernelId) -> io::Result<Option<Time>> {
-        Ok(None)
-    }
-
-    /// The era of a kernel's last forced recovery, if a copy has heard of one.
-    fn reopened_in(&self, _: KernelId) -> io::Result<Option<Era>> {
         Ok(None)
     }
 
@@ -77,10 +81,6 @@ impl Origin for SharedStore {
 
     fn current_at(&self, kernel: KernelId) -> io::Result<Option<Time>> {
         self.current_at(kernel).map_err(io::Error::other)
-    }
-
-    fn reopened_in(&self, kernel: KernelId) -> io::Result<Option<Era>> {
-        Ok(self.reopenings().map_err(io::Error::other)?.get(&kernel).map(|it| it.0))
     }
 
     fn inventory(&self, _: NodeId, kernel: KernelId) -> io::Result<Bytes> {

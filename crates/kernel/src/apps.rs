@@ -33,7 +33,6 @@ use crank_abi::Manifest;
 use crank_sandbox::Sandbox;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::added_fields::OutdatedMap;
 use self::added_fields::Outlines;
 use self::file::ModuleFile;
 pub use self::listed::{App, Role, Version};
@@ -42,10 +41,10 @@ use self::recent::RecentRoutes;
 use self::resolve::TypeEntry;
 pub(crate) use self::resolve::{Target, unknown_type};
 use self::route::StandIns;
-pub(crate) use self::schema::{Difference, Outline, containers, fingerprints, members, sorted};
+pub(crate) use self::schema::{Outline, are_equal, sorted};
 use crate::api::id::ModuleTag;
 use crate::api::objection::{Objection, require};
-use crate::api::rules::{OFFER_MS, Rules};
+use crate::api::rules::OFFER_MS;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::tasks::Tasks;
@@ -90,8 +89,7 @@ struct Kept {
 /// Invariant: `modules`, `careers` and `kept` have the same hashes.
 pub(crate) struct Apps {
     sandbox: Sandbox,
-    /// Those in force.
-    rules: &'static Rules,
+
     modules: Table<Hash, ModuleFile>,
     careers: Table<Hash, Career>,
     /// By app: a release that is later than the active one, and that this kernel could not yet take.
@@ -110,11 +108,7 @@ pub(crate) struct Apps {
 }
 
 impl Apps {
-    pub fn restore(
-        sandbox: Sandbox,
-        rules: &'static Rules,
-        saved: &mut Saved,
-    ) -> Result<Self, Fault> {
+    pub fn restore(sandbox: Sandbox, saved: &mut Saved) -> Result<Self, Fault> {
         let modules = Table::<Hash, ModuleFile>::restore(Section::Modules, saved)?;
         let careers = Table::<Hash, Career>::restore(Section::Careers, saved)?;
         if !modules.range(..).map(|(hash, _)| hash).eq(careers.range(..).map(|(hash, _)| hash)) {
@@ -130,7 +124,6 @@ impl Apps {
         let heirs = Table::restore(Section::Heirs, saved)?;
         let mut apps = Self {
             sandbox,
-            rules,
             modules,
             careers,
             pending,
@@ -144,12 +137,6 @@ impl Apps {
         };
         apps.derive();
         Ok(apps)
-    }
-
-    pub fn adopt(&mut self, rules: &'static Rules) {
-        self.rules = rules;
-        self.kept.iter_mut().for_each(|kept| kept.stand_ins = StandIns::default());
-        self.derive();
     }
 
     pub fn install(&mut self, wasm: &[u8], now: Time) -> Result<(), Objection> {
@@ -205,12 +192,6 @@ impl Apps {
         Ok(is_news)
     }
 
-    /// The releases in force, each with its app.
-    pub fn releases(&self) -> Vec<(String, Release)> {
-        let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
-        active.map(|kept| (kept.app().into(), kept.release())).collect()
-    }
-
     /// The file of a module that is kept.
     pub fn file(&self, module: Hash) -> Result<Option<&[u8]>, Fault> {
         self.modules.get(&module).map(ModuleFile::read).transpose()
@@ -249,11 +230,6 @@ impl Apps {
             self.careers.remove(&hash);
             self.derive();
         }
-    }
-
-    /// Every module that is kept.
-    pub fn programs(&self) -> impl Iterator<Item = &Program> {
-        self.kept.iter().map(|kept| &*kept.program)
     }
 
     /// The module that a task is pinned to.
@@ -337,7 +313,11 @@ impl Apps {
         }
         // Of the modules without a release, the last to be installed is the likeliest to get one.
         self.kept.sort_by_key(|Kept { program, career, .. }| {
-            Reverse((career.release, career.offered().filter(|_| career.release == 0), program.hash))
+            Reverse((
+                career.release,
+                career.offered().filter(|_| career.release == 0),
+                program.hash,
+            ))
         });
         self.has_migrations = self.kept.iter().any(|kept| kept.program.has_migrations());
         self.types.clear();
@@ -374,11 +354,7 @@ impl Apps {
             let (later, [kept, ..]) = self.kept.split_at_mut(place) else { break };
             let has_own_fields = || {
                 self.may_lack_fields
-                    && added_fields::has_own_fields(
-                        &kept.program,
-                        released(later.iter()),
-                        self.rules,
-                    )
+                    && added_fields::has_own_fields(&kept.program, released(later.iter()))
             };
             if kept.career.release > 0
                 && matches!(kept.role, Role::Installed | Role::Draining)
@@ -428,7 +404,7 @@ impl Part for Apps {
         // The sandbox and the recent routes are only caches, and a program follows from its module.
         let Self {
             sandbox: _,
-            rules: _,
+
             modules,
             careers,
             pending,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::objection::{Objection, require};
 use crate::api::origin::Account;
-use crate::api::rules::{OVERTAKING_MS, Rules};
+use crate::api::rules::{OVERTAKING_MS, RULES};
 use crate::crank::work::Work;
 use crate::state::State;
 use crate::{
@@ -35,6 +35,10 @@ impl State {
                 self.queue_cancel((*request, owner.as_deref()), (attempt, given), work)
             });
             work.notices.extend(queued.err().map(|problem| Notice::Refused(attempt, problem)));
+            return Ok(());
+        }
+        if let Command::Withdraw { request, actor } = command {
+            self.withdraw_request(attempt, (*request, actor), work);
             return Ok(());
         }
         let obeyed = match given {
@@ -63,8 +67,8 @@ impl State {
         }
         let overtaken = "this command was held up, and a later one about the same thing has taken \
                          effect; look at how things stand before giving it again";
-        let knows_late_copies = self.head.rules()?.knows_late_copies;
-        let original = self.forgotten_original(command, *given).filter(|_| knows_late_copies);
+
+        let original = self.forgotten_original(command, *given);
         let since = original.unwrap_or(Time(given.0.saturating_add(OVERTAKING_MS)));
         require(!self.is_overtaken(command, since), Code::Overtaken, overtaken)?;
         if original.is_some() {
@@ -121,11 +125,12 @@ impl State {
         check_author(principal, note)?;
         let (time, mut decided) = (self.head.time, None);
         match command {
-            Command::Cancel { .. } => unreachable!("a cancel is queued, and has its notice later"),
+            Command::Cancel { .. } | Command::Withdraw { .. } => {
+                unreachable!("a cancel is queued, and has its notice later")
+            }
             // These are the cluster's own business, or too large for the logbook.
             Command::Tick => return Ok(()),
             Command::Restrain(storers) => {
-                require(self.head.rules()?.shares_memory, Code::Conflict, "that needs rules 3")?;
                 self.footprints.restrain(storers, time);
                 return Ok(());
             }
@@ -176,11 +181,10 @@ impl State {
             Command::AdoptRules { rules } if *rules <= self.head.version() => return Ok(()),
             Command::AdoptRules { rules } => {
                 // To refuse would be to part ways with the replicas that do know them.
-                self.apps.adopt(Rules::of(*rules).ok_or(Fault::UnknownRules(*rules))?);
-                self.prepare_imbalance_for(*rules)?;
-                self.prepare_lives_for(*rules)?;
+                if *rules > RULES {
+                    return Err(Fault::UnknownRules(*rules).into());
+                }
                 self.head.adopted = *rules;
-                self.announce_pauses()?;
             }
         }
         let (principal, note, command) = (principal.into(), note.into(), abridged(command));

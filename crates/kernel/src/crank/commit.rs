@@ -14,7 +14,6 @@ use crate::apps::Program;
 use crate::checkpoint::chain::Link;
 use crate::crank::admit::room::Prospect;
 use crate::crank::lens::Lens;
-use crate::crank::old_writes::without_notes;
 use crate::crank::rehearsal::Rehearsal;
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
@@ -24,6 +23,7 @@ use crate::guest::{Halt, run_guest};
 use crate::messages::message::{Handle, Handover, Manner, Start, Verdict, Waiter};
 use crate::parts::rows::is_garbled_silently;
 use crate::tasks::effects::Effects;
+use crate::tasks::format_6::without_notes;
 use crate::tasks::task::{Phase, Task, Wait, open_start};
 use crate::{ActorId, Alarm, Fault, Problem, Write};
 
@@ -197,9 +197,6 @@ impl Crank<'_> {
         self.send_all(task, (run.program, run.actor), image.is_some())?;
 
         if let Some(paused) = image {
-            if let Some(shown) = &self.work.effects.shown {
-                self.state.tasks.rows_in_hand.commit(task.name(), shown);
-            }
             let Work { live, chain, .. } = self.work;
             let image = live.keep(task, paused, self.state.mail.has_direct(), chain);
             if let Phase::Waiting { image: earlier, .. } = &mut task.phase {
@@ -214,7 +211,7 @@ impl Crank<'_> {
             cold_path();
             // It has answered, and stays only to see that hold released.
             task.undos.mark();
-            if !self.work.effects.is_undone && self.state.head.rules()?.undoes_exactly {
+            if !self.work.effects.is_undone {
                 task.undos.make_final();
             }
             let words = "the handler ended without waiting for a hold that it had asked for";
@@ -342,18 +339,12 @@ impl Crank<'_> {
 
     /// Adds this crank's calls and undos to its task.
     fn account(&mut self, task: &mut Task) {
-        let (notes_amounts, noted) =
-            (self.withholds_undos(), task.undos.left_behind().count_calls());
         let effects = &mut self.work.effects;
         task.claims.commit(&mut effects.claims);
-        task.undos.commit(&mut effects.undos, notes_amounts);
+        task.undos.commit(&mut effects.undos);
         task.offspring.add(effects.offspring);
         task.next_call += effects.calls.len() as u32;
         effects.calls.iter().for_each(|call| task.calls.push(*call));
-        if task.undos.left_behind().count_calls() > noted {
-            let has_open = task.calls.iter().any(|it| it.wait.is_for_call());
-            task.undos.place_calls(noted, has_open, has_open);
-        }
     }
 
     fn commit_writes(&mut self) -> Result<(), Fault> {
@@ -451,11 +442,7 @@ impl Crank<'_> {
         let handle = task.handle.take();
         // A one-way message that fails becomes a dead letter, whose retry would not repeat what its forwarder did.
         let has_heir = handle.is_some_and(|it| is_forward || matches!(it.waiter, Waiter::Task(..)));
-        if has_heir {
-            self.note_own_call(task, is_forward)?;
-        }
-        let tells_of_dropped = self.state.head.rules()?.tells_of_dropped_undos;
-        let handover = task.undos.hand_over(has_heir.then_some(buffer), tells_of_dropped);
+        let handover = task.undos.hand_over(has_heir.then_some(buffer));
         self.fuel += BYTE_FUEL * handover.undos.len() as u64;
         Ok((handle, handover))
     }
@@ -478,14 +465,12 @@ impl Writer<'_, '_> {
         let told = lens.write_entry(
             &mut self.crank.work.entry,
             without_notes(cause).as_ref().unwrap_or(cause),
-            (self.task.isolation, true),
+            self.task.isolation,
             (now, None),
             &mut self.crank.fuel,
         )?;
-        match told {
-            Ok(None) => {}
-            Ok(from) => self.shown().ambiguous_from = from,
-            Err(failure) => return Ok(Err(failure)),
+        if let Err(failure) = told {
+            return Ok(Err(failure));
         }
         let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {
@@ -503,7 +488,7 @@ impl Writer<'_, '_> {
         }
         if end.is_ok()
             && self.crank.state.apps.has_old_writes()
-            && let Err(halt) = self.check_old_writes(cause)
+            && let Err(halt) = self.check_old_writes()
         {
             return halt.into_failure().map(Err);
         }

@@ -4,16 +4,15 @@ use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, FIRST_LATER_ASK, HAS,
-    Location, PROBE, TimerId,
+    Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, PROBE, TimerId,
 };
 
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::id::InVat;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
-use crate::apps::{Difference, Program};
-use crate::collections::encoding::{append, encode, take};
+use crate::apps::Program;
+use crate::collections::encoding::{append, encode};
 use crate::crank::emit::{check_app, emit, names_fuel, recipients};
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::check_new_map;
@@ -26,7 +25,6 @@ use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Wai
 use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
-use crate::tasks::mark::{Kind, Mark};
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::{CRANK_FUEL, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
@@ -44,7 +42,7 @@ pub(crate) struct Writer<'a, 'k> {
 
 impl Answers for Writer<'_, '_> {
     fn counts_misses(&self) -> bool {
-        self.crank.state.head.rules().is_ok_and(|rules| rules.counts_misses)
+        true
     }
 
     fn fuel(&self) -> u64 {
@@ -72,7 +70,7 @@ impl Answers for Writer<'_, '_> {
         } else if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
             // None of these owns anything.
             match *ManuallyDrop::new(read_usual_ask(question)) {
-                Some(Ask::Get { map, key }) if !self.crank.state.apps.has_old_writes() => {
+                Some(Ask::Get { map, key }) => {
                     return self.lens().get((map, key), answer, converted);
                 }
                 Some(Ask::SetRoot(value)) => return self.set_root(value),
@@ -117,9 +115,7 @@ impl Answers for Writer<'_, '_> {
                 }
                 let lens = Some(Lens { state: self.crank.state, program, actor, name });
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
-                let shown =
-                    (!question.starts_with(&HAS)).then_some(&mut self.crank.work.effects.shown);
-                return Reader { lens, logs, branches: None, shown }.read(ask, answer, converted);
+                return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
             Ask::Escrow(ask) => return self.ask_escrow(ask, answer),
             Ask::SetRoot(value) => return self.set_root(value),
@@ -148,10 +144,14 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.party = next..next.saturating_add(count);
                 return Ok(0);
             }
-            Ask::Undo(undo) => self.undo_step(undo, Difference::Certain)?,
-            Ask::UndoIfChanged(undo) => self.undo_step(undo, self.judge_step(converted)?)?,
+            Ask::Undo(undo) => self.undo_step(undo, true)?,
+            Ask::UndoIfChanged(undo) => self.undo_step(undo, self.has_step_changed(converted)?)?,
+            // An older SDK cannot tell whether the fields have changed, so an operator must.
             Ask::UndoInDoubt(undo) => {
-                self.undo_step(undo, self.judge_step(converted)?.max(Difference::Doubtful))?
+                if !self.has_step_changed(converted)? {
+                    self.crank.work.effects.undos.mark();
+                }
+                self.undo_step(undo, true)?
             }
             Ask::AttachUndo(envelope) => self.attach_undo(envelope)?,
             Ask::Step => {
@@ -168,7 +168,7 @@ impl Answers for Writer<'_, '_> {
                 let envelope = Envelope { to: self.actor, method, argument };
                 check_envelope(envelope)?;
                 let timer = self.set_timer(Time(at_ms), envelope)?;
-                self.note_message(envelope, Kind::Timer(Kind::timer_key(self.actor, timer)));
+                self.crank.work.effects.undos.note_effect();
                 append(answer, &timer);
             }
             Ask::CancelTimer(timer) => {
@@ -193,7 +193,7 @@ impl Answers for Writer<'_, '_> {
                 let (from, to) = ((self.crank.id, self.actor), recipients(actor_type, &ids)?);
                 check_app(self.crank.state, self.actor.actor_type, actor_type)?;
                 let data_fuel = emit(&mut self.crank.work.effects, from, (topic, data), &to)?;
-                let names_fuel = names_fuel(self.crank.state, (self.actor, topic), &to)?;
+                let names_fuel = names_fuel((self.actor, topic), &to);
                 return Ok(EFFECT_FUEL + data_fuel + names_fuel);
             }
             Ask::Return(result) => return self.give_result(result, question),
@@ -228,12 +228,7 @@ impl<'a> Writer<'a, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        // An earlier build has run modules that were built for this one, and its histories must replay.
-        if self.crank.state.head.rules()?.undoes_exactly {
-            answer.extend((question == PROBE).then_some(1));
-        } else if take::<u32>(question).is_some_and(|(number, _)| number >= FIRST_LATER_ASK) {
-            return Err(malformed_question());
-        }
+        answer.extend((question == PROBE).then_some(1));
         self.answer(read_ask(question).ok_or_else(malformed_question)?, question, answer, converted)
     }
 
@@ -263,7 +258,7 @@ impl<'a> Writer<'a, '_> {
 
     fn send_one_way(&mut self, message: &Envelope<'_>) -> Result<u64, Halt> {
         check_envelope(*message)?;
-        self.note_message(*message, Kind::Made);
+        self.crank.work.effects.undos.note_effect();
         self.crank.work.effects.has_fallible_send = true;
         self.send(*message, Manner::OneWay);
         Ok(EFFECT_FUEL)
@@ -385,12 +380,9 @@ impl<'a> Writer<'a, '_> {
         timeout_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
         let stamp = Stamp::of_call(self.crank.work.seed, self.has_changed_escrow());
-        let undos =
-            if envelope.method != ESCROW && self.minds_calls() { Mark::FOR_CALLEES } else { &[] };
         let call = self.open_call((Wait::Reply, purpose), stamp, timeout_ms)?;
         let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
-        let mut start = self.start(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
-        start.handover.undos = undos;
+        let start = self.start(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
         let message = self.crank.address(start);
         self.crank.work.effects.messages.push(message);
         let Effects { calls, messages, .. } = &mut self.crank.work.effects;
@@ -489,8 +481,7 @@ impl<'a> Writer<'a, '_> {
             .effects
             .alarms
             .push((InVat(decode_own(due.read()?)?, self.crank.vat), None));
-        let nothing = Envelope { to: self.actor, method: "", argument: &[] };
-        self.note_message(nothing, Kind::Cancel(Kind::timer_key(self.actor, timer)));
+        self.crank.work.effects.undos.note_effect();
         Ok(true)
     }
 

@@ -42,6 +42,7 @@ mod preferences;
 mod probes;
 mod readership;
 mod receipt;
+mod recovery;
 mod referrals;
 mod relay;
 mod request_scope;
@@ -64,9 +65,9 @@ use crank_kernel::{ActorId, KernelId};
 use crank_node::NodeId;
 use tokio::sync::watch;
 
-pub use self::probes::give_notice;
 pub use self::author::Author;
 pub use self::connections::serve;
+pub use self::directives::describe_outcome;
 use self::error::ApiError;
 pub use self::events::Tails;
 pub(crate) use self::explain::gentle_child;
@@ -75,6 +76,7 @@ use self::guard::Pass;
 pub use self::guard::{Guard, UNREAD};
 use self::identity::ClusterId;
 pub use self::offline::Offline;
+pub use self::probes::give_notice;
 pub(crate) use self::relay::get_from_node;
 use self::route::Route;
 pub use self::waiting::Waiting;
@@ -148,6 +150,7 @@ fn routes() -> impl Iterator<Item = Route> {
         overview::routes,
         portraits::routes,
         probes::routes,
+        recovery::routes,
         snapshots::routes,
         stream::routes,
         tokens::routes,

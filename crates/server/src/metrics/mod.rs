@@ -51,6 +51,7 @@ pub struct Metrics {
     pub memory: Mutex<(crank_kernel::Memory, crate::memory::Usage)>,
     pub archive_failures: Counter,
     pub archive_damage: Counter,
+    pub archived: Mutex<BTreeMap<KernelId, crate::tail_sending::Archived>>,
     pub files_fetched: Mutex<BTreeMap<KernelId, u64>>,
     pub peer_messages_dropped: Counter,
     pub peer_connections_refused: Counter,
@@ -135,7 +136,9 @@ impl Metrics {
             let (ending, waits) = match reply {
                 Reply::Finished(finished) => match finished.outcome {
                     Outcome::Returned(_) => (Ending::Ok, Some(&mut calls)),
-                    Outcome::Failed(_) => (Ending::Failed, Some(&mut calls)),
+                    Outcome::Failed(_) | Outcome::Compensated(_) => {
+                        (Ending::Failed, Some(&mut calls))
+                    }
                     Outcome::Stalled(_) => (Ending::Stalled, Some(&mut calls)),
                 },
                 Reply::Refused(_) | Reply::Read(Answer::Refused(_), _) => (Ending::Refused, None),

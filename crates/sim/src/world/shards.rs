@@ -49,7 +49,6 @@ impl Sharded {
             | Event::Archive(kernel, _)
             | Event::Read(kernel, _)
             | Event::Reached(kernel, _)
-            | Event::Reopened(kernel, _)
             | Event::Fetched { kernel, .. }
             | Event::Intervene(kernel, _) => self.shards.of_kernel(*kernel),
             Event::Ran(ran) => self.shards.of_kernel(ran.kernel()),
@@ -60,7 +59,9 @@ impl Sharded {
             Event::PeerLost(peer) => return to_all(&|| Event::PeerLost(*peer)),
             Event::PeerSending(peer) => return to_all(&|| Event::PeerSending(*peer)),
             Event::PeerSuperseded(peer) => return to_all(&|| Event::PeerSuperseded(*peer)),
+            Event::DiskLost(peer) => return to_all(&|| Event::DiskLost(*peer)),
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
+            Event::Seal => return to_all(&|| Event::Seal),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
             Event::Rules(version) => return to_all(&|| Event::Rules(*version)),
             Event::Memory(memory) => return to_all(&|| Event::Memory(*memory)),

@@ -24,7 +24,7 @@ use super::{Log, LogError, LogSizes, OnDamage, engine};
 use crate::store::is_bad_sector;
 use crate::{Damage, folder};
 
-const LOG: &str = "log";
+pub(crate) const LOG: &str = "log";
 const DRAFT: &str = "log.draft";
 /// Only the latest is kept, so a failing disk does not fill itself with evidence.
 const SET_ASIDE: &str = "log.damaged";
@@ -167,7 +167,7 @@ fn read(
         let entries = engine::entries(&engine, kernel, &head)?;
         ledger.recover(kernel, &head, &entries);
         let (label, damaged) = (head.label, head.damaged);
-        logs.insert(kernel, SavedLog { label, entries, damaged, ..SavedLog::default() });
+        logs.insert(kernel, SavedLog { label, entries, damaged });
     }
     Ok((Recovered { logs, ledger, serial: stamp.serial, torn_tails }, stamp))
 }

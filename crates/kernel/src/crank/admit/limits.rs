@@ -2,6 +2,7 @@
 
 use crank_abi::VatId;
 
+use crate::admission::backpressure::Queue;
 use crate::api::origin::{Account, Origin};
 use crate::state::State;
 use crate::streams::parcel::Frame;
@@ -21,12 +22,11 @@ impl State {
                 self.mail.streams.send(peer, Frame::Limits(Box::new(self.limits.own().clone())));
             }
         }
-        if self.head.rules().is_ok_and(|rules| rules.bounds_relayed_messages) {
-            let culprits = self.mail.culprits_at_ceiling();
-            if self.ceilings.note(self.id, &culprits) {
-                for peer in self.peers() {
-                    self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
-                }
+
+        let culprits = self.mail.culprits_at_ceiling();
+        if self.ceilings.note(self.id, &culprits) {
+            for peer in self.peers() {
+                self.mail.streams.send(peer, Frame::Ceiling(Box::new(culprits.clone())));
             }
         }
     }
@@ -40,14 +40,20 @@ impl State {
         }
         let heeds = |kernel| self.heeds(kernel);
         let blame = || {
-            let teller = self.mail.backpressure.blamers(origin.trail?).find(|&it| heeds(it))?;
+            let (teller, queue) =
+                self.mail.backpressure.blamers(origin.trail?).find(|it| heeds(it.0))?;
+            if let Queue::Vat(vat) = queue
+                && self.mail.knows_of_pause(vat)
+            {
+                return Some((teller, self.mail.turn_away(vat, "vat")));
+            }
             let detail = "requests like this one wait for a vat or a kernel that has too much waiting; \
                           try again shortly";
             Some((teller, Problem::new(Code::Overloaded, detail)))
         };
         let (teller, problem) =
             self.limits.refusal(self.id, origin.account, heeds).or_else(blame)?;
-        if teller != self.id && self.lets_refusals_lapse() {
+        if teller != self.id {
             self.mail.ask_after(teller, self.head.time);
         }
         Some(problem)
@@ -56,11 +62,7 @@ impl State {
     /// A kernel that is down cannot take its word back, and that word also meets calls which would never reach it.
     /// Those that would are held by the queues in which their messages wait for it.
     fn heeds(&self, teller: KernelId) -> bool {
-        !(self.lets_refusals_lapse() && self.mail.is_gone(teller, self.head.time))
-    }
-
-    fn lets_refusals_lapse(&self) -> bool {
-        self.head.rules().is_ok_and(|rules| rules.lets_refusals_lapse)
+        !self.mail.is_gone(teller, self.head.time)
     }
 
     /// Whether a request that was admitted must send nothing that could become a further dead letter.

@@ -48,7 +48,10 @@ impl Crank<'_> {
     }
 
     /// Whether a call still waits for its turn, and nothing would be lost by dropping it.
-    fn is_queued(&mut self, call: Handle, callee: VatId) -> Result<bool, Fault> {
+    pub(super) fn is_queued(&mut self, call: Handle, callee: VatId) -> Result<bool, Fault> {
+        if self.state.cancels.is_dropped(call) {
+            return Ok(false);
+        }
         let lane = Lane { to: callee, from: Sender::Vat(call.vat) };
         for message in self.state.mail.queued_in(lane).take(CANCEL_LANE_MAX) {
             self.fuel += GLANCE_FUEL;
@@ -105,7 +108,7 @@ impl Crank<'_> {
     ) -> Result<bool, Fault> {
         let Some(mut cancel) = self.state.cancels.take_task(task.name()) else { return Ok(false) };
         let has_callee_decided = cancel.poll.forget(call) == Some(Progress::Deciding)
-            && matches!(verdict, Verdict::Failed(why) | Verdict::Stalled(why) if why.kind == FailureKind::Cancelled);
+            && verdict.failure().is_some_and(|why| why.kind == FailureKind::Cancelled);
         let ends = cancel.may_decide
             && !cancel.poll.is_decided()
             && takes_part(task)?
@@ -233,8 +236,6 @@ impl Crank<'_> {
         step(self, Arc::make_mut(&mut task))?;
         if task.waits() {
             self.state.tasks.insert(task);
-        } else {
-            self.state.tasks.rows_in_hand.forget(name);
         }
         Ok(())
     }
@@ -254,7 +255,11 @@ fn takes_part(task: &Task) -> Result<bool, Fault> {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),
         Phase::Coordinating(ref coordination) => coordination.is_at_rest(),
-        Phase::New | Phase::Undoing(..) | Phase::Unwinding(_) | Phase::Done => false,
+        Phase::New
+        | Phase::UndoingAtOnce(..)
+        | Phase::UndoingInTurn(_)
+        | Phase::Unwinding(_)
+        | Phase::Done => false,
     })
 }
 

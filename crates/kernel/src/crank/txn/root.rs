@@ -13,7 +13,7 @@ use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
-use crate::messages::txn::{Commit, Deadline, Obstacle, Setback, TxnId, TxnMessage};
+use crate::messages::txn::{Commit, Deadline, Obstacle, Setback, TxnId, TxnMessage, side_vat};
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
@@ -54,11 +54,11 @@ impl Crank<'_> {
     #[inline]
     pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
         let MethodKind::Transaction { fuel_factor } = kind else { return };
-        let scope = &mut self.work.scope;
+        let (first, scope) = (self.state.first_beginning(start.manner), &mut self.work.scope);
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
         let terms = &mut scope.record.terms;
         if scope.record.tape.len() == 0 {
-            (terms.now, terms.seed) = (self.state.head.time, self.work.seed);
+            (terms.now, terms.seed) = first.unwrap_or((self.state.head.time, self.work.seed));
         }
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
@@ -250,6 +250,8 @@ impl Crank<'_> {
         let (txn, terms) = (record.id(), &mut record.terms);
         let (root, lessons) = (record.root.as_mut().expect("it is a root"), &mut terms.lessons);
         terms.id.attempt = terms.id.attempt.saturating_add(1);
+        // Whoever's turn it is, a root's messages leave from its side vat, whose lanes keep their order and are never blocked.
+        let turn = mem::replace(&mut self.vat, txn.vat);
         let mut keep_deadline = |deadline: &Deadline| {
             lessons.deadlines.retain(|it| it.wait != deadline.wait);
             lessons.deadlines.push(deadline.clone());
@@ -292,6 +294,7 @@ impl Crank<'_> {
         if let Wait::Turn = record.wait {
             self.signal(txn.vat, &TxnMessage::Retry(txn))?;
         }
+        self.vat = turn;
         self.keep_record(record, false);
         Ok(())
     }
@@ -375,7 +378,7 @@ impl Crank<'_> {
         if self.work.scope.record.terms.keeps_undos {
             let (mut undos, mut buffer) =
                 (mem::take(&mut self.work.scope.run.frame.undos), Vec::new());
-            task.undos.receive(undos.hand_over(Some(&mut buffer), true), Status::Received);
+            task.undos.receive(undos.hand_over(Some(&mut buffer)), Status::Received);
         }
         let effects = &self.work.effects;
         let goes_on = self.work.scope.run.thread.has_sent
@@ -403,10 +406,10 @@ impl Crank<'_> {
         if !must_be_admitted && waits_at.is_none() {
             return None;
         }
-        self.work
-            .effects
-            .located
-            .extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
+        // A later run will call those that this one has only looked for, and such calls wait in lanes of their own.
+        let located = &mut self.work.effects.located;
+        (0..located.len()).for_each(|nth| located.push(side_vat(located[nth])));
+        located.extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
         let is_full =
             self.state.txns.bytes() > OPEN_BYTES_MAX || must_be_admitted && self.is_restrained();
         let detail = "this kernel has too much unfinished work of this kind; try again shortly";

@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn an_undo_covers_the_writes_of_its_own_step_and_is_sent_whatever_else_happens() {
+fn an_undo_covers_the_writes_of_its_own_step_and_is_sent_only_if_nothing_else_is_left() {
     let undo = moves(&[say(&Ask::Emit { topic: "undone", data: b"" }), answer(b"")]);
     let undo = Envelope { to: Address { id: "m", ..VICTIM }, ..to_victim(&undo) };
     // `w` writes a row, `r` the root value, `t` sets a timer, `u` registers an undo, and `|` ends a step.
@@ -42,7 +42,8 @@ fn an_undo_covers_the_writes_of_its_own_step_and_is_sent_whatever_else_happens()
         let fate = act(&mut cluster, &moves);
         _ = if is_clean { fate.failure() } else { fate.stall() };
         cluster.pass_time(1000);
-        assert_eq!(cluster.topics().len(), script.matches('u').count(), "{script}");
+        let sent = if is_clean { script.matches('u').count() } else { 0 };
+        assert_eq!(cluster.topics().len(), sent, "{script}");
     }
 }
 

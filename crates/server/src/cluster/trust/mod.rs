@@ -34,6 +34,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::lease::Lease;
+pub use self::renewal::IDENTITY_FILE;
 pub use self::revocation::{Revoked, Triggers};
 pub use self::security::Security;
 pub use self::testimony::Clocks;
@@ -217,11 +218,6 @@ pub async fn answer(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Option<
 /// Begins a call to a peer, which must prove to be that node.
 pub async fn call(trust: Option<&Trust>, tcp: TcpStream, peer: NodeId) -> io::Result<Socket> {
     call_by_name(trust, tcp, Tls::name_of(Holder::Node(peer.0))).await
-}
-
-/// Begins a call to whichever of the cluster's nodes is there.
-pub async fn call_any(trust: Option<&Trust>, tcp: TcpStream) -> io::Result<Socket> {
-    call_by_name(trust, tcp, Tls::name_of_any()).await
 }
 
 async fn call_by_name(

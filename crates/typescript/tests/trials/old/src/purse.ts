@@ -59,7 +59,7 @@ export class Hand {
   cards = new Table<string, { cents: number }>();
 
   @method charge(): void {
-    this.cards.set("a", { cents: 1 });
+    this.cards.set("a", { cents: 2 });
   }
 
   @method chargeSoon(): void {
