@@ -58,13 +58,18 @@ impl Books {
             let has_ended = |other: &&Leg| other.times.ended < leg.times.began;
             let before = self.sum(self.legs.iter().filter(has_ended));
             let others = self.legs.iter().enumerate().filter(|(at, _)| *at != place);
-            let open = others.map(|(_, other)| other).filter(|other| {
-                let took_nothing = matches!(other.verdict, Verdict::Refused(_));
-                !has_ended(other) && other.times.began <= leg.times.ended && !took_nothing
-            });
+            // Even a trade that this firm refused may have held its leg here, in an earlier attempt.
+            let open = others
+                .map(|(_, other)| other)
+                .filter(|other| !has_ended(other) && other.times.began <= leg.times.ended);
             for asset in [CASH, SHARES] {
                 let (after, firm) = (before[asset] + leg.needs[asset], &self.firm);
-                let (least, most) = range(after, open.clone().map(|other| other.needs[asset]));
+                let changes = |other: &Leg| match other.verdict {
+                    // A hold only ever stands in the way, so it explains no trade that settled.
+                    Verdict::Refused(_) if leg.verdict == Verdict::Settled => 0,
+                    _ => other.needs[asset],
+                };
+                let (least, most) = range(after, open.clone().map(changes));
                 let (may_lack, may_have) = match leg.needs[asset] < 0 {
                     true => (least < 0, most >= 0),
                     false => (most > i64::MAX.into(), least <= i64::MAX.into()),
