@@ -88,7 +88,7 @@ pub struct Options {
     /// Let operators inject faults
     #[arg(long, env = "CRANK_ALLOW_FAULTS")]
     allow_faults: bool,
-    /// With --restore, let the cluster run on from whose shared store the export was taken
+    /// Archive nothing and call no server outside, whatever the other settings say. For drills with --restore
     #[arg(long, env = "CRANK_REHEARSAL")]
     rehearsal: bool,
     #[command(flatten)]
@@ -130,6 +130,7 @@ impl Options {
     pub fn settings(self) -> Result<Settings, Usage> {
         let founders = self.nodes.unwrap_or(self.seeds.len());
         let peer_listen = self.peer_listen.or(self.advertise.clone());
+        let archiving = self.tuning.archiving(self.signing_key);
         let settings = Settings {
             cluster: self.cluster,
             seeds: self.seeds,
@@ -153,12 +154,13 @@ impl Options {
             explaining: self.tuning.explaining(),
             threads: self.tuning.threads(),
             archiving: crank_server::Archiving {
-                is_rehearsal: self.rehearsal,
-                ..self.tuning.archiving(self.signing_key)
+                store: archiving.store.filter(|_| !self.rehearsal),
+                ..archiving
             },
             programs: self.programs,
             allow_faults: self.allow_faults,
-            outbound: self.limits.outbound()?,
+            outbound: if self.rehearsal { Default::default() } else { self.limits.outbound()? },
+            secrets: self.limits.secrets()?,
             security: self.security.with(&self.limits),
         };
         settings.shape().check().map_err(Usage)?;

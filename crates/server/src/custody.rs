@@ -27,7 +27,7 @@ use crate::timeouts::custody::{BUCKET_ID_LIFE, MAP_PATIENCE, PACKING_TIME, ROUND
 use crate::{Settings, StartError, privacy};
 
 /// The map's note of the shared store's id.
-const STORE_NOTE: &str = "store";
+pub const STORE_NOTE: &str = "store";
 
 /// Uploaders at work at once. Each holds a thread and a whole file.
 static TRIPS: Semaphore = Semaphore::const_new(8);
@@ -41,8 +41,6 @@ pub struct Archiving {
     pub signing_key: Option<PathBuf>,
     /// An export that a new cluster is to go on from.
     pub restore: Option<String>,
-    /// The cluster that the export is of is meant to run on.
-    pub is_rehearsal: bool,
     /// Sizes and paces.
     pub tuning: Tuning,
 }
@@ -290,13 +288,17 @@ fn go_round(
     let round = |()| budget.spend(is_awaited, || uploader.round(leads, tail));
     let result = prepared.map_err(Into::into).and_then(round);
     // A round that reports an old gap has still sent all that is new.
-    let result = result.and(if is_level { uploader.mark_current(began) } else { Ok(()) });
+    let mut result = result.and(if is_level { uploader.mark_current(began) } else { Ok(()) });
     if uploader.stored() > before || uploader.has_compared() {
         hands.archives.order(kernel, uploader.order());
     }
     // A store that is away has been waited for once already.
     if leads && is_level && !matches!(result, Err(UploaderError::Store(_))) {
-        for rot in trip.scrub.round(began.0).unwrap_or_default() {
+        let found = trip.scrub.round(began.0).unwrap_or_else(|error| {
+            result = Err(error.into());
+            Vec::new()
+        });
+        for rot in found {
             api.metrics.archive_damage.add(1);
             let words = format!(
                 "the shared store is damaged: {rot}; put that back from an export or an earlier version"

@@ -68,6 +68,8 @@ pub struct Redo {
     pub admitted: BatchIndex,
     /// Where it first came in, and that batch's seed, so that its calls to the outside keep their keys.
     pub first: (Attempt, u64),
+    /// The time and the seed of the batch that first admitted it. A transaction is told the same again.
+    pub began: (Time, u64),
     /// The answer that its key is to keep, if it must not run.
     pub outcome: Option<Outcome>,
 }
@@ -178,6 +180,13 @@ pub enum Command {
     },
     /// Let these store no more for some seconds, since they take too much of a node's memory.
     Restrain(Vec<Storer>),
+    /// Abort a request's transaction and forget its key, so that a recovery can redo it in its turn. Any other request goes on.
+    Withdraw {
+        /// One of this kernel's.
+        request: RequestId,
+        /// Its receiver.
+        actor: ActorId,
+    },
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.

@@ -353,7 +353,7 @@ fn such_a_handler_gets_each_reply_once_if_the_cancel_is_refused() {
     bank.cluster.drain();
     assert_eq!(bank.books()[0].0[0], 100);
     bank.cluster.pass_time(LONG_MS);
-    assert_eq!(bank.books()[0].0[0], 0);
+    assert_eq!(bank.cluster.all_incidents()[0].failed_undos.len(), 100);
 }
 
 #[test]

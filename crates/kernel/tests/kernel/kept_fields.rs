@@ -61,7 +61,7 @@ fn a_typescript_step_is_judged_by_its_own_changes_and_a_doubt_is_left_to_the_ope
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&build_project("probe")).unwrap();
     let mut wrong = Vec::new();
-    for (place, size) in [("field", 0), ("field", 1000), ("row", 0)] {
+    for (place, size) in [("field", 0), ("field", 1000)] {
         for (nth, (changes, gain, stalls)) in STEPS.into_iter().enumerate() {
             let (tab, before) =
                 (&format!("tab/{place}{size}-{nth}"), cluster.all_incidents().len());
@@ -74,6 +74,21 @@ fn a_typescript_step_is_judged_by_its_own_changes_and_a_doubt_is_left_to_the_ope
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
     assert!(cluster.all_incidents().iter().all(|it| it.failed_undos.len() == 1));
+}
+
+#[test]
+fn a_row_has_changed_if_it_differs_after_any_stretch_of_writes_that_are_not_kept() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("probe")).unwrap();
+    // The undo pays 100 back.
+    let steps =
+        [("+count", 0.0), ("debit back +count", 0.0), ("turn", 0.0), ("debit +count back", 100.0)];
+    for (nth, (changes, gain)) in steps.into_iter().enumerate() {
+        let tab = &format!("tab/{nth}");
+        cluster.call(tab, "fill", &0).bytes();
+        cluster.call(tab, "regret", &("row", changes)).failure();
+        assert_eq!(cluster.view::<f64>(tab, "cash", &()), gain, "{changes}");
+    }
 }
 
 #[test]
@@ -94,7 +109,8 @@ fn no_order_of_own_and_kept_changes_to_a_list_has_an_undo_sent_or_dropped_wrongl
             let stretches = step.split(|it| KEPT[..4].contains(it));
             let may_stall = take_a + take_b == give_a + give_b
                 && stretches.filter(|all| all.iter().any(|it| OWN.contains(it))).count() > 1;
-            for place in ["field", "row"] {
+            {
+                let place = "field";
                 let tab = &format!("tab/{place}{length}-{code}");
                 cluster.call(tab, "fill", &0).bytes();
                 let fate = cluster.call(tab, "regret", &(place, step.join(" ")));

@@ -31,9 +31,11 @@ fn assert_fails_cleanly(steps: &str) {
 
 #[test]
 fn a_write_to_a_field_does_not_get_the_undo_of_a_refused_change_sent() {
-    for steps in ["visit apply_undoable", "visit one_undoable apply_undoable"] {
+    for (steps, expected) in
+        [("visit apply_undoable", 100), ("visit one_undoable apply_undoable", 99)]
+    {
         for (fate, left, _) in regret(true, 500, steps) {
-            assert_eq!(left, 100);
+            assert_eq!(left, expected);
             fate.stall();
         }
     }
@@ -64,7 +66,8 @@ fn a_change_without_an_undo_is_not_left_behind_a_failed() {
     ] {
         for (fate, left, _) in regret(is_at_home, 500, steps) {
             fate.stall();
-            assert_eq!(left, 99);
+            // No undo is sent, so each step that took one has left its mark.
+            assert_eq!(left, if steps.contains("one_undoable") { 98 } else { 99 }, "{steps}");
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Finished, KernelId, Outcome, Remedy, Settings};
+use crank_kernel::{Finished, KernelId, Outcome, Settings};
 use rand::RngExt;
 use serde_json::{Value, json};
 
@@ -111,7 +111,7 @@ fn weather_a_storm(seed: u64) {
         }
     }
     cluster.drain();
-    cluster.all_incidents().iter().for_each(|it| _ = cluster.resolve(it, Remedy::Discard));
+    cluster.all_incidents().iter().for_each(|it| _ = cluster.give_up(it));
     cluster.drain();
     expected.retain(|_, amount| *amount != 0);
     assert!(books(&cluster) == (expected.clone(), json!(0)), "seed {seed}");

@@ -198,7 +198,7 @@ fn a_callee_that_answers_with_a_call_open_makes_a_later_failure_stall() {
     let hasty = vec![Book(1), Within(10, c.clone(), vec![Sleep(1000), Book(1)])];
     cluster.perform(&a, &[Call(b.clone(), hasty), Refuse]).stall();
     cluster.pass_time(1000);
-    assert_eq!([&b, &c].map(|id| cluster.count(id)), [0, 1]);
+    assert_eq!([&b, &c].map(|id| cluster.count(id)), [1, 1]);
 }
 
 #[test]

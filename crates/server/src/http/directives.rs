@@ -124,12 +124,21 @@ pub fn describe_invocation(Invocation { actor, method, argument }: &Invocation) 
     described
 }
 
+/// An outcome as JSON.
 pub fn describe_outcome(outcome: &Outcome) -> Value {
     let (outcome, failure) = match outcome {
         Outcome::Returned(result) => {
             return json!({"outcome": "returned", "result": as_json(result)});
         }
+        Outcome::Failed(failure) if failure.kind == crank_abi::FailureKind::Revoked => {
+            ("revoked", failure)
+        }
         Outcome::Failed(failure) => ("failed", failure),
+        Outcome::Compensated(failure) => {
+            let mut failed = describe_outcome(&Outcome::Failed(failure.clone()));
+            failed["compensated"] = true.into();
+            return failed;
+        }
         Outcome::Stalled(failure) => ("stalled", failure),
     };
     json!({"outcome": outcome, "code": failure_code(failure.kind), "detail": failure.message})
