@@ -21,3 +21,4 @@ Tests whose point is the workflow's tasks, holds or five deliveries are unchange
 | `settlement::a_large_busy_firm..` of Tidewater | The firm has 10,000 open holds | The same in `five` and `nine`. The transaction's firm has 2,000 symbols and no holds |
 | `budget` | A settlement's cost is within a tenth of its record | The same for the workflow, and records of its own for the transaction |
 | The simulator's `Books::check_verdicts` | A refusal must be explained by open trades that this firm did not refuse | By any open trade. In seed 226, first attempts held 218, 115 and 80 at a firm that then split, and their later attempts were refused. What may explain a settled trade is as before |
+| Chaos, `combined reads` | The read of a whole firm names no kernels | It may name its home and the kernels of its own contracts, which it asks about open transactions, and no others |

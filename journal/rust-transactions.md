@@ -52,5 +52,10 @@ The workflow chose its first firm by where the firms were, so the reason for a r
 
 The contract keeps the field `pending`, which it only reads. A migration that dropped it would make the workflow's tasks panic if they were under way during the upgrade.
 
-The switch showed two gaps in the kernel. A request was refused only if its first callee's queue was full, since calls wait in lanes of their own. So trades with a dead second firm piled up.
-And `crank top` showed those lanes' vats by their numbers, in place of the firms.
+The switch showed four gaps in the kernel:
+
+- A request was refused only if its first callee's queue was full, since calls wait in lanes of their own. So trades with a dead second firm piled up.
+- `crank top` showed those lanes' vats by their numbers, in place of the firms.
+- A request that waited for rights had not spent its key. A retry ran beside it, and was refused for what the first copy held. Seed 257 and chaos both found that.
+- A root that waited for the rights of a dead branch kept its lock on the contract, so trades that needed no such rights waited too. It now releases its fields and rows.
+  One that takes locks, and whose callee on another kernel waits like that, still keeps them.

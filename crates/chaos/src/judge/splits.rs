@@ -26,7 +26,7 @@ pub fn check_calls(story: &Story, verdict: &mut Verdict) {
     }
 }
 
-/// A read is combined if the firm is split and not if it is whole, and shows all that was known before it.
+/// A read is combined if the firm is split, and shows all that was known before it.
 pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
     for (&actor, reads) in &story.reads {
         let has_split = changes(story, actor).next().is_some();
@@ -41,7 +41,7 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
             let from = if read.is_fresh() { attempt.sent } else { Moment(i64::MIN) };
             let names_all = match is_split(changes(story, actor), from, attempt.ended) {
                 Some(true) => named.len() == kernels,
-                Some(false) => named.is_empty(),
+                Some(false) => named.is_empty() || names_only_roots(story, actor, &named, home),
                 None => true,
             };
             verdict.demand(Check::Combined, is_well_formed && names_all, || {
@@ -57,6 +57,20 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
             verdict.count("reads of firms that split", kind, 1);
         }
     }
+}
+
+/// The read of a whole firm names the kernels that it has asked about open transactions. Those are its contracts'.
+fn names_only_roots(
+    story: &Story,
+    firm: Actor,
+    named: &BTreeSet<usize>,
+    home: Option<Position>,
+) -> bool {
+    let is_its_contract = |call: &&Call| matches!(call.request.actor, Actor::Contract(it) if market::parties(it).contains(&firm));
+    let attempts = story.calls.iter().filter(is_its_contract).flat_map(|call| &call.attempts);
+    let roots = attempts.filter_map(|it| it.reply.position()).map(|(kernel, _)| kernel);
+    let allowed = BTreeSet::from_iter(roots.chain(home.map(|it| it.kernel)).map(|it| it as usize));
+    named.is_subset(&allowed)
 }
 
 /// Trades that need no kernel that is down end before it is back.

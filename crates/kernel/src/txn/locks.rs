@@ -71,10 +71,13 @@ struct Holders {
 }
 
 impl Lock {
+    /// Set in the locks of fields and rows, and in no others.
+    const OF_DATA: u64 = 1 << 63;
+
     pub fn of(actor: &ActorName, item: Item<'_>) -> Self {
         let actor = xxh3_64(actor.bytes());
         let named = |kind: u64, name: &[u8]| xxh3_64_with_seed(name, actor.wrapping_add(kind));
-        Self(match item {
+        let hash = match item {
             Item::Existence => actor,
             Item::Fields => actor.wrapping_add(1),
             Item::State => actor.wrapping_add(2),
@@ -84,13 +87,21 @@ impl Lock {
             Item::Row(map, key) => xxh3_64_with_seed(key, named(6, map.as_bytes())),
             Item::Timer(timer) => named(7, &timer.0.to_le_bytes()),
             Item::Asset(asset) => named(8, asset.as_bytes()),
-        })
+        };
+        match item {
+            Item::Fields | Item::Row(..) | Item::Map(_) | Item::State => Self(hash | Self::OF_DATA),
+            _ => Self(hash & !Self::OF_DATA),
+        }
+    }
+
+    pub fn is_of_data(self) -> bool {
+        self.0 & Self::OF_DATA != 0
     }
 
     /// A message that leaves only at the commit keeps its place in its lane with this.
     pub fn of_lane(Lane { to, from }: Lane) -> Self {
         let from = if let Sender::Vat(VatId(from)) = from { from } else { 0 };
-        Self(xxh3_64_with_seed(&to.0.to_le_bytes(), from))
+        Self(xxh3_64_with_seed(&to.0.to_le_bytes(), from) & !Self::OF_DATA)
     }
 }
 

@@ -2,8 +2,9 @@
 
 use crank_kernel::{Command, KernelId, Settings};
 use probe_actors::Step::{self, Add, Call, Forward, Put, Send};
+use serde_json::json;
 
-use crate::cluster::{Cluster, Ticket, cramped};
+use crate::cluster::{Cluster, Ticket, cramped, encode};
 use crate::exchange::verdict;
 use crate::network::Weather::Calm;
 
@@ -59,6 +60,44 @@ fn only_a_trade_that_needs_the_rights_of_a_branch_that_is_down_waits() {
     assert!(verdict(&cluster.wait(too_dear)).contains("short of cash"));
     cluster.wait(merge).bytes();
     assert_eq!([&buyer, &seller].map(|firm| cluster.books(firm)), [(0, 5, 0), (600, 5, 0)]);
+}
+
+#[test]
+fn a_trade_that_waits_at_its_own_kernel_for_those_rights_does_not_hold_up_its_contract() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let [buyer, seller] = [0, 0].map(|it| cluster.open_firm(it, (60_000, 60_000), true));
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    assert_eq!(cluster.trade(&contract, 1, 1), "settled");
+    cut_off(&mut cluster);
+    let too_dear = cluster.offer(&contract, 1, 60_000);
+    for _ in 0..3 {
+        (0..30).for_each(|_| cluster.step());
+        let small = cluster.offer(&contract, 1, 1);
+        (0..30).for_each(|_| cluster.step());
+        assert_eq!(verdict(cluster.fate(small)), "settled");
+    }
+    assert!(cluster.fate(too_dear).is_open());
+    cluster.network.cut_off = None;
+    assert!(verdict(&cluster.wait(too_dear)).contains("short of cash"));
+}
+
+#[test]
+fn a_trade_that_is_sent_again_while_it_waits_for_rights_is_not_refused_for_its_own_hold() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Calm, 0);
+    let buyer = cluster.open_firm(0, (600, 0), true);
+    let seller = cluster.open_firm(1, (0, 10), false);
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    cut_off(&mut cluster);
+    let trade = encode(&json!({"qty": 1, "price": 590}));
+    let request = cluster.request(&contract, "settle", trade);
+    let copies = [(); 2].map(|()| {
+        let ticket = cluster.submit(request.clone());
+        (0..30).for_each(|_| cluster.step());
+        ticket
+    });
+    cluster.network.cut_off = None;
+    assert_eq!(copies.map(|it| verdict(&cluster.wait(it))), ["settled"; 2]);
+    assert_eq!(cluster.books(&buyer), (10, 1, 0));
 }
 
 #[test]

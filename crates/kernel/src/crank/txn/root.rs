@@ -75,13 +75,14 @@ impl Crank<'_> {
 
     /// Whether a request's first runs have been interrupted in a way that must spend its key. A short wait for a lock need not.
     pub fn must_be_admitted(&self) -> bool {
-        matches!(
-            self.work.scope.run.interrupt,
-            Some(
-                Interrupt::Wait(Wait::Replies { .. })
-                    | Interrupt::Setback(Setback::Short(..) | Setback::Stuck(..))
-            )
-        )
+        let scope = &self.work.scope;
+        match scope.run.interrupt {
+            Some(Interrupt::Wait(Wait::Replies { .. }))
+            | Some(Interrupt::Setback(Setback::Short(..) | Setback::Stuck(..))) => true,
+            // A copy of the request would otherwise run beside it, and could be refused for what this holds.
+            Some(Interrupt::Wait(_)) => !scope.record.holds.is_empty(),
+            _ => false,
+        }
     }
 
     /// Notes that it has.

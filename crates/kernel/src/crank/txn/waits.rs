@@ -166,6 +166,10 @@ impl Crank<'_> {
                 }
                 record.flushed.push(*asset);
             }
+            // The rights may be at a branch that is down. A root runs again on the present state, so it can let others pass meanwhile.
+            Wait::Rights { .. } if record.root.is_some() => {
+                self.state.txns.release_data_locks(&mut record)
+            }
             _ => {}
         }
         // A callee that is down must not keep others waiting for what this has locked or held.
