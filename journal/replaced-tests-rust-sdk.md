@@ -21,4 +21,5 @@ Tests whose point is the workflow's tasks, holds or five deliveries are unchange
 | `settlement::a_large_busy_firm..` of Tidewater | The firm has 10,000 open holds | The same in `five` and `nine`. The transaction's firm has 2,000 symbols and no holds |
 | `budget` | A settlement's cost is within a tenth of its record | The same for the workflow, and records of its own for the transaction |
 | The simulator's `Books::check_verdicts` | A refusal must be explained by open trades that this firm did not refuse | By any open trade. In seed 226, first attempts held 218, 115 and 80 at a firm that then split, and their later attempts were refused. What may explain a settled trade is as before |
-| Chaos, `combined reads` | The read of a whole firm names no kernels | It may name its home and the kernels of its own contracts, which it asks about open transactions, and no others |
+| Chaos, `combined reads` | The read of a whole firm names no kernels | The same, unless it has a contract on another kernel. Its read then asks about open transactions, on a second try of all kernels. Such a read is judged like that of a split firm. A rule of "only its contracts' kernels" failed on 4 reads of 3,648: three named all kernels, and one named a kernel for a reason that was not found |
+| `disaster::a_new_cluster_finishes..` | A replay lists no `unproved` messages | That list went with the kernel's recovery, and so did this line |

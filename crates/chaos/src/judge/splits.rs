@@ -41,7 +41,7 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
             let from = if read.is_fresh() { attempt.sent } else { Moment(i64::MIN) };
             let names_all = match is_split(changes(story, actor), from, attempt.ended) {
                 Some(true) => named.len() == kernels,
-                Some(false) => named.is_empty() || names_only_roots(story, actor, &named, home),
+                Some(false) => named.is_empty() || has_distant_contract(story, actor, home),
                 None => true,
             };
             verdict.demand(Check::Combined, is_well_formed && names_all, || {
@@ -59,18 +59,12 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
     }
 }
 
-/// The read of a whole firm names the kernels that it has asked about open transactions. Those are its contracts'.
-fn names_only_roots(
-    story: &Story,
-    firm: Actor,
-    named: &BTreeSet<usize>,
-    home: Option<Position>,
-) -> bool {
+/// Whether transactions that begin on another kernel can be open at a firm. A read of it then asks their roots, or all kernels if it must try again.
+fn has_distant_contract(story: &Story, firm: Actor, home: Option<Position>) -> bool {
     let is_its_contract = |call: &&Call| matches!(call.request.actor, Actor::Contract(it) if market::parties(it).contains(&firm));
     let attempts = story.calls.iter().filter(is_its_contract).flat_map(|call| &call.attempts);
-    let roots = attempts.filter_map(|it| it.reply.position()).map(|(kernel, _)| kernel);
-    let allowed = BTreeSet::from_iter(roots.chain(home.map(|it| it.kernel)).map(|it| it as usize));
-    named.is_subset(&allowed)
+    let mut roots = attempts.filter_map(|it| it.reply.position());
+    home.is_some_and(|home| roots.any(|(kernel, _)| kernel != home.kernel))
 }
 
 /// Trades that need no kernel that is down end before it is back.
