@@ -45,9 +45,8 @@ fn cancels_are_answered_truly_and_no_wake_up_is_lost() {
 }
 
 #[test]
-#[ignore = "the kernel has no transactions yet"]
 fn random_transactions_have_a_serial_order_whatever_fails() {
-    let sweep = programs::simulator(Optimize::None).sweep(0..60, 2, 1, |_| {});
+    let sweep = programs::simulator(Optimize::None).sweep(0..60, 4, 1, |_| {});
     if let Some(report) = sweep.failed.first() {
         let failure = report.failure.as_ref().expect("it failed");
         panic!("{failure}\n    cargo xtask sim --programs --seed {} --trace", report.seed);
