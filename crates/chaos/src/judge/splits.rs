@@ -26,7 +26,7 @@ pub fn check_calls(story: &Story, verdict: &mut Verdict) {
     }
 }
 
-/// A read is combined if the firm is split and not if it is whole, and shows all that was known before it.
+/// A read is combined if the firm is split, and shows all that was known before it.
 pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
     for (&actor, reads) in &story.reads {
         let has_split = changes(story, actor).next().is_some();
@@ -41,7 +41,7 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
             let from = if read.is_fresh() { attempt.sent } else { Moment(i64::MIN) };
             let names_all = match is_split(changes(story, actor), from, attempt.ended) {
                 Some(true) => named.len() == kernels,
-                Some(false) => named.is_empty(),
+                Some(false) => named.is_empty() || has_distant_contract(story, actor, home),
                 None => true,
             };
             verdict.demand(Check::Combined, is_well_formed && names_all, || {
@@ -57,6 +57,14 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
             verdict.count("reads of firms that split", kind, 1);
         }
     }
+}
+
+/// Whether transactions that begin on another kernel can be open at a firm. A read of it then asks their roots, or all kernels if it must try again.
+fn has_distant_contract(story: &Story, firm: Actor, home: Option<Position>) -> bool {
+    let is_its_contract = |call: &&Call| matches!(call.request.actor, Actor::Contract(it) if market::parties(it).contains(&firm));
+    let attempts = story.calls.iter().filter(is_its_contract).flat_map(|call| &call.attempts);
+    let mut roots = attempts.filter_map(|it| it.reply.position());
+    home.is_some_and(|home| roots.any(|(kernel, _)| kernel != home.kernel))
 }
 
 /// Trades that need no kernel that is down end before it is back.
