@@ -1,0 +1,10 @@
+# Tests that format 7 replaced
+
+| Test | Change | Why |
+|---|---|---|
+| `kernel`: `format_5`, `format_5_by_hand`, `withheld_calls` | Deleted with the import of format 5 | The program of format 6 does that conversion. `format_upgrade::older` takes a task through both upgrades |
+| `kernel`: runs under rules 1 and 2, and switches between them | Deleted with those rules | |
+| `format_upgrade::second_rules` | Deleted | No build of format 7 starts on a folder of format 6 |
+| The rest of `format_upgrade` | The old program is that of format 6, and nothing gives `--app` | The forged seam now has another hash, since it has no module. Quoted keys and unsent undos were faults of format 5 |
+| `levers::the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers` | It waits until a firm is the hottest, and takes a branch for its firm | Heat is sampled, so the first look could show another vat |
+| Chaos's check of answers | A repeat's 202 without a hash is excused in a batch as it is alone, on the same conditions | It looked only at the status of the whole response |
