@@ -8,3 +8,5 @@
 | The rest of `format_upgrade` | The old program is that of format 6, and nothing gives `--app` | The forged seam now has another hash, since it has no module. Quoted keys and unsent undos were faults of format 5 |
 | `levers::the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers` | It waits until a firm is the hottest, and takes a branch for its firm | Heat is sampled, so the first look could show another vat |
 | Chaos's check of answers | A repeat's 202 without a hash is excused in a batch as it is alone, on the same conditions | It looked only at the status of the whole response |
+| `lines::a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken` | It allows 9 batches, where it allowed under half of those of rules 2 | That is the count today, so it has no slack |
+| `old_successors`, and its case in `successors` | Deleted, with no successor | They made undos under rules 2. `turnover.rs` still serves such undos in upgraded data, and now has no test of its own |
