@@ -130,6 +130,8 @@ fn record_anew() {
     let expected = json!({"cluster": name, "ends": ends, "books": books});
     let mut node = read(&cluster.node(1).data_dir);
     node.retain(|name, _| !name.ends_with("reserve") && !name.ends_with("signing.key"));
+    // A node builds these again, and they are large.
+    node.retain(|name, _| !name.starts_with("index") && !name.starts_with("programs"));
     write(&recording.join("node"), &node);
     write(&recording.join("store"), &read(store.path()));
     write(&recording.join("export"), &read(&export));
