@@ -313,6 +313,8 @@ fn an_export_that_was_cut_under_load_can_be_restored() {
     passes(with_old(&old, &["replay"]).arg(&converted));
     let forged = old.folder().join("forged");
     write(&forged, &read(&converted));
+    // The checkpoint at the seam would give the forgery away without a conversion.
+    unlist_checkpoints(&forged);
     forge_seam(&forged);
     fails(with_old(&old, &["replay"]).arg(forged), "converting again gives hash");
 
