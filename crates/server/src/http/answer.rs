@@ -234,6 +234,17 @@ mod tests {
     }
 
     #[test]
+    fn only_a_failure_that_the_app_has_taken_back_is_compensated() {
+        let failure = Failure::new(FailureKind::Error, "no");
+        assert_eq!(line(finished(Outcome::Failed(failure.clone()))).get("compensated"), None);
+        let line = line(finished(Outcome::Compensated(failure)));
+        assert_eq!(
+            json!([line["status"], line["outcome"], line["compensated"]]),
+            json!([422, "failed", true])
+        );
+    }
+
+    #[test]
     fn each_outcome_has_its_status() {
         let failure = |kind| Failure::new(kind, "two\nlines");
         let view = |kind| Reply::Read(Answer::View(Err(failure(kind))), BatchIndex(9));
