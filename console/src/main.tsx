@@ -3,6 +3,7 @@
 import { render } from "preact";
 import { useEffect, useErrorBoundary, useState } from "preact/hooks";
 import type { Bearer } from "./api/answers";
+import { adoptCarriedKeys } from "./api/call";
 import { lapses, Problem, token } from "./api/client";
 import { useGet } from "./api/query";
 import { useWatched, Watch } from "./cluster/watch";
@@ -94,6 +95,9 @@ function Page({ place }: { place: string[] }) {
   if (page === "nodes" && isNumber && isLive) return <NodePage id={+first} />;
   if (page === "actors" && isLive) return <ActorsPage type={first} />;
   if (page === "keys" && third && isLive) return <KeyPage place={place.slice(1)} />;
+  if (page === "keys" && third) {
+    return <Empty>Only a running cluster finds a key. Here, open its actor or its request.</Empty>;
+  }
   if (page === "tasks" && isLive) return <TasksPage />;
   if (page === "logs" && isLive) return <LogsPage of={first} />;
   if (page === "incidents" && isLive) return <IncidentsPage />;
@@ -106,4 +110,5 @@ function Page({ place }: { place: string[] }) {
 }
 
 applyTheme();
+adoptCarriedKeys();
 render(<Door />, document.getElementById("console")!);

@@ -1,7 +1,7 @@
 // The console's addresses. They follow a `#`, so the server has one page to serve and logs none of them.
 
 import { useEffect, useState } from "preact/hooks";
-import { path } from "./api/client";
+import { path, Problem } from "./api/client";
 
 export const to = {
   kernel: (kernel: number) => path`#/kernels/${kernel}`,
@@ -9,20 +9,25 @@ export const to = {
   /** A request, or any delivery that it caused. */
   request: (subject: string) => path`#/requests/${subject}`,
   actor(name: string, delivery?: string) {
-    const [type, id] = splitActor(name);
-    return path`#/actors/${type}/${id}` + (delivery ? path`/${delivery}` : "");
+    const [type, ...id] = name.split("/");
+    return path`#/actors/${type}/${id.join("/")}` + (delivery ? path`/${delivery}` : "");
   },
+  /** Without `principal`, the key is one of the token's own. */
+  key: (type: string, id: string, key: string, principal = "") =>
+    path`#/keys/${type}/${id}/${key}/${principal}`,
 };
 
+/** The type and the id in a name that a user typed. */
 export function splitActor(name: string): [string, string] {
-  const slash = name.indexOf("/");
-  return [name.slice(0, slash), name.slice(slash + 1)];
+  const parts = /^([^/]+)\/(.+)$/.exec(name.trim());
+  if (!parts) throw new Problem(400, "bad_request", `“${name}” is no actor: write it as type/id`);
+  return [parts[1], parts[2]];
 }
 
 /** Where the words in the search box lead, if anywhere. */
 export function placeOf(words: string): string | null {
   const keyed = /^([^/]+)\/(.+?) key (.+?)(?: of (\S+))?$/.exec(words);
-  if (keyed) return path`#/keys/${keyed[1]}/${keyed[2]}/${keyed[3]}/${keyed[4] ?? ""}`;
+  if (keyed) return to.key(keyed[1], keyed[2], keyed[3], keyed[4]);
   if (/^[^/]+\/./.test(words)) return to.actor(words);
   if (/^\d+-\d+-[0-9a-f]+$|^\d+\.\d+\.\d+$/.test(words)) return to.request(words);
   const [, what, number] = /^(k|kernel|n|node|)\s*(\d+)$/i.exec(words) ?? [];

@@ -27,7 +27,9 @@ export function list(items: (string | number)[], most = 8): string {
 export const named = (noun: string, items: (string | number)[]) =>
   `${noun}${items.length === 1 ? "" : "s"} ${list(items)}`;
 
-export const sentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1);
+/** Begins with a capital, unless the first word is a name such as `firm/ada`. */
+export const sentence = (text: string) =>
+  /^\S*[/#_]/.test(text) ? text : text.charAt(0).toUpperCase() + text.slice(1);
 
 /** Shows the characters that would hide, or turn other text around: one firm must not pass for another. */
 export function plain(text: string): string {

@@ -33,6 +33,7 @@ test("a leader is killed, another takes over, and a lost majority is an alarm", 
 
     cluster.kill(2);
     await shows(page.getByRole("alert"), /No majority.*Kernels 0, 1, 2, 3 and control/);
+    await shows(figure(page, "Health"), "4 kernels stopped");
     await shows(figure(page, "Throughput"), /^0 /);
 
     [1, 2].forEach((node) => cluster.restart(node));

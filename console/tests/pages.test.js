@@ -85,6 +85,7 @@ test("a split firm's page says so, and leads to its branches and back", async ()
     await page.getByRole("button", { name: "Show its maps" }).click();
     await shows(panel(page, "Chosen delivery"), /With its branches it owned.*cash: 8000/);
     assert.equal(await panel(page, "Split").getByRole("link").count(), 4);
+    await shows(panel(page, "Split"), /With its branches it owns.*cash: 8000/);
 
     await panel(page, "Split").getByRole("link", { name: "Branch on kernel 2" }).click();
     await shows(page.locator(".heading"), /firm\/wide@branch-2.*on kernel 2.*a branch of/);
@@ -139,7 +140,96 @@ test("a call whose answer is lost is applied once when it is sent again", async 
     for (const count of ["7", "14"]) {
       await call.click();
       await shows(page.locator("output"), `["${count}"]`);
+      await page.getByRole("button", { name: "New call" }).click();
     }
+  });
+});
+
+/** Fills in the form of a puppet's page with a call that adds 7. */
+async function prepareCall(page) {
+  await page.getByLabel("Method").selectOption("perform");
+  await page.getByLabel("argument").fill(`[{"Add": 7}, "Count"]`);
+  return page.getByRole("button", { name: "Call perform" });
+}
+
+test("a second click or Enter after the answer is no second call", async () => {
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/twice`, async (page) => {
+    const call = await prepareCall(page);
+    await call.click();
+    await shows(page.locator("output"), `["7"]`);
+    assert(await call.isDisabled());
+    await call.click({ force: true });
+    await page.getByLabel("argument").press("Enter");
+
+    await page.getByLabel("argument").fill(`[{"Add": 100}, "Count"]`);
+    await call.click();
+    await shows(page.locator("output"), `["107"]`);
+    assert.equal(page.asked.filter((url) => url.endsWith("/perform")).length, 2);
+  });
+});
+
+test("a call whose answer and node are lost is applied once through another node", async () => {
+  const onNode = (node) => (url) => url.origin === cluster.url(node);
+  await visit(
+    browser,
+    `${cluster.url(1)}/#/actors/puppet/moved`,
+    async (page) => {
+      await shows(page.locator(".where"), "node 1");
+      const lose = async (route) => (await route.fetch({ timeout: 0 }), route.abort());
+      await page.route("**/perform", lose, { times: 1 });
+      await (await prepareCall(page)).click();
+      await shows(panel(page, "Call"), "it may have been saved");
+      await page.route(onNode(1), (route) => route.abort());
+      await page.getByRole("link", { name: "Use node 2" }).click();
+
+      await shows(page.locator(".where"), "node 2");
+      assert.equal(page.url(), `${cluster.url(2)}/#/actors/puppet/moved`);
+      await (await prepareCall(page)).click();
+      assert.match(await page.locator("output").innerText(), /\["7"\]/);
+    },
+    { alsoAsks: cluster.url(2) },
+  );
+});
+
+test("a call's key is shown, can be given, and finds the call", async () => {
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/keyed`, async (page) => {
+    await (await prepareCall(page)).click();
+    await shows(page.locator("output"), `["7"]`);
+    await panel(page, "Call")
+      .getByRole("link", { name: /^\w{8}-\w{4}-7/ })
+      .click();
+    await shows(page.locator(".strip"), `["7"]`);
+
+    await search(page, "puppet/keyed");
+    const call = await prepareCall(page);
+    await page.getByLabel("Idempotency key").fill("PO 3 of 7");
+    await call.click();
+    await shows(page.locator("output"), `["14"]`);
+    await search(page, "puppet/keyed key PO 3 of 7");
+    await shows(page.getByRole("heading"), "Key PO 3 of 7");
+    await shows(page.locator(".strip"), `["14"]`);
+
+    await search(page, "puppet/keyed key PO 4");
+    await shows(page.locator(".empty"), "Only your own keys were searched");
+  });
+});
+
+test("history follows a call and a refresh, and Back returns to the same change", async () => {
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/fresh`, async (page) => {
+    const chosen = panel(page, "Chosen delivery");
+    await shows(panel(page, "History"), "Nothing changed it");
+    await (await prepareCall(page)).click();
+    await shows(chosen, "State after it{count: 7,");
+    await cluster.call("puppet/fresh", "perform", [{ Add: 1 }]);
+    await page.getByRole("button", { name: "Refresh" }).click();
+    await shows(chosen, "State after it{count: 8,");
+
+    await page.getByRole("button", { name: "Back" }).click();
+    await shows(chosen, /20\d\d-\d\d-\d\d.*State after it{count: 7,/);
+    await page.getByRole("link", { name: "Trace its request" }).click();
+    await page.getByRole("listbox", { name: "Deliveries" }).waitFor();
+    await page.goBack();
+    await shows(chosen, "State after it{count: 7,");
   });
 });
 
@@ -224,6 +314,18 @@ test("a dead letter is discarded, and a stalled task is mended and closed", asyn
 
     await remedy(letters, "Discard", {});
     await shows(letters, "There are no dead letters");
+
+    // Cut at its last letter, this name would be the actor puppet/puppets.
+    await stalled.getByRole("button", { name: "Make a call" }).click();
+    const mistyped = page.getByRole("dialog");
+    await mistyped.getByLabel("Actor").fill("puppets");
+    await mistyped.getByLabel("Method").fill("perform");
+    await mistyped.getByLabel("Argument").fill(`[{"Add": 5}]`);
+    await mistyped.getByRole("button", { name: "Make a call" }).click();
+    await shows(mistyped, "“puppets” is no actor");
+    await mistyped.getByRole("button", { name: "Cancel" }).click();
+    await mistyped.waitFor({ state: "detached" });
+
     await remedy(stalled, "Make a call", {
       Actor: "puppet/c",
       Method: "perform",
@@ -283,6 +385,9 @@ test("a paused vat is resumed, and an upgrade is rolled back", async () => {
       assert((await sent).headers()["idempotency-key"], `${name} could take effect twice`);
       await page.getByRole("dialog").waitFor({ state: "detached" });
     };
+    await search(page, buyer);
+    await shows(page.locator(".heading"), "paused: default declared");
+    await page.goBack();
     await shows(panel(page, "Paused and parked vats"), "default declared");
     await confirm("Resume");
     await shows(panel(page, "Paused and parked vats"), "Every vat gets its turn");
@@ -307,6 +412,18 @@ test("320 nodes fit one screen, and one halted replica among them is an alarm", 
   };
   const prepare = (page) => pretend(page, troubles);
   await visit(browser, cluster.url(1), steps, { viewport: { width: 1920, height: 1080 }, prepare });
+});
+
+test("a phone's screen does not scroll sideways", async () => {
+  const steps = async (page) => {
+    const width = () => page.evaluate(() => document.documentElement.scrollWidth);
+    await panel(page, "Health").waitFor();
+    assert.equal(await width(), 390);
+    await search(page, contract);
+    await panel(page, "Chosen delivery").waitFor();
+    assert.equal(await width(), 390);
+  };
+  await visit(browser, cluster.url(1), steps, { viewport: { width: 390, height: 844 } });
 });
 
 test("actors, tasks and log lines are listed", async () => {

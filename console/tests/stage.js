@@ -42,7 +42,8 @@ export class Cluster {
     const cluster = new Cluster();
     mkdirSync(join(TARGET, "tmp"), { recursive: true });
     const folder = (cluster.folder = mkdtempSync(join(TARGET, "tmp/console-")));
-    const dev = [CRANK, "dev", "--dir", folder, "--port", "0", "--app", app("tidewater-five")];
+    const dev = [CRANK, "dev", "--dir", folder, "--port", "0"];
+    if (!flags.includes("--app")) dev.push("--app", app("tidewater-five"));
     const started = cluster.spawn("dev", [...dev, "--allow-faults", ...UNHURRIED, ...flags]);
     const description = join(folder, "cluster.json");
     await until("the cluster", () => {
@@ -140,7 +141,7 @@ export function launch() {
 
 /**
  * A tab of its own. `faults` collects what no test should ever see: an exception, a breach of the
- * content security policy, or a request to anywhere else.
+ * content security policy, or a request to anywhere but `url` and `options.alsoAsks`.
  */
 export async function open(browser, url, options = {}) {
   const viewport = { width: 1440, height: 900 };
@@ -155,7 +156,8 @@ export async function open(browser, url, options = {}) {
   });
   page.on("request", (request) => {
     page.asked.push(request.url());
-    if (new URL(request.url()).origin !== new URL(url).origin) page.faults.push(request.url());
+    const origins = [new URL(url).origin, options.alsoAsks];
+    if (!origins.includes(new URL(request.url()).origin)) page.faults.push(request.url());
   });
   await options.prepare?.(page);
   const policy = (await page.goto(url)).headers()["content-security-policy"];

@@ -188,7 +188,7 @@ export type Message =
   | ({ kind: "start" } & Call)
   | ({ kind: "reply" } & Outcome)
   | ({ kind: "fetch" } & Fetch)
-  | { kind: "cancel"; step: string }
+  | { kind: "cancel" | "transaction"; step: string }
   | { kind: "wake" };
 
 export interface Delivery {
@@ -202,7 +202,12 @@ export interface Delivery {
   caller: string | null;
   handler: Call | null;
   state: { before: Json; after: Json };
-  writes: { map: string; key: Json; before: Json; after: Json }[];
+  /** The calls that a transaction made inside it. */
+  calls?: (Call & { depth: number; outcome: Outcome | null })[];
+  /** How many earlier attempts that transaction has had. */
+  attempt?: number;
+  /** One with an `actor` is not the handler's, and one with no `map` is of the fields. */
+  writes: { actor?: string; map: string | null; key: Json; before: Json; after: Json }[];
   sends: (Message & { kernel: number })[];
   alarms: (Message & { due_ms: number })[];
   fetches: Fetch[];

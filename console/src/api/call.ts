@@ -1,19 +1,46 @@
 // Calls that are applied once, however often they are sent while their outcome is unknown.
 //
 // Such a call's key is kept with the tab, so that it outlasts the form, the page and a reload.
+// A browser keeps each node's storage apart, so a link to another node carries these keys along.
 
 import { freshKey, post, Problem } from "./client";
 
 /** Besides 429 and 503, the refusals that a copy of a request can get just after another was admitted. */
 const REFUSED_NOW = ["wrong_cluster", "token_expired", "token_revoked"];
 
+const UNSURE = "unsure ";
+const CARRIED = "?unsure=";
+
+const nameOf = (to: string, body: string) => `${UNSURE}${to} ${body}`;
+
+/** The key of this very call if its outcome is unknown, and otherwise a new one. */
+export const keyFor = (to: string, body: string) =>
+  sessionStorage.getItem(nameOf(to, body)) ?? freshKey();
+
+/** The address of this page on another node, with the keys of calls whose outcome is unknown. */
+export function thisPageOn(nodeUrl: string): string {
+  const unsure = Object.entries(sessionStorage).filter(([name]) => name.startsWith(UNSURE));
+  const carried = unsure[0] ? CARRIED + new URLSearchParams(unsure).toString() : "";
+  return `${nodeUrl}/${location.hash || "#/"}${carried}`;
+}
+
+/** Keeps the keys that `thisPageOn` put in the address, and takes them out of it. */
+export function adoptCarriedKeys() {
+  const [place, carried] = location.hash.split(CARRIED);
+  if (carried === undefined) return;
+  new URLSearchParams(carried).forEach((key, name) => {
+    if (name.startsWith(UNSURE)) sessionStorage.setItem(name, key);
+  });
+  history.replaceState(null, "", place);
+}
+
 export async function call<T extends { result?: unknown; request?: string }>(
   to: string,
   body: string,
+  key: string,
 ): Promise<T> {
-  const name = `unsure ${to} ${body}`;
+  const name = nameOf(to, body);
   const earlier = sessionStorage.getItem(name);
-  const key = earlier ?? freshKey();
   sessionStorage.setItem(name, key);
   try {
     const answer = await post<T>(to, body, key);

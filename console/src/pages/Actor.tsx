@@ -1,7 +1,7 @@
 // An actor: what it holds and waits for now, what changed it, and a form to call it.
 
 import { useState } from "preact/hooks";
-import type { Portrait } from "../api/answers";
+import type { Portrait, Snapshot, Standing } from "../api/answers";
 import { path } from "../api/client";
 import { useGet } from "../api/query";
 import { Branches } from "../parts/Branches";
@@ -26,11 +26,16 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
   const state = path`/v1/state/${type}/${id}?most=${ROWS}`;
   // To find an actor's tasks, its kernel passes over all of them. So this is never polled.
   const portrait = useGet<Portrait>(useMay("audit") && isLive ? state : null);
+  const [round, setRound] = useState(0);
+  const refresh = () => {
+    portrait.again();
+    setRound((round) => round + 1);
+  };
   const home = portrait.data?.branch_of;
   const past = (
     <Panel title="History" aside="Each delivery that changed it. ↑ ↓ step">
       <Needs need="audit">
-        <Past type={type} id={id} at={at} />
+        <Past type={type} id={id} at={at} key={round} />
       </Needs>
     </Panel>
   );
@@ -43,6 +48,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
             <a href={to.kernel(portrait.data.kernel)}>kernel {portrait.data.kernel}</a>
           </span>
         )}
+        {portrait.data && <Pause of={portrait.data} key={round} />}
         {home && (
           <span class="quiet">
             a branch of{" "}
@@ -58,6 +64,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
           aside="This page shows the home. Each branch has its own state and history"
         >
           <Branches names={portrait.data.branches} />
+          <Totals type={type} id={id} batch={portrait.data.batch} />
         </Panel>
       )}
       {at && past}
@@ -69,7 +76,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
               portrait.data && (
                 <>
                   as of batch {count(portrait.data.batch)}
-                  <button onClick={portrait.again}>Refresh</button>
+                  <button onClick={refresh}>Refresh</button>
                 </>
               )
             }
@@ -79,13 +86,36 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
             </Needs>
           </Panel>
           <div class="stack">
-            {!home && <CallForm type={type} id={id} done={portrait.again} />}
+            {!home && <CallForm type={type} id={id} done={refresh} />}
             {portrait.data && <Waiting of={portrait.data} />}
           </div>
         </div>
       )}
       {!at && past}
     </>
+  );
+}
+
+function Pause({ of: { kernel, vat } }: { of: Portrait }) {
+  const standing = useGet<Standing>(`/v1/kernels/${kernel}/standing`);
+  const pause = standing.data?.paused.find((it) => it.vat === vat);
+  if (!pause) return null;
+  return <span class="badge warn">paused{pause.note && `: ${plain(pause.note)}`}</span>;
+}
+
+/** What a split actor owned as a whole, at a batch of its home's kernel. */
+function Totals({ type, id, batch }: Address & { batch: number }) {
+  const snapshot = useGet<Snapshot>(path`/v1/history/actors/${type}/${id}?batch=${batch}&limit=1`);
+  return (
+    <Loaded query={snapshot} doing="Adding up its branches">
+      {({ totals }) =>
+        totals && (
+          <div class="padded">
+            With its branches it owns <Value of={totals} />
+          </div>
+        )
+      }
+    </Loaded>
   );
 }
 

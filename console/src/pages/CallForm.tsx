@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import type { Apps, Json, Method } from "../api/answers";
-import { call } from "../api/call";
+import { call, keyFor } from "../api/call";
 import { get, path, Problem } from "../api/client";
 import { useGet } from "../api/query";
 import { fieldsOf } from "../parts/Order";
@@ -59,30 +59,60 @@ export function CallForm(props: Props) {
 function Arguments({ type, id, method, done }: Props & { method: Method }) {
   const form = formOf(method.argument_schema);
   const [state, setState] = useState<"sending" | Answer | Problem | null>(null);
+  const [givenKey, giveKey] = useState("");
+  const [sentKey, setSentKey] = useState("");
+  const isView = method.kind === "View";
+  const ended = state === "sending" ? null : state;
+  // A second click, or a held Enter key, may come after the answer. It must not be a second call.
+  const hasRun = !isView && ended !== null && isOutcome(ended);
+  const beginAnew = () => {
+    setState(null);
+    setSentKey("");
+  };
   const submit = async (event: Event) => {
     event.preventDefault();
     setState("sending");
     const target = path`/v1/actors/${type}/${id}/${method.name}`;
     try {
       const json = jsonOf(form, fieldsOf(event))!;
-      if (method.kind === "View") return setState(await get<Answer>(target + path`?args=${json}`));
-      setState(await call<Answer>(target, json));
+      if (isView) return setState(await get<Answer>(target + path`?args=${json}`));
+      const key = givenKey.trim() || keyFor(target, json);
+      setSentKey(key);
+      setState(await call<Answer>(target, json, key));
       done();
     } catch (problem) {
       setState(problem as Problem);
     }
   };
-  const ended = state === "sending" ? null : state;
   return (
-    <form class="form" onSubmit={submit}>
+    <form class="form" onSubmit={submit} onInput={() => hasRun && beginAnew()}>
       {method.docs && <p class="quiet docs">{method.docs}</p>}
       {(form.members ?? [form]).map((input) => (
         <Entry of={input} />
       ))}
+      {!isView && (
+        <label>
+          <span>Idempotency key</span>
+          <input
+            value={givenKey}
+            onInput={(event) => giveKey(event.currentTarget.value)}
+            placeholder="optional"
+            pattern="[ -~]*"
+            title="Letters, digits, spaces and punctuation of ASCII"
+            autocomplete="off"
+            spellcheck={false}
+          />
+        </label>
+      )}
       <div class="buttons">
-        <button class="primary" disabled={state === "sending"}>
-          {method.kind === "View" ? "Read" : "Call"} {plain(method.name)}
+        <button class="primary" disabled={state === "sending" || hasRun}>
+          {isView ? "Read" : "Call"} {plain(method.name)}
         </button>
+        {hasRun && (
+          <button type="button" onClick={() => (giveKey(""), beginAnew())}>
+            New call
+          </button>
+        )}
         {ended?.request && <a href={to.request(ended.request)}>Trace this request →</a>}
       </div>
       {ended instanceof Problem && (
@@ -97,9 +127,18 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
           <span class="quiet">as of batch {count(ended.batch)}</span>
         </output>
       )}
+      {sentKey && (
+        <p class="quiet">
+          Sent with the key <a href={to.key(type, id, sentKey)}>{plain(sentKey)}</a>
+        </p>
+      )}
     </form>
   );
 }
+
+/** Whether the call is known to have run, so that there is no reason to send it again. */
+const isOutcome = (ended: Answer | Problem) =>
+  !(ended instanceof Problem) || !["refused", "unknown"].includes(ended.outcome);
 
 function meaningOf({ outcome, code }: Problem) {
   if (code === "running") return "Running: send it again from here unchanged, to wait for its end.";

@@ -3,7 +3,7 @@
 import type { Json } from "../api/answers";
 import { get, path, type Problem } from "../api/client";
 import { useQuery } from "../api/query";
-import { Facts, Heading, Loaded } from "../parts/Panel";
+import { Empty, Facts, Heading, Loaded } from "../parts/Panel";
 import { to } from "../places";
 import { useMay } from "../session";
 import { plain, spell } from "../words";
@@ -11,22 +11,33 @@ import { RequestPage } from "./Request";
 
 /** Without `principal`, the key is one of the token's own. */
 export function KeyPage({ place: [type, id, key, principal] }: { place: string[] }) {
-  const whose = principal ? path`?principal=${principal}` : "";
-  const where = path`/v1/keys/${type}/${id}/${key}` + whose;
-  const find = async (signal: AbortSignal) => {
+  const keys = path`/v1/keys/${type}/${id}/`;
+  const where = keys + path`${key}` + (principal ? path`?principal=${principal}` : "");
+  const lookUp = async (key: string, where: string, signal: AbortSignal) => {
     try {
       const call = await get<{ request: string; result?: Json }>(where, signal);
-      return { request: call.request, outcome: "result" in call ? spell(call.result) : "running" };
+      return {
+        key,
+        request: call.request,
+        outcome: "result" in call ? spell(call.result) : "running",
+      };
     } catch (error) {
       const { request, outcome, message } = error as Problem;
       if (!request) throw error;
-      return { request, outcome: `${outcome}: ${plain(message)}` };
+      return { key, request, outcome: `${outcome}: ${plain(message)}` };
     }
   };
+  // The search box reads "PO 3 of 7" as a key and a principal, but all of it may be the key.
+  const whole = `${key} of ${principal}`;
+  const find = (signal: AbortSignal) =>
+    lookUp(key, where, signal).catch((problem: Problem) => {
+      if (!principal || (problem.outcome === "unknown" && problem.status !== 404)) throw problem;
+      return lookUp(whole, keys + path`${whole}`, signal).catch(() => Promise.reject(problem));
+    });
   const [found, mayTrace] = [useQuery(where, find), useMay("audit")];
   return (
     <>
-      <Heading kind="Key" name={<code>{plain(key)}</code>} />
+      <Heading kind="Key" name={<code>{plain(found.data?.key ?? key)}</code>} />
       <Loaded query={found} doing="Looking it up">
         {({ request, outcome }) => (
           <div class="panel strip">
@@ -40,6 +51,12 @@ export function KeyPage({ place: [type, id, key, principal] }: { place: string[]
           </div>
         )}
       </Loaded>
+      {found.problem?.status === 404 && !principal && (
+        <Empty>
+          Only your own keys were searched. For another’s, add its principal, as in{" "}
+          <code>{plain(`${type}/${id} key ${key}`)} of firm/ada</code>.
+        </Empty>
+      )}
       {mayTrace && found.data && <RequestPage subject={found.data.request} />}
     </>
   );

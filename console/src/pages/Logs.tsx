@@ -4,7 +4,7 @@ import { useRef } from "preact/hooks";
 import { get, path } from "../api/client";
 import { useQuery } from "../api/query";
 import { Loaded, Needs, Panel, Table } from "../parts/Panel";
-import { splitActor, to } from "../places";
+import { to } from "../places";
 import { moment, named, plain, sentence } from "../words";
 
 const PAUSE_MS = 500;
@@ -34,8 +34,8 @@ export function LogsPage({ of = "" }: { of?: string }) {
 }
 
 function Followed({ of }: { of: string }) {
-  const [type, id] = splitActor(of);
-  const filter = of.includes("/") ? path`type=${type}&id=${id}` : of && path`type=${of}`;
+  const [type, ...id] = of.split("/");
+  const filter = of && path`type=${type}` + (id.length > 0 ? path`&id=${id.join("/")}` : "");
   const seen = useRef<Page | undefined>(undefined);
   const more = async (signal: AbortSignal) => {
     const old = seen.current;

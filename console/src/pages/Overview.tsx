@@ -80,8 +80,10 @@ function Verdict({ cluster }: { cluster: Cluster }) {
   const replicas = groups.flatMap((kernel) => kernel.replicas);
   const marked = (mark: string) => replicas.filter((it) => it.mark === mark).length;
   const down = nodes.filter((node) => !node.up).length;
+  const lost = having("lost");
   const verdicts: [number, string, (number: number) => string][] = [
-    [having("lost").length, "bad", (it) => `${plural(it, "kernel")} stopped`],
+    [lost.filter((it) => !it.isControl).length, "bad", (it) => `${plural(it, "kernel")} stopped`],
+    [lost.length, "bad", () => "Control stopped"],
     [marked("halted"), "bad", (it) => `${plural(it, "replica")} halted`],
     [having("stuck").length, "bad", (it) => `${plural(it, "kernel")} stuck`],
     [having("leaderless").length, "warn", (it) => `${plural(it, "kernel")} electing`],

@@ -28,7 +28,7 @@ export function Past({ type, id, at }: Address & { at?: string }) {
     <Loaded query={first} doing="Replaying its kernel">
       {(page) =>
         page.deliveries[0] ? (
-          <Steps actor={actor} first={page} at={at} key={page.until} />
+          <Steps name={`${type}/${id}`} actor={actor} first={page} at={at} key={page.until} />
         ) : (
           <Empty>
             Nothing changed it up to batch {count(page.until)}.{" "}
@@ -44,7 +44,8 @@ export function Past({ type, id, at }: Address & { at?: string }) {
   );
 }
 
-function Steps({ actor, first, at }: { actor: string; first: Page; at?: string }) {
+function Steps(props: { name: string; actor: string; first: Page; at?: string }) {
+  const { name, actor, first, at } = props;
   const [page, setPage] = useState(first);
   const [chosen, choose] = useState(() => lastBy(first.deliveries, at));
   const [state, setState] = useState<"still" | "fetching" | "no more" | Problem>("still");
@@ -72,6 +73,8 @@ function Steps({ actor, first, at }: { actor: string; first: Page; at?: string }
     choose(delivery);
     if (state !== "fetching") setState("still");
   };
+  /** Makes the browser's Back button return to the chosen delivery. */
+  const keepPlace = () => history.replaceState(null, "", to.actor(name, chosen.id));
   const step = (by: -1 | 1) =>
     page.deliveries[place + by] ? pick(page.deliveries[place + by]) : fetchMore(by);
   return (
@@ -104,7 +107,10 @@ function Steps({ actor, first, at }: { actor: string; first: Page; at?: string }
       </div>
       <section key={chosen.id} aria-label="Chosen delivery">
         <h3 class="padded">
-          Delivery {chosen.id} <a href={to.request(chosen.id)}>Trace its request →</a>
+          Delivery {chosen.id} <time class="quiet">{moment(chosen.time_ms)}</time>{" "}
+          <a href={to.request(chosen.id)} onClick={keepPlace}>
+            Trace its request →
+          </a>
         </h3>
         <Crank of={chosen} />
         <h3 class="padded">State after it</h3>

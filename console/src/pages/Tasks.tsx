@@ -15,6 +15,10 @@ const AWAITED = {
   transfer: "The parties to a transfer",
   escrow: "The other parts of its actor",
   reply: "A reply",
+  lock: "Another transaction’s lock",
+  kernels: "Other kernels",
+  callee: "A call inside its transaction",
+  decision: "Its transaction’s decision",
 };
 
 interface Wait {

@@ -1,6 +1,7 @@
 // What must not be missed, above every page and in the tab's title.
 
 import { useEffect } from "preact/hooks";
+import { thisPageOn } from "../api/call";
 import { post } from "../api/client";
 import { haltedIn } from "../cluster/health";
 import { useWatched } from "../cluster/watch";
@@ -34,7 +35,15 @@ export function Alarms() {
             {plain(problem.message)}). All below is as it was then.
           </p>
           {others.slice(0, SHOWN_MAX).map((node) => (
-            <a href={`${node.url}/${location.hash}`}>Use node {node.id}</a>
+            <a
+              href={thisPageOn(node.url)}
+              onClick={({ currentTarget }) => {
+                // A call may have been sent since this was drawn.
+                currentTarget.href = thisPageOn(node.url);
+              }}
+            >
+              Use node {node.id}
+            </a>
           ))}
         </div>
       )}

@@ -21,8 +21,9 @@ export function Headline({ of }: { of: Delivery }) {
     fetch: "on reply",
     wake: "on waking",
     cancel: "on a cancel",
+    transaction: "in a transaction",
   }[of.message.kind];
-  const nobody = of.message.kind === "cancel" ? "the kernel" : "nobody";
+  const nobody = "step" in of.message ? "the kernel" : "nobody";
   return (
     <span class="headline">
       <bdi class="name">{of.handler ? plain(of.handler.actor) : nobody}</bdi>{" "}
@@ -43,7 +44,12 @@ export function Ending({ of }: { of: Outcome }) {
 
 export function Said({ of }: { of: Message }) {
   if (of.kind === "wake") return <>a wake-up</>;
-  if (of.kind === "cancel") return <>a cancel: {plain(of.step)}</>;
+  if ("step" in of)
+    return (
+      <>
+        a {of.kind}: {plain(of.step)}
+      </>
+    );
   if (of.kind === "fetch")
     return (
       <>
@@ -83,6 +89,18 @@ export function Crank({ of }: { of: Delivery }) {
           When: `${moment(of.time_ms)} UTC`,
           From: of.caller && <Actor name={of.caller} />,
           Got: <Said of={of.message} />,
+          "Earlier attempts": of.attempt,
+          Called: each(of.calls ?? [], (call) => (
+            <>
+              {"› ".repeat(Math.max(0, call.depth - 1))}
+              <Said of={{ ...call, kind: "start" }} />{" "}
+              {call.outcome && (
+                <>
+                  → <Ending of={call.outcome} />
+                </>
+              )}
+            </>
+          )),
           "Rolled back": of.failure && plain(`${of.failure.kind}: ${of.failure.message}`),
           Sent: each(of.sends, (sent) => <Said of={sent} />),
           Set: each(of.alarms, (alarm) => [<Said of={alarm} />, ` for ${moment(alarm.due_ms)}`]),

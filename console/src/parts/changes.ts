@@ -13,9 +13,11 @@ export interface Change {
 export function changesOf({ state, writes }: Delivery): Change[] {
   return [
     ...between("", state.before ?? undefined, state.after ?? undefined),
-    ...writes.flatMap(({ map, key, before, after }) =>
-      between(`${plain(map)}[${spell(key)}]`, before ?? undefined, after ?? undefined),
-    ),
+    ...writes.flatMap(({ actor, map, key, before, after }) => {
+      const row = map ? `${plain(map)}[${spell(key)}]` : "";
+      const changes = between(row, before ?? undefined, after ?? undefined);
+      return changes.map((it) => (actor ? { ...it, field: `${plain(actor)} ${it.field}` } : it));
+    }),
   ];
 }
 
