@@ -22,11 +22,14 @@ export interface Leg {
   amount: bigint | number;
 }
 
-/** Why a transfer has moved nothing: one actor cannot make the sum of its legs, or does not exist. */
+type Reason = "short" | "overflow" | "absent" | "late";
+
+/** Why a transfer has moved nothing: one actor cannot make the sum of its legs, does not exist, or had not answered by the deadline. */
 export class TransferRefusal extends Failure {
-  /** `asset` is empty if the actor is absent. */
-  constructor(readonly reason: "short" | "overflow" | "absent", readonly actorType: string, readonly id: string, readonly asset: string) {
-    super(`${actorType}/${id} ${reason === "absent" ? "does not exist" : reason === "short" ? `has too little ${asset}` : `would have too much ${asset}`}`);
+  /** `asset` is empty if the actor is absent or late. */
+  constructor(readonly reason: Reason, readonly actorType: string, readonly id: string, readonly asset: string) {
+    const words = { short: `has too little ${asset}`, overflow: `would have too much ${asset}`, absent: "does not exist", late: "had not answered by the deadline" };
+    super(`${actorType}/${id} ${words[reason]}`);
   }
 }
 
@@ -74,8 +77,8 @@ function put(start: number): number | undefined {
   try {
     const progress: Progress = readByte();
     if (progress <= Progress.Wait) return progress === Progress.Wait ? readVarint() : undefined;
-    const reason = progress === Progress.PartyShort ? "short" : progress === Progress.PartyOverflow ? "overflow" : "absent";
-    throw new TransferRefusal(reason, readString(), readString(), reason === "absent" ? "" : readString());
+    const reason = (["short", "overflow", "absent", "late"] as const)[progress - Progress.PartyShort];
+    throw new TransferRefusal(reason, readString(), readString(), progress < Progress.PartyAbsent ? readString() : "");
   } finally {
     seek(start);
   }

@@ -60,7 +60,7 @@ fn every_feature_works_and_the_history_replays() {
     time_and_chance_come_from_the_log(&mut cluster);
 
     // A failure leaves nothing, in the actor or in the engine.
-    expect(error(&cluster, "trouble/t/crash", json!(true)), Failed, "(at src/trouble.ts:");
+    expect(error(&cluster, "trouble/t/crash", json!(true)), Failed, "of undefined");
     expect(error(&cluster, "trouble/t/spin", json!(null)), Failed, "fuel");
     assert_eq!(read(&cluster, "trouble/t/peek", json!(null)), json!({"count": 0, "list": []}));
     assert!((0..20).all(|_| call(&cluster, "trouble/t/leak", json!(null)) == json!([1, null])));

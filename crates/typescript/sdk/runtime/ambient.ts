@@ -4,7 +4,7 @@
 
 import { bytes } from "./engine.ts";
 import { current } from "./scene.ts";
-import { Ask, ask, at, begin, seek, tell, TIME_READ, view, writeByte, writeString } from "./wire.ts";
+import { Ask, ask, at, begin, log, LogLevel, seek, TIME_READ, view } from "./wire.ts";
 
 declare global {
   /** Leaves lines for whoever traces this crank. */
@@ -24,17 +24,11 @@ Math.random = () => {
   return fraction;
 };
 
-/** `level` is the place in `crank_abi::LogLevel`. */
-const logger = (level: number) => (...values: unknown[]) => {
-  if (at === 0) return;
-  const text = values.map(show).join(" ").toWellFormed();
-  const start = begin(Ask.Log);
-  writeByte(level);
-  writeString(text);
-  tell(start);
+const logger = (level: LogLevel) => (...values: unknown[]) => {
+  if (at !== 0) log(level, values.map(show).join(" "));
 };
 
-globalThis.console = { debug: logger(0), log: logger(1), info: logger(1), warn: logger(2), error: logger(3) };
+globalThis.console = { debug: logger(LogLevel.Debug), log: logger(LogLevel.Info), info: logger(LogLevel.Info), warn: logger(LogLevel.Warn), error: logger(LogLevel.Error) };
 
 /** The language has no other way to tell a proxy, which freezing does not hold still. */
 export const proxies = new WeakSet<object>();

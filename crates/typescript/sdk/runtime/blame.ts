@@ -1,8 +1,8 @@
-// From an exception to the failure that ends its crank, with the lines of source that it came through.
+// From an exception to the failure that ends its crank. The lines of source that it came through go to the log, and not to the caller.
 
 import { Failure, FAILURE_KINDS, type FailureKind } from "../failure.ts";
 import { sourceLines } from "./engine.ts";
-import { Ask, begin, ENTRY, seek, tell, writeByte, writeString } from "./wire.ts";
+import { Ask, begin, ENTRY, log, LogLevel, seek, tell, writeByte, writeString } from "./wire.ts";
 
 /** What the engine throws at a mistake in the code, and a handler seldom on purpose. */
 const BUGS = ["TypeError", "RangeError", "ReferenceError", "SyntaxError", "InternalError"];
@@ -26,17 +26,25 @@ export function writeMessage(message: string): void {
 /** A failure passed on from a callee loses its kind: that it timed out, say, says nothing about us. */
 export function failWith(thrown: unknown): never {
   if (thrown instanceof Failure) fail("error", thrown.message);
-  fail(thrown instanceof Error && !BUGS.includes(thrown.name) ? "error" : "panic", explain(thrown));
+  seek(ENTRY);
+  log(LogLevel.Error, explain(thrown));
+  fail(thrown instanceof Error && !BUGS.includes(thrown.name) ? "error" : "panic", describe(thrown));
 }
 
+/** What was thrown and where, for the app's authors. */
 export function explain(thrown: unknown): string {
+  const places = thrown instanceof Error ? placesIn(thrown.stack ?? "").slice(0, PLACES_MAX) : [];
+  const words = describe(thrown).slice(0, MESSAGE_LENGTH_MAX);
+  return places.length === 0 ? words : `${words} (at ${places.join(", from ")})`;
+}
+
+function describe(thrown: unknown): string {
   if (!(thrown instanceof Error)) return `uncaught ${String(thrown)}`;
   let words = thrown.name === "Error" ? thrown.message : `${thrown.name}: ${thrown.message}`;
   if (thrown instanceof TypeError && /is read-only|is not extensible|could not delete/.test(words)) {
     words += "; if this was part of the actor's state before an `await`, it is stale: get it from `this` again";
   }
-  const places = placesIn(thrown.stack ?? "").slice(0, PLACES_MAX);
-  return places.length === 0 ? words : `${words} (at ${places.join(", from ")})`;
+  return words;
 }
 
 /** The engine knows only the bundled script, which it calls `app`. The SDK's own frames are left out. */

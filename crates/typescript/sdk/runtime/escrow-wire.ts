@@ -26,4 +26,5 @@ export const enum Progress {
   PartyShort,
   PartyOverflow,
   PartyAbsent,
+  Late,
 }

@@ -282,3 +282,18 @@ export function outsideDelivery(what: string): Error {
       "Move this into a method",
   );
 }
+
+/** In the order of `crank_abi::LogLevel`. */
+export const enum LogLevel {
+  Debug,
+  Info,
+  Warn,
+  Error,
+}
+
+export function log(level: LogLevel, text: string): void {
+  const start = begin(Ask.Log);
+  writeByte(level);
+  writeString(text.toWellFormed());
+  tell(start);
+}

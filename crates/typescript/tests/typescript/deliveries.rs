@@ -65,7 +65,15 @@ fn every_failure_says_what_and_where_and_is_the_same_on_any_instance() {
     for (target, argument, kind, words) in failures {
         let (more, last) = follow(&module, target, argument);
         let failure = last.result().unwrap_err();
-        assert!(failure.kind == kind && failure.message.contains(words), "{target}: {failure:?}");
+        let logged = last.asks.iter().find_map(|ask| match postcard::from_bytes(ask) {
+            Ok(crank_abi::Ask::Log { text, .. }) => Some(text),
+            _ => None,
+        });
+        // Only the log says where.
+        let said = logged.unwrap_or(&failure.message);
+        assert!(failure.kind == kind && said.contains(words), "{target}: {failure:?}, {said}");
+        assert!(said.starts_with(&failure.message), "{target}: {failure:?}, {said}");
+        assert!(!failure.message.contains(".ts:"), "{target}: {failure:?}");
         cranks.extend(more);
     }
     let results = [
