@@ -14,9 +14,11 @@ Tests whose point is the workflow's tasks, holds or five deliveries are unchange
 - On real clusters: `live_history`, `levers::the_hottest_firm..` (it looks for a lane to the paused firm), `closes::a_trade_that_stays_open..`, `split_firms::a_restored_cluster_finishes..`, and the console's tests.
 - The walk-through of `auditing.md` and `candidates`, since the faulty app is a copy of the workflow. `bench/kernel`'s `surge`.
 
+The race of cancels, the books at every cut and the pause of the hottest firm have twins for the transaction. The restore amid a recall and a merge has none.
+
 | Test | Demanded | Now |
 |---|---|---|
-| `closes::closes_under_load_balance..` | Three firms of a restored close have the cash that its tables show | The same for the workflow. A restore goes on with the transactions that were open, so for both apps the cash of all firms must come to the tables' sum |
+| `closes::closes_under_load_balance..` | Three firms of a restored close have the cash that its tables show | The same for the workflow. A restore goes on with the transactions that were open, so for both apps the cash of all firms must come to the tables' sum. For the transaction, each firm's shares must also have moved exactly as its contracts have counted, and its cash by no more than its open trades |
 | `audit` | At least 4.8 deliveries a trade | More than one |
 | `settlement::a_large_busy_firm..` of Tidewater | The firm has 10,000 open holds | The same in `five` and `nine`. The transaction's firm has 2,000 symbols and no holds |
 | `budget` | A settlement's cost is within a tenth of its record | The same for the workflow, and records of its own for the transaction |

@@ -38,6 +38,23 @@ fn so_do_closes_amid_workflows_which_are_restored_exactly_as_they_show() {
     close_under_load(with_workflow(setup(3, 4)), true);
 }
 
+/// The restored balances that Monday's do not explain. Shares must have moved exactly as the contracts have counted since,
+/// and cash by no more than the trades that were open.
+const UNEXPLAINED: &str = "
+    with contracts as (
+      select actor_id, (old.state->'terms'->>'buyer') as buyer, (old.state->'terms'->>'seller') as seller,
+             'shares/' || (old.state->'terms'->>'symbol') as asset, (new.state->>'qty')::hugeint - (old.state->>'qty')::hugeint as qty
+      from 'monday/actors/*.parquet' old join 'restored/actors/*.parquet' new using (actor_type, actor_id) where actor_type = 'contract'),
+    open_trades as (
+      select buyer, seller, (argument->>'qty')::hugeint * (argument->>'price')::hugeint as cost
+      from 'monday/in_flight/*.parquet' join contracts using (actor_id) where method = 'settle' and qty > 0),
+    changes(firm, asset, least_due, most_due) as (
+      select actor_id, asset, amount::hugeint, amount::hugeint from 'monday/balances/*.parquet'
+      union all select actor_id, asset, -amount::hugeint, -amount::hugeint from 'restored/balances/*.parquet'
+      union all select buyer, asset, qty, qty from contracts  union all select seller, asset, -qty, -qty from contracts
+      union all select buyer, 'cash', -cost, 0 from open_trades  union all select seller, 'cash', 0, cost from open_trades)
+    select firm, asset, sum(least_due), sum(most_due) from changes group by all having sum(least_due) > 0 or sum(most_due) < 0";
+
 /// A close waits for workflows that trade, but not for transactions. A restore goes on with those that were open.
 fn close_under_load(app: Setup, waits_for_trades: bool) {
     let flags = ["--checkpoint-bytes", "200000", "--explain-niceness", "0"];
@@ -97,6 +114,10 @@ fn close_under_load(app: Setup, waits_for_trades: bool) {
         (cash.sum::<u64>() == all_cash).then_some(())
     };
     restored.wait_for("the restored firms' cash to add up", adds_up).unwrap();
+    if !waits_for_trades {
+        crank(&restored, &["snapshot", &path(&cluster, "restored")]);
+        assert_eq!(ask(&cluster, UNEXPLAINED), "", "the restored books differ");
+    }
     for firm in firms.iter().filter(|_| waits_for_trades) {
         assert_eq!(
             crank(&restored, &["read", &format!("firm/{firm}"), "cash"])["result"],

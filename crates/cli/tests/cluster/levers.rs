@@ -22,7 +22,21 @@ fn column(rows: &Value, name: &str) -> Vec<Value> {
 
 #[test]
 fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
-    let mut cluster = with_workflow(setup(3, 3)).flags(CALM).start().unwrap();
+    pause_the_hottest_firm(with_workflow(setup(3, 3)), |cluster, firm| {
+        let is_its = |to: &Value| to.as_str().map(crank_abi::home_id) == Some(firm);
+        column(&crank(cluster, &["top"])["lanes"], "to").iter().any(is_its)
+    });
+}
+
+#[test]
+fn nor_does_a_transaction_that_waits_for_it() {
+    pause_the_hottest_firm(setup(3, 3), |cluster, _| {
+        crank(cluster, &["tasks"])["tasks"].to_string().contains(r#""callee""#)
+    });
+}
+
+fn pause_the_hottest_firm(app: crank_harness::Setup, has_waiter: fn(&Cluster, &str) -> bool) {
+    let mut cluster = app.flags(CALM).start().unwrap();
     let trading = Trading::begin(&mut cluster);
     // Heat is sampled, so at first any vat may lead, or none.
     let hottest = |cluster: &Cluster| {
@@ -36,10 +50,9 @@ fn the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers() {
     let waits = |cluster: &Cluster| {
         crank(cluster, &["vat", "resume", &hottest]);
         crank(cluster, &["vat", "pause", &hottest, "--note", "margin call"]);
-        let is_its = |to: &Value| to.as_str().map(crank_abi::home_id) == Some(&hottest);
-        column(&crank(cluster, &["top"])["lanes"], "to").iter().any(is_its).then_some(())
+        has_waiter(cluster, &hottest).then_some(())
     };
-    cluster.wait_for("a lane to the paused vat", waits).unwrap();
+    cluster.wait_for("a trade to wait for the paused vat", waits).unwrap();
     // If the firm has split, its branches are listed too.
     let paused = &crank(&cluster, &["vat", "list"])["paused"];
     assert!(column(paused, "vat").contains(&json!(hottest)), "{paused}");

@@ -248,9 +248,22 @@ fn a_trade_can_be_cancelled_until_its_second_firm_has_been_asked() {
 
 #[test]
 fn cancels_that_race_with_trades_of_split_firms_are_answered_truly() {
-    let (mut cancelled, mut too_late) = (0, 0);
+    let (cancelled, too_late, _) = race_cancels_with_trades("tidewater-five");
+    assert!(cancelled > 20 && too_late > 20, "{cancelled} cancelled, and {too_late} too late");
+}
+
+/// A transaction can be cancelled until it has ended.
+#[test]
+fn so_are_those_that_race_with_transactions() {
+    let (cancelled, too_late, settled) = race_cancels_with_trades("tidewater");
+    assert!(cancelled > 20 && too_late == 0 && settled > 0, "{cancelled}, {too_late}, {settled}");
+}
+
+/// Counts the trades that were cancelled, whose cancels were too late, and that settled.
+fn race_cancels_with_trades(app: &str) -> (u32, u32, u32) {
+    let (mut cancelled, mut too_late, mut settled) = (0, 0, 0);
     for seed in 0..4 {
-        let mut cluster = Cluster::new(3, &["tidewater-five"], Stormy, seed);
+        let mut cluster = Cluster::new(3, &[app], Stormy, seed);
         let firms = [1, 2].map(|kernel| cluster.open_firm(kernel, (1000, 1000), seed > 0));
         let contracts = [0, 1].map(|it| cluster.open_contract(0, &firms[it], &firms[1 - it]));
         let mut races = Vec::new();
@@ -268,6 +281,7 @@ fn cancels_that_race_with_trades_of_split_firms_are_answered_truly() {
                 cancelled += 1;
             } else {
                 too_late += u32::from(cancel.refusal().code == Code::TooLate);
+                settled += u32::from(verdict(&trade) == "settled");
                 bought += if verdict(&trade) == "settled" { qty } else { 0 };
             }
         }
@@ -276,7 +290,7 @@ fn cancels_that_race_with_trades_of_split_firms_are_answered_truly() {
         assert_eq!(cluster.books(&firms[1]), (1000 + bought, 1000 - bought, 0));
         cluster.assert_no_incidents();
     }
-    assert!(cancelled > 20 && too_late > 20, "{cancelled} cancelled, and {too_late} too late");
+    (cancelled, too_late, settled)
 }
 
 #[test]

@@ -142,6 +142,32 @@ fn the_books_balance_at_every_cut_that_names_no_open_trade() {
 }
 
 #[test]
+fn the_books_balance_at_every_cut_amid_transactions() {
+    let mut with_open = 0;
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
+        let firms = [0, 1, 2].map(|kernel| cluster.open_firm(kernel, (900, 90), kernel == 2));
+        let contracts =
+            [(0, 0, 1), (2, 1, 0), (1, 2, 0), (0, 1, 2)].map(|(kernel, buyer, seller)| {
+                cluster.open_contract(kernel, &firms[buyer], &firms[seller])
+            });
+        for number in 1..=40 {
+            let (contract, qty) =
+                (cluster.random.random_range(0..4), cluster.random.random_range(1..40));
+            cluster.offer(&contracts[contract], qty, 7);
+            (0..cluster.random.random_range(0..250)).for_each(|_| cluster.step());
+            let ends = cluster.cut(number);
+            let past = cluster.at(&ends);
+            let books = firms.iter().map(|firm| past.books(firm));
+            let totals = books.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            assert_eq!(totals, (2700, 270), "seed {seed}, cut {number}");
+            with_open += u32::from(past.members.iter().any(|it| it.kernel.open_transactions() > 0));
+        }
+    }
+    assert!(with_open >= 10, "only {with_open} cuts had open transactions");
+}
+
+#[test]
 fn a_trade_that_waits_is_named_and_a_request_that_moves_no_amount_is_not() {
     let mut cluster = Cluster::new(3, &["tidewater-five", "probe"], Calm, 0);
     cluster.begin("a", &[Add(1), Call("b".into(), vec![Add(1), Sleep(60_000)])]);
