@@ -187,8 +187,7 @@ fn an_undo_does_not_overtake_a_request_on_which_its_server_is_still_working() {
     let server = Server::start();
     let flags = ["--allow-outbound", &server.url];
     let mut cluster = puppets(1, 1).shape(1, 1, 1).flags(CALM).flags(flags).start().unwrap();
-    let undo = json!({"Undoable": [0, [server.fetch("DELETE", "/")]]});
-    let script = json!([undo, {"Fetch": ["POST", server.url, 4000]}, "Refuse"]);
+    let script = json!([{"PostWithin": [server.url, 4000, [server.fetch("DELETE", "/")]]}]);
     let began = std::time::Instant::now();
     let never_answer = |_: &mut Cluster| {
         let (_charge, refund) = (server.next(), server.next());
@@ -206,8 +205,7 @@ fn an_undo_does_not_overtake_a_request_however_long_that_is_held_up() {
     let server = Server::start();
     let flags = ["--allow-outbound", &server.url];
     let mut cluster = puppets(1, 1).shape(1, 1, 1).flags(CALM).flags(flags).start().unwrap();
-    let undo = json!({"Undoable": [0, [server.fetch("DELETE", "/")]]});
-    let script = json!([undo, {"Fetch": ["POST", server.url, 4000]}, "Refuse"]);
+    let script = json!([{"PostWithin": [server.url, 4000, [server.fetch("DELETE", "/")]]}]);
     let mut handled = Vec::new();
     let hold_up = |_: &mut Cluster| {
         let (charge, refund) = (server.next(), server.next());

@@ -71,6 +71,8 @@ pub enum Step {
     Saga(Vec<(String, Script)>),
     /// Post to this URL, with a script of our own that undoes it.
     Post(String, Script),
+    /// The same, with a timeout of so many milliseconds.
+    PostWithin(String, u64, Vec<Step>),
     /// Pass the point of no return.
     NoReturn,
 
@@ -174,6 +176,10 @@ impl Puppet {
                 }
                 Step::Post(url, undo) => {
                     ctx.fetch("POST", &url).undo_by(ctx.me().perform(undo)).await?;
+                }
+                Step::PostWithin(url, ms, undo) => {
+                    let post = ctx.fetch("POST", &url).timeout(Duration::from_millis(ms));
+                    post.undo_by(ctx.me().perform(undo)).await?;
                 }
                 Step::Fetch(method, url, ms) => {
                     let response =
