@@ -72,7 +72,7 @@ pub enum Step {
     /// Post to this URL, with a script of our own that undoes it.
     Post(String, Script),
     /// The same, with a timeout of so many milliseconds.
-    PostWithin(String, u64, Vec<Step>),
+    PostWithin(String, u64, Script),
     /// Pass the point of no return.
     NoReturn,
 
