@@ -8,3 +8,7 @@
 | The rest of `format_upgrade` | The old program is that of format 6, and nothing gives `--app` | The forged seam now has another hash, since it has no module. Quoted keys and unsent undos were faults of format 5 |
 | `levers::the_hottest_firm_is_found_paused_and_resumed_and_no_trade_suffers` | It waits until a firm is the hottest, and takes a branch for its firm | Heat is sampled, so the first look could show another vat |
 | Chaos's check of answers | A repeat's 202 without a hash is excused in a batch as it is alone, on the same conditions | It looked only at the status of the whole response |
+| `mail::windows_and_packets_are_bounded_in_bytes`, `proofs::a_message_altered_on_its_way..` | Each counts one frame fewer | The frame `Taken` went with the kernel's recovery |
+| `isolation::another_app_cannot_call_an_internal_method..` | It calls `make`, and not `decide` | Tidewater's firm has retired that method |
+| `budget` | The workflow's instructions are recorded anew, a fifth higher | [Transactions](transactions.md#waiting-is-delivering-again) has the figures |
+| `checks/promises`, `leave_a_disk_out` | The node that a recovery has named as dead is no longer asked at the end whether it runs | The scene itself requires that it stops |

@@ -8,7 +8,15 @@ A crank that meets a lock, or calls another kernel, is rolled back, and its mess
 That needs an image for each wait, and uncommitted writes in the store or beside it. Delivering again needs neither, and whatever was true of a request, a call or a timer stays true: keys, quotas,
 held-back messages, deploys. The price is that a root runs twice for one remote call, and n times for n calls in turn.
 
-The crank still runs on `Task` and `Writer`. A leaner path needs measurements first.
+The crank still runs on `Task` and `Writer`, and nothing is tuned. `bench/kernel/tests/budget.rs` counts these instructions for a settlement:
+
+| | On one kernel | Across kernels |
+|---|---|---|
+| The workflow, before format 7 | 146,100 | 190,600 |
+| The workflow now | 175,600 | 221,800 |
+| The transaction | 121,300 | 338,500 |
+
+The workflow's rise was recorded, and not traced to one change. `Journal::written` is 6,200 of it. Across kernels the transaction runs its root twice, and encodes a tape.
 
 ## Reads
 

@@ -248,6 +248,7 @@ def leave_a_disk_out(stage):
     process = cluster.processes[left_out]
     stage.wait("lost-disks", "the node that was named as dead stops", lambda: process.poll() is not None)
     del cluster.processes[left_out]
+    cluster.ids.remove(left_out)
     for node in others:
         for firm, status in [(forgotten, 422), (kept, 200)]:
             seen = client.insist(lambda _: client.exchange(node, "GET", f"/v1/actors/{firm}/balance"))

@@ -18,6 +18,7 @@ use crate::{ActorId, Batch, BatchIndex, BranchRead, Fault, Hash, Kernel};
 
 /// Traders wait for a close, so no more accounts are read than take a few milliseconds.
 const ACCOUNTS_MAX: u64 = 50_000;
+const EMPTY_LIST: &[u8] = &[0];
 
 /// The branches of one kernel, after one batch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +52,8 @@ impl BranchBooks {
     pub fn result(&self, actor: &ActorId, read: &BranchRead) -> Option<Bytes> {
         let part =
             self.parts.get(actor).cloned().unwrap_or_else(|| Some(encode(&Part::default(), &[])));
-        let decided = self.parts.get(&nobody()).cloned().flatten().unwrap_or_default();
+        let decided = self.parts.get(&nobody()).cloned().flatten();
+        let decided = decided.unwrap_or(Bytes::from_static(EMPTY_LIST));
         part.filter(|_| read.view == OWNED).map(|part| [part, decided].concat().into())
     }
 

@@ -10,7 +10,7 @@ use crate::apps::Target;
 use crate::crank::admit::door::{check_sizes, finished};
 use crate::crank::lens::Lens;
 use crate::crank::parts::books::Books;
-use crate::crank::parts::branches::{BranchRead, BranchResults, Branches, NOTHING};
+use crate::crank::parts::branches::{BranchRead, BranchResults, Branches, EVERYTHING, NOTHING};
 use crate::crank::parts::totals::OWNED;
 use crate::guest::check_size;
 use crate::state::State;
@@ -133,7 +133,11 @@ impl State {
         }
         let is_named = id.len().max(branch.actor_type.len()) <= NAME_BYTES_MAX;
         if home.argument == NOTHING || !is_named || !self.has_escrow(branch) {
-            return Ok(Answer::Branch(self.result_of_root().into()));
+            let problem = || Problem::new(Code::UnknownMethod, "that actor has no branches");
+            return Ok(match [NOTHING, EVERYTHING].contains(&home.argument) {
+                true => Answer::Branch(self.result_of_root().into()),
+                false => Answer::Refused(problem()),
+            });
         }
         let only = serde_cbor_2::from_slice::<&str>(home.argument).ok();
         let result = Books::open(self, branch, SPLIT_VIEW_FUEL).and_then(|mut books| {

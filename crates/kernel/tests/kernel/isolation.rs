@@ -117,7 +117,7 @@ fn no_choice_of_names_reaches_the_rows_or_timers_of_another_actor() {
 fn another_app_cannot_call_an_internal_method_even_under_an_allowed_name() {
     let (mut cluster, _) = stage(Calm, 0);
     cluster.deploy(&crank_forge::app("tidewater")).unwrap();
-    let told = cluster.tell("p", &[Blind("firm".into(), "decide".into())]);
+    let told = cluster.tell("p", &[Blind("firm".into(), "make".into())]);
     assert!(told[0].starts_with("Forbidden"), "{told:?}");
 
     cluster.deploy(&mimic()).unwrap();

@@ -149,6 +149,13 @@ impl Part<'_, '_, '_> {
                 self.end_hold(&borrow_all(&changes), HoldEnd::CommitUndoable, recovery)?;
             }
             (Message::Side(proposal), None) => return self.take_side(&proposal, this),
+            (Message::Absorb { .. }, None)
+                if self.store().status().unwrap_or_default().branches() == 0 =>
+            {
+                return Err(
+                    Fault::Damaged("a branch merges into a home that has none".into()).into()
+                );
+            }
             (message, None) => self.home().receive(message),
         }
         Ok(Some(Ruling::Done))

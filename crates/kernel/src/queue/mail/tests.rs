@@ -310,8 +310,7 @@ fn windows_and_packets_are_bounded_in_bytes() {
     let [mut a, _] = pair();
     (0..15).for_each(|number| a.post(sized(0, 1, number, 200 << 10)));
     let packets = a.flush(Time(0)).unwrap();
-    // So many bytes have a `Taken` before them, which is a frame too.
-    assert_eq!(Vec::from_iter(packets.iter().map(|packet| packet.count)), [1 + 2, 1]);
+    assert_eq!(Vec::from_iter(packets.iter().map(|packet| packet.count)), [2, 1]);
 }
 
 #[test]
