@@ -12,3 +12,5 @@
 | `isolation::another_app_cannot_call_an_internal_method..` | It calls `make`, and not `decide` | Tidewater's firm has retired that method |
 | `budget` | The workflow's instructions are recorded anew, a fifth higher | [Transactions](transactions.md#waiting-is-delivering-again) has the figures |
 | `checks/promises`, `leave_a_disk_out` | The node that a recovery has named as dead is no longer asked at the end whether it runs | The scene itself requires that it stops |
+| `formats::what_was_recorded_in_this_format_is_read_exactly` | It switches no rules | Format 7 has only one version of them |
+| `format_upgrade` | It no longer checks the key window, or a refused rollback | This upgrade changes no setting, and bars no module |

@@ -96,7 +96,7 @@ pub fn recover(
     let stage = loop {
         let mut stage = Stage::at_cut(survivors, &runs, &cut)?;
         stage.perform(&script, progress)?;
-        if !script.put_off_changed(|request| stage.outcome(request).cloned()) {
+        if !script.put_off_changed(&stage) {
             break stage;
         }
     };

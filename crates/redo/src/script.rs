@@ -9,6 +9,7 @@ use crank_kernel::{
 };
 
 use crate::first_run::{FirstRun, Ran};
+use crate::stage::Stage;
 use crate::{Error, Survivors, cut};
 
 /// A request that ran for longer has mostly waited. It is redone from where it began, and waits again.
@@ -97,9 +98,11 @@ impl Script {
 
     /// Moves to the end each request that has ended otherwise than at first, and revokes those that have had their tries.
     /// Says whether there was any, so that the pass must be made again.
-    pub fn put_off_changed(&mut self, outcome: impl Fn(RequestId) -> Option<Outcome>) -> bool {
+    pub fn put_off_changed(&mut self, stage: &Stage) -> bool {
         let has_changed = |step: &mut Step| match &mut step.action {
-            Action::Request(retry) => retry.note(outcome(retry.id)),
+            Action::Request(retry) => {
+                retry.note(stage.outcome(retry.id), stage.has_saved(retry.id))
+            }
             Action::Command(_) => false,
         };
         let mut changed = Vec::from_iter(self.steps.extract_if(.., has_changed));
@@ -124,11 +127,14 @@ impl Step {
 
 impl Retry {
     /// Takes note of how a pass has ended it. Says whether that was not its first answer.
-    fn note(&mut self, outcome: Option<Outcome>) -> bool {
+    fn note(&mut self, outcome: Option<&Outcome>, is_saved: bool) -> bool {
         // One that had no answer yet may have any, but it was confirmed as saved, so it must not be refused.
-        let has_changed = outcome.is_some_and(|now| {
-            self.first.as_ref().map_or(is_revoked(&now), |first| !is_same(first, &now))
-        });
+        // One that still waits, as at a paused vat, could be refused or answer otherwise once the cluster serves.
+        let has_changed = match (&self.first, outcome) {
+            (Some(first), Some(now)) => !is_same(first, now),
+            (None, Some(now)) => is_revoked(now),
+            (first, None) => first.is_some() || !is_saved,
+        };
         if self.redo.outcome.is_some() || !has_changed {
             return false;
         }

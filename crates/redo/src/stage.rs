@@ -27,6 +27,7 @@ pub struct Stage {
     time: Time,
     /// All seeds follow from this, and so from the surviving history.
     salt: Hash,
+    saved: BTreeSet<RequestId>,
     outcomes: BTreeMap<RequestId, Outcome>,
     /// The recorded answers of servers outside that no call has had yet.
     answers: BTreeMap<FetchKey, Fetched>,
@@ -72,8 +73,8 @@ impl Stage {
             Ok(member)
         };
         let members = runs.par_iter().zip(cut).map(member).collect::<Result<Vec<_>, _>>()?;
-        let (time, outcomes, answers, calls, dropped_commands) = Default::default();
-        Ok(Self { members, time, salt, outcomes, answers, calls, dropped_commands })
+        let (time, saved, outcomes, answers, calls, dropped_commands) = Default::default();
+        Ok(Self { members, time, salt, saved, outcomes, answers, calls, dropped_commands })
     }
 
     pub fn perform(
@@ -128,6 +129,11 @@ impl Stage {
     /// How a request has ended in this pass, if it has.
     pub fn outcome(&self, request: RequestId) -> Option<&Outcome> {
         self.outcomes.get(&request)
+    }
+
+    /// Whether a request has been admitted in this pass, or its key was found to be spent.
+    pub fn has_saved(&self, request: RequestId) -> bool {
+        self.saved.contains(&request)
     }
 
     /// The hash of each kernel's last batch.
@@ -239,9 +245,11 @@ impl Stage {
         for notice in outputs.notices {
             match notice {
                 Notice::Finished(it) => _ = self.outcomes.insert(it.request, it.outcome),
-                Notice::Saved(attempt, _) | Notice::Done(attempt) => {
-                    _ = member.attempts.remove(&attempt)
+                Notice::Saved(attempt, request) => {
+                    self.saved.insert(request);
+                    member.attempts.remove(&attempt);
                 }
+                Notice::Done(attempt) => _ = member.attempts.remove(&attempt),
                 Notice::Refused(attempt, problem) => match member.attempts.remove(&attempt) {
                     // That is not its first answer, so it is put off.
                     Some(Input::Redo(redo)) => {

@@ -171,25 +171,10 @@ fn what_was_recorded_in_this_format_is_read_exactly() {
     let log = cluster.log(1).unwrap().split_off(logged);
     assert!(!log.contains("damaged") && !log.contains("cannot"), "{CHANGED}: {log}");
 
-    switch_rules(&cluster);
-    assert_eq!(books(&cluster), expected["books"]);
     body(&post(&cluster, 1, "contract/c1/settle", &[], r#"{"qty": 1, "price": 3}"#), 200);
     assert_ne!(books(&cluster), expected["books"]);
     cluster.audit(&export).unwrap();
     replay(&cluster, &export, &["--from-start"]);
-}
-
-/// The recording is of earlier rules, so the status asks for the switch until it is made.
-fn switch_rules(cluster: &Cluster) {
-    let latest = crank_kernel::RULES;
-    let is_asked_for = || {
-        let status = String::from_utf8(run(cluster, &["status"]).stdout).unwrap();
-        status.contains(&format!("crank rules {latest}"))
-    };
-    let in_force = || crank(cluster, &["rules"])["kernels"][1]["rules"].take();
-    assert!(is_asked_for() && in_force() == 2);
-    crank(cluster, &["rules", &latest.to_string()]);
-    assert!(!is_asked_for() && in_force() == latest);
 }
 
 #[test]

@@ -105,13 +105,17 @@ impl Writer<'_, '_> {
         let frame = &mut self.crank.work.scope.run.frame;
         let (depth, used) = (frame.depth.saturating_add(1), frame.fuel_given - frame.fuel_left);
         self.crank.count_fuel(used);
+        // A candidate's calls are compared with those that the active module has made.
+        let (apps, is_rehearsal) = (&self.crank.state.apps, self.crank.work.scope.run.is_rehearsal);
+        let active = is_rehearsal.then(|| apps.active_for(self.actor.actor_type)).flatten();
+        let program = active.map_or(self.program, |it| it);
         let calls = SmallVec::<[_; 2]>::from_iter(envelopes.iter().map(|&envelope| {
             let offspring = &mut self.crank.work.effects.offspring;
             Call {
                 caller: self.actor,
                 caller_vat: self.name.vat(),
                 envelope,
-                written_for: self.crank.state.apps.written_for(self.program, envelope.to),
+                written_for: apps.written_for(program, envelope.to),
                 lineage: self.task.lineage.next_message(
                     envelope.method,
                     self.task.offspring,
