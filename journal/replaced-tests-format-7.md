@@ -14,3 +14,4 @@
 | `checks/promises`, `leave_a_disk_out` | The node that a recovery has named as dead is no longer asked at the end whether it runs | The scene itself requires that it stops |
 | `formats::what_was_recorded_in_this_format_is_read_exactly` | It switches no rules | Format 7 has only one version of them |
 | `format_upgrade` | It no longer checks the key window, or a refused rollback | This upgrade changes no setting, and bars no module |
+| The story `wrong_clock` | It waits a second before it counts the notices, and still needs all 1,000 | They are one-way messages, and the last 33 now come after the flood's answer |

@@ -247,7 +247,15 @@ impl Stage {
                 Notice::Finished(it) => _ = self.outcomes.insert(it.request, it.outcome),
                 Notice::Saved(attempt, request) => {
                     self.saved.insert(request);
-                    member.attempts.remove(&attempt);
+                    // Its key had expired and was used anew, but here the first use has ended later.
+                    if let Some(Input::Redo(redo)) = member.attempts.remove(&attempt)
+                        && redo.admitted != request.batch
+                    {
+                        let words = "its key is still that of an earlier request";
+                        let failure = Failure::new(FailureKind::Revoked, words);
+                        let own = RequestId { batch: redo.admitted, ..request };
+                        self.outcomes.insert(own, Outcome::Failed(failure));
+                    }
                 }
                 Notice::Done(attempt) => _ = member.attempts.remove(&attempt),
                 Notice::Refused(attempt, problem) => match member.attempts.remove(&attempt) {

@@ -49,3 +49,25 @@ fn a_fix_differs_only_where_the_fault_struck_even_in_tasks_that_outlast_a_leg() 
     let part = record.auditor(2).what_if(&faulty, None, period, 3).unwrap();
     assert!(part.different == 0 && part.skipped > 0 && part.same < alone.same / 2, "{part:?}");
 }
+
+#[test]
+fn the_same_code_in_another_module_makes_the_same_transactions_across_kernels() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Weather::Calm, 1);
+    for firm in ["firm/a", "firm/b"] {
+        cluster.call(firm, "open", &json!({"cash": 100_000, "holdings": {"ACME": 1000}})).bytes();
+    }
+    for number in 0..10 {
+        let contract = format!("contract/x{number}-c");
+        cluster
+            .call(&contract, "open", &json!({"buyer": "a", "seller": "b", "symbol": "ACME"}))
+            .bytes();
+        cluster.call(&contract, "settle", &json!({"qty": 2, "price": 10})).bytes();
+    }
+    cluster.drain();
+    assert!(cluster.members.iter().any(|it| it.kernel.streams().iter().any(|it| it.sent >= 10)));
+    let with_a_custom_section = [&crank_forge::app("tidewater")[..], b"\0\x06\x01nabcd"].concat();
+    let candidate = Candidate::load(&SANDBOX, &with_a_custom_section).unwrap();
+    let tried =
+        Record::of(&cluster).auditor(1).what_if(&candidate, None, Period::default(), 3).unwrap();
+    assert_eq!((tried.different, tried.skipped, tried.same), (0, 0, 22), "{tried:?}");
+}
