@@ -15,3 +15,5 @@
 | `formats::what_was_recorded_in_this_format_is_read_exactly` | It switches no rules | Format 7 has only one version of them |
 | `format_upgrade` | It no longer checks the key window, or a refused rollback | This upgrade changes no setting, and bars no module |
 | The story `wrong_clock` | It waits a second before it counts the notices, and still needs all 1,000 | They are one-way messages, and the last 33 now come after the flood's answer |
+| `lines::a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken` | It allows 9 batches, where it allowed under half of those of rules 2 | That is the count today, so it has no slack |
+| `old_successors`, and its case in `successors` | Deleted, with no successor | They made undos under rules 2. `turnover.rs` still serves such undos in upgraded data, and now has no test of its own |

@@ -5,6 +5,7 @@ mod lost_calls;
 mod market;
 mod older;
 mod traces;
+mod unfinished;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -118,9 +119,13 @@ fn forge_seam(export: &Path) {
     let path = export.join("kernels/0").join(name);
     let segment = Segment::decode(kernel, &fs::read(&path).unwrap()).unwrap();
     let mut earlier = segment.earlier().unwrap().clone();
-    earlier.seam = Some(Hash::of(b"another state"));
-    let file = Segment::wrapping(kernel, earlier).unwrap().encode();
+    let seam = Hash::of(b"another state");
+    earlier.seam = Some(seam);
+    let forged = Segment::wrapping(kernel, earlier).unwrap();
+    let file = forged.encode();
     *hash = Hash::of(&file).to_string().into();
+    index["kernels"][0]["hash"] = seam.to_string().into();
+    index["kernels"][0]["digest"] = forged.digest().to_string().into();
     fs::write(path, file)
         .and_then(|()| fs::write(index_file, envelope::wrap_json(&index)))
         .unwrap();
@@ -308,6 +313,8 @@ fn an_export_that_was_cut_under_load_can_be_restored() {
     passes(with_old(&old, &["replay"]).arg(&converted));
     let forged = old.folder().join("forged");
     write(&forged, &read(&converted));
+    // The checkpoint at the seam would give the forgery away without a conversion.
+    unlist_checkpoints(&forged);
     forge_seam(&forged);
     fails(with_old(&old, &["replay"]).arg(forged), "converting again gives hash");
 
