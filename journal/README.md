@@ -25,7 +25,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 ## The kernel
 
 - [Transactions](transactions.md): waiting by delivering again, and reads that ask the roots.
-- [Converting format 6](converting-format-6.md): rewriting five kinds of record.
+- [Converting format 6](converting-format-6.md): rewriting five kinds of record. [Its replaced tests](replaced-tests-format-7.md).
 - [Turns and floods](turns-and-floods.md): keeping one actor's backlog from everyone else.
 - [Upgrades](upgrades.md): how old tasks and new code share one actor's state.
 - [Converting format 5](converting-format-5.md): a kernel's whole state, with its tasks and split actors, by a pure function.
@@ -34,7 +34,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Levers](levers.md): what an operator may do to a kernel, and how heat is counted.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Fields inside `keep_on_failure`](kept-fields.md): the guess at which fields a Rust step keeps, since deleted.
-- [Transactions in the Rust SDK](rust-transactions.md): futures that are ready at once, `roll_back`, and the exact rules for steps and joins.
+- [Transactions in the Rust SDK](rust-transactions.md): futures that are ready at once, `roll_back`, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-rust-sdk.md).
 - [Idle steps](idle-steps.md): how a step is known to have changed nothing, and what happens if that is in doubt.
 - [The order of undos](order-of-undos.md): why they go out one at a time, and some twice.
 - [Successors](successors.md): how an undo knows that its actor was destroyed and made anew.

@@ -9,7 +9,7 @@ About one simulator seed in 1,000 did not work again.
 
 **The options.** Making every message safe to lose and to repeat would need numbers, retries and timers on the ordinary path, and would
 still not mend a part that went back in time. A command for operators would leave them to find the harmed actors. We chose one
-separate merge that trusts nothing but `owned`, in [`recovery.rs`](../crates/kernel/src/escrow/recovery.rs). The kernel starts it, since only the kernel knows of the loss.
+separate merge that trusts nothing but `owned`, in `recovery.rs`. The kernel starts it, since only the kernel knows of the loss.
 
 **What was not obvious.**
 

@@ -17,3 +17,4 @@
 | The story `wrong_clock` | It waits a second before it counts the notices, and still needs all 1,000 | They are one-way messages, and the last 33 now come after the flood's answer |
 | `lines::a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken` | It allows 9 batches, where it allowed under half of those of rules 2 | That is the count today, so it has no slack |
 | `old_successors`, and its case in `successors` | Deleted, with no successor | They made undos under rules 2. `turnover.rs` still serves such undos in upgraded data, and now has no test of its own |
+| `lost_majority::after_a_power_cut_beside_a_demoted_node..`, and five stories | They expect the advice `crank nodes lost` | That command is new, and needs no address |

@@ -29,5 +29,5 @@ Each such stall waits for an operator. K18 takes a wrong undo, and the check cau
 
 An app that keeps its amounts in escrows has no such risk, since the kernel writes those undos.
 
-**Tests.** `a_change_that_its_steps_undo_has_forgotten_stalls_a_failure` and [the reproduction](../../checks/known-bugs/tests/money/k18-undo-covers-whole-step.py) are expected to fail.
+**Tests.** `a_change_that_its_steps_undo_has_forgotten_stalls_a_failure` and the reproduction are expected to fail.
 The first runs the very code of the sound case `next_id` in `partial_undos`.

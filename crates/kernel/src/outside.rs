@@ -4,4 +4,3 @@ pub mod feed;
 pub mod fetch;
 pub mod restores;
 mod servers;
-pub mod withheld_calls;

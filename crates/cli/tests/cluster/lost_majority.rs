@@ -98,10 +98,11 @@ fn after_a_power_cut_beside_a_demoted_node_the_refusal_names_a_remedy_that_loses
             503,
             Outcome::Refused,
         );
-        refusal.detail.contains("start an empty node in its place").then_some(())
+        refusal.detail.contains("crank nodes lost").then_some(())
     };
     cluster.wait_for("a refusal that names the remedy", names_it).unwrap();
 
+    // `lost_nodes.rs` runs that command. An empty node at the same address does as well.
     cluster.wipe(3).and_then(|()| cluster.restart(&[3])).unwrap();
     cluster.wait_until_serving().unwrap();
     assert!(is_open(&cluster, &firm));

@@ -29,7 +29,7 @@ use crate::{BatchIndex, Fault, Fetch, FetchKey};
 /// The calls that have no answer yet, each with who waits for it.
 pub(crate) struct Fetches {
     open: Table<FetchKey, Stored>,
-    /// Those for which the list has no room yet, and those that are [withheld](crate::outside::withheld_calls).
+    /// Those for which the list has no room yet, and those that are [withheld](crate::crank::withheld_calls).
     waiting: Table<Turn, (Origin, Stored)>,
     /// Of those that are open, of those that wait, and of all. These follow from the calls, so they are not saved.
     weight: u64,

@@ -26,7 +26,7 @@ pub(crate) struct Restores {
     pub withdrawn: BTreeSet<KeyDigest>,
 }
 
-/// Whether a kernel [withholds](crate::outside::withheld_calls) the calls to the outside that lost batches may have made.
+/// Whether a kernel [withholds](crate::crank::withheld_calls) the calls to the outside that lost batches may have made.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Withholding {
     #[default]

@@ -24,7 +24,6 @@ const LAYERS: &[&str] = &[
     "outside",
     "state",
     "crank",
-    "recovery",
     "commands",
     "run",
     "kernel",
