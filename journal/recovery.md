@@ -61,3 +61,8 @@ No recovery was timed under a heavy load.
 - The report gives the range of lost batches that peers heard from, but does not name the requests in them. An operator cannot add lost requests from clients' records before the redo.
 - Nothing refuses a restore while the old cluster still writes to its store.
 - The redo is serial, and the install copies all history.
+
+## Requests that are left waiting
+
+A redo could leave a request queued at a paused vat. It was then listed as running, or not at all, and could answer otherwise after the resume. It is now put off like one that has answered otherwise, and in the end revoked.
+So is the second use of an expired key, if the redo takes that for a repeat. Seed 90 of `outside` found both.

@@ -15,3 +15,5 @@ In `cuts`, a call to a paused actor that has timed out no longer arrives after t
 In `levers` and `outages`, the requests that a paused vat turns away must now be refused as `paused`, and the bound on those admitted is the same.
 One more test each in `undo` and `undo_cases` expects no undo from a stalled request. The failure no longer says that undos were dropped, so `undo` does not look for those words.
 The two tests in `outbound` of an undo that overtakes its request had put that undo on an earlier step, which is now never sent beside a request with none. They attach it to the request, and keep their timeout and their demands.
+
+`half_of_a_payment..` now demands at least one unsent undo, and not exactly one.
