@@ -18,3 +18,23 @@
 | `lines::a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken` | It allows 9 batches, where it allowed under half of those of rules 2 | That is the count today, so it has no slack |
 | `old_successors`, and its case in `successors` | Deleted, with no successor | They made undos under rules 2. `turnover.rs` still serves such undos in upgraded data, and now has no test of its own |
 | `lost_majority::after_a_power_cut_beside_a_demoted_node..`, and five stories | They expect the advice `crank nodes lost` | That command is new, and needs no address |
+| The simulator's judge of combined reads | It allows for kernels that were not read, and compares each read with all others | A whole actor's read may ask only the roots of its open transactions |
+| The simulator's books after a recovery | A request's argument is found by its id, and not by its key | Seed 16 uses an expired key again with another quantity, and the first was counted twice |
+
+## The second reading
+
+Two models that wrote none of the changes read this list and the others of format 7, but for the last two rows. They found these checks weaker than before, and that is still so:
+
+| Check | No longer checks |
+|---|---|
+| The simulator, the rejoin model and `demotions` | Faults, new trades or healing after a recovery |
+| `lost_disks` | A returning disk with batches that were given up, a checkpoint beyond the surviving log, a log without its checkpoint, and given-up batches in the store |
+| `leave_a_disk_out` | What the returning node would serve before it stops |
+| The simulator's refusals | Two overlapping wrong refusals can excuse each other. It should demand evidence of a hold |
+| The oracle's refusals | They are bounded by what every overlapping program could take |
+| Chaos's kernels of a read | One distant contract lets a whole firm's read name any kernel. One such read is unexplained |
+| `closes`, with transactions | Each firm's restored cash is only bounded |
+| `builds`, `halts` | Their checks of hashes can pass while nobody serves |
+| `members::of_two_copies_of_one_disk..`, `old_successors` | Deleted. `moves` refuses such copies, but the code for old successors has no test |
+| `cancels::such_a_handler..` | The final balance |
+| `audit` | That a trade has about five deliveries |

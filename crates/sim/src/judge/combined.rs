@@ -79,11 +79,15 @@ impl Judge {
         }
         for reads in by_actor.values_mut() {
             reads.retain(|read| !read.answer.branches.is_empty());
-            reads.sort_by_key(|read| (read.answer.batch, &read.answer.branches));
-            for two in reads.windows(2) {
-                let mut pairs = two[0].answer.branches.iter().zip(&*two[1].answer.branches);
-                let agree = pairs.all(|(earlier, later)| earlier <= later || later.0 == 0);
-                assert!(agree, "promise 4: two reads disagree on the order of batches: {two:?}");
+            // One may have left out a kernel that another has read, so each is compared with all the others.
+            for (place, one) in reads.iter().enumerate() {
+                for other in &reads[..place] {
+                    let agree = !(one.is_ahead_of(other) && other.is_ahead_of(one));
+                    assert!(
+                        agree,
+                        "promise 4: two reads disagree on the order of batches: {one:?} and {other:?}"
+                    );
+                }
             }
         }
     }
@@ -112,6 +116,13 @@ impl CombinedRead {
     /// Every batch that it names.
     pub fn batches(&self) -> impl Iterator<Item = (KernelId, BatchIndex)> {
         self.answer.batches(self.home)
+    }
+
+    /// Whether it has a later batch of any kernel that both have read.
+    fn is_ahead_of(&self, other: &Self) -> bool {
+        let mut pairs = self.answer.branches.iter().zip(&*other.answer.branches);
+        self.answer.batch > other.answer.batch
+            || pairs.any(|(own, theirs)| theirs.0 > 0 && own > theirs)
     }
 
     /// What its pass may have read, which also has the roots of open transactions.

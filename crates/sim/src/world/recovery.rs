@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use crank_kernel::{
-    Answer, Batch, BatchIndex, Input, Kernel, KernelId, KeyDigest, Notice, Outcome, Request,
+    Answer, Attempt, Batch, BatchIndex, Input, Kernel, KernelId, Notice, Outcome, Request,
     RequestId, Sandbox, Settings,
 };
 use crank_redo::{Error, Surviving, Survivors};
@@ -34,7 +34,8 @@ pub struct Recovered<'a> {
 /// What became of the requests of some histories.
 #[derive(Default)]
 struct Fates {
-    requests: BTreeMap<KeyDigest, Request>,
+    /// A key that has expired may be used again, with another argument.
+    requests: BTreeMap<RequestId, Request>,
     saved: BTreeSet<RequestId>,
     ended: BTreeMap<RequestId, Outcome>,
 }
@@ -86,7 +87,7 @@ impl World {
         self.probes.reach_if(is_at_rest, Probe::RecoveredBooksJudged);
         let returned = now.ended.iter().filter_map(|(id, outcome)| {
             let (Outcome::Returned(result), Request { actor, method, argument, .. }) =
-                (outcome, &now.requests[&id.key])
+                (outcome, &now.requests[id])
             else {
                 return None;
             };
@@ -121,22 +122,26 @@ impl Fates {
         batches: impl Iterator<Item = &'b Bytes>,
     ) -> Kernel {
         let mut kernel = logs.at_floor(id).expect("a new kernel is no trouble");
+        let mut attempts = BTreeMap::new();
         for batch in batches.map(|it| Batch::decode(it).expect("it is intact")) {
-            for notice in kernel.run(&batch).expect("it has run before").notices {
-                match notice {
-                    Notice::Saved(_, request) => _ = self.saved.insert(request),
-                    Notice::Finished(it) => _ = self.ended.insert(it.request, it.outcome),
-                    Notice::Refused(..) | Notice::Done(_) => {}
-                }
-            }
-            for input in batch.inputs {
+            let outputs = kernel.run(&batch).expect("it has run before");
+            for (position, input) in (0..).zip(batch.inputs) {
                 let request = match input {
                     Input::Request(request) => request,
                     Input::Redo(redo) => redo.request,
                     _ => continue,
                 };
-                // A later one with this key and another argument is refused.
-                self.requests.entry(request.digest()).or_insert(request);
+                attempts.insert(Attempt { batch: outputs.batch, position }, request);
+            }
+            for notice in outputs.notices {
+                match notice {
+                    Notice::Saved(attempt, request) => {
+                        self.saved.insert(request);
+                        self.requests.entry(request).or_insert_with(|| attempts[&attempt].clone());
+                    }
+                    Notice::Finished(it) => _ = self.ended.insert(it.request, it.outcome),
+                    Notice::Refused(..) | Notice::Done(_) => {}
+                }
             }
         }
         kernel
