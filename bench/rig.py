@@ -51,9 +51,10 @@ class Rig:
         self.build, self.generator, self.folder, self.dev_flags = build, generator, folder, dev_flags
 
     @contextlib.contextmanager
-    def cluster(self, settings):
-        """A fresh cluster, which is killed and deleted afterwards."""
-        for product in (self.build.crank, self.build.app, self.generator):
+    def cluster(self, settings, app=None):
+        """A fresh cluster with Tidewater or another app, which is killed and deleted afterwards."""
+        app = app or self.build.app
+        for product in (self.build.crank, app, self.generator):
             if not product.exists():
                 raise RigError(f"{product} is missing: run `cargo xtask build` there")
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -61,7 +62,7 @@ class Rig:
             shape = flags(settings, "nodes", "kernels", "replicas")
             shape += flags(settings, "key_window_ms") if settings.get("key_window_ms") else []
             shape += ["--secure"] if settings.get("secure") else []
-            place = ["--dir", folder, "--port", "0", "--app", self.build.app]
+            place = ["--dir", folder, "--port", "0", "--app", app]
             command = [self.build.crank, "dev", *shape, *place, *self.dev_flags]
             with running(command, stdout=subprocess.DEVNULL) as dev, contextlib.ExitStack() as cleanup:
                 listing = wait_until_serving(dev, Path(folder))

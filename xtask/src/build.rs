@@ -17,6 +17,9 @@ pub struct Options {
     /// Build sooner, above all after a change, but make a slower `crank`
     #[arg(long)]
     quick: bool,
+    /// Also build the clearing and SmallBank examples and their loads, for `bench/run`
+    #[arg(long)]
+    examples: bool,
 }
 
 /// Where the products are.
@@ -28,9 +31,16 @@ pub struct Built {
 
 impl Options {
     pub fn run(self) -> Result<()> {
+        let has_examples = self.examples;
         let Built { crank, tidewater, tidewater_wasm } = self.build()?;
         let five = crank_forge::build_app("tidewater-five", true)?;
         let nine = crank_forge::build_app("tidewater-nine", true)?;
+        if has_examples {
+            quick(&["example-loads"])?;
+            for example in ["clearing", "smallbank"] {
+                crank_forge::build_app(example, true)?;
+            }
+        }
         for product in [crank, tidewater, tidewater_wasm, five, nine] {
             println!("{}", product.display());
         }
@@ -63,12 +73,12 @@ impl Options {
 
 /// Builds the console, the two programs and Tidewater's module, unless they are up to date. It is the quick build.
 pub fn release() -> Result<Built> {
-    Options { quick: true }.build()
+    Options { quick: true, examples: false }.build()
 }
 
 /// Like [`release`], but it is the full build.
 pub fn optimised() -> Result<Built> {
-    Options { quick: false }.build()
+    Options { quick: false, examples: false }.build()
 }
 
 /// Builds programs into `target/release`, as `cargo build --release` does.
