@@ -59,4 +59,4 @@ The switch showed four gaps in the kernel:
 - A request that waited for rights had not spent its key. A retry ran beside it, and was refused for what the first copy held. Seed 257 and chaos both found that.
 - A root that waited for the rights of a dead branch kept its lock on the contract, so trades that needed no such rights waited too. It now releases its fields and rows.
 - Before those two fixes, chaos once failed "saved is never lost", on three copies of one key with exact funding. That fits the first, but a rerun overwrote the record. Five runs since have passed.
-  One that takes locks, and whose callee on another kernel waits like that, still keeps them.
+  One that takes locks, and whose callee on another kernel waits like that, releases them at its first check, after a second.

@@ -592,7 +592,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then. **Open.**
 - [k69-node-halts-again](k69-node-halts-again.md): A node halted again after `--give-up-results-of` or a repair.
 - [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody.
-- [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**
+- [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **No fix exists.**
 - [k71-vats-stay-parked](k71-vats-stay-parked.md): K71: vats with 2,000,000 messages for each other stay parked. **No bug.**
 - [k72-guest-overflows-native-stack](k72-guest-overflows-native-stack.md): K72: a guest might overflow the native stack. **No bug.**
 - [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
@@ -604,7 +604,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k79-running-calls-count-as-ok](k79-running-calls-count-as-ok.md): Calls that were stuck counted as `ok` in the metrics.
 - [k8-given-up-results-change](k8-given-up-results-change.md): Answers can change after `--give-up-results-of`.
 - [k81-hidden-wait-builds-unmarked](k81-hidden-wait-builds-unmarked.md): A TypeScript method that waits behind `any`, or inside a package, builds with no mark.
-- [k82-timer-cancel-fails-after-split](k82-timer-cancel-fails-after-split.md): To cancel a timer fails its handler once the actor has split or merged. **Open.**
+- [k82-timer-cancel-fails-after-split](k82-timer-cancel-fails-after-split.md): To cancel a timer fails its handler once the actor has split or merged.
 - [k83-chosen-key-window-grows](k83-chosen-key-window-grows.md): A key window of 15 minutes becomes 24 hours at the upgrade from format 5. **No bug.**
 - [k84-repeated-202-moves](k84-repeated-202-moves.md): A repeated 202 named another batch after a restart (K84).
 - [k85-command-overtaken-after-waking](k85-command-overtaken-after-waking.md): A new command can be refused as `overtaken` just after its node wakes. **No bug.**

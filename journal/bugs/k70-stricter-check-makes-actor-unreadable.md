@@ -1,6 +1,6 @@
 # A deploy that makes a `try_from` stricter leaves an actor unreadable
 
-**Open.** It was known from [an earlier check](upgrade-narrows-string.md).
+**No fix exists,** so the manual lists it among the limits. It was known from [an earlier check](upgrade-narrows-string.md).
 
 ## How it showed
 

@@ -26,6 +26,8 @@ To put the kernel in the number's high bits was dropped too: reopenings leave on
 `kernel/split_timers`: `a_timer_is_cancelled_at_the_part_that_set_it_and_every_other_part_fails` and `no_two_parts_give_their_timers_the_same_number`. Both were seen to fail without the fix.
 The reproduction was run again, changed to take that failure as an answer. No cancel missed in silence, and none stopped another's timer.
 
+The refusal has since [given way to a call](k82-timer-cancel-fails-after-split.md).
+
 ## Cost
 
 A timer that was set at a branch cannot be cancelled while the actor is whole. An app must set such a timer at the home or in the caller.

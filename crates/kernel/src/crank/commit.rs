@@ -169,6 +169,8 @@ impl Crank<'_> {
         }
         if is_atomic {
             self.decide_to_commit(task, run.name, is_first_step)?;
+        } else if self.work.scope.record.tape.len() > 0 {
+            self.work.scope.run.committed_as_leg = Some(false);
         }
         self.account(task);
         if run.program.is_old {

@@ -60,7 +60,8 @@ impl Crank<'_> {
             return self.resume_coordinator(task, (call, woken), reply);
         }
         // A run that may be taken back and tried again needs an image to begin from.
-        if (woken.is_some() || self.state.apps.may_hold_back() || self.minds_locks())
+        let may_wait = self.minds_locks() || self.may_call_other_part(task);
+        if (woken.is_some() || self.state.apps.may_hold_back() || may_wait)
             && let Some(instance) = self.work.live.take(task.name())
         {
             task.set_image(image_of(instance, &mut self.work.chain));

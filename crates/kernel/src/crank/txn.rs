@@ -8,6 +8,7 @@
 //! | [`calls`] | A call: nested on this kernel, or by way of the tape |
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
+//! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
 //! | [`reads`] | What a client's read shows of open parts |
 //! | [`write_set`] | Savepoints, and saving or committing what several actors have written |
@@ -19,6 +20,7 @@ pub mod inbox;
 pub mod part;
 pub mod reads;
 pub mod root;
+pub mod timers;
 pub mod transfer;
 pub mod waits;
 pub mod write_set;

@@ -171,10 +171,7 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.undos.note_effect();
                 append(answer, &timer);
             }
-            Ask::CancelTimer(timer) => {
-                self.crank.check_cancel(self.actor, timer)?;
-                append(answer, &self.cancel_timer(timer)?);
-            }
+            Ask::CancelTimer(timer) => append(answer, &self.cancel_at_its_part(timer)?),
             Ask::Random => {
                 self.crank.work.effects.draws += 1;
                 let draw = (self.crank.work.seed, self.crank.id, self.crank.work.effects.draws);
@@ -472,7 +469,7 @@ impl<'a> Writer<'a, '_> {
     }
 
     /// A timer that is already in its lane is dropped when its turn comes, for want of this entry.
-    fn cancel_timer(&mut self, timer: TimerId) -> Result<bool, Fault> {
+    pub(super) fn cancel_timer(&mut self, timer: TimerId) -> Result<bool, Fault> {
         let Some(due) = self.crank.state.actors.write(self.name, Place::Timer(timer), None) else {
             return Ok(false);
         };

@@ -21,11 +21,10 @@ impl BranchTimers {
         TimerId(self.count << BRANCH_BITS | u64::from(branch % SLOTS) << 1 | 1)
     }
 
-    /// Whether a timer's number is one of this branch's or, with none, of the home's.
-    pub fn is_of(&self, TimerId(number): TimerId, branch: Option<u32>) -> bool {
-        let Some(branch) = branch else { return number % 2 == 0 };
+    /// The branch that a timer's number names. The home's name none.
+    pub fn branch_of(&self, TimerId(number): TimerId) -> Option<u32> {
         let branches = self.converted.filter(|it| number <= it.0).map_or(SLOTS, |it| it.1);
-        number % (2 * u64::from(branches)) == 2 * u64::from(branch % branches) + 1
+        (number % 2 == 1).then(|| (number / 2 % u64::from(branches)) as u32)
     }
 }
 
@@ -33,11 +32,10 @@ impl BranchTimers {
 fn a_number_names_its_part_whether_it_was_given_before_or_after_a_conversion() {
     // On three kernels, format 5 gave branch 1 the numbers 3, 9, 15 and so on.
     let mut timers = BranchTimers { count: 600_003 >> BRANCH_BITS, converted: Some((600_003, 3)) };
-    let parts = [None, Some(0), Some(1), Some(2)];
     for timer in [TimerId(9), TimerId(600_003), timers.next(1), timers.next(1)] {
-        assert_eq!(parts.map(|part| timers.is_of(timer, part)), [false, false, true, false]);
+        assert_eq!(timers.branch_of(timer), Some(1));
     }
     let of_new_kernel = timers.next(4);
-    assert!(timers.is_of(of_new_kernel, Some(4)) && !timers.is_of(of_new_kernel, Some(1)));
-    assert!(timers.is_of(TimerId(8), None) && !timers.is_of(TimerId(8), Some(1)));
+    assert_eq!(timers.branch_of(of_new_kernel), Some(4));
+    assert_eq!(timers.branch_of(TimerId(8)), None);
 }

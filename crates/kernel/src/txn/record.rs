@@ -41,6 +41,8 @@ pub(crate) struct Record {
     /// The earliest deadline of its transfers that is known here.
     pub deadline: Option<Box<Deadline>>,
     pub told_root: Told,
+    /// Whether it has replied to a call.
+    pub has_served: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! At a split actor, `cancel` stops its own timer or fails. It never misses that, or stops another.
+//! At a split actor, `cancel` stops its timer at whichever part has set it, and its answer is true.
 
 use std::collections::BTreeSet;
 
@@ -14,27 +14,52 @@ fn retract(stage: &mut Stage, kernel: usize, timer: u64) -> Fate {
     stage.cluster.call(&stage.givers[kernel], "retract", &(&stage.id, timer))
 }
 
+fn cancels_twice(stage: &mut Stage, kernel: usize, timer: u64) -> [bool; 2] {
+    [(); 2].map(|()| decode(retract(stage, kernel, timer).bytes()))
+}
+
 #[test]
-fn a_timer_is_cancelled_at_the_part_that_set_it_and_every_other_part_fails() {
+fn a_timer_is_cancelled_from_any_part_after_a_split_or_a_merge() {
     let mut stage = Stage::new();
-    let assert_fails = |fate: Fate| assert!(fate.failure().message.contains("another part"));
-    let at_home = promise(&mut stage, 1);
+    let at_home = [1; 3].map(|kernel| promise(&mut stage, kernel));
     stage.run("split");
-    let at_branches = [0, 1, 2].map(|kernel| promise(&mut stage, kernel));
+    let [first, second] = [(); 2].map(|()| [0, 1, 2].map(|kernel| promise(&mut stage, kernel)));
     for kernel in 0..3 {
-        assert_fails(retract(&mut stage, kernel, at_home));
-        assert_fails(retract(&mut stage, kernel, at_branches[(kernel + 1) % 3]));
+        assert_eq!(cancels_twice(&mut stage, kernel, at_home[kernel]), [true, false]);
+        assert_eq!(cancels_twice(&mut stage, kernel, first[(kernel + 1) % 3]), [true, false]);
     }
     stage.run("merge");
-    at_branches.into_iter().for_each(|timer| assert_fails(retract(&mut stage, 1, timer)));
-    let twice = |stage: &mut Stage, kernel, timer| {
-        [(); 2].map(|()| decode::<bool>(retract(stage, kernel, timer).bytes()))
-    };
-    assert_eq!(twice(&mut stage, 1, at_home), [true, false]);
-    stage.run("split");
-    for (kernel, timer) in at_branches.into_iter().enumerate() {
-        assert_eq!(twice(&mut stage, kernel, timer), [true, false]);
+    for timer in second {
+        assert_eq!(cancels_twice(&mut stage, 1, timer), [true, false]);
     }
+    stage.cluster.pass_time(60_000);
+    assert_eq!(stage.coins(), (0, 0));
+}
+
+#[test]
+fn a_cancel_that_races_with_its_timer_says_yes_exactly_if_that_does_not_fire() {
+    let mut answers = BTreeSet::new();
+    for steps in 0..12 {
+        let mut stage = Stage::new();
+        stage.run("split");
+        let timer = promise(&mut stage, 2);
+        stage.cluster.time.0 += 59_993;
+        (0..steps).for_each(|_| stage.cluster.step());
+        let is_cancelled: bool = decode(retract(&mut stage, 1, timer).bytes());
+        stage.cluster.pass_time(1_000);
+        assert_eq!(stage.coins(), (0, u64::from(!is_cancelled)));
+        answers.insert(is_cancelled);
+    }
+    assert_eq!(answers.len(), 2);
+}
+
+#[test]
+fn a_workflows_cancel_of_another_parts_timer_commits_or_fails_with_its_crank() {
+    let mut stage = Stage::new();
+    stage.run("split");
+    let timer = promise(&mut stage, 2);
+    stage.cluster.call(&stage.purse(), "cancel_later", &(timer, true)).failure();
+    assert!(decode::<bool>(stage.cluster.call(&stage.purse(), "cancel_later", &(timer, false)).bytes()));
     stage.cluster.pass_time(60_000);
     assert_eq!(stage.coins(), (0, 0));
 }
@@ -49,14 +74,4 @@ fn no_two_parts_give_their_timers_the_same_number() {
         assert!(numbers.insert(at_home));
         (0..3).for_each(|kernel| assert!(numbers.insert(promise(&mut stage, kernel))));
     }
-}
-
-/// K82.
-#[test]
-#[should_panic(expected = "another part")]
-fn a_timer_can_be_cancelled_after_a_split() {
-    let mut stage = Stage::new();
-    let timer = promise(&mut stage, 1);
-    stage.run("split");
-    retract(&mut stage, 1, timer).bytes();
 }

@@ -1,7 +1,7 @@
 //! The timers of an actor that has branches.
 //!
 //! A timer stays with the part that set it, and no other part can tell at once whether it has fired. So its number names
-//! that part, and to cancel it at another fails.
+//! that part, and a cancel at another [calls it](crate::crank::txn::timers).
 //!
 //! One may fall due at a branch after the split in which it was set. The actor may have been destroyed since, and only its home knows that for certain. So such a timer runs at the home, and
 //! names its split. The home remembers the last split before a `destroy`, which holds even if the branch has lost that news.
@@ -14,9 +14,9 @@ use crank_abi::{Address, Caller, Envelope, TimerId, home_id, parse_branch_id};
 use crate::Fault;
 use crate::actors::ActorName;
 use crate::crank::Crank;
-use crate::guest::Halt;
 use crate::messages::message::{Manner, Start};
 use crate::parts::rows::Rows;
+use crate::tasks::task::{Phase, Task};
 
 fn branch_of(part: Address<'_>) -> Option<u32> {
     parse_branch_id(part.id).map(|(_, branch)| branch)
@@ -36,17 +36,11 @@ impl Crank<'_> {
         head.branch_timers.next(branch)
     }
 
-    /// Fails if another part of the actor has set the timer.
-    pub fn check_cancel(&self, part: Address<'_>, timer: TimerId) -> Result<(), Halt> {
-        if !self.state.head.branch_timers.is_of(timer, branch_of(part))
-            && self.state.has_escrow(part)
-        {
-            return Err(Halt::violation(
-                "this timer was set at another part of a split actor, and only that part can cancel \
-                 it; set and cancel it at the home, through `ctx.actor` and not `ctx.nearest`",
-            ));
-        }
-        Ok(())
+    /// Whether a task that waits could go on to cancel a timer on another kernel.
+    pub fn may_call_other_part(&self, task: &Task) -> bool {
+        let Phase::Waiting { actor, image: None, .. } = &task.phase else { return false };
+        self.state.mail.slots.kernels > 1
+            && actor.address().is_some_and(|it| self.state.has_escrow(it))
     }
 
     /// The last split that the running actor was a branch of, or 0 if it is no branch.

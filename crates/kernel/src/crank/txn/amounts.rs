@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use crank_abi::{
-    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, Progress, home_id, parse_branch_id,
+    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, Progress, TimerId, home_id, parse_branch_id,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -53,6 +53,8 @@ pub(super) enum Asker {
     Part { split: Option<u64>, wants: Option<Vec<usize>> },
     /// Any actor, for one party of a transfer.
     Transfer,
+    /// A part of the same actor, for a timer that the callee has set. This alone may go to a branch.
+    CancelTimer(TimerId),
 }
 
 /// Its result.
@@ -195,7 +197,11 @@ impl Writer<'_, '_> {
     }
 
     fn rule_for(&mut self, from: Address<'_>, argument: &[u8]) -> Result<Ruling, Halt> {
-        let change = decode(argument).filter(|_| parse_branch_id(self.actor.id).is_none());
+        let change = decode(argument);
+        if let Some(HomeChange { asker: Asker::CancelTimer(timer), .. }) = change {
+            return self.cancel_for_other_part(timer);
+        }
+        let change = change.filter(|_| parse_branch_id(self.actor.id).is_none());
         let HomeChange { changes, asker, minds_lines, is_undoable } =
             change.ok_or_else(|| Halt::violation("a change is malformed"))?;
         changes.iter().try_for_each(|it| check_asset(it.0))?;
@@ -211,6 +217,7 @@ impl Writer<'_, '_> {
             Asker::Part { wants, .. } => {
                 manner.wants = parse_branch_id(from.id).map(|it| it.1).zip(wants.as_deref());
             }
+            Asker::CancelTimer(_) => unreachable!("it was served above"),
             Asker::Transfer => {
                 // The asker's kernel has checked this, but may run an earlier version.
                 let active = self.crank.state.apps.active_for(self.actor.actor_type);

@@ -305,14 +305,20 @@ impl Crank<'_> {
             Err(failure) => return Ok(Err(failure)),
         };
         self.work.effects.located.push(vat);
-        if self.state.mail.is_suspended(vat) {
+        let is_suspended = self.state.mail.is_suspended(vat);
+        if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
         if self.is_past_tape() {
             self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, left)?;
         }
+        let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
         self.pass_on_interrupt()?;
+        // A vat is parked so that it sends no more. Its messages' own handlers may have to call it before they can end.
+        if is_suspended && self.work.effects.messages.len() > sent {
+            return Err(self.stuck_at(Obstacle { vat, code: None }, to));
+        }
         match outcome {
             Err(Failure { kind: FailureKind::Migration, message }) => {
                 Err(self.fail_whole(FailureKind::Error, named(&format!("cannot run: {message}"))))
@@ -581,6 +587,7 @@ impl Crank<'_> {
         if !self.leave(&results)? {
             return Ok(None);
         }
+        self.work.scope.record.has_served = true;
         let returned = |it| {
             let success = Outcome::as_ref(it).map_err(Failure::clone)?;
             Ok(Returned { result: &success.result, handover: success.handover() })

@@ -235,7 +235,8 @@ impl Crank<'_> {
             (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
             _ => {
                 missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));
-                let record = self.work.scope.take_record();
+                let mut record = self.work.scope.take_record();
+                self.let_others_pass(&mut record);
                 if record.root.is_none() {
                     self.signal(txn.vat, &TxnMessage::Awaited(id))?;
                 }

@@ -8,6 +8,7 @@ use crank_abi::{Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
+use crate::api::origin::Origin;
 use crate::api::rules::{OPEN_BYTES_MAX, WAITS_BEFORE_LOCKING};
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
@@ -65,6 +66,15 @@ impl Crank<'_> {
         // Each run must make its calls under the same names.
         let first = Attempt { batch: Default::default(), position: 0 };
         task.lineage = start.lineage.or(|| Lineage::fresh(terms.seed, first, terms.began.0));
+    }
+
+    /// Lets a crank that is no transaction's handler make a call with no guest. It then is a root like any other.
+    pub(super) fn allow_calls(&mut self, origin: Origin) {
+        let (run, terms) = (&mut self.work.scope.run, &mut self.work.scope.record.terms);
+        if !run.is_atomic {
+            (run.is_used, run.frame.fuel_given) = (true, run.frame.fuel_left);
+            (terms.origin, terms.fuel_factor) = (origin, 1);
+        }
     }
 
     /// Whether the request that is being delivered has spent its key in an earlier run.
@@ -229,6 +239,7 @@ impl Crank<'_> {
         let (id, peers, holds) =
             (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
         record.tape.clear();
+        record.has_served = false;
         (record.prepared, record.flushed, record.deadline, record.told_root) =
             (Default::default(), Vec::new(), None, Told::Nothing);
         self.state.txns.release_locks(record);
@@ -342,18 +353,22 @@ impl Writer<'_, '_> {
             return Ok(crank.end_as_root(end).map(|()| None));
         }
         let end = Writer { crank, task, program, actor, name }.run(cause, memory)?;
-        Ok(match end {
+        if !crank.work.scope.run.is_used {
+            return Ok(end);
+        }
+        let end = match end {
             Err(failure) if crank.work.scope.run.frame.rolled_back.is_some() => {
                 crank.take_back(Default::default(), failure).map(|()| None)
             }
             end => end,
-        })
+        };
+        Ok(crank.end_as_root(end))
     }
 }
 
 impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
-    fn end_as_root(&mut self, end: Result<(), Failure>) -> Result<(), Failure> {
+    fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
         let scope = &mut self.work.scope;
         let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =

@@ -166,9 +166,9 @@ impl Crank<'_> {
                 }
                 record.flushed.push(*asset);
             }
-            // The rights may be at a branch that is down. A root runs again on the present state, so it can let others pass meanwhile.
-            Wait::Rights { .. } if record.root.is_some() => {
-                self.state.txns.release_data_locks(&mut record)
+            // The rights may be at a branch that is down.
+            Wait::Rights { .. } => {
+                self.let_others_pass(&mut record)
             }
             _ => {}
         }
@@ -181,6 +181,14 @@ impl Crank<'_> {
         record.wait = wait;
         self.keep_record(record, may_block);
         Ok(())
+    }
+
+    /// Has a root that may wait long release its fields and rows. It runs again on the present state, so it does not rest on them,
+    /// unless it has replied to a call with undos that it computed from them.
+    pub(super) fn let_others_pass(&mut self, record: &mut Record) {
+        if record.root.is_some() && !(record.terms.keeps_undos && record.has_served) {
+            self.state.txns.release_data_locks(record);
+        }
     }
 
     /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.

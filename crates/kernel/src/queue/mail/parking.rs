@@ -56,7 +56,7 @@ impl Mail {
             && self.run_queue.backlog(vat) < PARKED_BACKLOG_MAX
     }
 
-    fn is_parked(&self, vat: VatId) -> bool {
+    pub fn is_parked(&self, vat: VatId) -> bool {
         self.run_queue.is_suspended(vat) && !self.levers.is_paused(vat)
     }
 

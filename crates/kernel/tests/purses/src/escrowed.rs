@@ -87,6 +87,19 @@ version! {
         Ok(())
     }
 
+    #[internal]
+    fn cancel_none(&self) {}
+
+    /// Cancels a timer after a call to itself, and then perhaps fails.
+    #[public]
+    #[overlapping]
+    async fn cancel_later(ctx: Context<Self>, (timer, fails): (Timer, bool)) -> Result<bool> {
+        ctx.me().cancel_none().await?;
+        let was_set = ctx.cancel(timer);
+        assert!(!fails);
+        Ok(was_set)
+    }
+
     #[public]
     fn split(ctx: Context<Self>) -> Result<()> {
         ctx.escrow().split()

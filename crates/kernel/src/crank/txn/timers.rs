@@ -1,0 +1,49 @@
+//! Cancelling a timer that another part of a split actor has set.
+//!
+//! Only that part knows whether the timer has fired. So the cancel is a call to it with no guest, which commits with the crank that
+//! makes it. This is the one call that a plain method, or a crank of a workflow, makes within its crank.
+
+use crank_abi::{Address, Envelope, TimerId, branch_id, home_id, parse_branch_id};
+
+use crate::collections::encoding::{decode, encode};
+use crate::crank::txn::amounts::{Asker, HomeChange, Ruling};
+use crate::crank::writer::Writer;
+use crate::guest::Halt;
+use crate::parts::ESCROW;
+use crate::txn::locks::{Item, Mode};
+
+impl Writer<'_, '_> {
+    /// Cancels a timer at whichever part has set it, and says whether it was still set.
+    pub fn cancel_at_its_part(&mut self, timer: TimerId) -> Result<bool, Halt> {
+        let branch = self.crank.state.head.branch_timers.branch_of(timer);
+        let is_own = branch == parse_branch_id(self.actor.id).map(|it| it.1);
+        if is_own || !self.crank.state.has_escrow(self.actor) {
+            return Ok(self.cancel_timer(timer)?);
+        }
+        let id = match branch {
+            None => home_id(self.actor.id).into(),
+            Some(branch) if branch < self.crank.state.mail.slots.kernels => {
+                branch_id(home_id(self.actor.id), branch)
+            }
+            Some(_) => return Ok(false),
+        };
+        let asker = Asker::CancelTimer(timer);
+        let ask = HomeChange { changes: Vec::new(), asker, minds_lines: false, is_undoable: false };
+        let (to, mut argument) = (Address { id: &id, ..self.actor }, Vec::new());
+        let call = Envelope { to, method: ESCROW, argument: encode(&mut argument, &ask) };
+        self.crank.allow_calls(self.task.origin);
+        let success = self.call_all(&[call])?.remove(0).map_err(Halt::Failure)?;
+        let was_set = matches!(decode(&success.result), Some(Ruling::Done));
+        if was_set {
+            self.crank.work.effects.undos.note_effect();
+        }
+        Ok(was_set)
+    }
+
+    /// Serves such a call.
+    pub(super) fn cancel_for_other_part(&mut self, timer: TimerId) -> Result<Ruling, Halt> {
+        self.enter()?;
+        self.lock(Item::Timer(timer), Mode::Exclusive)?;
+        Ok(if self.cancel_timer(timer)? { Ruling::Done } else { Ruling::Absent })
+    }
+}

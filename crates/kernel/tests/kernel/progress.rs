@@ -1,0 +1,85 @@
+//! Transactions go on where they can. The oracle judges their answers, and these tests that nothing waits without need.
+
+use crank_kernel::{Command, KernelId};
+use serde_json::json;
+
+use crate::cluster::{Cluster, Ticket};
+use crate::network::Weather::Calm;
+
+/// Runs [the oracle's programs](../../../../docs/internals/oracle.md#programs) on three kernels.
+pub struct Stage {
+    pub cluster: Cluster,
+    requests: usize,
+}
+
+impl Stage {
+    pub fn new() -> Self {
+        Self { cluster: Cluster::new(3, &["oracle"], Calm, 0), requests: 0 }
+    }
+
+    /// Opens a cell on that kernel, and gives its id.
+    pub fn cell(&mut self, kernel: usize) -> String {
+        let id = self.cluster.id_on(kernel, "cell", &format!("c{}x", self.requests));
+        self.requests += 1;
+        self.cluster.call(&format!("cell/{id}"), "open", &"").bytes();
+        id
+    }
+
+    pub fn start(&mut self, cell: &str, program: &str) -> Ticket {
+        self.requests += 1;
+        let job = json!({"path": format!("r{}", self.requests), "program": program});
+        self.cluster.start(&format!("cell/{cell}"), "run", &job)
+    }
+
+    pub fn steps(&mut self, count: usize) {
+        (0..count).for_each(|_| self.cluster.step());
+    }
+}
+
+#[test]
+fn a_parked_vat_serves_the_calls_that_send_nothing() {
+    let mut stage = Stage::new();
+    let [sender, caller, away] = [0, 0, 1].map(|kernel| stage.cell(kernel));
+    let mut quotas = stage.cluster.standing(0).quotas;
+    (quotas.runaway_backlog, quotas.window_messages) = (100, 10);
+    stage.cluster.direct(0, Command::SetQuotas(quotas.into()));
+    stage.cluster.network.cut_off = Some(KernelId(1));
+    stage.start(&sender, &format!("send {away} {{ set }} ").repeat(200));
+    stage.steps(3);
+
+    let handled = |stage: &Stage| stage.cluster.events().count();
+    stage.start(&caller, &format!("send {caller} {{ call {sender} {{ set }} }}"));
+    stage.start(&caller, &format!("send {caller} {{ call {sender} {{ send {caller} {{ }} }} }}"));
+    stage.steps(20);
+    assert_eq!(handled(&stage), 1);
+    stage.cluster.network.cut_off = None;
+    stage.cluster.drain();
+    assert_eq!(handled(&stage), 203);
+}
+
+#[test]
+fn a_root_whose_callee_waits_for_a_dead_branch_lets_others_use_its_actor() {
+    let mut stage = Stage::new();
+    let [first, other] = [0, 1].map(|kernel| stage.cell(kernel));
+    let purse = stage.cluster.id_on(1, "purse", "p");
+    stage.cluster.call(&format!("purse/{purse}"), "open", &600).bytes();
+    stage.cluster.call(&format!("purse/{purse}"), "split", &()).bytes();
+    stage.cluster.drain();
+    stage.cluster.network.cut_off = Some(KernelId(2));
+
+    // Its first call carries what a second request then changes, so it starts again, and takes locks.
+    let program = format!("set carry call {other} {{ set }} call {purse} {{ add -600 }}");
+    let waiting = stage.start(&first, &program);
+    stage.start(&first, "set");
+    stage.steps(30);
+    let next = stage.start(&first, "set");
+    stage.steps(30);
+    assert!(stage.cluster.fate(next).is_open());
+
+    stage.cluster.time.0 += 2_000;
+    stage.steps(30);
+    stage.cluster.fate(next).bytes();
+    assert!(stage.cluster.fate(waiting).is_open());
+    stage.cluster.network.cut_off = None;
+    stage.cluster.wait(waiting).bytes();
+}
