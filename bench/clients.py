@@ -1,4 +1,4 @@
-"""Settlements sent as users send them: by plain HTTP, and by the Python and TypeScript clients."""
+"""Settlements sent as users send them: by plain HTTP, and by the clients of four languages."""
 
 import json
 import os
@@ -137,6 +137,24 @@ def typescript(rig: Rig, settings: Record) -> Record:
         return measure(rig, settings, command, ways_of_a_client(settings["in_flight"]))
 
 
+def go(rig: Rig, settings: Record) -> Record:
+    with tempfile.TemporaryDirectory() as folder:
+        module = shutil.copytree(rig.build.checkout / "clients/go", Path(folder, "client"))
+        main = shutil.copy(DRIVERS / "client.go", module / "internal")
+        subprocess.run(["go", "build", "-o", "driver", main], cwd=module, check=True)
+        return measure(rig, settings, [module / "driver"], ways_of_a_client(settings["in_flight"]))
+
+
+def java(rig: Rig, settings: Record) -> Record:
+    with tempfile.TemporaryDirectory() as folder:
+        sources = (rig.build.checkout / "clients/java/src").rglob("*.java")
+        path = f"{os.environ.get('CLASSPATH', '')}:{folder}"
+        build = ("javac", "-cp", path, "-d", folder, DRIVERS / "Settler.java", *sources)
+        subprocess.run(build, check=True)
+        command = ("java", "-cp", path, "Settler")
+        return measure(rig, settings, command, ways_of_a_client(settings["in_flight"]))
+
+
 WAYS = ["single", "calls", "batches"]
 WORKLOADS = {
     "plain-http": Workload(
@@ -144,6 +162,18 @@ WORKLOADS = {
         plain_http,
         SETTINGS | {"in_flight": 768},
         ["requests", "lines"],
+    ),
+    "go-client": Workload(
+        "one Go process: single calls, many at once, and batches",
+        go,
+        SETTINGS | {"in_flight": 1_000},
+        WAYS,
+    ),
+    "java-client": Workload(
+        "one Java process: single calls, many at once, and batches",
+        java,
+        SETTINGS | {"in_flight": 1_000},
+        WAYS,
     ),
     "python-client": Workload(
         "one Python process: single calls, many threads, and batches",

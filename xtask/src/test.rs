@@ -148,13 +148,19 @@ fn install_programs() -> Result<()> {
     crank_forge::pypi_programs(crank_forge::DUCKDB)?;
     crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
     crank_forge::pypi_programs(crank_forge::DEPLOY_CHECKERS)?;
+    crank_forge::pypi_programs(crank_forge::OPENAPI_GENERATOR)?;
     // Only one program at a time can use apt, and the toolchain may come from there too.
     Toolchain::find_or_install()?;
     crate::console::install_browser()?;
     if read(&mut command("valgrind", &["--version"])).is_err() {
         install_from_debian(&["valgrind"]).context("a test needs Valgrind: install it")?;
     }
+    if read(&mut command("javac", &["-version"])).is_err() {
+        install_from_debian(&["default-jdk-headless"]).context("tests need a JDK: install one")?;
+    }
     crank_forge::debian_programs("prometheus")?;
+    crank_forge::go_programs()?;
+    crank_forge::java_libraries()?;
     Ok(())
 }
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from crankworks import Answer, Call, Client, Error, Read
+from crankworks import Answer, Call, Client, Read
 
 PATIENCE_S = 180
 
@@ -30,13 +30,6 @@ class OnACluster(unittest.TestCase):
         self.client = Client(timeout_s=PATIENCE_S)
         self.addCleanup(self.client.close)
 
-    def expect(self, client: Client, request: Call | Read, outcome: str, code: str) -> None:
-        with self.assertRaises(Error) as caught:
-            client.send(request)
-        for error in caught.exception, client.batch([request])[0]:
-            assert isinstance(error, Error)
-            self.assertEqual((error.outcome, error.code), (outcome, code))
-
     def test_lists_and_snapshots(self) -> None:
         client = self.client
         saved = client.submit(perform("listed/1", {"Add": 1}, {"Emit": "hi"}, {"Sleep": 3_600_000}))
@@ -51,17 +44,6 @@ class OnACluster(unittest.TestCase):
         then = client.read_at(snapshot.id, "puppet", "listed/1", "peek", ["Count"])
         self.assertEqual(then.result, ["1"])
         self.assertIn(snapshot, client.snapshots())
-
-    def test_a_call_is_cancelled_unless_it_is_too_late(self) -> None:
-        saved = self.client.submit(perform("regret", {"Sleep": 3_600_000}))
-        self.client.cancel(saved, note="sent twice")
-        with self.assertRaises(Error) as caught:
-            self.client.wait(saved)
-        self.assertEqual((caught.exception.outcome, caught.exception.code), ("failed", "cancelled"))
-        saved = self.client.submit(perform("regret", {"Add": 1}, {"Sleep": 3_600_000}))
-        with self.assertRaises(Error) as caught:
-            self.client.cancel(saved)
-        self.assertEqual((caught.exception.outcome, caught.exception.code), ("refused", "too_late"))
 
     def test_integers_ids_and_keys_arrive_as_they_are(self) -> None:
         for id in ["..", "a/b?c#d %2F+é\u2028"]:
@@ -95,37 +77,6 @@ class OnACluster(unittest.TestCase):
                 Path(home, "ca.pem").write_text(pem, encoding, newline="\r\n")
                 with Client(ca_cert="~/ca.pem", timeout_s=PATIENCE_S) as client:
                     self.assertEqual(len(client.kernels()), 2)
-
-    def test_errors_say_what_became_of_the_request(self) -> None:
-        self.expect(self.client, perform("e", "Refuse"), "failed", "actor_error")
-        self.expect(self.client, perform("e", "Dance"), "refused", "bad_argument")
-        self.client.call("puppet", "e", "perform", [], key="once")
-        other = Call("puppet", "e", "perform", ["Now"], key="once")
-        self.expect(self.client, other, "refused", "key_conflict")
-
-    def test_a_read_of_a_split_actor_names_every_kernel(self) -> None:
-        self.client.call("firm", "hot", "open", {"cash": 7})
-        self.assertIsNone(self.client.send(Read("firm", "hot", "cash")).batches)
-        self.client.call("firm", "hot", "split")
-        answer = self.client.send(Read("firm", "hot", "cash"))
-        self.assertEqual((answer.result, [it["kernel"] for it in answer.batches or []]), (7, [0, 1]))
-
-    def test_tokens_and_certificates_are_checked(self) -> None:
-        with Client(token="", timeout_s=PATIENCE_S) as stranger:
-            self.expect(stranger, Read("puppet", "e", "peek", []), "refused", "no_token")
-        with Client(token=os.environ["NARROW_TOKEN"], timeout_s=PATIENCE_S) as narrow:
-            self.assertEqual(narrow.send(perform("mine", "Caller")).result, ["client narrow"])
-            self.expect(narrow, Read("puppet", "theirs", "peek", []), "refused", "forbidden")
-        with Client(ca_cert=os.environ["OTHER_CA_CERT"], timeout_s=0.2) as wary:
-            self.expect(wary, perform("e"), "refused", "unreachable")
-
-    def test_a_submitted_call_is_polled_for(self) -> None:
-        receipt = self.client.submit(perform("w", {"Sleep": 300}, "Count"))
-        self.assertEqual(self.client.wait(receipt).result, ["0"])
-        receipt = self.client.submit(perform("w", {"Sleep": 86_400_000}))
-        with self.assertRaises(Error) as caught:
-            self.client.wait(receipt, timeout_s=0.3)
-        self.assertEqual(caught.exception.outcome, "unknown")
 
     def test_a_long_batch_keeps_its_order(self) -> None:
         reads = [Read("puppet", "b", "peek", [{"Get": n % 7}]) for n in range(3000)]

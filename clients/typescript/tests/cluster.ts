@@ -32,14 +32,6 @@ async function all(events: Events) {
   return heard;
 }
 
-test("a call is cancelled unless it is too late", async () => {
-  const saved = await client.submit(perform("regret", { Sleep: 3_600_000 }));
-  await client.cancel(saved, { note: "sent twice" });
-  await assert.rejects(client.wait(saved), { outcome: "failed", code: "cancelled" });
-  const marked = await client.submit(perform("regret", { Add: 1 }, { Sleep: 3_600_000 }));
-  await assert.rejects(client.cancel(marked), { outcome: "refused", code: "too_late" });
-});
-
 test("a burst of calls makes only a few handshakes", async ({ mock }) => {
   const fresh = new Client({ timeoutMs, urls: client.node }), connect = mock.method(tls, "connect");
   // The door refuses these for good, so none is sent again on a connection of its own.
@@ -91,11 +83,6 @@ test("integers, ids and keys arrive as they are", async () => {
   await expect(client, perform("i", { Add: 2 ** 53 + 1 }), "refused", "bad_argument");
 });
 
-test("a key with quotes is the same alone and in a batch", async () => {
-  const call = { ...perform("q", { Add: 1 }, "Count"), key: '"é\\\\"' };
-  assert.deepEqual([await client.send(call)], await client.batch([call]));
-});
-
 test("a certificate is read however it was saved", async () => {
   const pem = "\ufeff" + readFileSync(process.env.CRANK_CA_CERT!, "utf8").replaceAll("\n", "\r\n");
   process.env.HOME = resolve(mkdtempSync("home"));
@@ -103,37 +90,6 @@ test("a certificate is read however it was saved", async () => {
     writeFileSync(`${process.env.HOME}/ca.pem`, pem, encoding);
     assert.deepEqual(await new Client({ caCert: "~/ca.pem", timeoutMs: 180_000 }).kernels(), [0, 1]);
   }
-});
-
-test("errors say what became of the request", async () => {
-  await expect(client, perform("e", "Refuse"), "failed", "actor_error");
-  await client.call("puppet", "e", "perform", [], { key: "once" });
-  await expect(client, { ...perform("e", "Now"), key: "once" }, "refused", "key_conflict");
-});
-
-test("a read of a split actor names every kernel", async () => {
-  const cash: Read = { type: "firm", id: "hot", view: "cash" };
-  await client.call("firm", "hot", "open", { cash: 7 });
-  assert.equal((await client.send(cash)).batches, undefined);
-  await client.call("firm", "hot", "split");
-  const answer = await client.send(cash);
-  assert.deepEqual([answer.result, answer.batches?.map((it) => it.kernel)], [7, [0, 1]]);
-});
-
-test("tokens and certificates are checked", async () => {
-  await expect(new Client({ token: "", timeoutMs }), peek("e"), "refused", "no_token");
-  const narrow = new Client({ token: process.env.NARROW_TOKEN, timeoutMs });
-  assert.deepEqual((await narrow.send(perform("mine", "Caller"))).result, ["client narrow"]);
-  await expect(narrow, peek("theirs"), "refused", "forbidden");
-  const wary = new Client({ caCert: process.env.OTHER_CA_CERT, timeoutMs: 200 });
-  await expect(wary, perform("e"), "refused", "unreachable");
-});
-
-test("a submitted call is polled for", async () => {
-  const brief = await client.submit(perform("w", { Sleep: 300 }, "Count"));
-  assert.deepEqual((await client.wait(brief)).result, ["0"]);
-  const long = await client.submit(perform("w", { Sleep: 86_400_000 }));
-  await assert.rejects(client.wait(long, { timeoutMs: 300 }), { outcome: "unknown" });
 });
 
 test("a long batch keeps its order, and so do more reads than there are connections", async () => {

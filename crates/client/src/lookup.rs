@@ -1,13 +1,39 @@
-//! What became of a call, found by its key.
+//! What became of a call, found by its key or its id.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::Method;
+use tokio::time::{Instant, sleep};
 
+use crate::api::Problem;
 use crate::client::ATTEMPT_LIMIT;
 use crate::paths::{escape, query};
 use crate::{Answer, Client, Error};
 
+const POLL_PAUSE_MAX: Duration = Duration::from_secs(1);
+
 impl Client {
+    /// Polls until a saved call has ended. After the client's timeout, the error is `unknown`.
+    pub async fn wait(&self, request: &str) -> Result<Answer, Error> {
+        let (path, began) = (format!("/v1/requests/{}", escape(request)), Instant::now());
+        loop {
+            let polled = self.json::<Answer>(Method::GET, &path, Bytes::new(), ATTEMPT_LIMIT).await;
+            // The call is saved, so a poll that is refused says nothing of it.
+            let answer = polled.map_err(|mut error| {
+                error.attempts.unknown += 1;
+                error
+            })?;
+            if answer.result.is_some() || answer.result_cbor.is_some() {
+                return Ok(answer);
+            }
+            if began.elapsed() >= self.timeout() {
+                return Err(Problem::running(answer.request).into());
+            }
+            sleep(POLL_PAUSE_MAX.min(began.elapsed() / 2)).await;
+        }
+    }
+
     /// The answer to the last call of an actor that this client's principal made with a key, however long ago. Nothing is run.
     ///
     /// It is `None` if there was no such call, and has no `result` while the call runs. A call that failed or stalled gives

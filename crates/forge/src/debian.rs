@@ -62,7 +62,7 @@ fn download(downloads: &Path) -> Result<(), Error> {
 }
 
 /// The dependency of `package` that is named `prefix` and then a version.
-fn dependency_of(package: &str, prefix: &str) -> Result<String, Error> {
+pub fn dependency_of(package: &str, prefix: &str) -> Result<String, Error> {
     let versioned = |word: &&str| {
         word.strip_prefix(prefix).is_some_and(|rest| rest.starts_with(|c: char| c.is_ascii_digit()))
     };
@@ -123,6 +123,6 @@ fn build_standard_library(folder: &Path, rustc: &Path) -> Result<(), Error> {
     fs::remove_dir_all(&seed).at(&seed)
 }
 
-fn files_in(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+pub fn files_in(folder: &Path) -> Result<Vec<PathBuf>, Error> {
     folder.read_dir().and_then(|files| files.map(|file| Ok(file?.path())).collect()).at(folder)
 }

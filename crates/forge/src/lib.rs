@@ -24,12 +24,12 @@ mod slim;
 mod sources;
 mod toolchain;
 
-pub use apt::debian_programs;
+pub use apt::{debian_programs, go_programs, java_libraries};
 pub use build::{Build, workspace_of};
 pub use error::{At, Error};
 pub use old_release::OldRelease;
 pub use process::{cache_folder, lock_folder, run};
-pub use pypi::{DEPLOY_CHECKERS, DUCKDB, MOTO, PYTHON_CLIENT_TOOLS, pypi_programs};
+pub use pypi::{DEPLOY_CHECKERS, DUCKDB, MOTO, OPENAPI_GENERATOR, PYTHON_CLIENT_TOOLS, pypi_programs};
 pub use repository::{APPS_ARE_BUILT, app, app_path, build_app};
 pub use toolchain::Toolchain;
 

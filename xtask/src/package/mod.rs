@@ -74,7 +74,8 @@ fn stage(crank: &Path, old: &OldRelease, folder: &Path) -> Result<()> {
     read(command("strip", &["-o"]).arg(bin.join("crank-format-5")).arg(older))?;
     fs::copy(crank_forge::build_app("tidewater", false)?, share.join("tidewater.wasm"))?;
     read(command("cp", &["-R", "docs", "deploy", "CHANGELOG.md"]).arg(&share))?;
-    copy_tracked(&["examples", "clients/python", "clients/typescript/README.md"], &share)?;
+    copy_tracked(&["clients/go", "clients/java", "clients/python"], &share)?;
+    copy_tracked(&["examples", "clients/typescript/README.md"], &share)?;
     pack_typescript_client(&share.join(TYPESCRIPT_CLIENT))?;
     read(command("cp", &["xtask/package/README.md", "LICENSE-APACHE", "LICENSE-MIT"]).arg(folder))?;
     fs::write(folder.join("LICENSE-THIRD-PARTY"), licences::third_party()?)?;

@@ -52,29 +52,39 @@ def _groups(written: list[tuple[bytes, str | None]]) -> Iterator[list[tuple[byte
 
 def _attempt(nodes: Nodes, lines: list[Line]) -> float:
     """Sends each line once, and returns how long to pause before the next attempt."""
-    body = b"".join(line.text for line in lines)
-    message = Message("POST", "/v1/batch", {b"content-type": b"application/x-ndjson"}, body)
-    url = nodes.current
-    problems: dict[int, Problem] = {}
+    texts, pause_s = [line.text for line in lines], 0.0
+    lines[0].effort.carries(b"".join(texts))
+    for index, told in list(exchange(nodes, texts, lines[0].effort.attempt_limit_s())):
+        if isinstance(told, Answer):
+            lines[index].end = told
+            continue
+        try:
+            pause_s = max(pause_s, lines[index].effort.pause_s(told))
+        except Error as error:
+            lines[index].end = error
+    return pause_s
+
+
+def exchange(
+    nodes: Nodes, texts: list[bytes], limit_s: float
+) -> Iterator[tuple[int, Answer | Problem]]:
+    """Sends one batch, and gives each line's index and end as soon as that is known."""
+    headers = {b"content-type": b"application/x-ndjson"}
+    url, waiting = nodes.current, set(range(len(texts)))
     of_the_rest = unanswered(f"{url} ended the stream before it answered")
     try:
-        lines[0].effort.carries(message.body)
-        with nodes.attempt(message, lines[0].effort.attempt_limit_s()) as response:
-            for members in map(parse, pieces(response, b"\n")):
+        with nodes.attempt(Message("POST", "/v1/batch", headers, b"".join(texts)), limit_s) as reply:
+            for members in map(parse, pieces(reply, b"\n")):
+                told: Answer | Problem
                 if members["status"] == 200:
-                    lines[members["index"]].end = build(Answer, members)
+                    told = build(Answer, members)
                 else:
-                    problems[members["index"]] = problem_in(members, has_passed_a_proxy(response))
+                    told = problem_in(members, has_passed_a_proxy(reply))
+                    nodes.blame(url, told)
+                waiting.discard(members["index"])
+                yield members["index"], told
     except Setback as setback:
         of_the_rest = setback.problem
-
-    pause_s = 0.0
-    for index, line in enumerate(lines):
-        if line.end is None:
-            problem = problems.get(index, of_the_rest)
-            nodes.blame(url, problem)
-            try:
-                pause_s = max(pause_s, line.effort.pause_s(problem))
-            except Error as error:
-                line.end = error
-    return pause_s
+    for index in waiting:
+        nodes.blame(url, of_the_rest)
+        yield index, of_the_rest

@@ -11,9 +11,10 @@ from ._batch import send_all
 from ._connections import Message
 from ._effort import Effort
 from ._events import Events
+from ._gatherer import LINE_BYTES_MAX, Gatherer
 from ._lists import LogLine, LogPage, Snapshot, Task, TaskPage
 from ._nodes import Nodes
-from ._request import Call, Read, as_message, key_of, new_key, path, query
+from ._request import Call, Read, as_line, as_message, key_of, new_key, path, query
 
 T = TypeVar("T")
 TIMEOUT_S = 30.0
@@ -48,6 +49,7 @@ class Client:
             timeout_s,
         )
         self._timeout_s = timeout_s
+        self._gatherer = Gatherer(self._nodes)
 
     def __enter__(self) -> "Client":
         return self
@@ -80,12 +82,21 @@ class Client:
     def send(self, request: Call | Read) -> Answer:
         """Sends a call or a read. The same `Call` again gets its first answer."""
         message = as_message(request)
-        if len(message.target) <= TARGET_BYTES_MAX:
-            return self._retry(message, self._effort(key_of(request)), answer_in)
-        [end] = self.batch([request])
-        if isinstance(end, Error):
-            raise end
-        return end
+        if len(message.target) > TARGET_BYTES_MAX:
+            [end] = self.batch([request])
+            if isinstance(end, Error):
+                raise end
+            return end
+        if self._gatherer.process != os.getpid():
+            self._gatherer = Gatherer(self._nodes)
+        effort = self._effort(key_of(request))
+        with self._gatherer.counting() as shares:
+            if shares and len(text := as_line(request)) <= LINE_BYTES_MAX:
+                told = self._gatherer.attempt(text, effort.attempt_limit_s())
+                if isinstance(told, Answer):
+                    return told
+                time.sleep(effort.pause_s(told))
+            return self._retry(message, effort, answer_in)
 
     def submit(self, call: Call) -> Receipt:
         """Returns as soon as a call is saved, after which it is never lost. See `wait`."""

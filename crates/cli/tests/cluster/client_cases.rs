@@ -144,7 +144,9 @@ impl Node {
             "status": status, "code": code, "outcome": "refused", "detail": detail, "nodes": [], "kernels": [],
         });
         let option = if self.is_behind_a_proxy() { "" } else { ", crank-direct" };
-        let mut head = format!("connection: close{option}");
+        // Go's library drops a header that says `close`. A body without a length ends the connection too.
+        let first = if head.contains("user-agent: go-") { "last" } else { "close" };
+        let mut head = format!("connection: {first}{option}");
         if self != Self::WaitsBehindAProxy || status == 200 {
             head += &format!("\r\ncrank-cluster: {cluster}");
         }

@@ -1,4 +1,4 @@
-//! The Python and TypeScript clients: packaged, installed from the package, and then tested.
+//! The clients: built as their READMEs say, and then tested.
 //!
 //! Each has its own tests in `clients/`, and the code of its README is one more. They run against a
 //! secure cluster, and write a line on standard output when they want a node killed or restarted.
@@ -13,6 +13,7 @@ use crank_harness::Cluster;
 use serde_json::{Value, json};
 
 use crate::client_cases::{self, complaint_of};
+use crate::client_table::{self, Driver};
 use crate::stage::{crank, setup};
 
 fn start() -> Cluster {
@@ -32,7 +33,7 @@ fn copy(cluster: &Cluster, client: &str) -> PathBuf {
 fn readme_code(client: &Path, language: &str) -> String {
     let readme = fs::read_to_string(client.join("README.md")).unwrap();
     let code: String = readme.split("```").filter_map(|it| it.strip_prefix(language)).collect();
-    assert!(code.contains("client.events("), "{code}");
+    assert!(code.contains("settle"), "{code}");
     code
 }
 
@@ -41,19 +42,15 @@ fn check(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?}");
 }
 
+/// Runs a README's program, which must print what its comments say.
+fn expect_output(cluster: &Cluster, program: &mut Command) {
+    let printed = run(program.envs(client_table::environment(cluster))).unwrap();
+    assert_eq!(printed, "{\"status\":\"settled\"}\n9223372036854775787\n4 trades");
+}
+
 /// Runs a program against the cluster, and does to the nodes what it asks. Returns how many died.
 fn obey(cluster: &mut Cluster, command: &mut Command) -> usize {
-    let narrow = ["token", "new", "--principal", "narrow", "--scope", "puppet/mine/*"];
-    let other = cluster.folder().join("other-authority");
-    if !other.exists() {
-        run(cluster.crank().args(["authority", "new"]).arg(&other)).unwrap();
-    }
-    command
-        .env("CRANK_URL", cluster.urls())
-        .env("CRANK_TOKEN", cluster.credentials().token.as_ref().unwrap())
-        .env("CRANK_CA_CERT", cluster.credentials().ca_cert.as_ref().unwrap())
-        .env("NARROW_TOKEN", crank(cluster, &narrow)["token"].as_str().unwrap())
-        .env("OTHER_CA_CERT", other.join("ca.pem"));
+    command.envs(client_table::environment(cluster));
     let piped = cluster.enclose(command).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = piped.spawn().unwrap();
     let mut killed = Vec::new();
@@ -96,6 +93,7 @@ fn the_python_wheel_is_typed_and_outlasts_killed_nodes() {
     client_cases::check(|urls, what| complaint_of(python("tests/ask.py").args([urls, what])));
     obey(&mut cluster, &mut python("readme.py"));
     assert_eq!(obey(&mut cluster, &mut python("-m unittest discover -v -s tests")), 3);
+    client_table::check(&mut start(), Driver::Program(&|| python("tests/obey.py")));
 }
 
 #[test]
@@ -123,6 +121,65 @@ fn the_npm_package_is_typed_and_outlasts_killed_nodes() {
     obey(&mut cluster, command(&tests, node).arg("dist/readme.js"));
     obey(&mut cluster, command(&tests, node).arg("dist/attempts.js"));
     assert_eq!(obey(&mut cluster, command(&tests, node).arg("dist/cluster.js")), 3);
+    client_table::check(&mut start(), Driver::Program(&|| command(&tests, "node dist/obey.js")));
+}
+
+#[test]
+fn the_go_module_is_vetted_and_outlasts_killed_nodes() {
+    let programs = crank_forge::go_programs().unwrap();
+    let mut cluster = start();
+    let client = copy(&cluster, "go");
+    let go = |folder: &Path, words: &str| {
+        let mut go = Command::new(programs.join("go"));
+        check(go.args(words.split(' ')).current_dir(folder).env("GOPROXY", "off").env_remove("GOROOT"));
+    };
+    assert_eq!(run(Command::new(programs.join("gofmt")).arg("-l").arg(&client)).unwrap(), "");
+    for words in ["vet ./...", "test .", "build -buildvcs=false -o . ./internal/..."] {
+        go(&client, words);
+    }
+    let user = cluster.folder().join("user");
+    fs::create_dir(&user).unwrap();
+    fs::write(user.join("main.go"), readme_code(&client, "go")).unwrap();
+    go(&user, "mod init example");
+    go(&user, "mod edit -require crankworks@v0.0.0 -replace crankworks=../go");
+    go(&user, "build -buildvcs=false");
+
+    expect_output(&cluster, &mut Command::new(user.join("example")));
+    client_cases::check(|urls, what| {
+        complaint_of(Command::new(client.join("ask")).args([urls, what]))
+    });
+    client_table::check(&mut cluster, Driver::Program(&|| Command::new(client.join("obey"))));
+}
+
+#[test]
+fn the_java_jar_has_no_warning_and_outlasts_killed_nodes() {
+    let jackson = crank_forge::java_libraries().unwrap();
+    let mut cluster = start();
+    let client = copy(&cluster, "java");
+    fs::write(client.join("tests/Example.java"), readme_code(&client, "java")).unwrap();
+    let readme = fs::read_to_string(client.join("README.md")).unwrap();
+    let build = readme.lines().find(|line| line.starts_with("    javac ")).unwrap();
+    let script = format!(r#"{build} && javac -cp "$JACKSON_JARS:crankworks.jar" tests/*.java"#);
+    let strictly = "--release 17 -encoding UTF-8 -Xlint:all,-path -Werror";
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &script]).env("JACKSON_JARS", &jackson).env("JDK_JAVAC_OPTIONS", strictly);
+    check(shell.current_dir(&client));
+    let java = |class: &str| {
+        let mut java = Command::new("java");
+        let path = format!("{}:crankworks.jar:tests", jackson.display());
+        java.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", &path, class]);
+        java.current_dir(&client);
+        java
+    };
+
+    expect_output(&cluster, &mut java("Example"));
+    client_cases::check(|urls, what| complaint_of(java("Ask").args([urls, what])));
+    client_table::check(&mut cluster, Driver::Program(&|| java("Obey")));
+}
+
+#[test]
+fn the_rust_client_outlasts_killed_nodes() {
+    client_table::check(&mut start(), Driver::Rust);
 }
 
 #[test]
@@ -140,7 +197,7 @@ fn every_node_describes_every_app_that_has_been_deployed() {
         let settle = &api["paths"]["/v1/actors/contract/{id}/settle"]["post"];
         assert_eq!(follow(&schema_of(&settle["requestBody"]))["required"], json!(["qty", "price"]));
         let balance = &api["paths"]["/v1/actors/firm/{id}/balance"]["get"];
-        let result = &schema_of(&balance["responses"]["200"])["allOf"][1]["properties"]["result"];
+        let result = &schema_of(&balance["responses"]["200"])["properties"]["result"];
         assert_eq!(follow(&follow(result)["properties"]["cash"])["type"], "integer");
         assert!(api["paths"]["/v1/actors/puppet/{id}/backstage"].is_null());
         let puppet = api["tags"].as_array().unwrap().iter().find(|tag| tag["name"] == "puppet");

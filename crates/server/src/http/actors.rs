@@ -7,7 +7,7 @@ use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use crank_kernel::{ActorId, BatchIndex, KernelId, Key, Query, Request, RequestId};
 use crank_node::{Freshness, Operation, Until};
@@ -33,6 +33,9 @@ use crank_json::Argument;
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
 /// The statuses of `failed` and `stalled`.
 pub const FAILURES: [u16; 2] = [422, 500];
+/// Whoever accepts this media type gets an error in place of a 202 that they did not ask for. Generated
+/// clients take any 2xx for a result, and accept every type that `/openapi.json` lists.
+const RESULT_ONLY: &str = "application/vnd.crankworks.result+json";
 
 /// `{type}/{id}/{method or view}`.
 type Target = Result<Path<(String, String, String)>, PathRejection>;
@@ -71,6 +74,7 @@ Route::post(ANY_ACTOR, Need::Call, call).light().named("call", "Call a method").
  .parameter(json!({"name": "traceparent", "in": "header", "schema": {"type": "string"}}))
  .parameter(json!({"name": "Prefer", "in": "header", "schema": {"type": "string", "examples": ["respond-async", "wait=2"]}}))
  .takes_as("application/json", json!({}))
+ .answers_as(200, RESULT_ONLY, ended, shared("Answer"))
  .answers(ended, shared("Answer")).answers_as(202, "application/json", runs, shared("Answer")),
 Route::get(ANY_ACTOR, Need::Read, read).light().named("read", "Read a view").fails_with(&FAILURES)
  .parameter(json!({"name": "args", "in": "query", "content": {"application/json": {"schema": {}}}}))
@@ -104,12 +108,23 @@ async fn call(
     let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
     let answer = perform(&api, &pass, request, (came, arrival), preferences.wait).await;
     let request = request_of(&answer);
+    let answer = match answer {
+        Ok(success) if success.is_running() && !preferences.is_async && wants_a_result(&headers) => {
+            Err(success.into_running())
+        }
+        answer => answer,
+    };
     let mut response = respond(answer, request);
     // Only for the span's sake, since an extension costs an allocation.
     if let Some(request) = request.filter(|_| headers.contains_key(TRACEPARENT)) {
         response.extensions_mut().insert(request);
     }
     Ok(response)
+}
+
+fn wants_a_result(headers: &HeaderMap) -> bool {
+    let mut lists = headers.get_all(header::ACCEPT).into_iter().filter_map(|it| it.to_str().ok());
+    lists.any(|list| list.contains(RESULT_ONLY))
 }
 
 async fn read(

@@ -149,6 +149,15 @@ pub fn ended(finished: Finished) -> Result<Success, ApiError> {
 }
 
 impl Success {
+    pub fn is_running(&self) -> bool {
+        self.result.is_none()
+    }
+
+    /// The same word that a call runs, as an error.
+    pub fn into_running(self) -> ApiError {
+        ApiError::running(self.receipt)
+    }
+
     pub fn running(request: RequestId, batch: BatchIndex, hash: Option<Hash>) -> Self {
         let receipt = Receipt {
             request: Some(request),

@@ -82,6 +82,14 @@ impl ApiError {
         Self::new(StatusCode::GATEWAY_TIMEOUT, describe(problem.code).1, "unknown", problem.detail)
     }
 
+    /// It is saved, and has not ended.
+    pub fn running(receipt: Receipt) -> Self {
+        let detail = "the call is saved, and has not ended; send it again with the same key".into();
+        let mut error = Self::new(StatusCode::GATEWAY_TIMEOUT, "running", "unknown", detail);
+        error.0.receipt = Some(receipt);
+        error
+    }
+
     /// It ran, and left no effect.
     pub fn failed(failure: Failure, receipt: Receipt) -> Self {
         if failure.kind == FailureKind::Revoked {

@@ -5,7 +5,7 @@ use axum::Json;
 use axum::extract::State;
 use crank_abi::{Access, Manifest, Method, MethodKind};
 use crank_trust::Need;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use super::Shared;
 use super::actors::ANY_ACTOR;
@@ -42,6 +42,7 @@ fn document<'a>(apps: impl Iterator<Item = &'a Manifest>) -> Value {
         }
     }
     document["tags"] = tags.into();
+    widen_integers(&mut document);
     document
 }
 
@@ -55,15 +56,23 @@ fn add(document: &mut Value, actor_type: &str, method: &Method) {
     let mut operation = document["paths"][ANY_ACTOR][verb].clone();
     let parameters = operation["parameters"].as_array_mut().expect("every route has them");
     parameters.retain(|parameter| parameter["name"] != "type" && parameter["name"] != "name");
-    match method.kind {
-        MethodKind::View => {
+    match (method.kind, argument) {
+        (MethodKind::View, Some(argument)) => {
             let args = parameters.iter_mut().find(|parameter| parameter["name"] == "args");
             args.expect("a read has it")["content"]["application/json"]["schema"] = argument
         }
-        _ => operation["requestBody"]["content"]["application/json"]["schema"] = argument,
+        (MethodKind::View, None) => parameters.retain(|parameter| parameter["name"] != "args"),
+        (_, Some(argument)) => {
+            operation["requestBody"]["content"]["application/json"]["schema"] = argument
+        }
+        (_, None) => _ = operation.as_object_mut().expect("a route is one").remove("requestBody"),
     }
-    let answer = &mut operation["responses"]["200"]["content"]["application/json"]["schema"];
-    *answer = json!({"allOf": [answer.take(), {"required": ["result"], "properties": {"result": result}}]});
+    // A copy, since generators mistype a member that `allOf` narrows.
+    let mut answer = document["components"]["schemas"]["Answer"].clone();
+    answer["required"].as_array_mut().expect("it has a kernel").push("result".into());
+    answer["properties"]["result"] = result.unwrap_or(json!({}));
+    let contents = operation["responses"]["200"]["content"].as_object_mut();
+    contents.expect("it answers").values_mut().for_each(|it| it["schema"] = answer.clone());
     operation["summary"] = name.as_str().into();
     operation["operationId"] = name.into();
     operation["description"] = method.docs.as_str().into();
@@ -72,27 +81,51 @@ fn add(document: &mut Value, actor_type: &str, method: &Method) {
         json!({verb: operation});
 }
 
-/// Files an app's schema under `name`, and returns a reference to it.
-fn add_schema(document: &mut Value, name: &str, schema: &str) -> Value {
+/// Files an app's schema under `name`, and each of its definitions beside it, since generators look
+/// nowhere else. Returns a reference to it, unless it allows only null.
+fn add_schema(document: &mut Value, name: &str, schema: &str) -> Option<Value> {
     let place = format!("#/components/schemas/{name}");
     let mut schema = serde_json::from_str(schema).unwrap_or(json!({}));
-    move_references(&mut schema, &place);
-    document["components"]["schemas"][name] = schema;
-    json!({"$ref": place})
+    if schema["type"] == "null" {
+        return None;
+    }
+    for_each_object(&mut schema, &mut |members| {
+        if let Some(Value::String(reference)) = members.get_mut("$ref")
+            && let Some(part) = reference.strip_prefix('#')
+        {
+            *reference = place.clone() + &part.replacen("/$defs/", ".", 1);
+        }
+    });
+    let schemas = &mut document["components"]["schemas"];
+    if let Some(Value::Object(definitions)) = schema.as_object_mut().and_then(|it| it.remove("$defs")) {
+        for (part, definition) in definitions {
+            schemas[format!("{name}.{part}")] = definition;
+        }
+    }
+    schemas[name] = schema;
+    Some(json!({"$ref": place}))
 }
 
-/// A schema refers to its own parts from its own root, which is now `place`.
-fn move_references(schema: &mut Value, place: &str) {
-    match schema {
-        Value::Object(members) => {
-            for (name, member) in members {
-                match member.as_str().and_then(|reference| reference.strip_prefix('#')) {
-                    Some(part) if name == "$ref" => *member = format!("{place}{part}").into(),
-                    _ => move_references(member, place),
-                }
-            }
+/// Generators give an integer 32 bits, unless its format is exactly `int64`.
+fn widen_integers(document: &mut Value) {
+    for_each_object(document, &mut |members| {
+        let is_integer = match members.get("type") {
+            Some(Value::Array(types)) => types.contains(&"integer".into()),
+            only => only.is_some_and(|it| it == "integer"),
+        };
+        if is_integer && members.get("format").is_none_or(|it| it != "int32") {
+            members.insert("format".into(), "int64".into());
         }
-        Value::Array(items) => items.iter_mut().for_each(|item| move_references(item, place)),
+    });
+}
+
+fn for_each_object(value: &mut Value, change: &mut impl FnMut(&mut Map<String, Value>)) {
+    match value {
+        Value::Object(members) => {
+            change(members);
+            members.values_mut().for_each(|member| for_each_object(member, change));
+        }
+        Value::Array(items) => items.iter_mut().for_each(|item| for_each_object(item, change)),
         _ => {}
     }
 }

@@ -206,8 +206,9 @@ impl Route {
         meaning: &str,
         schema: Value,
     ) -> Self {
-        self.description["responses"][status.to_string()] =
-            json!({"description": meaning, "content": {media_type: {"schema": schema}}});
+        let response = &mut self.description["responses"][status.to_string()];
+        response["description"] = meaning.into();
+        response["content"][media_type] = json!({"schema": schema});
         self
     }
 }

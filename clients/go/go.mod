@@ -1,0 +1,3 @@
+module crankworks
+
+go 1.19

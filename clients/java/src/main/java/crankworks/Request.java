@@ -1,0 +1,4 @@
+package crankworks;
+
+/** A call or a read. */
+public sealed interface Request permits Call, Read {}
