@@ -51,7 +51,5 @@ The reads of split actors already fence other kernels to get one moment. So a ro
 - A workflow's transfer still has its own two-phase commit, and can be made after its deadline. It should become a call to a transaction with no guest. Cancels speak to its coordinator, and format 6 may hold one that waits.
 - Deciding at the hot kernel is untried.
 - TypeScript cannot call inside a transaction.
-- A close counts a workflow as an open trade only by its escrows, undos and holds. It should count any that has changed something and waits for another actor, and wait for one-way messages.
-- Feeds with `follow=false`, lists of actors and a node's portraits read one kernel, and lag a commit that is on its way.
 - A cancel that must ask several callees is told that an open transaction is not there, and waits for its answer.
 - A transaction that waits behind a held-back message keeps its locks.

@@ -33,6 +33,9 @@ pub struct Options {
     /// Close although the changes since the last close do not add up, because the difference was paid in or out
     #[arg(long, requires = "close")]
     accept_difference: bool,
+    /// Close although messages between actors remain, as in a flood, because they carry no amounts
+    #[arg(long, requires = "close")]
+    accept_messages: bool,
     /// Take none, but write out one that was taken earlier
     #[arg(long, value_parser = id, conflicts_with = "check")]
     id: Option<String>,
@@ -60,10 +63,11 @@ impl Options {
         }
         let runtime = Runtime::new()?;
         self.prepare().with_context(|| format!("cannot write to {folder}"))?;
-        let order = match self.accept_difference {
-            true => json!({"close": true, "accept_difference": true}).to_string(),
-            false => json!({"close": self.close}).to_string(),
-        };
+        let Self { close, accept_difference, accept_messages, .. } = self;
+        let order = json!({
+            "close": close, "accept_difference": accept_difference, "accept_messages": accept_messages,
+        });
+        let order = order.to_string();
         let snapshot = runtime.block_on(async {
             match &self.id {
                 Some(id) => find(&self.remote, id).await,
@@ -74,14 +78,8 @@ impl Options {
         let unwritten =
             || format!("snapshot {id} is taken, but not written; run this again with --id {id}");
         let (rows, export) = self.write(&snapshot, &place, &runtime).with_context(unwritten)?;
-        let SnapshotRows { balances, actors, rows: map_rows, in_flight, open_trades } = rows;
-        let verdict = match open_trades {
-            0 if *close || in_flight == 0 => "No trade was open.",
-            0 => {
-                "Work was unfinished, so the balances need not add up. --close checks that they do."
-            }
-            _ => "Trades were open, so the balances need not add up. --close waits for them.",
-        };
+        let SnapshotRows { balances, actors, rows: map_rows, in_flight, .. } = rows;
+        let verdict = verdict(*close, rows);
         let words = format!(
             "{} {id}: wrote {balances} balances, {actors} actors, {map_rows} rows and {in_flight} \
              in flight to {folder}\n{verdict}",
@@ -186,6 +184,27 @@ impl Options {
             Some(finding) => bail!("the history cannot be trusted: {finding}"),
             None => Ok((export, proof.signed.unwrap_or_default())),
         }
+    }
+}
+
+/// Says how much the tables prove, and no more.
+fn verdict(is_close: bool, rows: SnapshotRows) -> String {
+    let SnapshotRows { in_flight, open_trades, undelivered, .. } = rows;
+    if open_trades > 0 {
+        "Trades were open, so the balances need not add up. --close waits for them.".into()
+    } else if in_flight == 0 {
+        "No trade was open.".into()
+    } else if !is_close {
+        "Work was unfinished, so the balances need not add up. --close checks that they do.".into()
+    } else if undelivered > 0 {
+        format!(
+            "An operator has accepted {undelivered} undelivered messages, which in_flight lists. \
+             No trade was open, unless one of those has its other half."
+        )
+    } else {
+        "No trade was open. What is in flight had not begun, or waited for a time, a condition or \
+         funds. Whether it owes an amount to a field is not checked."
+            .into()
     }
 }
 

@@ -5,6 +5,7 @@ pub mod branch_books;
 pub mod cut;
 pub mod holdings;
 pub mod in_flight;
+pub mod open_parts;
 pub mod portrait;
 pub mod query;
 mod queued_key;
@@ -168,6 +169,8 @@ impl Kernel {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
                 state.combine(principal, envelope, branches, fuel)?
             }
+            Query::Roots(subject) => Answer::Roots(state.roots_of(subject)),
+            Query::LastCommit(peer) => Answer::LastCommit(state.txns.decisions.last_for(*peer)),
             Query::Ping => Answer::Pong,
             Query::Stored => Answer::Stored(state.footprints.large()),
             Query::Cut => match state.last_cut.clone() {

@@ -8,7 +8,9 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use crank_abi::{home_id, parse_branch_id};
-use crank_kernel::{ActorId, Holdings, InFlight, Kernel, KernelId, Source, StreamPosition, Time};
+use crank_kernel::{
+    ActorId, Bearing, Holdings, InFlight, Kernel, KernelId, Source, StreamPosition, Time,
+};
 use parquet::file::serialized_reader::SerializedFileReader;
 use serde::Serialize;
 
@@ -47,6 +49,8 @@ pub struct SnapshotRows {
     pub in_flight: u64,
     /// Those of `in_flight` that belong to open trades.
     pub open_trades: u64,
+    /// Those that are other messages between actors.
+    pub undelivered: u64,
 }
 
 /// What one kernel leaves for the last files.
@@ -64,6 +68,7 @@ struct Files {
     tables: [Table; 4],
     folder: PathBuf,
     open_trades: u64,
+    undelivered: u64,
 }
 
 impl Auditor<'_> {
@@ -167,6 +172,7 @@ impl SnapshotRows {
             rows: self.rows + other.rows,
             in_flight: self.in_flight + other.in_flight,
             open_trades: self.open_trades + other.open_trades,
+            undelivered: self.undelivered + other.undelivered,
         }
     }
 }
@@ -189,6 +195,7 @@ impl Files {
             tables: [balances?, actors?, rows?, in_flight?],
             folder: folder.into(),
             open_trades: 0,
+            undelivered: 0,
         })
     }
 
@@ -283,9 +290,10 @@ impl Files {
             request.as_deref().into(),
             cause.as_deref().into(),
             Cell::OptionalNumber(work.time.map(|time| time.0)),
-            u64::from(work.is_open_trade).into(),
+            u64::from(work.bearing == Bearing::OpenTrade).into(),
         ];
-        self.open_trades += u64::from(work.is_open_trade);
+        self.open_trades += u64::from(work.bearing == Bearing::OpenTrade);
+        self.undelivered += u64::from(work.bearing == Bearing::Undelivered);
         self.add(Self::IN_FLIGHT, call.map(|call| &call.actor), &cells)
     }
 
@@ -304,6 +312,7 @@ impl Files {
         let [balances, actors, rows, in_flight] =
             self.tables.map(|table| table.close().map_err(|it| unwritable(&self.folder, it)));
         let (balances, actors, rows, in_flight) = (balances?, actors?, rows?, in_flight?);
-        Ok(SnapshotRows { balances, actors, rows, in_flight, open_trades: self.open_trades })
+        let Self { open_trades, undelivered, .. } = self;
+        Ok(SnapshotRows { balances, actors, rows, in_flight, open_trades, undelivered })
     }
 }

@@ -1,5 +1,6 @@
 //! Closing the day while trading goes on, and what a snapshot is good for afterwards.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -13,6 +14,7 @@ use crank_storage::envelope;
 use serde_json::{Value, json};
 
 use crate::archive::{offline, passes, path};
+use crate::events::{perform, puppets};
 use crate::stage::{CALM, Trading, body, crank, post, problem, setup, with_workflow};
 
 fn duckdb() -> PathBuf {
@@ -38,22 +40,53 @@ fn so_do_closes_amid_workflows_which_are_restored_exactly_as_they_show() {
     close_under_load(with_workflow(setup(3, 4)), true);
 }
 
-/// The restored balances that Monday's do not explain. Shares must have moved exactly as the contracts have counted since,
-/// and cash by no more than the trades that were open.
+/// The restored balances that differ from Monday's, with the trades in `since.json` made.
 const UNEXPLAINED: &str = "
-    with contracts as (
-      select actor_id, (old.state->'terms'->>'buyer') as buyer, (old.state->'terms'->>'seller') as seller,
-             'shares/' || (old.state->'terms'->>'symbol') as asset, (new.state->>'qty')::hugeint - (old.state->>'qty')::hugeint as qty
-      from 'monday/actors/*.parquet' old join 'restored/actors/*.parquet' new using (actor_type, actor_id) where actor_type = 'contract'),
-    open_trades as (
-      select buyer, seller, (argument->>'qty')::hugeint * (argument->>'price')::hugeint as cost
-      from 'monday/in_flight/*.parquet' join contracts using (actor_id) where method = 'settle' and qty > 0),
-    changes(firm, asset, least_due, most_due) as (
-      select actor_id, asset, amount::hugeint, amount::hugeint from 'monday/balances/*.parquet'
-      union all select actor_id, asset, -amount::hugeint, -amount::hugeint from 'restored/balances/*.parquet'
-      union all select buyer, asset, qty, qty from contracts  union all select seller, asset, -qty, -qty from contracts
-      union all select buyer, 'cash', -cost, 0 from open_trades  union all select seller, 'cash', 0, cost from open_trades)
-    select firm, asset, sum(least_due), sum(most_due) from changes group by all having sum(least_due) > 0 or sum(most_due) < 0";
+    with trades as (
+      from read_json('since.json', columns = {buyer: 'text', seller: 'text', symbol: 'text', qty: 'hugeint', price: 'hugeint'})),
+    changes(firm, asset, amount) as (
+      select actor_id, asset, amount::hugeint from 'monday/balances/*.parquet'
+      union all select actor_id, asset, -amount::hugeint from 'restored/balances/*.parquet'
+      union all select buyer, 'shares/' || symbol, qty from trades  union all select seller, 'shares/' || symbol, -qty from trades
+      union all select buyer, 'cash', -qty * price from trades  union all select seller, 'cash', qty * price from trades)
+    select firm, asset, sum(amount) from changes group by all having sum(amount) != 0";
+
+/// The trades that were in flight on Monday, with their contracts' buyers.
+const OPEN_TRADES: &str = "
+    select state->'terms'->>'buyer', actor_id, argument->>'qty', argument->>'price'
+    from 'monday/in_flight/*.parquet' join 'monday/actors/*.parquet' using (actor_type, actor_id) where method = 'settle'";
+
+/// Requires that each firm of a cluster that was restored to Monday's close has exactly what that shows, but for
+/// those trades of its `in_flight` that have settled since.
+fn check_restored_books(cluster: &Cluster, restored: &mut Cluster) {
+    let is_at_rest = |restored: &Cluster| {
+        let folder = path(cluster, "restored");
+        _ = fs::remove_dir_all(&folder);
+        (crank(restored, &["snapshot", &folder])["tables"]["in_flight"] == 0).then_some(())
+    };
+    restored.wait_for("the open trades to end", is_at_rest).unwrap();
+    let close = fs::read(cluster.folder().join("monday/snapshot.json")).unwrap();
+    let close: Value = serde_json::from_slice(&close).unwrap();
+    let mut open = Vec::from_iter(ask(cluster, OPEN_TRADES).lines().map(str::to_owned));
+    let buyers =
+        BTreeSet::from_iter(open.iter().map(|it| it.split('|').next().unwrap().to_owned()));
+    let mut since = String::new();
+    for buyer in buyers {
+        let read = |it: &Cluster| crate::feeds::feed(it, &buyer, &json!("0")).ok();
+        for event in restored.wait_for("the buyer's feed", read).unwrap() {
+            let (end, trade) =
+                (&close["kernels"][event["kernel"].as_u64().unwrap() as usize], &event["data"]);
+            if event["batch"].as_u64() > end["batch"].as_u64() && trade["buyer"] == buyer {
+                let contract = event["id"].as_str().unwrap();
+                let row = format!("{buyer}|{contract}|{}|{}", trade["qty"], trade["price"]);
+                open.swap_remove(open.iter().position(|it| *it == row).expect("it was in flight"));
+                since += &format!("{trade}\n");
+            }
+        }
+    }
+    fs::write(cluster.folder().join("since.json"), since).unwrap();
+    assert_eq!(ask(cluster, UNEXPLAINED), "", "the restored books differ");
+}
 
 /// A close waits for workflows that trade, but not for transactions. A restore goes on with those that were open.
 fn close_under_load(app: Setup, waits_for_trades: bool) {
@@ -114,10 +147,7 @@ fn close_under_load(app: Setup, waits_for_trades: bool) {
         (cash.sum::<u64>() == all_cash).then_some(())
     };
     restored.wait_for("the restored firms' cash to add up", adds_up).unwrap();
-    if !waits_for_trades {
-        crank(&restored, &["snapshot", &path(&cluster, "restored")]);
-        assert_eq!(ask(&cluster, UNEXPLAINED), "", "the restored books differ");
-    }
+    check_restored_books(&cluster, &mut restored);
     for firm in firms.iter().filter(|_| waits_for_trades) {
         assert_eq!(
             crank(&restored, &["read", &format!("firm/{firm}"), "cash"])["result"],
@@ -179,7 +209,7 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
 
     let open = crank(&cluster, &["snapshot", &folder, "--history", &history]);
     let holder = "select method from 'open/in_flight/*.parquet' where open_trade order by 1 desc";
-    assert_eq!(ask(&cluster, holder), "exchange\ndecide");
+    assert_eq!(ask(&cluster, holder), "settle\nexchange\ndecide");
     assert_eq!(offline(&cluster, &["snapshot", &folder]).0, 1, "the folder is taken");
 
     crank(&cluster, &["vat", "resume", &seller]);
@@ -211,6 +241,30 @@ fn a_trade_that_stays_open_fails_a_close_and_is_listed() {
     ] {
         problem(&cluster.get(1, &format!("/v1/{bad}")).unwrap(), status, Refused);
     }
+}
+
+#[test]
+fn a_message_that_remains_is_named_and_fails_a_close_unless_it_is_accepted() {
+    let cluster = puppets(1, 2).shape(1, 2, 1).flags(CALM).start().unwrap();
+    let [a, b] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p").unwrap());
+    crank(&cluster, &["vat", "pause", &format!("puppet/{b}")]);
+    cluster.send(&perform(&a, json!([{"Add": 1}, {"Send": [b, [{"Add": 1}]]}]))).unwrap();
+    let folder = path(&cluster, "day");
+    for more in [&[][..], &["--accept-difference"]] {
+        let (status, failure) =
+            offline(&cluster, &[&["snapshot", &folder, "--close"], more].concat());
+        assert_eq!((status, &failure["code"]), (1, &json!("trades_open")));
+        let said = failure["error"].as_str().unwrap();
+        assert!(
+            said.contains(&format!("message puppet/{b}")) && said.contains("--accept-messages"),
+            "{said}"
+        );
+    }
+    let close = ["snapshot", &folder, "--close", "--accept-messages"];
+    let said = String::from_utf8(cluster.crank().args(close).output().unwrap().stdout).unwrap();
+    assert!(said.contains("has accepted 1 undelivered"), "{said}");
+    assert!(cluster.log(1).unwrap().contains("has ordered AcceptMessages"));
+    passes(&cluster, &["snapshot", &folder, "--check"]);
 }
 
 #[test]

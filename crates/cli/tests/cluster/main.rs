@@ -52,6 +52,7 @@ mod mishaps;
 mod monitoring;
 mod moves;
 mod old_disks;
+mod open_parts;
 mod operations;
 mod outbound;
 mod packaging;

@@ -80,11 +80,6 @@ pub struct Incident {
 }
 
 impl Incident {
-    /// Nobody knows what lost batches have done.
-    pub(crate) fn may_have_changed_escrow(&self) -> bool {
-        self.has_changed_escrow || !self.holds.is_empty() || !self.has_delivery
-    }
-
     /// About how much memory it takes.
     pub(crate) fn weight(&self) -> u64 {
         let repairs = self.repairs.iter().map(|repair| &repair.invocation);

@@ -21,8 +21,19 @@ pub struct InFlight {
     pub time: Option<Time>,
     /// The kernel to which it was sent, and its number in that stream. That kernel may have taken it in already.
     pub sent: Option<(KernelId, u64)>,
-    /// Whether it is part of an open trade.
-    pub is_open_trade: bool,
+    /// What it means for a close.
+    pub bearing: Bearing,
+}
+
+/// What a piece of unfinished work means for a close.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bearing {
+    /// It waits for a time, a condition or funds, or has not begun. That matters only if the escrows do not add up.
+    Suspect,
+    /// One actor has sent it, and the other has not taken it in. It may carry half of a trade, so an operator must accept it.
+    Undelivered,
+    /// It is part of a trade that is half made. No close has any.
+    OpenTrade,
 }
 
 impl InFlight {
@@ -87,19 +98,24 @@ pub struct CutEnd {
     /// The time of the batch after it.
     pub time: Time,
     pub(crate) streams: Vec<StreamPosition>,
-    /// Of the open trades and of the suspects, some that lie here, and the last that was sent to each peer. They have no arguments.
+    /// Of each bearing, some that lie here, and the last that was sent to each peer. They have no arguments.
     pub(crate) work: Vec<InFlight>,
 }
 
 impl CutEnd {
     /// Some of the trades that are open at a cut, and none only if none is. It takes every kernel's end, in order.
     pub fn open_trades(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
-        Self::work_at(ends).filter(|work| work.is_open_trade)
+        Self::work_at(ends).filter(|work| work.bearing == Bearing::OpenTrade)
     }
 
-    /// Likewise, the other work that may complete a trade.
+    /// Likewise, the messages between actors that belong to no open trade.
+    pub fn undelivered(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
+        Self::work_at(ends).filter(|work| work.bearing == Bearing::Undelivered)
+    }
+
+    /// Likewise, all work but the open trades, since any may complete a trade.
     pub fn suspects(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
-        Self::work_at(ends).filter(|work| !work.is_open_trade)
+        Self::work_at(ends).filter(|work| work.bearing != Bearing::OpenTrade)
     }
 
     /// Whether amounts are unaccounted for since the last close, which unfinished work may be about to put right.

@@ -31,17 +31,17 @@ impl State {
 
     #[cold]
     fn take_cut(&mut self, number: u64, time: Time) -> Result<(), Fault> {
-        let (mut named, mut last_sent) = ([Vec::new(), Vec::new()], BTreeMap::new());
+        let (mut named, mut last_sent) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         self.visit_in_flight(Wanted::ForClose, &mut |mut work| {
             work.invocation.iter_mut().for_each(|it| it.argument = Default::default());
-            let of_its_kind = &mut named[usize::from(work.is_open_trade)];
+            let of_its_kind = named.entry(work.bearing).or_default();
             match work.sent {
-                Some((peer, _)) => _ = last_sent.insert((peer, work.is_open_trade), work),
+                Some((peer, _)) => _ = last_sent.insert((peer, work.bearing), work),
                 None if of_its_kind.len() < NAMED_MAX => of_its_kind.push(work),
                 None => {}
             }
         })?;
-        let work = named.into_iter().flatten().chain(last_sent.into_values()).collect();
+        let work = named.into_values().flatten().chain(last_sent.into_values()).collect();
         self.head.cut = number;
         let (batch, hash, time) = (self.head.batch, self.head.hash, time.max(self.head.time));
         let streams = self.mail.streams.positions();

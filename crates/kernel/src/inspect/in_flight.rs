@@ -1,26 +1,34 @@
 //! The work that a kernel has begun and not ended, and which of it keeps the books from balancing.
 //!
-//! Once a handler has changed or held an amount, itself or through its calls, **it and all that it causes from then on are a
-//! trade, which is open until all of that has ended**: calls and their replies, messages, undos, and the incidents and repairs
-//! of any that fail. So is a one-way message from an actor that has an escrow to another, and all that a loss of batches has left.
+//! The kernel cannot tell an amount in a field from any other value. So it goes by what may still follow a change:
 //!
-//! Nothing in a timer says whether it is a reminder or a credit, and a credit may also be arranged before its debit. So all
-//! other work is *suspect*. It stands in the way of a close only if the [imbalance](crate::Imbalance) has changed since the last.
+//! - **A workflow is an open trade** while it has undos or holds, while it has changed anything and waits for another actor, and once it
+//!   has stalled. If it has changed or held an amount in an escrow, so is all that it causes from then on, until that has ended.
+//! - **Any other message between actors is undelivered,** be it one-way, a call, a reply or a dead letter. Its sender may have made one half
+//!   of a trade, and ended.
+//! - **All else is suspect.** Nothing in a timer says whether it is a reminder or a credit. So it stands in the way of a close only if the
+//!   [imbalance](crate::Imbalance) has changed since the last.
+//!
+//! A transaction is whole at every cut, since its parts count by their root's decision. Until that decision, it is the message that began it.
+
+use std::collections::BTreeSet;
 
 use crank_abi::{Caller, FailureKind};
 
 use crate::api::id::{Due, InVat};
-use crate::api::in_flight::{InFlight, InFlightKind};
+use crate::api::in_flight::{Bearing, InFlight, InFlightKind};
 use crate::crank::parts::holds::abandoned_task;
-use crate::messages::message::{Body, Handle, Manner, Message, Start, Verdict, Waiter};
+use crate::messages::message::{
+    Body, Handle, Handover, Manner, Message, Sender, Start, Verdict, Waiter,
+};
 use crate::outside::restores::Withholding;
 use crate::parts::ESCROW;
 use crate::state::State;
-use crate::tasks::task::{Task, open_start};
+use crate::tasks::task::{OpenCall, Task, open_start};
 use crate::txn::record::Record;
 use crate::{Fault, Incident, KernelId, RequestId, Source, Time};
 
-/// How many of the open trades that lie on one kernel a cut names, and how many of the suspects.
+/// How much of each bearing a cut names on one kernel.
 pub(super) const NAMED_MAX: usize = 16;
 
 /// The start of the year 9999. Programs that read tables fail on much later times.
@@ -30,7 +38,7 @@ const LATEST_SHOWN: Time = Time(253_370_764_800_000);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Wanted {
     All,
-    /// The open trades and, if the kernel keeps its imbalance, at least some suspects.
+    /// All but the suspects, and some of those if there are any.
     ForClose,
 }
 
@@ -56,7 +64,7 @@ impl State {
                 request: self.request_answered_by(task),
                 time: Some(task.began),
                 sent: None,
-                is_open_trade: is_trading(task),
+                bearing: if is_trading(task) { Bearing::OpenTrade } else { Bearing::Suspect },
             });
         }
         let stalled = self
@@ -64,13 +72,12 @@ impl State {
             .all_stalled()
             // That notice stands for no work. Each call that is withheld has an incident of its own.
             .filter(|it| self.restores.withholding != Withholding::Noticed(it.number))
-            .map(|it| (InFlightKind::Stalled, it, it.may_have_changed_escrow()));
+            .map(|it| (InFlightKind::Stalled, it, true));
         let dead_letters = self
             .incidents
             .all_dead_letters()
             .map(|it| (InFlightKind::DeadLetter, it, it.has_changed_escrow));
         for (kind, incident, is_open_trade) in stalled.chain(dead_letters) {
-            let is_open_trade = is_open_trade || is_of_a_loss(incident);
             visit(InFlight {
                 kind,
                 invocation: incident.invocation.clone(),
@@ -78,11 +85,18 @@ impl State {
                 request: incident.request,
                 time: Some(incident.time),
                 sent: None,
-                is_open_trade,
+                bearing: match is_open_trade || is_of_a_loss(incident) {
+                    true => Bearing::OpenTrade,
+                    false if incident.is_timer => Bearing::Suspect,
+                    false => Bearing::Undelivered,
+                },
             });
         }
+        let roots = self.txns.unordered().filter_map(|it| it.root.as_ref());
+        let short_of_funds = roots.filter(|it| !it.needs.is_empty());
+        let short_of_funds = BTreeSet::from_iter(short_of_funds.filter_map(|it| it.handle));
         let mut show = |message: &Message, time, sent| {
-            let work = self.describe_message(message)?;
+            let work = self.describe_message(message, &short_of_funds)?;
             work.into_iter().for_each(|work| visit(InFlight { time, sent, ..work }));
             Ok::<_, Fault>(())
         };
@@ -130,10 +144,14 @@ impl State {
         self.keys.admitted_if_running(key).map(|batch| self.request_id(key, batch))
     }
 
-    /// Nothing for the kernel's own housekeeping.
-    fn describe_message(&self, message: &Message) -> Result<Option<InFlight>, Fault> {
+    /// Nothing for the kernel's own housekeeping. A call whose transaction waits for funds has been delivered, and has done nothing.
+    fn describe_message(
+        &self,
+        message: &Message,
+        short_of_funds: &BTreeSet<Handle>,
+    ) -> Result<Option<InFlight>, Fault> {
         let letter = message.open()?;
-        let (kind, envelope, is_open_trade) = match letter.body {
+        let (kind, envelope, is_open_trade, is_undelivered) = match letter.body {
             Body::Wake(..) | Body::Cancel(_) | Body::Txn(..) => return Ok(None),
             Body::Start(start) if start.is_between_parts() && abandoned_task(start).is_none() => {
                 return Ok(None);
@@ -146,23 +164,45 @@ impl State {
                     Manner::OneWay => InFlightKind::Message,
                     Manner::Timer(..) | Manner::BranchTimer(_) => InFlightKind::Timer,
                 };
-                let is_left_to_the_count = kind == InFlightKind::Timer;
-                let is_open_trade = (start.handover.has_changed_escrow && !is_left_to_the_count)
-                    || (kind == InFlightKind::Message && self.may_carry_amounts(&start));
-                (kind, Some(start.envelope), is_open_trade)
+                let Handover { has_effects, has_changed_escrow, .. } = start.handover;
+                let is_open_trade = match kind {
+                    InFlightKind::Timer => false,
+                    InFlightKind::Message => has_changed_escrow || self.may_carry_amounts(&start),
+                    // A call has effects if a handler has made them, and then forwarded its own.
+                    _ => has_changed_escrow || has_effects,
+                };
+                let is_undelivered = match start.manner {
+                    Manner::Call(caller) => {
+                        !start.is_escrows() && !short_of_funds.contains(&caller)
+                    }
+                    manner => matches!(manner, Manner::OneWay),
+                };
+                (kind, Some(start.envelope), is_open_trade, is_undelivered)
             }
-            Body::Reply(_, Verdict::Returned { handover, .. }) => {
-                (InFlightKind::Reply, None, handover.has_changed_escrow)
+            Body::Reply(waiter, verdict) => {
+                let is_open_trade = match (waiter, &verdict) {
+                    (_, Verdict::Returned { handover, .. }) => {
+                        handover.has_changed_escrow || handover.has_effects
+                    }
+                    (Waiter::Task(_, call), _) => call.stamp.is_in_trade() || verdict.has_stalled(),
+                    _ => false,
+                };
+                (
+                    InFlightKind::Reply,
+                    None,
+                    is_open_trade,
+                    matches!(message.lane.from, Sender::Vat(_)),
+                )
             }
-            Body::Reply(Waiter::Task(_, call), _) => {
-                (InFlightKind::Reply, None, call.stamp.is_in_trade())
-            }
-            Body::Reply(..) => (InFlightKind::Reply, None, false),
         };
-
+        let bearing = match (is_open_trade, is_undelivered) {
+            (true, _) => Bearing::OpenTrade,
+            (false, true) => Bearing::Undelivered,
+            (false, false) => Bearing::Suspect,
+        };
         let (invocation, source) = (envelope.map(Into::into), letter.source);
         let (request, time, sent) = Default::default();
-        Ok(Some(InFlight { kind, invocation, source, request, time, sent, is_open_trade }))
+        Ok(Some(InFlight { kind, invocation, source, request, time, sent, bearing }))
     }
 
     fn may_carry_amounts(&self, one_way: &Start<'_>) -> bool {
@@ -173,7 +213,10 @@ impl State {
 
 /// A change that a branch has asked its home for counts from the moment of asking. A transfer's side counts while it holds.
 fn is_trading(task: &Task) -> bool {
+    let is_to_an_actor = |call: &OpenCall| call.wait.is_for_call() && call.callee.is_some();
     task.undos.has_changed_escrow()
+        || !task.undos.list().is_empty()
+        || (task.undos.has_effects() && task.calls.iter().any(is_to_an_actor))
         || task.claims.has_holds()
         || task.calls.iter().any(|call| call.purpose.is_escrows())
 }

@@ -12,7 +12,7 @@ use crate::{
     ActorFilter, ActorId, BranchRead, BranchResults, Callee, CutEnd, Era, FeedPage, Fetch,
     Finished, Framing, Imbalance, Incident, KernelId, ListedTask, LogFilter, LogPage, LogbookEntry,
     Packet, Portrait, Problem, RequestId, Revision, Since, Standing, Storer, StreamPosition,
-    TaskFilter, TaskName, Traffic, Version,
+    Subject, TaskFilter, TaskName, Traffic, Version,
 };
 
 /// A question about the state after the last batch.
@@ -117,6 +117,10 @@ pub enum Query {
     Handler(RequestId, String),
     /// Who has stored much?
     Stored,
+    /// Which kernels decide the transactions that have voted here, and would change this?
+    Roots(Subject),
+    /// Which was the last `Commit` for that kernel, unless it has acknowledged all?
+    LastCommit(KernelId),
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -185,6 +189,10 @@ pub enum Answer {
     CountedCut(Box<CutEnd>, Imbalance),
     /// The bytes of each.
     Stored(Vec<(Storer, u64)>),
+    /// The kernels.
+    Roots(BTreeSet<KernelId>),
+    /// Its number in its stream.
+    LastCommit(Option<u64>),
 }
 
 /// What has become of a request.

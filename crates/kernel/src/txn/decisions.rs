@@ -44,6 +44,11 @@ impl Decisions {
         });
     }
 
+    /// The number of the last that a peer may lack.
+    pub fn last_for(&self, peer: KernelId) -> Option<u64> {
+        Some(self.0.get(&peer)?.back()?.0)
+    }
+
     /// One that is for several kernels comes several times.
     pub fn iter(&self) -> impl Iterator<Item = &Commit> {
         self.0.values().flatten().map(|it| &it.1)

@@ -1,7 +1,7 @@
 //! A cut is a close only if the books add up, however a trade's legs are arranged, and a reminder does not stand in its way.
 
 use bank_actors::{End, Op, Target};
-use crank_kernel::{CutEnd, Imbalance};
+use crank_kernel::{Command, CutEnd, Imbalance, InFlightKind};
 use rand::RngExt;
 
 use crate::cluster::Cluster;
@@ -29,7 +29,7 @@ impl Cluster {
     fn close_after(&mut self, last: Imbalance) -> Option<(Vec<CutEnd>, Imbalance)> {
         let (ends, imbalance) = self.counted_cut(self.members[0].kernel.pressure().cut + 1);
         let is_in_doubt = CutEnd::are_in_doubt(&ends, imbalance, last);
-        let is_close = CutEnd::open_trades(&ends).next().is_none() && !is_in_doubt;
+        let is_close = is_quiet(&ends) && !is_in_doubt;
         is_close.then_some((ends, imbalance.unwrap_or_default()))
     }
 
@@ -41,6 +41,10 @@ impl Cluster {
         self.start(&format!("ledger/{id}"), "run", &ops);
         self.drain();
     }
+}
+
+fn is_quiet(ends: &[CutEnd]) -> bool {
+    CutEnd::open_trades(ends).chain(CutEnd::undelivered(ends)).next().is_none()
 }
 
 fn to(id: &str) -> Target {
@@ -202,6 +206,87 @@ fn every_close_of_generated_trades_adds_up_and_the_last_succeeds() {
         (0..5).for_each(|_| cluster.pass_time(1000));
         cluster.assert_no_incidents();
         assert!(cluster.can_close(), "seed {seed}");
+    }
+    assert!(
+        closed >= 100 && unbalanced >= 100,
+        "{closed} closed, and {unbalanced} did not balance"
+    );
+}
+
+#[test]
+fn a_workflow_is_an_open_trade_once_it_has_changed_a_field_and_waits_for_another_actor() {
+    let slow_credit = |b: &str| call(b, vec![Op::Sleep(200), Op::Field(10, false)]);
+    let is_open = |ops: &dyn Fn(&str) -> Vec<Op>| {
+        let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+        cluster.run_ops(&a, &ops(&b));
+        let is_open = CutEnd::open_trades(&cluster.counted_cut(1).0).next().is_some();
+        cluster.pass_time(1000);
+        assert!(cluster.can_close());
+        is_open
+    };
+    assert!(is_open(&|b| vec![Op::Field(-10, false), slow_credit(b)]));
+    assert!(is_open(&|b| vec![call(b, vec![Op::Row(-10, false)]), slow_credit(b)]));
+    assert!(is_open(&|_| vec![Op::Field(-10, true), Op::Sleep(200)]), "it has an undo");
+    assert!(!is_open(&|b| vec![slow_credit(b)]), "nothing has changed yet");
+}
+
+#[test]
+fn a_stalled_workflow_is_an_open_trade_though_it_has_only_changed_a_field() {
+    let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[Op::Field(-10, false), call(&b, vec![Op::Refuse])]);
+    let (ends, _) = cluster.counted_cut(1);
+    assert_eq!(CutEnd::open_trades(&ends).next().unwrap().kind, InFlightKind::Stalled);
+}
+
+#[test]
+fn a_message_between_actors_without_escrows_is_undelivered_until_it_has_run() {
+    use probe_actors::Step::{Add, Send};
+    let mut cluster = Cluster::new(3, &["probe"], Calm, 0);
+    cluster.pull("puppet/b", Command::Pause);
+    cluster.begin("a", &[Add(1), Send("b".into(), vec![Add(1)])]);
+    cluster.drain();
+    let (ends, _) = cluster.counted_cut(1);
+    assert_eq!(
+        Vec::from_iter(CutEnd::undelivered(&ends).map(|it| it.kind)),
+        [InFlightKind::Message]
+    );
+    cluster.pull("puppet/b", Command::Resume);
+    cluster.drain();
+    assert!(cluster.can_close());
+}
+
+#[test]
+fn every_close_adds_up_amounts_that_workflows_keep_in_fields_and_rows() {
+    let (mut closed, mut unbalanced) = (0, 0);
+    for seed in 0..8 {
+        let (mut cluster, ids) = Cluster::of_ledgers(Stormy, seed);
+        let mut past = cluster.at(&[]);
+        for turn in 0..24 {
+            let [by, first, second] = [(); 3].map(|()| &ids[cluster.random.random_range(0..3)]);
+            let has_undo = cluster.random.random();
+            let debit = Op::Field(-(1 << turn), has_undo);
+            let credit = vec![Op::Field(1 << turn, has_undo)];
+            let ops = match turn % 6 {
+                0 => vec![debit, call(second, credit)],
+                1 => vec![call(first, vec![debit]), call(second, credit)],
+                2 => vec![debit, Op::Send(to(first), vec![call(second, credit)])],
+                3 => vec![Op::Abandon(vec![call(first, vec![call(second, credit)])]), debit],
+                4 => vec![Op::Forward(to(first), -(1 << turn), to(second), credit)],
+                _ => {
+                    vec![Op::Join(vec![vec![call(first, vec![debit])], vec![call(second, credit)]])]
+                }
+            };
+            cluster.start(&format!("ledger/{by}"), "run", &ops);
+            for _ in 0..cluster.random.random_range(1..60) {
+                let (ends, _) = cluster.counted_cut(cluster.members[0].kernel.pressure().cut + 1);
+                past.advance_to(&cluster, &ends);
+                let books = |id| past.combined::<([i64; 3], u64)>(&format!("ledger/{id}"), "books");
+                let sum: i64 = ids.iter().flat_map(|id| books(id).0).sum();
+                assert!(!is_quiet(&ends) || sum == 300, "seed {seed}, turn {turn}: {sum}");
+                closed += u32::from(is_quiet(&ends));
+                unbalanced += u32::from(sum != 300);
+            }
+        }
     }
     assert!(
         closed >= 100 && unbalanced >= 100,

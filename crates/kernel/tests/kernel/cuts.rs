@@ -5,7 +5,7 @@ use crank_kernel::{
     ActorId, Answer, BranchRead, Command, CutEnd, Imbalance, InFlightKind, Input, Kernel, KernelId,
     Query, Remedy,
 };
-use probe_actors::Step::{Add, Call, Sleep};
+use probe_actors::Step::{Call, Sleep};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, SANDBOX};
@@ -168,9 +168,9 @@ fn the_books_balance_at_every_cut_amid_transactions() {
 }
 
 #[test]
-fn a_trade_that_waits_is_named_and_a_request_that_moves_no_amount_is_not() {
+fn a_trade_that_waits_is_named_and_a_request_that_has_changed_nothing_is_not() {
     let mut cluster = Cluster::new(3, &["tidewater-five", "probe"], Calm, 0);
-    cluster.begin("a", &[Add(1), Call("b".into(), vec![Add(1), Sleep(60_000)])]);
+    cluster.begin("a", &[Call("b".into(), vec![Sleep(60_000)])]);
     let firms = [0, 1].map(|kernel| cluster.open_firm(kernel, (900, 90), false));
     let contract = cluster.open_contract(0, &firms[0], &firms[1]);
     assert_eq!(CutEnd::open_trades(&cluster.cut(1)).next(), None);
@@ -183,7 +183,11 @@ fn a_trade_that_waits_is_named_and_a_request_that_moves_no_amount_is_not() {
         CutEnd::open_trades(&ends).map(|it| (it.kind, &*it.invocation.as_ref().unwrap().method));
     assert_eq!(
         Vec::from_iter(named),
-        [(InFlightKind::Task, "exchange"), (InFlightKind::Call, "decide")]
+        [
+            (InFlightKind::Task, "settle"),
+            (InFlightKind::Task, "exchange"),
+            (InFlightKind::Call, "decide")
+        ]
     );
 }
 
@@ -319,7 +323,7 @@ fn a_timer_or_a_failed_call_from_before_any_change_is_only_suspect() {
     cluster.drain();
     assert_eq!(cluster.all_incidents().len(), 1);
     assert_eq!(CutEnd::open_trades(&cluster.cut(1)).next(), None);
-    assert_eq!(cluster.open_trades(), [InFlightKind::DeadLetter, InFlightKind::Timer]);
+    assert_eq!(cluster.open_trades(), [InFlightKind::Timer, InFlightKind::DeadLetter]);
 }
 
 #[test]

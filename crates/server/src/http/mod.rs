@@ -32,6 +32,7 @@ mod meter;
 mod nodes;
 mod offline;
 mod old_client;
+mod open_parts;
 mod openapi;
 mod overview;
 mod parameters;

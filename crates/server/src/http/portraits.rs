@@ -8,7 +8,8 @@ use axum::extract::{self, Path, State};
 use crank_abi::{branch_id, home_id};
 use crank_audit::read_key;
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Framing, KernelId, MapPage, Portrait, Query, Shaped, WaitingTask,
+    ActorId, Answer, BatchIndex, Framing, KernelId, MapPage, Portrait, Query, Shaped, Subject,
+    WaitingTask,
 };
 use crank_trust::Need;
 use serde::Deserialize;
@@ -92,6 +93,7 @@ async fn ask(
     actor: &ActorId,
     framing: Framing,
 ) -> Result<(Box<Portrait>, BatchIndex), ApiError> {
+    api.await_commits(kernel, Subject::Actor(actor.clone())).await?;
     match api.ask(kernel, Query::Actor(actor.clone(), framing)).await? {
         (Answer::Actor(portrait), batch) => Ok((portrait, batch)),
         other => unreachable!("the answer to another question: {other:?}"),

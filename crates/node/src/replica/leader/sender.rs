@@ -59,6 +59,8 @@ impl Sender {
             | Query::Ping
             | Query::Cut
             | Query::Stored
+            | Query::Roots(_)
+            | Query::LastCommit(_)
             | Query::Logs(_) => None,
         }
     }

@@ -16,7 +16,7 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
-use crank_kernel::{Code, Cursor, KernelId, Problem, Since};
+use crank_kernel::{Code, Cursor, KernelId, Problem, Since, Subject};
 use crank_node::Freshness;
 use crank_trust::Need;
 use serde::Deserialize;
@@ -110,6 +110,9 @@ async fn open(
     };
     let mut places = Places::default();
     pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
+    if since == Since::Now || request.follow == Some(false) {
+        api.await_commits(kernel, Subject::Events).await?;
+    }
     let first = Page::read(&api, kernel, since, Freshness::Linearizable).await?;
 
     let told = match since {

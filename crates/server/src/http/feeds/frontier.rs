@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crank_index::Place;
-use crank_kernel::{Command, KernelId};
+use crank_kernel::{Command, KernelId, Subject};
 use crank_node::Operation;
 use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
@@ -35,7 +35,7 @@ impl Frontier {
     }
 }
 
-/// Where each kernel's last batch ends. All that anyone had an answer of lies before these places.
+/// Where each kernel's last batch ends. If a client asks, all that anyone had an answer of lies before these places.
 ///
 /// No cursor gets past the idlest kernel, so one that has long been idle logs a batch first. Or else cursors would expire there.
 pub async fn ends(api: &Arc<ApiState>, principal: Option<&str>) -> Result<Vec<Place>, ApiError> {
@@ -53,7 +53,10 @@ async fn ends_as_they_are(
     principal: Option<&str>,
 ) -> Result<Vec<Place>, ApiError> {
     let last_page = async |kernel| {
-        let at_least = api.latest_batch(kernel).await?;
+        let at_least = match principal {
+            Some(_) => api.await_commits(kernel, Subject::Events).await?,
+            None => api.latest_batch(kernel).await?,
+        };
         Ok::<_, ApiError>(PageWanted { kernel, at_least, after: Place::END })
     };
     let wanted =

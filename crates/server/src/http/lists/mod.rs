@@ -5,7 +5,7 @@ mod logs;
 mod tasks;
 
 use axum::extract::rejection::QueryRejection;
-use crank_kernel::{Answer, BatchIndex, KernelId, Query};
+use crank_kernel::{Answer, BatchIndex, KernelId, Query, Subject};
 use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt};
 
@@ -32,7 +32,14 @@ async fn ask_all(
 ) -> Result<(), ApiError> {
     let (kernels, mut places) = (api.settings.kernel.kernels, Places::default());
     pass.allowance().charge(0, kernels.min(KERNELS_AT_ONCE), &mut places)?;
-    let ask = |kernel| api.ask(kernel, query(kernel)).map(move |answer| (kernel, answer));
+    let ask = async |kernel| {
+        let query = query(kernel);
+        if let Query::Actors(filter) = &query {
+            api.await_commits(kernel, Subject::Type(filter.actor_type.clone())).await?;
+        }
+        api.ask(kernel, query).await
+    };
+    let ask = |kernel| ask(kernel).map(move |answer| (kernel, answer));
     let asks = Vec::from_iter((0..kernels).map(KernelId).map(ask));
     let mut answers = stream::iter(asks).buffer_unordered(KERNELS_AT_ONCE as usize);
     while let Some((kernel, answer)) = answers.next().await {

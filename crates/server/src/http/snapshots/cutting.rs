@@ -1,5 +1,5 @@
 //! Has all kernels take a cut. For a close, their leaders keep new requests waiting, and cuts are taken one after
-//! another until one finds no trade open, and the books in no doubt.
+//! another until one finds no trade open, no message undelivered, and the books in no doubt.
 //!
 //! Whether a cut is a close follows from what the kernels held at it. So a leader that fails, or lets requests go too early, can
 //! only make a close fail.
@@ -16,7 +16,7 @@ use crate::http::ApiState;
 use crate::http::answer::turned_away;
 use crate::http::error::ApiError;
 
-/// How many open trades a failed close names.
+/// How many pieces of work a failed close names.
 const NAMED_MAX: usize = 10;
 /// How often a cut is taken again, because another has overtaken it or a replica has restarted since.
 const LOST_CUTS_MAX: u32 = 3;
@@ -28,6 +28,8 @@ pub struct Terms {
     pub imbalance: Option<Imbalance>,
     /// Whether an operator has said that any difference from that was paid in or out.
     pub accepts_difference: bool,
+    /// Whether an operator has said that any messages which remain carry no amounts.
+    pub accepts_messages: bool,
 }
 
 /// Where the kernels stood at one cut.
@@ -38,10 +40,33 @@ pub struct Cut {
     pub imbalance: Option<Imbalance>,
 }
 
+/// The greater is the further from a close.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Objection {
+    Difference,
+    Undelivered,
+    OpenTrades,
+}
+
 impl Cut {
     pub fn is_in_doubt(&self, terms: Terms) -> bool {
         let comparable = terms.imbalance.and(self.imbalance);
         CutEnd::are_in_doubt(&self.ends, comparable, terms.imbalance.unwrap_or_default())
+    }
+
+    pub fn has_undelivered(&self) -> bool {
+        CutEnd::undelivered(&self.ends).next().is_some()
+    }
+
+    /// Why it is no close, even with all that the operator has accepted.
+    fn objection(&self, terms: Terms) -> Option<Objection> {
+        if CutEnd::open_trades(&self.ends).next().is_some() {
+            Some(Objection::OpenTrades)
+        } else if self.has_undelivered() && !terms.accepts_messages {
+            Some(Objection::Undelivered)
+        } else {
+            (self.is_in_doubt(terms) && !terms.accepts_difference).then_some(Objection::Difference)
+        }
     }
 }
 
@@ -50,7 +75,7 @@ pub async fn cut(api: &ApiState, close: Option<Terms>) -> Result<Cut, ApiError> 
     // Nobody is kept waiting unless every kernel is there.
     let mut number = latest(&ask_all(api, Freshness::Linearizable).await?);
     let deadline = Instant::now() + close.map_or(Duration::ZERO, |_| LONGEST_HOLD);
-    let (mut lost_cuts, mut in_doubt) = (0, None);
+    let (mut lost_cuts, mut best) = (0, None);
     let outcome = loop {
         let hold = deadline.saturating_duration_since(Instant::now());
         let wanted = number.saturating_add(1);
@@ -64,19 +89,17 @@ pub async fn cut(api: &ApiState, close: Option<Terms>) -> Result<Cut, ApiError> 
             continue;
         };
         let Some(terms) = close else { break Ok(cut) };
-        let is_open = CutEnd::open_trades(&cut.ends).next().is_some();
-        if !is_open && !cut.is_in_doubt(terms) {
+        let strict = Terms { accepts_difference: false, accepts_messages: false, ..terms };
+        if cut.objection(strict).is_none() {
             break Ok(cut);
         }
-        // A difference is accepted only once all that was about to end has had its time.
-        match (is_open, Instant::now() >= deadline) {
-            (false, false) => in_doubt = Some(cut),
-            (true, false) => {}
-            (false, true) => break accept(cut, terms),
-            (true, true) => {
-                break in_doubt.map_or_else(|| Err(still_open(&cut.ends)), |it| accept(it, terms));
-            }
+        let rank = |cut: &Cut| (cut.objection(terms), cut.objection(strict));
+        let cut = best.take().filter(|best| rank(best) < rank(&cut)).unwrap_or(cut);
+        // Nothing is accepted until all that was about to end has had its time.
+        if Instant::now() >= deadline {
+            break cut.objection(terms).map(|it| it.explain(&cut.ends)).map_or(Ok(cut), Err);
         }
+        best = Some(cut);
     };
     if Instant::now() < deadline {
         // A hold that this does not reach ends by itself.
@@ -124,29 +147,34 @@ async fn ask_all(api: &ApiState, freshness: Freshness) -> Result<Vec<Standing>, 
     join_all((0..api.settings.kernel.kernels).map(KernelId).map(ask)).await.into_iter().collect()
 }
 
-fn still_open(ends: &[CutEnd]) -> ApiError {
-    let named = Vec::from_iter(CutEnd::open_trades(ends).take(NAMED_MAX).map(describe));
-    let detail = format!(
-        "trades were still open after {} ms, so nothing was closed: {}. `crank tasks` says what \
-         they wait for, and `crank incidents` lists those that have stalled",
-        LONGEST_HOLD.as_millis(),
-        named.join("; ")
-    );
-    ApiError::refused(StatusCode::CONFLICT, "trades_open", detail)
+impl Objection {
+    fn explain(self, ends: &[CutEnd]) -> ApiError {
+        let waited_ms = LONGEST_HOLD.as_millis();
+        let detail = match self {
+            Self::OpenTrades => format!(
+                "trades were still open after {waited_ms} ms, so nothing was closed: {}. `crank tasks` says what \
+                 they wait for, and `crank incidents` lists those that have stalled",
+                name_some(CutEnd::open_trades(ends))
+            ),
+            Self::Undelivered => format!(
+                "messages between actors were still in flight after {waited_ms} ms, and may carry half of a trade, so nothing was \
+                 closed: {}. Let them arrive, and end any dead letters. If they carry no amounts, close with \
+                 `accept_messages` (`--accept-messages`)",
+                name_some(CutEnd::undelivered(ends))
+            ),
+            Self::Difference => format!(
+                "the changes since the last close are not known to add up, and unfinished work may hold their \
+                 other half, so nothing was closed: {}. Take a snapshot without `close`, and compare its balances with the last \
+                 close's. If the difference was paid in or out, close with `accept_difference` (`--accept-difference`)",
+                name_some(CutEnd::suspects(ends))
+            ),
+        };
+        ApiError::refused(StatusCode::CONFLICT, "trades_open", detail)
+    }
 }
 
-fn accept(cut: Cut, terms: Terms) -> Result<Cut, ApiError> {
-    if terms.accepts_difference {
-        return Ok(cut);
-    }
-    let named = Vec::from_iter(CutEnd::suspects(&cut.ends).take(NAMED_MAX).map(describe));
-    let detail = format!(
-        "the changes since the last close are not known to add up, and unfinished work may hold their \
-         other half, so nothing was closed: {}. Take a snapshot without `close`, and compare its balances with the last \
-         close's. If the difference was paid in or out, close with `accept_difference` (`--accept-difference`)",
-        named.join("; ")
-    );
-    Err(ApiError::refused(StatusCode::CONFLICT, "trades_open", detail))
+fn name_some<'a>(work: impl Iterator<Item = &'a InFlight>) -> String {
+    Vec::from_iter(work.take(NAMED_MAX).map(describe)).join("; ")
 }
 
 fn describe(work: &InFlight) -> String {

@@ -34,6 +34,8 @@ struct Order {
     close: bool,
     #[serde(default)]
     accept_difference: bool,
+    #[serde(default)]
+    accept_messages: bool,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -42,7 +44,11 @@ pub fn routes() -> Vec<Route> {
     members["kernels"] = list_of(object(json!({"batch": number(), "hash_start": text()})));
     let order = json!({
         "type": "object",
-        "properties": {"close": members["close"], "accept_difference": {"type": "boolean"}},
+        "properties": {
+            "close": members["close"],
+            "accept_difference": {"type": "boolean"},
+            "accept_messages": {"type": "boolean"},
+        },
         "additionalProperties": false,
     });
     vec![
@@ -63,7 +69,7 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
-    let Order { close, accept_difference } = api.read_json(body).await?;
+    let Order { close, accept_difference, accept_messages } = api.read_json(body).await?;
     // An id ends in this, so that a repeat finds the snapshot that the first try has taken.
     let order = postcard::to_allocvec(&(by.pass.principal(), &by.key, close)).expect("it encodes");
     let tag = format!("-{:.12}", Hash::of(&order).to_string());
@@ -80,7 +86,11 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
     let imbalance = map.note(IMBALANCE).and_then(|note| postcard::from_bytes(note).ok());
     // No export says how the books stood at the last close.
     let imbalance = imbalance.or((!is_restored(&map)).then(Default::default));
-    let terms = Terms { imbalance, accepts_difference: accept_difference };
+    let terms = Terms {
+        imbalance,
+        accepts_difference: accept_difference,
+        accepts_messages: accept_messages,
+    };
     let cut = cutting::cut(&api, close.then_some(terms)).await?;
     let mut snapshot = SnapshotCut::new(String::new(), close, &cut.ends);
     snapshot.id = snapshot.id_start() + &tag;
@@ -91,9 +101,13 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
     }
     let unless_there =
         |map: &Map| Ok(if first(map).is_none() { facts.clone() } else { Vec::new() });
-    // The logbook then says who has vouched for the books.
-    let consent = format!("AcceptDifference({})", snapshot.id);
-    let consent = (close && cut.is_in_doubt(terms)).then_some((&by, &*consent));
+    // The control kernel's history then says who has vouched for the books.
+    let accepted =
+        [(cut.is_in_doubt(terms), "AcceptDifference"), (cut.has_undelivered(), "AcceptMessages")];
+    let accepted = accepted.into_iter().filter(|(is_needed, _)| close && *is_needed);
+    let consent = Vec::from_iter(accepted.map(|(_, name)| format!("{name}({})", snapshot.id)));
+    let consent = consent.join(", ");
+    let consent = (!consent.is_empty()).then_some((&by, &*consent));
     let map = api.control.amend_for(consent, unless_there).await?;
     tracing::info!(close, "{} took snapshot {}", by.pass.principal(), snapshot.id);
     Ok(Json(json!(first(&map).unwrap_or(snapshot))))
