@@ -28,7 +28,12 @@ pub fn go_programs() -> Result<PathBuf, Error> {
 
 /// A class path with Jackson, and with the annotations that a generated client needs.
 pub fn java_libraries() -> Result<PathBuf, Error> {
-    let names = ["jackson2-core", "jackson2-databind", "jackson2-annotations", "geronimo-annotation-1.3-spec"];
+    let names = [
+        "jackson2-core",
+        "jackson2-databind",
+        "jackson2-annotations",
+        "geronimo-annotation-1.3-spec",
+    ];
     let usr = debian_files("java", || Ok(names.map(|name| format!("lib{name}-java")).into()))?;
     Ok(usr.join("share/java/*"))
 }

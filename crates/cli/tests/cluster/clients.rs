@@ -131,7 +131,12 @@ fn the_go_module_is_vetted_and_outlasts_killed_nodes() {
     let client = copy(&cluster, "go");
     let go = |folder: &Path, words: &str| {
         let mut go = Command::new(programs.join("go"));
-        check(go.args(words.split(' ')).current_dir(folder).env("GOPROXY", "off").env_remove("GOROOT"));
+        check(
+            go.args(words.split(' '))
+                .current_dir(folder)
+                .env("GOPROXY", "off")
+                .env_remove("GOROOT"),
+        );
     };
     assert_eq!(run(Command::new(programs.join("gofmt")).arg("-l").arg(&client)).unwrap(), "");
     for words in ["vet ./...", "test .", "build -buildvcs=false -o . ./internal/..."] {

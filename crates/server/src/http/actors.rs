@@ -109,7 +109,9 @@ async fn call(
     let answer = perform(&api, &pass, request, (came, arrival), preferences.wait).await;
     let request = request_of(&answer);
     let answer = match answer {
-        Ok(success) if success.is_running() && !preferences.is_async && wants_a_result(&headers) => {
+        Ok(success)
+            if success.is_running() && !preferences.is_async && wants_a_result(&headers) =>
+        {
             Err(success.into_running())
         }
         answer => answer,

@@ -74,8 +74,10 @@ pub fn routes() -> Vec<Route> {
         let saved = object(json!({"version": number()}));
         route.named(name, summary).answers("The map says so from this version on.", saved)
     };
-    let (switch, size) =
-        (json!({"type": "boolean"}), object(json!({"replicas": {"type": "integer", "enum": [1, 3, 5]}})));
+    let (switch, size) = (
+        json!({"type": "boolean"}),
+        object(json!({"replicas": {"type": "integer", "enum": [1, 3, 5]}})),
+    );
     let settings = json!({
         "heal_after_s": number(), "moves_percent": number(), "outage_percent": number(),
         "balance": switch, "repair_halted": switch,

@@ -97,7 +97,9 @@ fn add_schema(document: &mut Value, name: &str, schema: &str) -> Option<Value> {
         }
     });
     let schemas = &mut document["components"]["schemas"];
-    if let Some(Value::Object(definitions)) = schema.as_object_mut().and_then(|it| it.remove("$defs")) {
+    if let Some(Value::Object(definitions)) =
+        schema.as_object_mut().and_then(|it| it.remove("$defs"))
+    {
         for (part, definition) in definitions {
             schemas[format!("{name}.{part}")] = definition;
         }

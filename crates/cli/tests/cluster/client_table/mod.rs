@@ -56,7 +56,8 @@ pub fn environment(cluster: &Cluster) -> Environment {
 
 /// The cluster must be new and secure, and have Tidewater and the probe on three nodes and two kernels.
 pub fn check(cluster: &mut Cluster, driver: Driver<'_>) {
-    let (cases, usual): (Vec<Value>, _) = (serde_json::from_str(CASES).unwrap(), environment(cluster));
+    let (cases, usual): (Vec<Value>, _) =
+        (serde_json::from_str(CASES).unwrap(), environment(cluster));
     thread::scope(|scope| {
         for case in &cases {
             let mut environment = usual.clone();

@@ -12,7 +12,8 @@ use tokio::sync::OnceCell;
 use super::Environment;
 
 pub fn obey(environment: &Environment, orders: Receiver<Value>, ends: &Sender<(u64, Value)>) {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let (runtime, shared) = (runtime.unwrap(), Arc::new(OnceCell::new()));
     let flags = CredentialFlags {
         token: Some(environment["CRANK_TOKEN"].clone()).filter(|it| !it.is_empty()),

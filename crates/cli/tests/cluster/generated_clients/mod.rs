@@ -19,7 +19,8 @@ fn generate(language: &str) -> (Cluster, PathBuf) {
     let cluster = setup(3, 2).flags(CALM).start().unwrap();
     let document = cluster.get(1, "/openapi.json").unwrap();
     fs::write(cluster.folder().join("api.json"), document.body).unwrap();
-    let mut commands = MANUAL.lines().filter_map(|it| it.strip_prefix("    openapi-generator-cli "));
+    let mut commands =
+        MANUAL.lines().filter_map(|it| it.strip_prefix("    openapi-generator-cli "));
     let words = commands.find(|it| it.ends_with(language)).unwrap().split(' ');
     let mut generator = Command::new(programs.join("openapi-generator-cli"));
     run(generator.args(words).current_dir(cluster.folder())).unwrap();
