@@ -104,6 +104,7 @@ pub(crate) enum Section {
     Transactions = 170,
     LogicalClock = 171,
     BlockedLanes = 172,
+    Crowds = 179,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

@@ -12,6 +12,7 @@
 //!
 //! This folder is the state. [`crank::txn`](crate::crank::txn) runs it, and [`messages::txn`](crate::messages::txn) has what the parts say.
 
+pub mod crowds;
 pub mod decisions;
 pub mod holds;
 pub mod locks;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 
 use crank_abi::VatId;
 
+use self::crowds::Crowds;
 use self::decisions::Decisions;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
@@ -41,6 +43,7 @@ use crate::{BatchIndex, Fault, KernelId, Time};
 pub(crate) struct Transactions {
     records: HashedTable<TxnId, Arc<Record>>,
     clock: Register<(), LogicalTime>,
+    pub crowds: Register<(), Crowds>,
     pub locks: Locks,
     pub decisions: Decisions,
     index: Index,
@@ -65,9 +68,11 @@ struct Index {
 impl Transactions {
     pub fn restore(saved: &mut Saved, streams: &Streams) -> Result<Self, Fault> {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
+        let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
+            crowds: Register::new(Section::Crowds, (), crowds),
             locks: Locks::default(),
             decisions: Decisions::of(streams)?,
             index: Index::default(),
@@ -232,7 +237,7 @@ impl Index {
                 self.for_flushes.extend(kernels.iter().map(|kernel| (*kernel, *batch, txn)))
             }
             &Wait::Rights { ticket, .. } => _ = self.for_rights.insert(ticket, txn),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn => {}
+            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
         }
         record.wait.vat().inspect(|vat| *self.waiting_at.entry(*vat).or_default() += 1);
         self.checks.extend(record.check_at.map(|time| (time, txn)));
@@ -249,7 +254,7 @@ impl Index {
                 kernels.iter().for_each(|it| _ = self.for_flushes.remove(&(*it, *batch, txn)))
             }
             Wait::Rights { ticket, .. } => _ = self.for_rights.remove(ticket),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn => {}
+            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
         }
         if let Some(vat) = record.wait.vat()
             && let Some(count) = self.waiting_at.remove(&vat).filter(|count| *count > 1)
@@ -265,12 +270,14 @@ impl Part for Transactions {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.records.checkpoint(delta);
         self.clock.checkpoint(delta);
+        self.crowds.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { records, clock, locks, decisions, index, freed } = self;
+        let Self { records, clock, crowds, locks, decisions, index, freed } = self;
         records.list(listing);
         clock.list(listing);
+        crowds.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::index", || (index, freed));

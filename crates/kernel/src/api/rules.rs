@@ -85,6 +85,8 @@ pub(crate) const PART_BYTES_MAX: u64 = 256 << 20;
 pub(crate) const OPEN_BYTES_MAX: u64 = 512 << 20;
 /// A vat is full once so many transactions wait for its actors' locks or amounts.
 pub(crate) const WAITING_MAX: u64 = 1024;
+/// A lock is crowded once so many wait for it.
+pub(crate) const CROWD_MIN: usize = 2;
 /// A root that has waited for a lock so often keeps the locks that it gets.
 pub(crate) const WAITS_BEFORE_LOCKING: u8 = 3;
 /// How often a part that waits for a reply sees whether its callee's kernel still answers.

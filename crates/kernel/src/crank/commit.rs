@@ -168,7 +168,7 @@ impl Crank<'_> {
             self.work.rolled_back.push(key);
         }
         if is_atomic {
-            self.decide_to_commit(task, run.name, is_first_step)?;
+            self.decide_to_commit(task, Some(run.name), is_first_step)?;
         } else if self.work.scope.record.tape.len() > 0 {
             self.work.scope.run.committed_as_leg = Some(false);
         }

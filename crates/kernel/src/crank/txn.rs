@@ -8,6 +8,7 @@
 //! | [`calls`] | A call: nested on this kernel, or by way of the tape |
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
+//! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
 //! | [`reads`] | What a client's read shows of open parts |
@@ -17,6 +18,7 @@ pub mod amounts;
 pub mod asks;
 pub mod calls;
 pub mod inbox;
+pub mod moves;
 pub mod part;
 pub mod reads;
 pub mod root;

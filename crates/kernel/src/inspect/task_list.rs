@@ -153,7 +153,7 @@ impl State {
                     return Ok(None);
                 };
                 let Some(call) = calls.first() else { return Ok(None) };
-                (Caller::Actor(call.caller), call.envelope)
+                (call.caller, call.envelope)
             }
             // A workflow's crank waits for a lock, and its task is listed.
             _ => return Ok(None),
@@ -168,6 +168,7 @@ impl State {
             }
             (TxnWait::Wake, _) => Awaited::Callee,
             (TxnWait::Replies { missing, .. }, _) => Awaited::Kernels(missing.to_vec()),
+            (TxnWait::Moved(vat), _) => Awaited::Decision(self.mail.slots.owner(*vat)),
             (TxnWait::Decision, _) => Awaited::Decision(self.mail.slots.owner(record.id().vat)),
             (TxnWait::Lock { .. } | TxnWait::Messages(_) | TxnWait::Turn, _) => Awaited::Lock,
             (TxnWait::Flush { .. } | TxnWait::Rights { .. }, _) => Awaited::Escrow,

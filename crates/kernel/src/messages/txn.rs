@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crank_abi::{Address, Envelope, Failure, VatId};
+use crank_abi::{Caller, Envelope, Failure, VatId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -10,7 +10,7 @@ use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
 use crate::collections::encoding::decode;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{Handover, Lane};
+use crate::messages::message::{Handover, Lane, Message};
 use crate::{ActorId, BatchIndex, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
@@ -74,8 +74,20 @@ pub(crate) struct Terms {
     pub is_from_message: bool,
     /// Whether a workflow waits for it, and so needs its undos.
     pub keeps_undos: bool,
+    pub placing: Placing,
     /// What earlier attempts have taught it.
     pub lessons: Lessons,
+}
+
+/// Whether its root can [move](crate::crank::txn::moves).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Placing {
+    #[default]
+    Fixed,
+    /// A client has begun it, and it has neither moved nor waited for funds.
+    Free,
+    /// It runs for the request of this record, which waits at that request's kernel.
+    MovedFrom(AttemptId),
 }
 
 /// What a transaction does otherwise than at first. Each is learnt once, so none can make it start again for ever.
@@ -171,7 +183,7 @@ impl Dropped {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Call<'a> {
     #[serde(borrow)]
-    pub caller: Address<'a>,
+    pub caller: Caller<'a>,
     pub caller_vat: VatId,
     #[serde(borrow)]
     pub envelope: Envelope<'a>,
@@ -252,6 +264,10 @@ pub(crate) enum Setback {
     /// A message that is ahead of a call may have been sent before the transaction began, although its time is later.
     YoungerAhead(Lane),
     Stuck(Obstacle, Option<Box<Deadline>>),
+    /// Several wait for a lock of this vat already.
+    Crowded(VatId),
+    /// It is to be decided at this vat's kernel.
+    Moves(VatId),
     /// It waits for funds.
     Short(Vec<Need>, Box<Deadline>),
     /// It has passed a transfer's deadline.
@@ -260,7 +276,14 @@ pub(crate) enum Setback {
     Failed(Failure),
 }
 
-/// `Calls`, `Replies`, `Retry`, `Rights`, `Wake` and `Probe` wait for a turn. The others are *prompt*: they are delivered
+impl Setback {
+    /// Whether a root that a request has moved to leaves this to the request's own kernel.
+    pub fn is_for_first_root(&self) -> bool {
+        matches!(self, Self::Stuck(..) | Self::Short(..) | Self::Late(_) | Self::Failed(_))
+    }
+}
+
+/// Those before `Commit` wait for a turn. The others are *prompt*: they are delivered
 /// in the batch that takes them in, in the order of their stream.
 #[derive(Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "the largest is the usual one, and none is kept")]
@@ -275,6 +298,10 @@ pub(crate) enum TxnMessage<'a> {
     Wake(TxnId),
     /// To a vat that is in the way. It is answered with a `Wake` once it gets its turn.
     Probe(TxnId, Obstacle),
+    /// To a crowded vat: be the root for this request.
+    Adopt(Box<(Terms, Message)>),
+    /// Follows that: fail the request of this record, unless it has ended.
+    FailMoved(AttemptId, Failure),
 
     /// From the root to each part: apply what it has saved. It cannot be refused.
     Commit(Commit),
@@ -300,8 +327,11 @@ impl<'a> TxnMessage<'a> {
     }
 
     pub fn is_prompt(&self) -> bool {
-        use TxnMessage::{Calls, Probe, Replies, Retry, Rights, Wake};
-        !matches!(self, Calls(_) | Replies(_) | Retry(_) | Rights(_) | Wake(_) | Probe(..))
+        use TxnMessage::{Adopt, Calls, FailMoved, Probe, Replies, Retry, Rights, Wake};
+        !matches!(
+            self,
+            Calls(_) | Replies(_) | Retry(_) | Rights(_) | Wake(_) | Probe(..) | Adopt(_) | FailMoved(..)
+        )
     }
 }
 
@@ -319,6 +349,8 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Replies(it) => write!(out, "attempt {} has its reply", it.id.attempt + 1),
             Self::Retry(_) | Self::Rights(_) | Self::Wake(_) => out.write_str("go on"),
             Self::Probe(..) => out.write_str("say when this vat takes messages again"),
+            Self::Adopt(_) => out.write_str("decide this request here"),
+            Self::FailMoved(_, failure) => write!(out, "fail it: {}", failure.message),
             Self::Commit(_) => out.write_str("commit"),
             Self::Abort(id) => write!(out, "abort attempt {}", id.attempt + 1),
             Self::Report(id, why) => write!(out, "attempt {} ends: {why}", id.attempt + 1),
@@ -341,6 +373,8 @@ impl fmt::Display for Setback {
             Self::NotALeaf => "its calls must be made in turn",
             Self::YoungerAhead(_) => "a message is ahead of its call",
             Self::Stuck(..) => "a callee is paused or down",
+            Self::Crowded(_) => "several wait for a lock that it needs",
+            Self::Moves(_) => "it moves to the kernel of a crowded actor",
             Self::Short(..) => "it waits for funds",
             Self::Late(_) => "its deadline has passed",
             Self::Failed(failure) => &failure.message,

@@ -187,6 +187,11 @@ impl Locks {
         !self.claims.is_empty()
     }
 
+    /// Whether at least so many wait for a lock.
+    pub fn has_claims_on(&self, lock: Lock, count: usize) -> bool {
+        self.claims.range((lock, Age::OLDEST)..).nth(count - 1).is_some_and(|it| it.0.0 == lock)
+    }
+
     /// The oldest that waits for a lock, if it could have that now. The next is looked at once this one has had its turn.
     pub fn next_to_wake(&self, lock: Lock) -> Option<TxnId> {
         let (&(first, age), &mode) = self.claims.range((lock, Age::OLDEST)..).next()?;

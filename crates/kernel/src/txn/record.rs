@@ -4,6 +4,7 @@ use crank_abi::{Failure, VatId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::checkpoint::stored::Stored;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
@@ -43,6 +44,15 @@ pub(crate) struct Record {
     pub told_root: Told,
     /// Whether it has replied to a call.
     pub has_served: bool,
+    /// At the own kernel of a request that has moved.
+    pub answer: Option<Answer>,
+}
+
+/// What a request is answered with if its transaction commits.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub result: Stored,
+    pub has_rolled_back: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -78,6 +88,8 @@ pub(crate) enum Wait {
     Rights { ticket: u64, vat: VatId },
     /// At a root that holds nothing: for funds, or for a callee that is paused or down.
     Wake,
+    /// At a root that holds nothing: for the end of the transaction that this vat's kernel now runs for its request.
+    Moved(VatId),
     /// It is in the queue.
     #[default]
     Turn,
@@ -121,7 +133,16 @@ impl Record {
 
     pub fn check(&self) -> Result<(), Fault> {
         self.root.iter().try_for_each(|root| root.message.letter.check())?;
+        self.answer.iter().try_for_each(|answer| answer.result.check())?;
         self.tape.check().and_then(|()| self.prepared.check())
+    }
+}
+
+impl Root {
+    /// One that nobody waits for, and that has not waited yet.
+    pub fn new(message: Message) -> Self {
+        let (handle, blocks_lane, waits, doom, needs) = Default::default();
+        Self { message, handle, is_admitted: true, blocks_lane, waits, doom, needs }
     }
 }
 
@@ -133,7 +154,7 @@ impl Wait {
                 Some(vat)
             }
             Self::Messages(lane) => Some(lane.to),
-            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn => None,
+            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn | Self::Moved(_) => None,
         }
     }
 }

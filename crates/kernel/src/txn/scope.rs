@@ -8,6 +8,7 @@ use crate::messages::message::Message;
 use crate::messages::txn::{Setback, Thread};
 use crate::tasks::lives::CrankLife;
 use crate::tasks::undo::Undos;
+use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
 use crate::txn::prepared::Savepoint;
 use crate::txn::record::{Kernels, Record, Wait};
@@ -49,6 +50,8 @@ pub(crate) struct RunState {
     pub awaited: Option<(u32, Kernels)>,
     /// Whether other calls run beside this one, so that it may not call further.
     pub is_leaf: bool,
+    /// The busiest of the crowded vats that a root has met.
+    pub busiest: Option<Crowd>,
     /// What leaves if the run is interrupted.
     pub outgoing: Vec<Message>,
 

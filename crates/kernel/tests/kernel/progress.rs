@@ -1,9 +1,11 @@
 //! Transactions go on where they can. The oracle judges their answers, and these tests that nothing waits without need.
 
+use crank_abi::FailureKind;
 use crank_kernel::{Command, KernelId};
 use serde_json::json;
 
 use crate::cluster::{Cluster, Ticket};
+use crate::fate::Fate;
 use crate::network::Weather::Calm;
 
 /// Runs [the oracle's programs](../../../../docs/internals/oracle.md#programs) on three kernels.
@@ -82,4 +84,42 @@ fn a_root_whose_callee_waits_for_a_dead_branch_lets_others_use_its_actor() {
     assert!(stage.cluster.fate(waiting).is_open());
     stage.cluster.network.cut_off = None;
     stage.cluster.wait(waiting).bytes();
+}
+
+/// A cell on kernel 2 that kernel 0 has found to be crowded.
+fn crowded_cell(stage: &mut Stage) -> String {
+    let (hot, firsts) = (stage.cell(2), [0; 6].map(|kernel| stage.cell(kernel)));
+    let tickets = firsts.map(|first| stage.start(&first, &format!("call {hot} {{ set }}")));
+    tickets.into_iter().for_each(|ticket| _ = stage.cluster.wait(ticket).bytes());
+    stage.cluster.drain();
+    hot
+}
+
+#[test]
+fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
+    let mut stage = Stage::new();
+    let hot = crowded_cell(&mut stage);
+    let firsts = [0; 100].map(|kernel| stage.cell(kernel));
+    let tickets = firsts.map(|first| stage.start(&first, &format!("emit call {hot} {{ set }}")));
+    stage.steps(100);
+    for ticket in tickets {
+        let Fate::Finished(finished) = stage.cluster.fate(ticket) else { panic!("it is open") };
+        assert!(stage.cluster.events().any(|event| event.request == Some(finished.request)));
+    }
+}
+
+#[test]
+fn a_request_that_has_moved_can_fail_and_be_cancelled() {
+    let mut stage = Stage::new();
+    let hot = crowded_cell(&mut stage);
+    let [first, away] = [0, 1].map(|kernel| stage.cell(kernel));
+    let failing = stage.start(&first, &format!("call {hot} {{ set }} fail"));
+    stage.cluster.wait(failing).failure();
+
+    stage.cluster.network.cut_off = Some(KernelId(1));
+    let waiting = stage.start(&first, &format!("call {hot} {{ set }} call {away} {{ set }}"));
+    stage.steps(30);
+    let &Fate::Saved(request) = stage.cluster.fate(waiting) else { panic!("it is not open") };
+    assert_eq!(stage.cluster.direct(0, Command::Cancel { request, owner: None }), Fate::Done);
+    assert_eq!(stage.cluster.fate(waiting).failure().kind, FailureKind::Cancelled);
 }

@@ -112,7 +112,7 @@ impl Writer<'_, '_> {
         let calls = SmallVec::<[_; 2]>::from_iter(envelopes.iter().map(|&envelope| {
             let offspring = &mut self.crank.work.effects.offspring;
             Call {
-                caller: self.actor,
+                caller: Caller::Actor(self.actor),
                 caller_vat: self.name.vat(),
                 envelope,
                 written_for: apps.written_for(program, envelope.to),
@@ -248,11 +248,12 @@ impl Crank<'_> {
     }
 
     /// Has the result of making the calls one after another.
-    fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
+    pub(super) fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
         // One for an unknown type fails here.
         let vats =
             calls.iter().map(|it| self.state.apps.vat_of(it.envelope.to).unwrap_or(it.caller_vat));
         let vats = SmallVec::<[_; 2]>::from_iter(vats);
+        self.consider_move(&vats)?;
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
         let bytes = || calls.iter().map(|it| it.envelope.argument.len() + 256).sum::<usize>();
@@ -301,6 +302,11 @@ impl Crank<'_> {
             return Err(self.fail_whole(FailureKind::Violation, words));
         }
         let (program, role, vat) = match self.find_callee(call, left.is_some())? {
+            // A deploy has changed the method since its request moved, so its own kernel must run it.
+            found if call.depth == 0 && !matches!(found, Ok((_, Role::Atomic, _))) => {
+                let vat = self.state.mail.slots.vat_on(self.state.id);
+                return Err(self.stuck_at(Obstacle { vat, code: None }, to));
+            }
             Ok(found) => found,
             Err(failure) => return Ok(Err(failure)),
         };
@@ -341,10 +347,12 @@ impl Crank<'_> {
         is_from_afar: bool,
     ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
-        let start = Start::new(Caller::Actor(call.caller), call.envelope, Manner::OneWay);
+        let start = Start::new(call.caller, call.envelope, Manner::OneWay);
         let start = Start { written_for: call.written_for, ..start };
-        if is_from_afar && self.state.lacks_code(call.caller, &start).is_some() {
-            let code = Some((actor_id(call.caller), actor_id(to), call.written_for));
+        if let (true, Caller::Actor(caller)) = (is_from_afar, call.caller)
+            && self.state.lacks_code(caller, &start).is_some()
+        {
+            let code = Some((actor_id(caller), actor_id(to), call.written_for));
             let vat =
                 self.state.apps.vat_of(to).unwrap_or(self.state.mail.slots.vat_on(self.state.id));
             return Err(self.stuck_at(Obstacle { vat, code }, to));
@@ -395,13 +403,9 @@ impl Crank<'_> {
         self.work.effects.life = self.work.scope.life_of(name);
         self.note_callee(call, name)?;
         let writer = Writer { crank: self, task, program, actor, name };
-        let end = match role {
-            Role::Escrow => writer.change_for(call.caller, argument)?,
-            _ => writer.run_whole(&Cause::Start {
-                caller: Caller::Actor(call.caller),
-                method,
-                argument,
-            })?,
+        let end = match (role, call.caller) {
+            (Role::Escrow, Caller::Actor(asker)) => writer.change_for(asker, argument)?,
+            (_, caller) => writer.run_whole(&Cause::Start { caller, method, argument })?,
         };
         let mut buffer = Vec::new();
         let mut handover = Handover::default();
@@ -413,6 +417,9 @@ impl Crank<'_> {
         let result =
             || read_result(&own.answer).expect("a handler that ends well has returned").to_vec();
         let outcome = end.map(|()| Success::new(result(), handover));
+        if let (Ok(success), 0) = (&outcome, call.depth) {
+            self.keep_answer(&success.result);
+        }
         self.note_callee_end(outcome.as_ref().map(|it| &it.result[..]));
         Ok(outcome)
     }

@@ -37,6 +37,8 @@ impl Crank<'_> {
                 .map_or(Ok(()), |txn| self.run_if(txn, |_| true)),
             TxnMessage::Wake(txn) => self.run_if(txn, |wait| matches!(wait, Wait::Wake)),
             TxnMessage::Probe(txn, obstacle) => self.take_probe(txn, &obstacle),
+            TxnMessage::Adopt(adoption) => self.adopt(adoption.0, adoption.1),
+            TxnMessage::FailMoved(first, failure) => self.fail_moved(first, failure),
             TxnMessage::Commit(commit) => {
                 let has_voted = |it: &Record| it.terms.id == commit.id && it.root.is_none();
                 if self.load(commit.id.txn, has_voted) { self.commit_part(&commit) } else { Ok(()) }
@@ -63,7 +65,7 @@ impl Crank<'_> {
     }
 
     /// Takes a record into the scope, if it is there and `is_wanted`.
-    fn load(&mut self, txn: TxnId, is_wanted: impl Fn(&Record) -> bool) -> bool {
+    pub(super) fn load(&mut self, txn: TxnId, is_wanted: impl Fn(&Record) -> bool) -> bool {
         if !self.state.txns.get(txn).is_some_and(is_wanted) {
             return false;
         }
@@ -271,7 +273,9 @@ fn is_open_root(record: &Record, id: AttemptId) -> bool {
 
 fn is_valid(Call { caller, envelope, .. }: &Call<'_>) -> bool {
     let method = if envelope.method == ESCROW { "" } else { envelope.method };
-    [envelope.to, *caller]
+    let caller = if let Caller::Actor(actor) = caller { Some(*actor) } else { None };
+    caller
         .into_iter()
+        .chain([envelope.to])
         .all(|to| check_envelope(Envelope { to, method, argument: &[] }).is_ok())
 }

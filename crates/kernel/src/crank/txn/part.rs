@@ -26,6 +26,9 @@ impl Crank<'_> {
                         Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
                     }
                 }
+                Interrupt::Wait(wait) => {
+                    self.avoid_crowd(&wait).map_or(Interrupt::Wait(wait), Interrupt::Setback)
+                }
                 other => other,
             };
             self.roll_back();
@@ -100,6 +103,7 @@ impl Crank<'_> {
         let task = self.callee_task(self.vat, origin, Default::default());
         self.count_footprint(&task)?;
         self.commit_effects()?;
+        self.answer_moved()?;
         self.drop_part()
     }
 

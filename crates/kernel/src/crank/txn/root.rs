@@ -14,7 +14,7 @@ use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
-use crate::messages::txn::{Commit, Deadline, Obstacle, Setback, TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat};
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
@@ -46,15 +46,23 @@ impl Crank<'_> {
             let deadline = self.work.scope.record.deadline.clone();
             self.set_back(Setback::Stuck(Obstacle { vat, code: None }, deadline));
         } else {
-            self.dispatch(message)?;
+            self.run_root(message)?;
         }
         self.end_run(message)
+    }
+
+    fn run_root(&mut self, message: &Message) -> Result<(), Fault> {
+        match self.work.scope.record.terms.placing {
+            Placing::MovedFrom(_) => self.run_adopted(message),
+            _ => self.dispatch(message),
+        }
     }
 
     /// Says what kind of method the crank is about to start.
     #[inline]
     pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
         let MethodKind::Transaction { fuel_factor } = kind else { return };
+        let is_redoing = !self.state.restores.first_batches.is_empty();
         let (first, scope) = (self.state.first_beginning(start.manner), &mut self.work.scope);
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
         let terms = &mut scope.record.terms;
@@ -63,6 +71,10 @@ impl Crank<'_> {
         }
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
+        if matches!(start.manner, Manner::Request(..)) && scope.record.root.is_none() {
+            // A recovery redoes transactions in an order of its own.
+            terms.placing = if is_redoing { Placing::Fixed } else { Placing::Free };
+        }
         // Each run must make its calls under the same names.
         let first = Attempt { batch: Default::default(), position: 0 };
         task.lineage = start.lineage.or(|| Lineage::fresh(terms.seed, first, terms.began.0));
@@ -88,7 +100,7 @@ impl Crank<'_> {
         let scope = &self.work.scope;
         match scope.run.interrupt {
             Some(Interrupt::Wait(Wait::Replies { .. }))
-            | Some(Interrupt::Setback(Setback::Short(..) | Setback::Stuck(..))) => true,
+            | Some(Interrupt::Setback(Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_))) => true,
             // A copy of the request would otherwise run beside it, and could be refused for what this holds.
             Some(Interrupt::Wait(_)) => !scope.record.holds.is_empty(),
             _ => false,
@@ -139,16 +151,7 @@ impl Crank<'_> {
             if blocks_lane {
                 self.state.mail.block(message.lane, Some(message.sent()));
             }
-            let message = message.clone();
-            record.root = Some(Root {
-                message,
-                handle,
-                is_admitted,
-                blocks_lane,
-                waits: 0,
-                doom: None,
-                needs: Vec::new(),
-            });
+            record.root = Some(Root { handle, is_admitted, blocks_lane, ..Root::new(message.clone()) });
         }
         Ok(record.root.as_mut().expect("it has one now"))
     }
@@ -160,10 +163,12 @@ impl Crank<'_> {
             match self.work.scope.run.interrupt.take() {
                 Some(Interrupt::Again) => {
                     self.work.scope.run.clear();
-                    self.dispatch(message)?;
+                    self.run_root(message)?;
                     continue;
                 }
                 Some(Interrupt::Wait(wait)) => {
+                    self.root(message)?;
+                    self.avoid_crowd(&wait);
                     let root = self.root(message)?;
                     root.waits =
                         root.waits.saturating_add(matches!(wait, Wait::Lock { .. }).into());
@@ -239,7 +244,7 @@ impl Crank<'_> {
         let (id, peers, holds) =
             (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
         record.tape.clear();
-        record.has_served = false;
+        (record.has_served, record.answer) = (false, None);
         (record.prepared, record.flushed, record.deadline, record.told_root) =
             (Default::default(), Vec::new(), None, Told::Nothing);
         self.state.txns.release_locks(record);
@@ -259,6 +264,9 @@ impl Crank<'_> {
     pub(super) fn start_again(&mut self, why: Setback) -> Result<(), Fault> {
         self.end_attempt()?;
         let mut record = self.work.scope.take_record();
+        if let (Placing::MovedFrom(first), true) = (record.terms.placing, why.is_for_first_root()) {
+            return self.signal(first.txn.vat, &TxnMessage::Report(first, why));
+        }
         let (txn, terms) = (record.id(), &mut record.terms);
         let (root, lessons) = (record.root.as_mut().expect("it is a root"), &mut terms.lessons);
         terms.id.attempt = terms.id.attempt.saturating_add(1);
@@ -270,6 +278,8 @@ impl Crank<'_> {
         };
         record.wait = Wait::Turn;
         match why {
+            // It was cancelled while it was away.
+            Setback::Stuck(..) | Setback::Short(..) if root.doom.is_some() => {}
             Setback::Wounded => {}
             Setback::Diverged => record.takes_locks = true,
             Setback::AtBranch => lessons.avoids_branches = true,
@@ -277,6 +287,15 @@ impl Crank<'_> {
             Setback::YoungerAhead(lane) => {
                 lessons.renewed_for.push(lane);
                 terms.began = self.state.txns.tick(self.state.head.time);
+            }
+            // Its own calls may not show that vat, so it moves at once.
+            Setback::Crowded(vat) | Setback::Moves(vat) => {
+                if matches!(why, Setback::Crowded(_)) {
+                    self.state.txns.crowds.hear_of(vat, self.state.head.time);
+                }
+                if terms.placing == Placing::Free && root.is_admitted {
+                    self.move_to(vat, &mut record)?;
+                }
             }
             Setback::Late(deadline) => keep_deadline(&deadline),
             Setback::Failed(failure) => root.doom = Some(Box::new(failure)),
@@ -289,6 +308,7 @@ impl Crank<'_> {
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
+                terms.placing = Placing::Fixed;
                 // The message that brings the funds may be the next in its lane.
                 if mem::take(&mut root.blocks_lane) {
                     self.state.mail.block(root.message.lane, None);
@@ -311,7 +331,8 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Fails the open transaction that is to answer a request or a call, and says whether there is one. Its root has not decided, so it leaves nothing.
+    /// Fails the open transaction that is to answer a request or a call, and says whether there is one. It leaves nothing,
+    /// unless it is a request that has moved, and has been decided there meanwhile.
     pub fn fail_transaction(
         &mut self,
         handle: Handle,
@@ -323,7 +344,10 @@ impl Crank<'_> {
         };
         self.note_resumed(&record);
         let own = mem::replace(&mut self.work.scope.record, record);
-        self.start_again(Setback::Failed(failure()))?;
+        match self.work.scope.record.wait {
+            Wait::Moved(vat) => self.doom_moved(vat, failure())?,
+            _ => self.start_again(Setback::Failed(failure()))?,
+        }
         self.work.scope.record = own;
         Ok(true)
     }
@@ -368,7 +392,7 @@ impl Writer<'_, '_> {
 
 impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
-    fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
+    pub(super) fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
         let scope = &mut self.work.scope;
         let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
@@ -388,7 +412,7 @@ impl Crank<'_> {
     pub fn decide_to_commit(
         &mut self,
         task: &mut Task,
-        own: &ActorName,
+        own: Option<&ActorName>,
         is_alone: bool,
     ) -> Result<(), Fault> {
         if self.work.scope.record.terms.keeps_undos {
@@ -400,7 +424,7 @@ impl Crank<'_> {
         let goes_on = self.work.scope.run.thread.has_sent
             || effects.has_fallible_send
             || !effects.alarms.is_empty();
-        let is_leg = self.settle_callees(Some(own))? || goes_on || !is_alone;
+        let is_leg = self.settle_callees(own)? || goes_on || !is_alone;
         self.work.scope.run.committed_as_leg = Some(is_leg);
         if is_leg { self.add_to_imbalance() } else { Ok(()) }
     }

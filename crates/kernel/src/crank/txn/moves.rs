@@ -1,0 +1,165 @@
+//! Deciding at the hot kernel.
+//!
+//! A root takes no locks. So a client's request that needs a [crowded](crate::txn::crowds) vat on another kernel *moves* there: that
+//! kernel becomes the root of a transaction whose only call is the request itself, and is then called back. Only the cooler actors are locked.
+//!
+//! The request's own kernel keeps its first record, which holds nothing. The commit of the part there answers the request. If the
+//! transaction fails or must wait, the new root reports that to the first record, which goes on as if it had never moved.
+
+use crank_abi::{Failure, MethodKind, VatId};
+
+use crate::Fault;
+use crate::api::rules::CROWD_MIN;
+use crate::checkpoint::stored::Stored;
+use crate::crank::Crank;
+use crate::guest::Halt;
+use crate::messages::message::{Handover, Message, Start, Verdict, Waiter};
+use crate::messages::txn::{AttemptId, Call, Placing, Setback, Terms, TxnId, TxnMessage, side_vat};
+use crate::tasks::task::open_start;
+use crate::txn::record::{Answer, Record, Root, Wait};
+
+impl Crank<'_> {
+    /// Precedes a root's calls to these vats. Has it move, if the busiest vat that it has met is crowded and elsewhere.
+    #[inline]
+    pub(super) fn consider_move(&mut self, vats: &[VatId]) -> Result<(), Halt> {
+        let (scope, now) = (&mut self.work.scope, self.state.head.time);
+        let (terms, crowds) = (&scope.record.terms, &mut *self.state.txns.crowds);
+        if crowds.is_empty()
+            || terms.placing != Placing::Free
+            || scope.run.is_rehearsal
+            || scope.run.cursor < scope.record.tape.len()
+            || self.state.mail.slots.owner(terms.id.txn.vat) != self.state.id
+        {
+            return Ok(());
+        }
+        let first = scope.run.busiest.is_none().then_some(terms.id.txn.vat);
+        let met = vats.iter().copied().chain(first).filter_map(|vat| crowds.count_use(vat, now));
+        scope.run.busiest = met.chain(scope.run.busiest).max();
+        match scope.run.busiest.filter(|it| it.is_crowded(now)).map(|it| it.vat) {
+            Some(vat) if self.kernel_of(vat) != self.state.id => {
+                // Its request is refused if too much waits there.
+                self.work.effects.located.push(vat);
+                Err(self.set_back(Setback::Moves(vat)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Says what to do instead of this wait, if the record in the scope would join a crowd and its root can move.
+    pub(super) fn avoid_crowd(&mut self, wait: &Wait) -> Option<Setback> {
+        let &Wait::Lock { lock, vat, .. } = wait else { return None };
+        if !lock.is_of_data() || !self.state.txns.locks.has_claims_on(lock, CROWD_MIN) {
+            return None;
+        }
+        self.state.txns.crowds.hear_of(vat, self.state.head.time);
+        let record = &self.work.scope.record;
+        (record.root.is_none() && record.terms.placing == Placing::Free)
+            .then_some(Setback::Crowded(vat))
+    }
+
+    /// Hands a root over to a vat's kernel. It holds nothing.
+    pub(super) fn move_to(&mut self, vat: VatId, record: &mut Record) -> Result<(), Fault> {
+        let request = record.root.as_ref().expect("it is a root").message.clone();
+        let terms = Terms {
+            id: AttemptId { txn: TxnId { vat, number: 0 }, attempt: 0 },
+            placing: Placing::MovedFrom(record.terms.id),
+            ..record.terms.clone()
+        };
+        (record.terms.placing, record.wait) = (Placing::Fixed, Wait::Moved(vat));
+        self.signal(vat, &TxnMessage::Adopt(Box::new((terms, request))))
+    }
+
+    /// Becomes the root of a request that has moved here, and runs it.
+    pub(super) fn adopt(&mut self, terms: Terms, request: Message) -> Result<(), Fault> {
+        let is_valid = matches!(terms.placing, Placing::MovedFrom(_))
+            && terms.id.txn.number == 0
+            && self.kernel_of(terms.id.txn.vat) == self.state.id
+            && open_start(&request).is_ok();
+        if !is_valid {
+            return Ok(());
+        }
+        // Only the root's own clock shows which messages its calls must follow.
+        let began = self.state.txns.tick(self.state.head.time);
+        self.work.scope.record.terms = Terms { began, ..terms };
+        self.work.scope.record.root = Some(Root::new(request));
+        self.name_transaction();
+        self.deliver_again()
+    }
+
+    /// One run of such a root.
+    pub(super) fn run_adopted(&mut self, request: &Message) -> Result<(), Fault> {
+        let start = &open_start(request)?;
+        let fuel_factor = self.work.scope.record.terms.fuel_factor;
+        let mut task = self.new_task(request, start, None);
+        self.work.account = task.origin.account;
+        self.begin_method(&mut task, start, MethodKind::Transaction { fuel_factor });
+        let Start { caller, envelope, written_for, .. } = *start;
+        let (caller_vat, lineage) = (side_vat(self.vat), task.lineage);
+        let call = Call { caller, caller_vat, envelope, written_for, lineage, depth: 0 };
+        let vat = self.vat;
+        let end = match self.call_all(&[call]) {
+            Ok(mut outcomes) => outcomes.remove(0).map(drop),
+            Err(halt) => Err(halt.into_failure()?),
+        };
+        self.vat = vat;
+        let end = self.end_as_root(end).and_then(|()| {
+            let lacks_room = !self.work.scope.is_interrupted() && self.may_lack_room();
+            lacks_room.then(|| self.shortage(&task, None)).flatten().map_or(Ok(()), |it| Err(it.failure))
+        });
+        if let Err(failure) = end {
+            self.set_back(Setback::Failed(failure));
+        }
+        if self.is_taken_back() {
+            return Ok(());
+        }
+        self.decide_to_commit(&mut task, None, true)?;
+        self.count_footprint(&task)?;
+        self.commit_effects()
+    }
+
+    /// Has the request in the scope fail if it comes back, and asks the root that it has moved to for that.
+    pub(super) fn doom_moved(&mut self, vat: VatId, failure: Failure) -> Result<(), Fault> {
+        let mut record = self.work.scope.take_record();
+        record.root.iter_mut().for_each(|root| root.doom = Some(Box::new(failure.clone())));
+        // This must not pass the request, so it leaves by the same lane.
+        let turn = std::mem::replace(&mut self.vat, record.id().vat);
+        self.signal(vat, &TxnMessage::FailMoved(record.terms.id, failure))?;
+        self.vat = turn;
+        self.keep_record(record, false);
+        Ok(())
+    }
+
+    /// Has the root that a request has moved to fail, unless it has ended. Either way, its first record will hear.
+    pub(super) fn fail_moved(&mut self, first: AttemptId, failure: Failure) -> Result<(), Fault> {
+        let is_it = |it: &&Record| it.root.is_some() && it.terms.placing == Placing::MovedFrom(first);
+        let found = self.state.txns.unordered().find(is_it).map(Record::id);
+        match found.is_some_and(|txn| self.load(txn, |_| true)) {
+            true => self.start_again(Setback::Failed(failure)),
+            false => Ok(()),
+        }
+    }
+
+    /// Keeps the result of a moved request's own method, which has just run as this kernel's part.
+    pub(super) fn keep_answer(&mut self, result: &[u8]) {
+        let (result, has_rolled_back) = (Stored::new(result), self.work.scope.run.has_rolled_back);
+        self.work.scope.record.answer = Some(Answer { result, has_rolled_back });
+    }
+
+    /// Answers a moved request, if the part in the scope is its own and has just been committed.
+    pub(super) fn answer_moved(&mut self) -> Result<(), Fault> {
+        let record = &mut self.work.scope.record;
+        let (Some(answer), Placing::MovedFrom(first)) = (record.answer.take(), record.terms.placing)
+        else {
+            return Ok(());
+        };
+        let account = record.terms.origin.account;
+        let handle = self.state.take_record(first.txn).and_then(|it| it.root?.handle);
+        let Some(handle) = handle else { return Ok(()) };
+        if let (true, Waiter::Client(key)) = (answer.has_rolled_back, handle.waiter) {
+            self.work.rolled_back.push(key);
+        }
+        let (result, handover) = (&answer.result.read()?[..], Handover::default());
+        self.vat = handle.vat;
+        self.reply(Some(handle), Verdict::Returned { result, handover, account })
+    }
+}
