@@ -19,11 +19,11 @@ pub mod locks;
 pub mod prepared;
 pub mod record;
 pub mod scope;
+pub mod spare;
 pub mod tape;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::sync::Arc;
 
 use crank_abi::VatId;
 
@@ -41,7 +41,7 @@ use crate::{BatchIndex, Fault, KernelId, Time};
 
 /// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
-    records: HashedTable<TxnId, Arc<Record>>,
+    records: HashedTable<TxnId, Box<Record>>,
     clock: Register<(), LogicalTime>,
     pub crowds: Register<(), Crowds>,
     pub locks: Locks,
@@ -126,18 +126,18 @@ impl Transactions {
     }
 
     /// Takes a record out. It keeps its locks, and no longer waits.
-    pub fn take(&mut self, txn: TxnId) -> Option<Record> {
+    pub fn take(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.records.remove(&txn)?;
         self.index.remove(&record, &mut self.locks);
         if let Wait::Lock { lock, .. } = record.wait {
             self.freed.push(lock);
         }
-        Some(Arc::unwrap_or_clone(record))
+        Some(record)
     }
 
-    pub fn put(&mut self, record: Record) {
+    pub fn put(&mut self, record: Box<Record>) {
         self.index.add(&record, &mut self.locks);
-        self.records.add(&record.id(), Arc::new(record));
+        self.records.add(&record.id(), record);
     }
 
     pub fn release_locks(&mut self, record: &mut Record) {

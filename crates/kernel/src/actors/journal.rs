@@ -8,6 +8,7 @@ use std::ops::Range;
 use super::page::Value;
 use super::place::{ActorName, Path, Place};
 use super::store::Held;
+use crate::api::rules::VALUE_ENTRY_BYTES;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, take, write_within};
@@ -40,6 +41,8 @@ struct Change {
     at: usize,
     actor: Range<usize>,
     before: Before,
+    growth: i32,
+    is_timer: bool,
 }
 
 enum Before {
@@ -85,6 +88,8 @@ impl Journal {
             #[inline(always)]
             |pen| path.spell(pen).optional(after),
         );
+        let weight = |size: Option<usize>| size.map_or(0, |size| VALUE_ENTRY_BYTES as i32 + size as i32);
+        let growth = weight(after.map(<[u8]>::len)) - weight(before.map(|it| it.value().size()));
         let before = match before {
             None => Before::Nothing,
             Some(Held::Paged(Value { checksum, bytes })) => {
@@ -97,7 +102,7 @@ impl Journal {
                 Before::Large(self.large.len() - 1)
             }
         };
-        self.changes.push(Change { at, actor: self.actor.clone(), before });
+        self.changes.push(Change { at, actor: self.actor.clone(), before, growth, is_timer: path.is_timer() });
     }
 
     #[inline(never)]
@@ -106,6 +111,10 @@ impl Journal {
             pen.byte(Link::Write as u8).optional(Some(actor))
         });
         self.actor = self.steps.len() - actor.len()..self.steps.len();
+    }
+
+    pub(super) fn growths(&self) -> impl Iterator<Item = (i64, bool)> {
+        self.changes.iter().map(|it| (it.growth.into(), it.is_timer))
     }
 
     /// What the nth write has replaced.

@@ -178,6 +178,10 @@ impl<'a> Path<'a> {
         }
     }
 
+    pub fn is_timer(self) -> bool {
+        self.kind == 2
+    }
+
     fn timer(self) -> TimerId {
         TimerId(u64::from_be_bytes(self.name.try_into().expect("a timer's number has eight bytes")))
     }

@@ -15,6 +15,17 @@ pub(crate) use self::pen::{NUMBER_BYTES_MAX, Pen, write_within};
 pub(crate) use self::read::{Reader, text};
 use self::write::Writer;
 
+/// Writes fields of fixed sizes in one piece.
+macro_rules! put {
+    ($pen:expr, $size:literal: $($field:expr),+) => {{
+        let (mut piece, mut at) = ([0; $size], 0);
+        $(let field = $field; piece[at..at + field.len()].copy_from_slice(&field); at += field.len();)+
+        assert!(at == $size);
+        $pen.raw(&piece)
+    }};
+}
+pub(crate) use put;
+
 /// A checksum, which is no shorter for being spelt as a number.
 #[derive(Serialize)]
 pub(crate) struct Word(#[serde(with = "crank_abi::words")] pub u64);

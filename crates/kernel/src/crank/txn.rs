@@ -32,7 +32,7 @@ use crank_abi::{Failure, FailureKind, VatId};
 use crate::api::origin::Account;
 use crate::api::rules::BYTE_FUEL;
 use crate::checkpoint::chain::Link;
-use crate::collections::encoding::append;
+use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::message::{Body, Lane, Letter, Message, Sender};
@@ -42,35 +42,42 @@ use crate::txn::scope::Interrupt;
 use crate::{DeliveryId, Fault, KernelId, Sent, Source};
 
 impl State {
-    /// Encodes a message of a transaction, from one of this kernel's vats.
+    /// A message of a transaction from one of this kernel's vats, which `write` encodes.
     fn txn_message(
         &mut self,
         (from, to): (VatId, VatId),
         (source, account): (Source, Account),
-        message: &TxnMessage<'_>,
+        scratch: &mut Vec<u8>,
+        write: impl FnOnce(&mut Vec<u8>),
     ) -> Message {
-        let (mut bytes, mut scratch) = (Vec::with_capacity(256), Vec::new());
-        append(&mut bytes, message);
-        let (letter, lane) = (
-            Letter { source, body: Body::Txn(account, &bytes) },
-            Lane { to, from: Sender::Vat(from) },
-        );
-        Message::sent_at(lane, &letter, self.txns.tick(self.head.time), &mut scratch)
+        scratch.clear();
+        Letter { source, body: Body::Txn(account, &[]) }.write(scratch);
+        write(scratch);
+        Letter::add_time(scratch, self.txns.tick(self.head.time));
+        let lane = Lane { to, from: Sender::Vat(from) };
+        Message { lane, letter: Stored::new(&scratch[..]), is_urgent: false }
     }
 
     /// Sends a message in the name of an earlier crank, so that it is part of that crank's trace.
     fn signal_for(&mut self, source: (Source, Account), to: VatId, message: &TxnMessage<'_>) {
         let from = side_vat(self.mail.slots.vat_on(self.id));
-        let encoded = self.txn_message((from, side_vat(to)), source, message);
+        let encoded = self.txn_message((from, side_vat(to)), source, &mut Vec::with_capacity(128), |bytes| message.write(bytes));
         if message.is_prompt() { self.mail.post_prompt(encoded) } else { self.mail.post(encoded) }
     }
 }
 
 impl Crank<'_> {
+    fn lane_to(&self, to: VatId) -> (VatId, VatId) {
+        (side_vat(self.vat), to)
+    }
+
+    fn source(&self) -> (Source, Account) {
+        (Source::Delivery(self.id), self.work.account)
+    }
+
     /// A message from the running vat to this lane's end.
     fn txn_message(&mut self, to: VatId, message: &TxnMessage<'_>) -> Message {
-        let source = (Source::Delivery(self.id), self.work.account);
-        let encoded = self.state.txn_message((side_vat(self.vat), to), source, message);
+        let encoded = self.state.txn_message(self.lane_to(to), self.source(), &mut self.work.scratch, |bytes| message.write(bytes));
         self.fuel += BYTE_FUEL * encoded.letter.len() as u64;
         encoded
     }
@@ -103,7 +110,7 @@ impl Crank<'_> {
     ) {
         let (lane, source) =
             ((side_vat(self.vat), side_vat(to)), (Source::Delivery(cause), Account::default()));
-        let message = self.state.txn_message(lane, source, message);
+        let message = self.state.txn_message(lane, source, &mut self.work.scratch, |bytes| message.write(bytes));
         self.work.effects.messages.push(message);
     }
 

@@ -21,6 +21,8 @@ const CALL: u8 = 6;
 const RETURN: u8 = 15;
 const LOCATE: u8 = 23;
 const ESCROW: u8 = 24;
+const WATCH: u8 = 25;
+const CALL_NOW: u8 = 35;
 
 /// Writes an [`Entry::Deliver`] in place of what the buffer held.
 #[inline(always)]
@@ -108,14 +110,17 @@ pub(crate) fn read_usual_ask(question: &[u8]) -> Option<Ask<'_>> {
             (message, CALL, [0]) => Ask::Call { message, timeout_ms: None },
             _ => return None,
         },
+        CALL_NOW => whole!(Ask::CallNow(read_envelope(rest)?)),
+        WATCH => whole!(Ask::Watch),
         RETURN => Ask::Return(read_result(question)?),
         LOCATE => whole!(Ask::Locate(read_address(rest)?)),
         ESCROW => match rest.0 {
-            [0, kind @ (0 | 2), list @ ..] => {
+            [0, kind @ 0..3, list @ ..] => {
                 rest.0 = list;
-                let kind = if *kind == 0 { ChangeKind::Apply } else { ChangeKind::Hold };
+                let kind = [ChangeKind::Apply, ChangeKind::ApplyUndoable, ChangeKind::Hold][usize::from(*kind)];
                 whole!(Ask::Escrow(EscrowAsk::Change(kind, rest.bytes().ok()?)))
             }
+            [3] => Ask::Escrow(EscrowAsk::Standing),
             &[1, hold @ ..0x80, 0] => {
                 Ask::Escrow(EscrowAsk::EndHold(HoldId(hold.into()), HoldEnd::Commit))
             }
@@ -171,6 +176,10 @@ mod tests {
             Ask::Call { message, timeout_ms: None },
             Ask::Return(&[0xf6]),
             Ask::Locate(ACTOR),
+            Ask::CallNow(message),
+            Ask::Watch,
+            Ask::Escrow(EscrowAsk::Standing),
+            Ask::Escrow(EscrowAsk::Change(ChangeKind::ApplyUndoable, b"list")),
             Ask::Escrow(EscrowAsk::Change(ChangeKind::Apply, b"list")),
             Ask::Escrow(EscrowAsk::Change(ChangeKind::Hold, b"list")),
             Ask::Escrow(EscrowAsk::EndHold(HoldId(5), HoldEnd::Commit)),

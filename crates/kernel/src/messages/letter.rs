@@ -4,6 +4,7 @@
 //! letter = kind (1), source: kernel (4), batch (8), position (4); then by its kind
 //! start  = lineage (8), written for (8), account (12), mark (4), flags (1); [trail]; [premise]; manner; caller; envelope; undos
 //! return = task (8), call (4), stamp (4), account (12), flags (1); result; undos
+//! txn    = account (12); a [transaction's message](crate::messages::txn::wire)
 //! other  = any body, as postcard
 //! ```
 //!
@@ -18,7 +19,7 @@ use serde_bytes::ByteArray;
 use crate::api::id::{ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{NUMBER_BYTES_MAX, Pen, Reader, append, decode, write_within};
+use crate::collections::encoding::{NUMBER_BYTES_MAX, Pen, Reader, append, decode, put, write_within};
 use crate::guest::wire::{caller_bytes, read_address, read_envelope, write_caller};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
@@ -30,6 +31,7 @@ use crate::{Attempt, BatchIndex, DeliveryId, Fault, KernelId, Source};
 const START: u8 = 0;
 const RETURN: u8 = 1;
 const OTHER: u8 = 2;
+const TXN: u8 = 3;
 const HAS_TIME: u8 = 0x80;
 
 /// In place of a kernel's number: the source is an input of the log.
@@ -44,16 +46,6 @@ const IS_FROM_CLIENT: u8 = 16;
 const IS_TASKS_CALL: u8 = 32;
 const HAS_CHANGED_ESCROW: u8 = 64;
 const HAS_PREMISE: u8 = 128;
-
-/// Writes fields of fixed sizes in one piece.
-macro_rules! put {
-    ($pen:expr, $size:literal: $($field:expr),+) => {{
-        let (mut piece, mut at) = ([0; $size], 0);
-        $(let field = $field; piece[at..at + field.len()].copy_from_slice(&field); at += field.len();)+
-        assert!(at == $size);
-        $pen.raw(&piece)
-    }};
-}
 
 /// More than the fixed fields and the lengths that are written together.
 const FIXED_BYTES_MAX: usize = 24 + 7 * NUMBER_BYTES_MAX;
@@ -91,8 +83,8 @@ impl<'a> Letter<'a> {
     /// The message in a letter between the parts of a transaction.
     #[inline]
     pub fn txn_message(letter: &'a [u8]) -> Option<&'a [u8]> {
-        letter.first().filter(|kind| *kind & !HAS_TIME == OTHER)?;
-        if let Body::Txn(_, bytes) = Self::read(letter)?.body { Some(bytes) } else { None }
+        letter.first().filter(|kind| *kind & !HAS_TIME == TXN)?;
+        without_time(letter)?.get(17 + 12..)
     }
 
     /// Adds the time of its sending to a letter that has just been written.
@@ -143,6 +135,9 @@ impl<'a> Letter<'a> {
                     pen.bytes(result).bytes(handover.undos)
                 })
             }
+            Body::Txn(account, message) => write_within(bytes, FIXED_BYTES_MAX + message.len(), |pen| {
+                head(TXN).write(pen).raw(&account_bytes(*account)).raw(message)
+            }),
             other => {
                 write_within(bytes, FIXED_BYTES_MAX, |pen| head(OTHER).write(pen));
                 append(bytes, other);
@@ -176,6 +171,7 @@ impl<'a> Letter<'a> {
                 rest.0.is_empty().then_some(())?;
                 Body::Reply(waiter, Verdict::Returned { result, handover, account })
             }
+            TXN => Body::Txn(read_account(&mut rest)?, rest.0),
             OTHER => return Some(Self { source, body: read_other(rest.0)? }),
             _ => return None,
         };
@@ -228,10 +224,10 @@ fn write_start(head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
     );
 }
 
-/// A start has its own layout, and no other.
+/// These have their own layouts, and no other.
 #[inline(never)]
 fn read_other(bytes: &[u8]) -> Option<Body<'_>> {
-    decode(bytes).filter(|body| !matches!(body, Body::Start(_)))
+    decode(bytes).filter(|body| !matches!(body, Body::Start(_) | Body::Txn(..)))
 }
 
 #[inline(always)]

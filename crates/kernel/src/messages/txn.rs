@@ -1,5 +1,7 @@
 //! What the parts of [a transaction](crate::txn) say to each other.
 
+pub mod wire;
+
 use std::fmt;
 
 use crank_abi::{Caller, Envelope, Failure, VatId};
@@ -8,7 +10,6 @@ use smallvec::SmallVec;
 
 use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
-use crate::collections::encoding::decode;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
 use crate::{ActorId, BatchIndex, KernelId, Time};
@@ -117,7 +118,7 @@ pub(crate) struct Deadline {
 }
 
 /// What travels with the one thread of control.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq)]
 pub(crate) struct Thread {
     pub path: Path,
     /// The kernels that have a part, apart from the root.
@@ -180,12 +181,10 @@ impl Dropped {
 }
 
 /// One call inside a transaction.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy)]
 pub(crate) struct Call<'a> {
-    #[serde(borrow)]
     pub caller: Caller<'a>,
     pub caller_vat: VatId,
-    #[serde(borrow)]
     pub envelope: Envelope<'a>,
     pub written_for: ModuleTag,
     pub lineage: Lineage,
@@ -205,24 +204,22 @@ pub(crate) struct Returned<'a> {
 }
 
 /// Calls that pass control to a kernel.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Calls<'a> {
     pub terms: Terms,
     pub thread: Thread,
     pub number: u32,
     /// Whether other kernels have calls of the same number. None of them may then call further.
     pub are_side_by_side: bool,
-    #[serde(borrow)]
     pub calls: SmallVec<[Call<'a>; 1]>,
 }
 
 /// Passes control back. It is also its sender's vote: that part can now commit whatever happens.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Replies<'a> {
     pub id: AttemptId,
     pub thread: Thread,
     pub number: u32,
-    #[serde(borrow)]
     pub replies: SmallVec<[Ended<'a>; 1]>,
 }
 
@@ -283,13 +280,11 @@ impl Setback {
     }
 }
 
-/// Those before `Commit` wait for a turn. The others are *prompt*: they are delivered
+/// `Calls`, `Replies` and the first group here wait for a turn. The others are *prompt*: they are delivered
 /// in the batch that takes them in, in the order of their stream.
 #[derive(Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "the largest is the usual one, and none is kept")]
 pub(crate) enum TxnMessage<'a> {
-    Calls(#[serde(borrow)] Calls<'a>),
-    Replies(#[serde(borrow)] Replies<'a>),
     /// To its own kernel: what it has waited for may have gone.
     Retry(TxnId),
     /// To a home's own kernel: the rights have come for the wait with this number.
@@ -303,8 +298,6 @@ pub(crate) enum TxnMessage<'a> {
     /// Follows that: fail the request of this record, unless it has ended.
     FailMoved(AttemptId, Failure),
 
-    /// From the root to each part: apply what it has saved. It cannot be refused.
-    Commit(Commit),
     /// Drop the part, and pass this on to the kernels that it has called.
     Abort(AttemptId),
     /// To the root, which ignores it once it has decided.
@@ -319,13 +312,18 @@ pub(crate) enum TxnMessage<'a> {
     Flushed(BatchIndex),
     /// To its own kernel: it is time to see whether its callees still answer, or its deadline has come.
     Check(TxnId),
+
+    // These have [layouts of their own](wire). They must stay last, or serde would number the others in two ways.
+    #[serde(skip)]
+    Calls(Calls<'a>),
+    #[serde(skip)]
+    Replies(Replies<'a>),
+    /// From the root to each part: apply what it has saved. It cannot be refused.
+    #[serde(skip)]
+    Commit(Commit),
 }
 
-impl<'a> TxnMessage<'a> {
-    pub fn read(bytes: &'a [u8]) -> Option<Self> {
-        decode(bytes)
-    }
-
+impl TxnMessage<'_> {
     pub fn is_prompt(&self) -> bool {
         use TxnMessage::{Adopt, Calls, FailMoved, Probe, Replies, Retry, Rights, Wake};
         !matches!(

@@ -23,7 +23,8 @@ use crate::collections::prefetch::prefetch;
 use crate::messages::cancel::Cancel;
 use crate::messages::message::{Body, Letter, Manner, Message, Start, Waiter};
 use crate::messages::needs::Needs;
-use crate::messages::txn::TxnMessage;
+use crate::messages::txn::wire::first_callee;
+use crate::messages::txn::{TxnMessage, side_vat};
 use crate::streams::parcel::{Frame, Parcel};
 use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
 
@@ -348,10 +349,11 @@ impl Streams {
             return false;
         }
         if let Frame::Prompt(_) = frame {
-            let Some(Letter { body: Body::Txn(_, bytes), .. }) = Letter::read(letter) else {
-                return false;
-            };
-            return TxnMessage::read(bytes).is_some_and(|it| it.is_prompt());
+            return Letter::txn_message(letter).and_then(TxnMessage::read).is_some_and(|it| it.is_prompt());
+        }
+        if let Some(bytes) = Letter::txn_message(letter) {
+            first_callee(bytes).into_iter().for_each(|callee| needs.note_actor(side_vat(vat), callee));
+            return true;
         }
         if let Some(start) = &Start::read(letter) {
             needs.note_actor(vat, start.envelope.to);
@@ -366,7 +368,6 @@ impl Streams {
                 needs.note_task(InVat(*task, vat))
             }
             Some(Letter { body: Body::Reply(..) | Body::Cancel(Cancel::Step(..)), .. }) => {}
-            Some(Letter { body: Body::Txn(..), .. }) => {}
             _ => return false,
         }
         true

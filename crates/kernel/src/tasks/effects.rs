@@ -66,37 +66,39 @@ impl Effects {
         answer.capacity() + events.room_bytes() + size_of::<Message>() * lists.iter().sum::<usize>()
     }
 
-    /// Sets aside what is the running handler's own, and keeps what its whole transaction leaves.
-    pub fn begin_callee(&mut self) -> Self {
-        let mut own = std::mem::take(self);
-        self.swap_shared(&mut own);
-        own
-    }
-
-    pub fn end_callee(&mut self, mut caller: Self) {
-        self.swap_shared(&mut caller);
-        *self = caller;
-    }
-
-    fn swap_shared(&mut self, other: &mut Self) {
-        std::mem::swap(&mut self.messages, &mut other.messages);
-        std::mem::swap(&mut self.alarms, &mut other.alarms);
-        std::mem::swap(&mut self.events, &mut other.events);
-        std::mem::swap(&mut self.located, &mut other.located);
-        std::mem::swap(&mut self.has_fallible_send, &mut other.has_fallible_send);
+    /// Exchanges what is the running handler's own, and keeps what its whole transaction leaves.
+    #[inline]
+    pub fn swap_own(&mut self, other: &mut Self) {
+        macro_rules! swap {
+            ($($field:ident),*) => {
+                let Self { messages: _, alarms: _, events: _, located: _, has_fallible_send: _, $($field),* } = self;
+                $(std::mem::swap($field, &mut other.$field);)*
+            };
+        }
+        swap!(
+            fetches, offspring, calls, party, undos, claims, has_no_guest, is_undone, answer, forwarded_to,
+            sent_before_answer, draws, access, life, conditions
+        );
     }
 
     /// Forgets everything, but keeps the buffers.
     #[inline(never)]
     pub fn clear(&mut self) {
         // A commit has taken all these.
-        if self.messages.len() | self.alarms.len() | self.events.len() | self.fetches.len() != 0 {
+        if self.messages.len() | self.alarms.len() | self.events.len() != 0 {
             std::hint::cold_path();
             self.messages.clear();
             self.alarms.clear();
             self.events.clear();
-            self.fetches.clear();
         }
+        self.located.clear();
+        self.has_fallible_send = false;
+        self.clear_own();
+    }
+
+    /// Forgets what is the running handler's own.
+    pub fn clear_own(&mut self) {
+        self.fetches.clear();
         self.access = Access::default();
         self.life = CrankLife::default();
         self.conditions = None;
@@ -104,8 +106,7 @@ impl Effects {
         self.calls.clear();
         self.undos = CrankUndos::default();
         self.answer.clear();
-        self.located.clear();
-        (self.forwarded_to, self.is_undone, self.has_fallible_send) = (None, false, false);
+        (self.forwarded_to, self.is_undone) = (None, false);
         (self.claims, self.has_no_guest) = Default::default();
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
     }

@@ -105,6 +105,14 @@ pub(crate) enum Told {
 }
 
 impl Record {
+    /// Makes it blank, but keeps the room of its tape and its locks.
+    pub fn clear(&mut self) {
+        let (mut tape, mut locks) = (std::mem::take(&mut self.tape), std::mem::take(&mut self.locks));
+        tape.clear();
+        locks.clear();
+        *self = Self { tape, locks, ..Self::default() };
+    }
+
     pub fn id(&self) -> TxnId {
         self.terms.id.txn
     }

@@ -1,9 +1,10 @@
 //! The transaction of the crank under way.
 
+use std::mem::take;
+
 use crank_abi::TimerId;
 
 use crate::actors::ActorName;
-use crate::checkpoint::stored::Stored;
 use crate::messages::message::Message;
 use crate::messages::txn::{Setback, Thread};
 use crate::tasks::lives::CrankLife;
@@ -12,15 +13,15 @@ use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
 use crate::txn::prepared::Savepoint;
 use crate::txn::record::{Kernels, Record, Wait};
+use crate::txn::spare::Spare;
 
 /// Invariant: between cranks it holds nothing but room.
 #[derive(Default)]
 pub(crate) struct Scope {
     /// A crank that begins a transaction has a blank one, whose number is 0. It is kept only if the crank is interrupted.
-    pub record: Record,
+    pub record: Box<Record>,
     pub run: RunState,
-    /// A letter that starts nothing, for the tasks of callees.
-    pub blank_start: Option<Stored>,
+    pub spare: Spare,
 }
 
 /// What one run through the tape builds up.
@@ -123,8 +124,20 @@ impl Scope {
     }
 
     /// Gives its record, and leaves a blank one.
-    pub fn take_record(&mut self) -> Record {
-        std::mem::take(&mut self.record)
+    pub fn take_record(&mut self) -> Box<Record> {
+        std::mem::replace(&mut self.record, self.spare.record())
+    }
+
+    /// Puts a record in place of the blank one.
+    pub fn load(&mut self, record: Box<Record>) {
+        let blank = std::mem::replace(&mut self.record, record);
+        self.spare.keep_record(blank);
+    }
+
+    /// Drops its record.
+    pub fn end_record(&mut self) {
+        let record = self.take_record();
+        self.spare.keep_record(record);
     }
 
     /// The latest that a handler has left of an actor's life.
@@ -142,10 +155,12 @@ impl RunState {
 
     /// Forgets everything, but keeps the buffers that most transactions need.
     pub fn clear(&mut self) {
-        let (mut callers, mut sums) =
-            (std::mem::take(&mut self.callers), std::mem::take(&mut self.sums));
+        let (mut callers, mut sums) = (take(&mut self.callers), take(&mut self.sums));
+        let (mut outgoing, mut served) = (take(&mut self.outgoing), take(&mut self.served));
         callers.clear();
         sums.clear();
-        *self = Self { callers, sums, ..Self::default() };
+        outgoing.clear();
+        served.clear();
+        *self = Self { callers, sums, outgoing, served, ..Self::default() };
     }
 }

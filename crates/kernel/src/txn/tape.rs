@@ -43,6 +43,10 @@ impl Tape {
         self.entries.len()
     }
 
+    pub fn capacity(&self) -> usize {
+        self.entries.capacity().max(self.pins.capacity())
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> u64 {
         self.bytes + (size_of::<(u32, u64, Pin)>() * self.pins.len()) as u64

@@ -8,7 +8,6 @@
 
 use crank_abi::{Failure, FailureKind};
 
-use crate::actors::{Place, Value, Written};
 use crate::api::rules::{
     SHORT_TASK_CALLS, SMALL_OUTCOME_BYTES, SMALL_STEP_BYTES, VALUE_ENTRY_BYTES,
 };
@@ -63,9 +62,7 @@ impl Crank<'_> {
     /// Adds the crank that is being committed to its principal's footprint.
     pub fn count_footprint(&mut self, task: &Task) -> Result<(), Fault> {
         // Timers have a quota of their own, and are spent outside any crank.
-        let lasting = self.state.actors.written();
-        let lasting = lasting.filter(|it| !matches!(it.place, Place::Timer(_)));
-        match lasting.map(growth).sum() {
+        match self.state.actors.growths().filter(|(_, is_timer)| !is_timer).map(|it| it.0).sum() {
             0 => {}
             added => self.state.footprints.count(task.origin.account.into(), added),
         }
@@ -124,12 +121,6 @@ impl Crank<'_> {
 
     /// What the crank under way has stored, less what it has removed.
     fn added_bytes(&self) -> i64 {
-        self.state.actors.written().map(growth).sum()
+        self.state.actors.growths().map(|it| it.0).sum()
     }
-}
-
-fn growth(write: Written<'_>) -> i64 {
-    let weight =
-        |value: Option<Value<'_>>| value.map_or(0, |value| VALUE_ENTRY_BYTES + value.size() as i64);
-    weight(write.after) - weight(write.before)
 }

@@ -462,6 +462,7 @@ impl Crank<'_> {
         let result = work(&mut part);
         self.fuel += part.finish()?;
         self.vat = vat;
+        self.work.scope.spare.keep_task(task);
         Ok(Some(result))
     }
 

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use crank_abi::{
-    Address, Ask, Called, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState,
+    Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState,
     VatId,
 };
 use smallvec::SmallVec;
@@ -23,11 +23,13 @@ use crate::crank::txn::write_set::Beginning;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
-use crate::messages::message::{Body, Handover, Lane, Manner, Message, Sender, Start};
+use crate::messages::message::{Handover, Lane, Letter, Manner, Message, Sender, Start};
 use crate::messages::txn::{
     Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
     side_vat,
 };
+use crate::crank::work::Work;
+use crate::messages::txn::wire::write_calls;
 use crate::parts::ESCROW;
 use crate::tasks::undo::Status;
 use crate::txn::prepared::start_of_dropped;
@@ -38,7 +40,7 @@ use crate::{ActorId, Fault, KernelId};
 
 /// What a callee that has succeeded gives its caller.
 pub(super) struct Success {
-    pub result: Vec<u8>,
+    pub result: SmallVec<[u8; 32]>,
     /// Its undos are apart.
     handover: Handover<'static>,
     undos: Vec<u8>,
@@ -51,9 +53,9 @@ pub(super) type Outcome = Result<Success, Failure>;
 pub(super) type Outcomes = SmallVec<[Outcome; 1]>;
 
 impl Success {
-    fn new(result: Vec<u8>, handover: Handover<'_>) -> Self {
+    fn new(result: &[u8], handover: Handover<'_>) -> Self {
         Self {
-            result,
+            result: SmallVec::from_slice(result),
             undos: handover.undos.to_vec(),
             handover: Handover { undos: &[], ..handover },
         }
@@ -82,9 +84,10 @@ impl Writer<'_, '_> {
         let root = root.map(|stored| lens.show(None, stored, converted)).transpose()?;
         let own_state =
             if is_touched { OwnState::Touched(root.as_deref()) } else { OwnState::Untouched };
-        let reply =
-            |outcome| Outcome::as_ref(outcome).map(|it| &it.result[..]).map_err(Failure::clone);
-        append(answer, &Called { own_state, replies: outcomes.iter().map(reply).collect() });
+        let reply = |outcome| Outcome::as_ref(outcome).map(|it| serde_bytes::Bytes::new(&it.result));
+        // These are the bytes of a `Called`.
+        append(answer, &(own_state, outcomes.len()));
+        outcomes.iter().for_each(|outcome| append(answer, &reply(outcome)));
         Ok(CALL_FUEL * envelopes.len() as u64)
     }
 
@@ -124,13 +127,14 @@ impl Writer<'_, '_> {
                 depth,
             }
         }));
-        let own = (
-            self.crank.work.effects.begin_callee(),
-            mem::take(&mut self.crank.work.scope.run.frame),
-        );
+        let Work { effects, scope, .. } = self.crank.work;
+        let (mut aside, frame) = (scope.spare.effects(), mem::take(&mut scope.run.frame));
+        effects.swap_own(&mut aside);
         let outcomes = self.crank.call_all(&calls);
-        self.crank.work.effects.end_callee(own.0);
-        (self.crank.work.scope.run.frame, self.crank.vat) = (own.1, self.name.vat());
+        let Work { effects, scope, .. } = self.crank.work;
+        effects.swap_own(&mut aside);
+        scope.spare.keep_effects(aside);
+        (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
         outcomes
     }
 
@@ -215,7 +219,7 @@ impl Crank<'_> {
         let result = run.frame.rolled_back.take().ok_or(failure)?;
         run.frame.undos = Default::default();
         run.has_rolled_back = run.frame.depth == 0;
-        drop(self.work.effects.begin_callee());
+        self.work.effects.clear_own();
         self.answer_instead(&result);
         Ok(())
     }
@@ -394,7 +398,7 @@ impl Crank<'_> {
         name: &ActorName,
     ) -> Result<Outcome, Fault> {
         let Envelope { to: actor, method, argument } = call.envelope;
-        let task = &self.callee_task(name.vat(), self.work.scope.record.terms.origin, call.lineage);
+        let task = self.callee_task(name.vat(), self.work.scope.record.terms.origin, call.lineage);
         let run = &mut self.work.scope.run;
         if !matches!(role, Role::View | Role::Escrow) {
             run.callers.iter_mut().filter(|it| it.0 == *name).for_each(|it| it.1 = true);
@@ -402,7 +406,7 @@ impl Crank<'_> {
         (run.frame, self.vat) = (Frame { role, depth: call.depth, ..Frame::default() }, name.vat());
         self.work.effects.life = self.work.scope.life_of(name);
         self.note_callee(call, name)?;
-        let writer = Writer { crank: self, task, program, actor, name };
+        let writer = Writer { crank: self, task: &task, program, actor, name };
         let end = match (role, call.caller) {
             (Role::Escrow, Caller::Actor(asker)) => writer.change_for(asker, argument)?,
             (_, caller) => writer.run_whole(&Cause::Start { caller, method, argument })?,
@@ -413,10 +417,11 @@ impl Crank<'_> {
             self.collect_undos();
             handover = self.work.scope.run.frame.undos.hand_over(Some(&mut buffer));
         }
-        let own = self.work.effects.begin_callee();
-        let result =
-            || read_result(&own.answer).expect("a handler that ends well has returned").to_vec();
+        let answer = &self.work.effects.answer;
+        let result = || read_result(answer).expect("a handler that ends well has returned");
         let outcome = end.map(|()| Success::new(result(), handover));
+        self.work.effects.clear_own();
+        self.work.scope.spare.keep_task(task);
         if let (Ok(success), 0) = (&outcome, call.depth) {
             self.keep_answer(&success.result);
         }
@@ -456,22 +461,27 @@ impl Crank<'_> {
         let number = path.calls;
         path.calls = path.calls.saturating_add(1);
         let around = self.work.scope.run.awaited.replace((number, kernels.clone()));
-        if self.leave(&(calls, are_side_by_side))? {
+        let write = |bytes: &mut Vec<u8>| {
+            append(bytes, &(are_side_by_side, calls.len()));
+            for (call, vat) in calls {
+                bytes.extend_from_slice(&vat.0.to_le_bytes());
+                call.write(bytes);
+            }
+        };
+        if self.leave(write)? {
             self.name_transaction();
             for &kernel in &kernels {
-                let own = calls.iter().filter(|it| self.kernel_of(it.1) == kernel);
-                let vat = own.clone().next().expect("it has a call").1;
-                let (terms, thread) =
-                    (self.work.scope.record.terms.clone(), self.work.scope.run.thread.clone());
-                let calls = Calls {
-                    terms,
-                    thread,
-                    number,
-                    are_side_by_side,
-                    calls: own.map(|it| it.0).collect(),
-                };
-                self.vat = calls.calls[0].caller_vat;
-                let message = self.txn_message(side_vat(vat), &TxnMessage::Calls(calls));
+                let slots = self.state.mail.slots;
+                let own = calls.iter().filter(|it| slots.owner(it.1) == kernel);
+                let &(first, vat) = own.clone().next().expect("it has a call");
+                self.vat = first.caller_vat;
+                let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
+                let Work { scope, scratch, .. } = self.work;
+                let message = self.state.txn_message(lane, source, scratch, |bytes| {
+                    let control = (&scope.record.terms, &scope.run.thread);
+                    write_calls(bytes, control, (number, are_side_by_side), own.map(|it| &it.0))
+                });
+                self.fuel += BYTE_FUEL * message.letter.len() as u64;
                 self.work.scope.run.outgoing.push(message);
                 self.work.scope.record.add_peer(kernel);
             }
@@ -488,10 +498,12 @@ impl Crank<'_> {
             .ok_or_else(|| self.fail_whole(FailureKind::Violation, "a reply is malformed".into()))
     }
 
-    /// Notes on the tape that control leaves with this, and says whether that is news. Otherwise it has left just so before.
-    fn leave(&mut self, what: &impl serde::Serialize) -> Result<bool, Halt> {
+    /// Notes on the tape that control leaves with what `write` encodes, and says whether that is news. Otherwise it has left just so before.
+    fn leave(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<bool, Halt> {
         let scope = &mut self.work.scope;
-        let bytes = encode(&mut self.work.scratch, &(&scope.run.thread.path, what));
+        encode(&mut self.work.scratch, &scope.run.thread.path);
+        write(&mut self.work.scratch);
+        let bytes = &self.work.scratch[..];
         self.fuel += BYTE_FUEL * bytes.len() as u64;
         scope.run.cursor += 1;
         match scope.record.tape.get(scope.run.cursor - 1) {
@@ -536,7 +548,7 @@ impl Crank<'_> {
                 true => self.take_control(thread),
                 false => self.work.scope.run.thread.merge(thread, fuel),
             }
-            let own = |it: Ended<'_>| it.map(|it| Success::new(it.result.to_vec(), it.handover));
+            let own = |it: Ended<'_>| it.map(|it| Success::new(it.result, it.handover));
             let sender = message.lane.from.kernel(self.state.mail.slots).unwrap_or(self.state.id);
             all.push((sender, replies.into_iter().rev().map(own).collect()));
         }
@@ -554,11 +566,9 @@ impl Crank<'_> {
 
     /// Runs the calls of a message on the tape, and replies. One that has replies itself is given back.
     pub(super) fn serve<'m>(&mut self, message: &'m Message) -> Result<Option<Replies<'m>>, Halt> {
-        let Body::Txn(_, bytes) = message.open()?.body else { return Err(not_for_a_tape()) };
-        let Calls { thread, number, are_side_by_side, calls, .. } = match TxnMessage::read(bytes) {
-            Some(TxnMessage::Calls(calls)) => calls,
-            Some(TxnMessage::Replies(replies)) => return Ok(Some(replies)),
-            _ => return Err(not_for_a_tape()),
+        let bytes = Letter::txn_message(message.letter.read()?).ok_or_else(not_for_a_tape)?;
+        let Some(Calls { thread, number, are_side_by_side, calls, .. }) = Calls::read(bytes) else {
+            return Replies::read(bytes).map(Some).ok_or_else(not_for_a_tape);
         };
         let record = &mut self.work.scope.record;
         if record.terms.keeps_undos && !record.takes_locks {
@@ -582,16 +592,18 @@ impl Crank<'_> {
         run.served.push((number, savepoint));
         run.thread.has_sent |= effects.messages.len() + effects.alarms.len() > 0;
 
-        let results = Vec::from_iter(
-            outcomes.iter().map(|it| it.as_ref().map(|it| serde_bytes::Bytes::new(&it.result))),
-        );
+        let results = |bytes: &mut Vec<u8>| {
+            for outcome in &outcomes {
+                append(bytes, &outcome.as_ref().map(|it| serde_bytes::Bytes::new(&it.result)));
+            }
+        };
         let bytes = outcomes.iter().map(|it| {
             it.as_ref().map_or_else(|it| it.message.len(), |it| it.result.len() + it.undos.len())
         });
         if are_side_by_side && bytes.sum::<usize>() > SIDE_BY_SIDE_BYTES_MAX {
             return Err(self.set_back(Setback::NotALeaf));
         }
-        if !self.leave(&results)? {
+        if !self.leave(results)? {
             return Ok(None);
         }
         self.work.scope.record.has_served = true;

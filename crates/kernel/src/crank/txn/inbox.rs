@@ -3,9 +3,9 @@
 //! An `Abort` can pass a call that still waits for its turn, so an attempt may go on for a while after it has ended. That needs no
 //! care: whoever finds that nobody expects a message answers `Abort`, and so does a root that is told of an attempt which it has ended.
 
-use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
+use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX, VatId};
 
-use crate::collections::encoding::decode;
+use crate::collections::encoding::Reader;
 use crate::crank::Crank;
 use crate::crank::txn::calls::actor_id;
 use crate::crank::writer::check_envelope;
@@ -72,7 +72,7 @@ impl Crank<'_> {
         let record = self.state.take_record(txn).expect("just found");
         self.work.account = record.terms.origin.account;
         self.note_resumed(&record);
-        self.work.scope.record = record;
+        self.work.scope.load(record);
         true
     }
 
@@ -109,7 +109,7 @@ impl Crank<'_> {
             if !is_first_visit {
                 return self.abort_at(thread.visited.into_iter().chain([sender]), id);
             }
-            self.work.scope.record = Record { terms, takes_locks: true, ..Record::default() };
+            (self.work.scope.record.terms, self.work.scope.record.takes_locks) = (terms, true);
         }
         self.note_arrival(message, &thread);
         self.run_loaded()
@@ -254,13 +254,14 @@ impl Crank<'_> {
     }
 
     /// An actor on that kernel which the record in the scope has called, with its vat.
-    fn callee_on(&self, kernel: KernelId) -> Option<(crate::ActorId, crank_abi::VatId)> {
-        type Sent<'a> = (Path, (Vec<(Call<'a>, crank_abi::VatId)>, bool));
+    fn callee_on(&self, kernel: KernelId) -> Option<(crate::ActorId, VatId)> {
         let tape = &self.work.scope.record.tape;
         let find = |place| {
             let Entry::Left(bytes) = tape.get(place)? else { return None };
-            let (_, (calls, _)) = decode::<Sent<'_>>(bytes.read().ok()?)?;
-            let (call, vat) = calls.into_iter().find(|it| self.kernel_of(it.1) == kernel)?;
+            let rest = &mut Reader(bytes.read().ok()?);
+            let (_, _, count) = rest.value::<(Path, bool, usize)>()?;
+            let next = |_| Some((VatId(u64::from_le_bytes(rest.fixed()?)), Call::read(rest)?));
+            let (vat, call) = (0..count).map_while(next).find(|it| self.kernel_of(it.0) == kernel)?;
             Some((actor_id(call.envelope.to), vat))
         };
         (0..tape.len()).rev().find_map(find)

@@ -102,6 +102,7 @@ impl Crank<'_> {
         }
         let task = self.callee_task(self.vat, origin, Default::default());
         self.count_footprint(&task)?;
+        self.work.scope.spare.keep_task(task);
         self.commit_effects()?;
         self.answer_moved()?;
         self.drop_part()
@@ -110,7 +111,7 @@ impl Crank<'_> {
     /// Lets go of all that the part in the scope still has, and leaves the scope blank.
     pub(super) fn drop_part(&mut self) -> Result<(), Fault> {
         self.end_attempt()?;
-        self.work.scope.take_record();
+        self.work.scope.end_record();
         self.work.scope.run.clear();
         Ok(())
     }

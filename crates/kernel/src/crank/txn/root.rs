@@ -212,27 +212,27 @@ impl Crank<'_> {
             return Ok(());
         }
         if let Some(is_leg) = scope.run.committed_as_leg {
-            let thread = mem::take(&mut scope.run.thread);
+            let mut thread = mem::take(&mut scope.run.thread);
             let commit = Commit { id: scope.record.terms.id, dropped: thread.path.dropped, is_leg };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
-            for kernel in
-                thread.visited.into_iter().filter(|it| self.state.is_peer(*it)).collect::<Vec<_>>()
-            {
+            thread.visited.retain(|it| self.state.is_peer(*it));
+            for kernel in thread.visited {
                 self.signal_kernel(kernel, &TxnMessage::Commit(commit.clone()))?;
                 let frame = self.state.mail.streams.position_with(kernel).sent;
                 self.state.txns.decisions.add(kernel, frame, commit.clone());
             }
         }
         self.end_attempt()?;
-        let record = self.work.scope.take_record();
-        let Some(root) = record.root else { return Ok(()) };
+        let record = &mut self.work.scope.record;
+        let (root, txn, since) = (record.root.take(), record.id(), record.terms.lessons.in_line_since);
+        self.work.scope.end_record();
+        let Some(root) = root else { return Ok(()) };
         if root.blocks_lane {
             self.state.mail.block(root.message.lane, None);
         }
         for need in root.needs {
-            let since = record.terms.lessons.in_line_since.unwrap_or_default();
             if let Some(vat) = self.state.apps.vat_of(need.party.address()) {
-                self.signal(vat, &TxnMessage::LeaveLines(record.terms.id.txn, since, need))?;
+                self.signal(vat, &TxnMessage::LeaveLines(txn, since.unwrap_or_default(), need))?;
             }
         }
         Ok(())

@@ -151,9 +151,9 @@ impl Crank<'_> {
     /// Keeps the record of a run that has been rolled back, and sends what it waits for.
     pub(super) fn suspend(&mut self, wait: Wait) -> Result<(), Fault> {
         self.remember_asks_for_rights()?;
-        for message in std::mem::take(&mut self.work.scope.run.outgoing) {
-            self.post(message)?;
-        }
+        let mut outgoing = std::mem::take(&mut self.work.scope.run.outgoing);
+        outgoing.drain(..).try_for_each(|message| self.post(message))?;
+        self.work.scope.run.outgoing = outgoing;
         let (thread, mut record) =
             (std::mem::take(&mut self.work.scope.run.thread), self.work.scope.take_record());
         match &wait {
@@ -192,7 +192,7 @@ impl Crank<'_> {
     }
 
     /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
-    pub(super) fn keep_record(&mut self, mut record: Record, checks_callees: bool) {
+    pub(super) fn keep_record(&mut self, mut record: Box<Record>, checks_callees: bool) {
         let deadline = record.deadline.as_ref().map(|it| Time(it.at.0.saturating_add(1)));
         let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
         (record.check_at, record.last_crank) =
@@ -248,13 +248,13 @@ impl Record {
 }
 
 impl State {
-    pub(super) fn take_record(&mut self, txn: TxnId) -> Option<Record> {
+    pub(super) fn take_record(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.txns.take(txn)?;
         record.wait.vat().inspect(|vat| self.count_waiting(*vat));
         Some(record)
     }
 
-    pub(super) fn put_record(&mut self, record: Record) {
+    pub(super) fn put_record(&mut self, record: Box<Record>) {
         let vat = record.wait.vat();
         self.txns.put(record);
         vat.inspect(|vat| self.count_waiting(*vat));

@@ -17,7 +17,7 @@ use crate::messages::txn::Deadline;
 use crate::tasks::conditions::Topic;
 use crate::tasks::task::Task;
 use crate::txn::prepared::{Prepared, Savepoint};
-use crate::{Fault, Source};
+use crate::{Attempt, Fault, Source};
 
 /// Where a handler began, in its kernel's write set and in the whole transaction.
 #[derive(Default)]
@@ -70,16 +70,10 @@ impl Crank<'_> {
     }
 
     /// The task in whose name a callee runs. It never waits, and so is never kept.
-    pub(super) fn callee_task(&mut self, vat: VatId, origin: Origin, lineage: Lineage) -> Task {
-        let nobody = Envelope { to: Address { actor_type: "", id: "" }, method: "", argument: &[] };
-        let start = Start { origin, ..Start::new(Caller::Client(""), nobody, Manner::OneWay) };
-        let lane = Lane { to: vat, from: Sender::Clock };
-        let letter = self.work.scope.blank_start.get_or_insert_with(|| {
-            let letter = Letter { source: Source::Delivery(self.id), body: Body::Start(start) };
-            Message::new(lane, &letter, &mut Vec::new()).letter
-        });
-        let message = Message { lane, letter: letter.clone(), is_urgent: false };
-        Task { lineage, ..Task::new(TaskId(0), message, &start, None) }
+    pub(super) fn callee_task(&mut self, vat: VatId, origin: Origin, lineage: Lineage) -> Box<Task> {
+        let mut task = self.work.scope.spare.task().unwrap_or_else(blank_task);
+        (task.id, task.start.lane.to, task.origin, task.lineage) = (TaskId(0), vat, origin, lineage);
+        task
     }
 
     /// Does something that stays, whatever becomes of the run around it. The two must not write the same rows.
@@ -87,12 +81,15 @@ impl Crank<'_> {
         &mut self,
         work: impl FnOnce(&mut Self) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        let (journal, effects) =
-            (self.state.actors.set_journal_aside(), mem::take(&mut self.work.effects));
+        let (mut journal, mut effects) = (self.work.scope.spare.journal(), self.work.scope.spare.effects());
+        self.state.actors.set_journal_aside(&mut journal);
+        mem::swap(&mut self.work.effects, &mut *effects);
         let result = work(self)?;
         self.commit_effects()?;
-        self.state.actors.restore_journal(journal);
-        self.work.effects = effects;
+        self.state.actors.swap_journal(&mut journal);
+        mem::swap(&mut self.work.effects, &mut *effects);
+        self.work.scope.spare.keep_journal(journal);
+        self.work.scope.spare.keep_effects(effects);
         Ok(result)
     }
 
@@ -152,9 +149,11 @@ impl Crank<'_> {
     /// The life of the actor that has begun it is left to the crank's own commit.
     pub fn settle_callees(&mut self, own: Option<&ActorName>) -> Result<bool, Fault> {
         self.settle_holds()?;
-        let lives = BTreeMap::from_iter(mem::take(&mut self.work.scope.run.lives));
-        for (actor, life) in lives.iter().filter(|it| Some(it.0) != own) {
-            self.state.tasks.commit_life(actor, life);
+        if !self.work.scope.run.lives.is_empty() {
+            let lives = BTreeMap::from_iter(mem::take(&mut self.work.scope.run.lives));
+            for (actor, life) in lives.iter().filter(|it| Some(it.0) != own) {
+                self.state.tasks.commit_life(actor, life);
+            }
         }
         if self.state.conditions.is_empty() && !self.state.tasks.write_counters().watch_any() {
             return Ok(false);
@@ -177,4 +176,14 @@ impl Crank<'_> {
         }
         Ok(may_wake)
     }
+}
+
+#[cold]
+fn blank_task() -> Box<Task> {
+    let nobody = Envelope { to: Address { actor_type: "", id: "" }, method: "", argument: &[] };
+    let start = Start::new(Caller::Client(""), nobody, Manner::OneWay);
+    let source = Source::Request(Attempt { batch: Default::default(), position: 0 });
+    let lane = Lane { to: VatId(0), from: Sender::Clock };
+    let message = Message::new(lane, &Letter { source, body: Body::Start(start) }, &mut Vec::new());
+    Box::new(Task::new(TaskId(0), message, &start, None))
 }
