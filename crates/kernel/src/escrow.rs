@@ -37,9 +37,7 @@ pub(crate) use self::side::Side;
 pub(crate) use self::status::Status;
 pub(crate) use self::store::{Heard, Held, Store, Ticket};
 pub(crate) use self::sums::{Page, Part, Split, Sums};
-pub(crate) use self::transfer::{
-    Aim, Coordinator, Fate, Order, Orders, Party, Proposal, Transfer, Vote,
-};
+pub(crate) use self::transfer::{Aim, Party, Transfer};
 
 #[cfg(test)]
 mod model;

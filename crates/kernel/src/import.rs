@@ -7,13 +7,15 @@
 
 mod format_6;
 mod parts;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::Listing;
+use self::transfers::Coordinator;
+use crate::checkpoint::{Listing, Section};
 use crate::{ActorId, BatchIndex, Fault, Hash, Kernel, KernelId, RootSum, Sandbox, Settings};
 
 /// The version of the rules that format 6 must have reached.
@@ -25,6 +27,7 @@ pub struct Converter {
     settings: Settings,
     sandbox: Sandbox,
     records: Vec<(Bytes, Bytes)>,
+    coordinators: Vec<Coordinator>,
     obstacles: BTreeSet<Obstacle>,
 }
 
@@ -86,17 +89,27 @@ pub enum Obstacle {
         "the parts of {actor} have messages for each other under way: let the old cluster run, and resume the actor and its branches if they are paused"
     )]
     PartsAreTalking { actor: ActorId },
+    #[error(
+        "a transfer is being voted on at {actor}: let the old cluster run, and resume its parties and the actor that asked for it if they are paused"
+    )]
+    TransferUnderWay { actor: ActorId },
 }
 
 impl Converter {
     /// The `settings` are the cluster's.
     pub fn new(id: KernelId, settings: &Settings, sandbox: Sandbox) -> Self {
-        let (records, obstacles) = Default::default();
-        Self { id, settings: settings.clone(), sandbox, records, obstacles }
+        let (records, coordinators, obstacles) = Default::default();
+        Self { id, settings: settings.clone(), sandbox, records, coordinators, obstacles }
     }
 
     /// Takes the next record.
     pub fn add(&mut self, key: &[u8], value: &[u8]) -> Result<(), ConvertError> {
+        if key.first() == Some(&(Section::Tasks as u8))
+            && let Some(coordinator) = Coordinator::read(value)?
+        {
+            self.coordinators.push(coordinator);
+            return Ok(());
+        }
         match format_6::convert(key, value, self.id == self.settings.control())? {
             Ok(record) => self.records.extend(record),
             Err(obstacle) => _ = self.obstacles.insert(obstacle),
@@ -106,15 +119,16 @@ impl Converter {
 
     /// Converts the kernel, once all records have been added.
     pub fn finish(self) -> Result<Converted, ConvertError> {
-        let Self { id, settings, sandbox, records, obstacles } = self;
+        let Self { id, settings, sandbox, records, coordinators, obstacles } = self;
         refuse(obstacles)?;
-        let kernel = Kernel::restore(id, settings.clone(), sandbox.clone(), records.into_iter())?;
+        let mut kernel = Kernel::restore(id, settings.clone(), sandbox.clone(), records.into_iter())?;
         // Today's statuses lack only the stage of a recount.
         let is_recovering = |it: &ActorId| kernel.state.escrow_status(it.address()).is_err();
         let recovering = kernel.actor_ids().into_iter().filter(is_recovering);
         refuse(recovering.map(|actor| Obstacle::ActorIsRecovering { actor }).collect())?;
 
         refuse(parts::obstacles(&kernel.state)?)?;
+        refuse(transfers::convert(&mut kernel.state, coordinators)?)?;
 
         let (records, sum, seam) = seal(kernel);
         let copies = records.iter().map(|(key, value)| (key.clone(), value.clone()));

@@ -4,7 +4,6 @@ pub mod alarms;
 pub mod calls;
 pub mod cancels;
 pub mod conditions;
-pub mod coordination;
 pub mod crank_undos;
 pub mod effects;
 pub mod format_6;

@@ -57,8 +57,6 @@ struct Window {
     count: usize,
     /// By its number, whether each alarm that was cancelled had rung.
     cancelled: BTreeMap<u64, bool>,
-    /// The cranks whose waits for funds were given up.
-    ended_waits: BTreeSet<DeliveryId>,
     /// By the crank that left a transaction open, the source and name of the next. Nothing if that was no signal.
     resumed: BTreeMap<DeliveryId, Option<(Source, DeliveryId)>>,
 }
@@ -145,18 +143,8 @@ impl<'a> Scout<'a> {
         if !is_awaited {
             return Ok(Wait::Cancelled);
         }
-        let is_given_up = |scout: &Self| {
-            let has_ended = |window: &Window| window.ended_waits.contains(&lead.cause);
-            content == Some(&Content::Wake) && scout.window.as_ref().is_some_and(has_ended)
-        };
-        if is_given_up(self) {
-            return Ok(Wait::Cancelled);
-        }
         let mut end = Wait::Pending;
         while self.watch()? {
-            if is_given_up(self) {
-                return Ok(Wait::Cancelled);
-            }
             // Behind a backlog, an alarm can be cancelled after it is due.
             if let (Way::Alarm(_, alarm), Some(window)) = (&lead.way, &self.window) {
                 match window.cancelled.get(&alarm.number) {
@@ -288,20 +276,18 @@ impl<'a> Scout<'a> {
     /// Runs one batch into the window. Says whether there was one.
     fn watch(&mut self) -> Result<bool, Finding> {
         let cursor = self.cursor.as_mut().expect("it has approached");
-        let (deliveries, count, cancelled, ended_waits, resumed) = Default::default();
+        let (deliveries, count, cancelled, resumed) = Default::default();
         let open = || Window {
             opened: Place::of(&cursor.kernel),
             deliveries,
             count,
             cancelled,
-            ended_waits,
             resumed,
         };
         let (window, before) = (self.window.get_or_insert_with(open), Place::of(&cursor.kernel));
         let outputs = cursor.step(Some(&mut |delivery: Delivery| {
             let leads = Lead::all_of(&delivery, &before);
             window.cancelled.extend(delivery.cancelled.iter().map(|it| (it.number, it.has_rung)));
-            window.ended_waits.extend(delivery.ended_wait);
             let is_signal = matches!(delivery.content, Content::Signal(_));
             let signal = is_signal.then_some((delivery.source, delivery.id));
             window.resumed.extend(delivery.resumed.iter().map(|it| (*it, signal)));

@@ -56,9 +56,6 @@ impl Crank<'_> {
             }
             return Ok(());
         }
-        if let Phase::Coordinating(_) = task.phase {
-            return self.resume_coordinator(task, (call, woken), reply);
-        }
         // A run that may be taken back and tried again needs an image to begin from.
         if (woken.is_some() || self.state.apps.may_hold_back() || self.minds_locks())
             && let Some(instance) = self.work.live.take(task.name())

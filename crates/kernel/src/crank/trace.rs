@@ -154,8 +154,6 @@ pub struct Delivery {
     pub alarms: Vec<Alarm>,
     /// The alarms that were cancelled.
     pub cancelled: Vec<Cancelled>,
-    /// The crank that began a wait for funds which this one has given up, so that its wake never comes.
-    pub ended_wait: Option<DeliveryId>,
     /// The numbers of the incidents that it opened.
     pub incidents: Vec<u64>,
     /// The events that were emitted.
@@ -215,7 +213,6 @@ impl Delivery {
             located: Vec::new(),
             alarms: Vec::new(),
             cancelled: Vec::new(),
-            ended_wait: None,
             incidents: Vec::new(),
             events: Vec::new(),
             fetches: Vec::new(),

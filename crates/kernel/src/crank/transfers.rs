@@ -1,10 +1,7 @@
-//! Connects [transfers](crate::escrow::Transfer), and changes that wait for funds, to tasks and calls.
+//! A workflow's [transfers](crate::escrow::Transfer), and its changes that wait for funds.
 //!
-//! A guest's [ask](asks) is one call to its own actor, where a task with no guest is the [`coordinator`]. That calls the home
-//! of each escrow, where another such task is the [`side`]. So a hold belongs to a task, and whoever waits has an open call.
-//! Undo, closes and forced recovery therefore treat them like any other work.
+//! The guest's [ask](asks) is one call to its own actor, and so is the undo of a transfer. That call begins
+//! [a transaction](transaction) with no guest, whose reply brings the undo.
 
 pub mod asks;
-pub mod coordinator;
-pub mod failure;
-pub mod side;
+pub mod transaction;

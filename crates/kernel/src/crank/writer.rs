@@ -417,10 +417,7 @@ impl<'a> Writer<'a, '_> {
         wake_after_ms: Option<u64>,
     ) -> Result<CallId, Halt> {
         let made = self.crank.work.effects.calls.len();
-        // A coordinator's calls are bounded by the size of its transfer.
-        let is_full =
-            self.task.calls.len() + made >= TASK_CALLS_MAX && !self.crank.work.effects.has_no_guest;
-        if is_full || !self.task.has_ids_for(made) {
+        if self.task.calls.len() + made >= TASK_CALLS_MAX || !self.task.has_ids_for(made) {
             let message = format!("a task may have at most {TASK_CALLS_MAX} calls and sleeps open");
             return Err(Halt::violation(message));
         }

@@ -19,7 +19,7 @@ const LONG_SEARCH: usize = 32;
 )]
 pub(crate) struct Birth {
     pub at_ms: u64,
-    /// Its coordinator's task.
+    /// The number of its transaction.
     pub task: u64,
     pub vat: u64,
 }
@@ -30,8 +30,6 @@ pub(crate) enum Turn {
     Asleep,
     /// There was enough for it, so it was woken. Younger changes must leave it that much.
     Due,
-    /// A hold has set aside what it needs.
-    Held,
 }
 
 /// What the places that are due need, of those before a birth. It is kept where the funds run out, if a change with no deadline has
@@ -159,5 +157,5 @@ impl<'a, S: Store> Line<'a, S> {
 }
 
 impl Turn {
-    const ALL: [Self; 3] = [Self::Asleep, Self::Due, Self::Held];
+    const ALL: [Self; 2] = [Self::Asleep, Self::Due];
 }

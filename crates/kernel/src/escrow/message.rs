@@ -6,9 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::account::{Balance, Rights};
-use super::line::Birth;
 use super::shares::Shares;
-use super::transfer::{Order, Proposal, Transfer, Vote};
+use super::transfer::Transfer;
 
 /// An asset, and how much it is to change. In a list none is named twice, and no amount is zero.
 pub(crate) type Change<'a> = (&'a str, i64);
@@ -45,7 +44,7 @@ pub(crate) enum Refusal<Name = String> {
     Overflow(Name),
 }
 
-/// What a home or a coordinator answers.
+/// What a home or a transfer answers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Ruling {
@@ -54,18 +53,22 @@ pub(crate) enum Ruling {
     Refused(Refusal),
     /// It has done nothing, since its last recovery has this number.
     AskAgain(u64),
-    /// The changes of a transfer or of one side are made, or held, under this recovery.
+    /// The changes of a transfer are made, or held, under this recovery.
     Made(u64),
-    /// This actor cannot make its side or, with no refusal, does not exist.
+    /// This actor cannot make its changes or, with no refusal, does not exist.
     RefusedBy {
         actor_type: String,
         id: String,
         refusal: Option<Refusal>,
     },
-    Order(Order),
+    /// This party had not answered by the deadline.
+    Late {
+ actor_type: String,
+ id: String,
+ },
 }
 
-/// What one part says to another. Only the first four, the last and those of a transfer are answered, with a [`Ruling`].
+/// What one part says to another. Only the first five and a transfer are answered, with a [`Ruling`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Message {
@@ -189,20 +192,8 @@ pub(crate) enum Message {
     Unused6,
     Unused7,
 
-    /// To any actor, from itself: coordinate this.
+    /// To any actor, from itself: make this, in a transaction of its own.
     Transfer(Box<Transfer>),
-    /// To a home, from a coordinator.
-    Side(Box<Proposal>),
-    /// To a coordinator, from the side with this number.
-    Vote {
-        birth: Birth,
-        side: u32,
-        vote: Vote,
-    },
-    /// To a coordinator: its caller has failed.
-    Withdraw {
-        birth: Birth,
-    },
 
     /// To the home, from itself: a transaction that has asked for a split has committed.
     Split,

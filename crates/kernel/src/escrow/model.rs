@@ -1,12 +1,11 @@
 //! Explores every order of events for a small split actor, with the protocol's own code.
 //!
-//! `explorer` has the steps, `rules` has what must hold after each, and this file has the sizes. `transfers` is a second model, of several actors.
+//! `explorer` has the steps, `rules` has what must hold after each, and this file has the sizes.
 //! `journal/escrow-model.md` says what is left out.
 
 mod explorer;
 mod memory;
 mod rules;
-mod transfers;
 mod world;
 
 use stateright::{Checker, Model};

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crank_abi::{Caller, home_id};
 
 use super::Obstacle;
+use super::transfers::{in_mid_vote, is_of_a_vote};
 use crate::escrow::Message::{Count, Counted};
 use crate::messages::message::{Body, Start};
 use crate::parts::wire;
@@ -26,6 +27,9 @@ pub(super) fn obstacles(state: &State) -> Result<BTreeSet<Obstacle>, Fault> {
 fn obstacle(start: &Start<'_>) -> Option<Obstacle> {
     if !start.is_escrows() {
         return None;
+    }
+    if is_of_a_vote(start) {
+        return Some(in_mid_vote(start));
     }
     let to = start.envelope.to;
     let actor = || ActorId::new(to.actor_type, home_id(to.id));

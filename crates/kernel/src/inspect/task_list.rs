@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 use crank_abi::{CallId, Caller, Envelope, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::crank::transfers::transaction::transaction_of;
 use crate::messages::message::{Body, Handle, Manner, Start, Waiter};
 use crate::messages::txn::{Calls, Deadline, TxnMessage};
-use crate::parts::wire;
 use crate::state::State;
-use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
+use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::txn::record::{Record, Wait as TxnWait};
-use crate::{ActorId, Answer, Fault, KernelId, RequestId, RequestState, Time, escrow};
+use crate::{ActorId, Answer, Fault, KernelId, RequestId, RequestState, Time};
 
 /// Which tasks to list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,7 +120,7 @@ impl State {
         for task in all.filter(|task| (task.began, task.id.0) >= filter.from) {
             let is_wanted = match &filter.principal {
                 Some(principal) => open_start(&task.start)?.caller == Caller::Client(principal),
-                None => !rests_in_transfer(task)?,
+                None => true,
             };
             tasks.extend(is_wanted.then_some(task));
         }
@@ -147,6 +147,10 @@ impl State {
             return Ok(None);
         };
         let (caller, envelope) = match first.open()?.body {
+            // The workflow that has asked for it is listed with those funds.
+            Body::Start(start) if start.is_escrows() && awaited_funds(record).is_some() => {
+ return Ok(None);
+ }
             Body::Start(start) => (start.caller, start.envelope),
             Body::Txn(_, bytes) => {
                 let Some(TxnMessage::Calls(Calls { calls, .. })) = TxnMessage::read(bytes) else {
@@ -162,15 +166,12 @@ impl State {
             return Ok(None);
         }
         let deadline = record.deadline.as_deref();
-        let awaited = match (&record.wait, deadline) {
-            (TxnWait::Wake, Some(Deadline { party, lacks: Some(asset), .. })) => {
-                Awaited::Funds(party.clone(), asset.clone())
-            }
-            (TxnWait::Wake, _) => Awaited::Callee,
-            (TxnWait::Replies { missing, .. }, _) => Awaited::Kernels(missing.to_vec()),
-            (TxnWait::Decision, _) => Awaited::Decision(self.mail.slots.owner(record.id().vat)),
-            (TxnWait::Lock { .. } | TxnWait::Messages(_) | TxnWait::Turn, _) => Awaited::Lock,
-            (TxnWait::Flush { .. } | TxnWait::Rights { .. }, _) => Awaited::Escrow,
+        let awaited = match &record.wait {
+            TxnWait::Wake => awaited_funds(record).map_or(Awaited::Callee, |it| it.0),
+            TxnWait::Replies { missing, .. } => Awaited::Kernels(missing.to_vec()),
+            TxnWait::Decision => Awaited::Decision(self.mail.slots.owner(record.id().vat)),
+            TxnWait::Lock { .. } | TxnWait::Messages(_) | TxnWait::Turn => Awaited::Lock,
+            TxnWait::Flush { .. } | TxnWait::Rights { .. } => Awaited::Escrow,
         };
         let began = record.terms.began.time();
         Ok(Some(ListedTask {
@@ -195,8 +196,9 @@ impl State {
             Wait::Reply | Wait::LateReply => Awaited::Reply(call.id),
         };
         let waits = task.calls.iter().map(|call| {
-            let funds = self.funds_awaited_by(task, call.id)?;
-            Ok(funds.unwrap_or_else(|| (awaited(call), call.alarm.map(|due| due.0))))
+            let transfer = task.claims.transfers().find(|it| it.0 == call.id);
+            let record = transfer.and_then(|it| self.txns.get(transaction_of(it.2)));
+            record.and_then(awaited_funds).unwrap_or((awaited(call), call.alarm.map(|due| due.0)))
         });
         Ok(ListedTask {
             name: (task.start.lane.to, task.id.0),
@@ -206,7 +208,7 @@ impl State {
             last_ran: task.last_ran,
             is_failing: task.phase.has_failed(),
             is_cancelling: self.cancels.of_task(task.name()).is_some(),
-            waits: waits.take(WAITS_MAX).collect::<Result<_, Fault>>()?,
+            waits: waits.take(WAITS_MAX).collect(),
             wait_count: task.calls.len() as u64,
         })
     }
@@ -228,28 +230,6 @@ impl State {
         })
     }
 
-    /// What a call to a coordinator lacks, if anything, and its deadline.
-    fn funds_awaited_by(
-        &self,
-        task: &Task,
-        call: CallId,
-    ) -> Result<Option<(Awaited, Option<Time>)>, Fault> {
-        let transfer = task.claims.transfers().find(|it| it.0 == call);
-        let Some((coordinator, coordination)) = transfer.and_then(|it| self.coordinator(it.2))
-        else {
-            return Ok(None);
-        };
-        let asked = wire::read(open_start(&coordinator.start)?.envelope.argument);
-        let (Some(escrow::Message::Transfer(transfer)), Some((side, asset))) =
-            (asked, coordination.lack())
-        else {
-            return Ok(None);
-        };
-        let party = &transfer.parties[side as usize];
-        let funds = Awaited::Funds(ActorId::new(&party.actor_type, &party.id), asset.into());
-        Ok(Some((funds, coordinator.calls.last().and_then(|call| call.alarm).map(|due| due.0))))
-    }
-
     /// Those of these calls that this kernel has the handle of.
     pub fn find_callees(
         &self,
@@ -265,7 +245,7 @@ impl State {
             Vec::from_iter(self.fetches.handles()?.into_iter().filter_map(wanted).map(outside));
         for task in self.tasks.values() {
             *fuel += LOOK_FUEL;
-            for call in task.owed().filter_map(wanted) {
+            if let Some(call) = task.handle.and_then(wanted) {
                 let handler = Some(handler(open_start(&task.start)?.envelope));
                 found.push(Callee { call, handler, stage: CallStage::Running });
             }
@@ -289,16 +269,11 @@ impl State {
     }
 }
 
-/// Whether it is the kernel's own part in a transfer, and has nothing to show that the handler which waits for that does not.
-fn rests_in_transfer(task: &Task) -> Result<bool, Fault> {
-    Ok(match &task.phase {
-        Phase::Coordinating(coordination) => coordination.is_at_rest(),
-        Phase::Deciding { .. } if !task.claims.has_holds() && !task.awaits_escrow() => {
-            let asked = wire::read(open_start(&task.start)?.envelope.argument);
-            matches!(asked, Some(escrow::Message::Side(_)))
-        }
-        _ => false,
-    })
+/// What a transaction stands in line for, if anything, and until when.
+fn awaited_funds(record: &Record) -> Option<(Awaited, Option<Time>)> {
+    let Deadline { party, lacks, at, .. } = record.deadline.as_deref()?;
+    let funds = Awaited::Funds(party.clone(), lacks.clone()?);
+    matches!(record.wait, TxnWait::Wake).then_some((funds, Some(*at)))
 }
 
 fn handler(Envelope { to, method, .. }: Envelope<'_>) -> (ActorId, String) {

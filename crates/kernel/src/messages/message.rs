@@ -315,6 +315,20 @@ impl<'a> Start<'a> {
         matches!(wire::read(self.envelope.argument), Some(escrow::Message::Change { .. }))
     }
 
+    /// What it is for, if it is a [transfer](crate::crank::transfers).
+    pub fn transfer_aim(&self) -> Option<escrow::Aim> {
+        match self.is_escrows().then(|| wire::read(self.envelope.argument))?? {
+            escrow::Message::Transfer(transfer) => Some(transfer.aim),
+            _ => None,
+        }
+    }
+
+    /// Whether a call could fail in place of running. To drop any other would lose what came before it.
+    pub fn may_be_dropped(&self) -> bool {
+        !self.handover.has_effects
+            && (!self.is_escrows() || self.transfer_aim().is_some_and(|it| it != escrow::Aim::Undo))
+    }
+
     /// Whether it is between parts, and one-way. After lost batches, the actor's recovery takes the place of such messages.
     pub fn is_between_parts(&self) -> bool {
         self.is_escrows() && matches!(self.manner, Manner::OneWay)

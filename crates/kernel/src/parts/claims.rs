@@ -35,7 +35,7 @@ pub(crate) enum Stage {
     Merging { call: CallId, generation: u64 },
     /// The task is at a branch, which has asked the home under this recovery.
     Asked { call: CallId, kind: ChangeKind, recovery: u64, ruling: Option<Box<Ruling>> },
-    /// The task has called the coordinator of a transfer. It lists the changes only if they are to be held.
+    /// The task has asked for a transfer. Unless that is a hold, it has the call's argument in place of a list, so that quotas count that.
     Transferring { call: CallId, kind: ChangeKind, birth: Birth, ruling: Option<Box<Ruling>> },
 }
 

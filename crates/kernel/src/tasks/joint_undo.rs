@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crank_abi::Envelope;
 
-use crate::escrow::{Aim, Message, Party, Transfer};
+use crate::escrow::{Message, Party, Transfer};
 use crate::parts::{ESCROW, wire};
 use crate::{Invocation, VALUE_BYTES_MAX};
 
@@ -58,8 +58,7 @@ impl JointUndo {
                 sums.into_iter().filter(|it| it.1 != 0).map(fit).collect::<Option<_>>()?;
             parties.push(Party { actor_type, id, changes, known_by });
         }
-        let transfer = Transfer { aim: Aim::Undo, birth: None, deadline_ms: None, parties };
-        let argument = wire::write(&Message::Transfer(transfer.into()));
+        let argument = wire::write(&Message::Transfer(Transfer::undo(parties).into()));
         (argument.len() <= VALUE_BYTES_MAX).then_some((self.count, argument))
     }
 

@@ -14,7 +14,6 @@ use crate::messages::lineage::{Lineage, Offspring};
 use crate::messages::message::{Body, CallName, Handle, Message, Stamp, Start, Waiter};
 use crate::parts::claims::Claims;
 use crate::tasks::calls::Calls;
-use crate::tasks::coordination::Coordination;
 use crate::tasks::effects::Effects;
 use crate::tasks::format_6;
 use crate::tasks::isolation::Isolation;
@@ -71,8 +70,8 @@ pub(crate) enum Phase {
     UndoingAtOnce(Failure, Vec<u32>),
     /// Its handler has returned.
     Done,
-    /// It has no guest, and [coordinates a transfer](crate::crank::transfers).
-    Coordinating(Box<Coordination>),
+    /// No task is in this phase. It keeps the stored number of the next.
+    Unused,
     /// It was sending them one at a time at that upgrade.
     UndoingInTurn(Box<format_6::InTurn>),
     /// It waits for one of its undo calls.
@@ -134,7 +133,7 @@ pub(crate) enum Purpose {
     HeldBack,
     /// A sleep that a write may end early: see [`crate::tasks::conditions`].
     Condition,
-    /// It asks a coordinator for a transfer, or for a change that may wait for funds.
+    /// It asks for a transfer, or for a change that may wait for funds.
     Transfer,
     /// The same for a hold.
     TransferHold,
@@ -214,12 +213,11 @@ impl Task {
         match self.phase {
             Phase::Waiting { .. }
             | Phase::Deciding { .. }
-            | Phase::Coordinating(_)
             | Phase::Draining(_) => true,
             Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) => {
                 !self.calls.is_empty()
             }
-            Phase::New | Phase::Done => false,
+            Phase::New | Phase::Done | Phase::Unused => false,
         }
     }
 
@@ -305,13 +303,6 @@ impl Task {
 
     pub fn handle_for(&self, call: &OpenCall) -> Handle {
         Handle { vat: self.start.lane.to, waiter: Waiter::Task(self.id, call.name()) }
-    }
-
-    /// All that it has yet to answer.
-    pub fn owed(&self) -> impl Iterator<Item = Handle> {
-        let votes =
-            if let Phase::Coordinating(it) = &self.phase { Some(it.handles()) } else { None };
-        self.handle.into_iter().chain(votes.into_iter().flatten())
     }
 
     /// The place of an open call in `calls`.

@@ -17,6 +17,8 @@ pub(crate) struct Holds {
     count: u32,
     /// The actors whose escrows it has locked for itself, and so changes in place.
     locked: Vec<ActorName>,
+    /// The home at which they all count as one open hold. A commit leaves that to the workflow which has asked for it.
+    left_at: Option<ActorName>,
 }
 
 /// Invariant: `lowest <= 0 <= highest`.
@@ -37,7 +39,15 @@ pub(crate) struct Sums {
 
 impl Holds {
     pub fn is_empty(&self) -> bool {
-        self.by_asset.is_empty()
+        self.by_asset.is_empty() && self.left_at.is_none()
+    }
+
+    pub fn left_at(&self) -> Option<&ActorName> {
+        self.left_at.as_ref()
+    }
+
+    pub fn leave_at(&mut self, home: &ActorName) {
+        self.left_at = Some(home.clone());
     }
 
     pub fn len(&self) -> usize {

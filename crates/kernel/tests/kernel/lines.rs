@@ -52,8 +52,11 @@ fn a_change_that_is_short_keeps_its_place_and_its_deadline_while_a_branch_is_awa
 }
 
 #[test]
-fn funds_count_by_when_they_came_and_not_by_when_a_paused_caller_hears_of_them() {
-    for (funded_ms, paid) in [(1000, 100), (9000, 0)] {
+fn a_paused_callers_transfer_is_made_only_if_it_is_resumed_in_time() {
+    let (short, late) = ("has too little cash", "had not answered by the deadline");
+    for (funded_ms, resumed_ms, refusal) in
+        [(1000, 1000, None), (1000, 20_000, Some(late)), (9000, 20_000, Some(short))]
+    {
         let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
         let transfer = Op::Transfer("a".into(), "b".into(), 100, Some(8000));
         let request = cluster.start("ledger/deal", "run", &[transfer]);
@@ -62,15 +65,19 @@ fn funds_count_by_when_they_came_and_not_by_when_a_paused_caller_hears_of_them()
         cluster.pass_time(funded_ms);
         cluster.call("ledger/a", "fund", &100).bytes();
         cluster.drain();
-        cluster.pass_time(20_000);
+        cluster.pass_time(resumed_ms);
         cluster.pull("ledger/deal", Command::Resume);
-        cluster.wait(request);
+        match (cluster.wait(request), refusal) {
+            (fate, Some(words)) => assert!(fate.failure().message.ends_with(words), "{fate:?}"),
+            (fate, None) => _ = fate.bytes(),
+        }
+        cluster.drain();
+        let paid = if refusal.is_none() { 100 } else { 0 };
         assert_eq!(cluster.combined::<([i64; 3], u64)>("ledger/b", "books").0[2], paid);
     }
 }
 
 #[test]
-#[should_panic(expected = "it was made late")]
 fn a_transfer_is_not_made_after_its_deadline_while_a_party_is_away() {
     let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
     let [payer, payee] = [0, 1].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
@@ -82,8 +89,9 @@ fn a_transfer_is_not_made_after_its_deadline_while_a_party_is_away() {
         cluster.step();
         cluster.time.0 += 1000;
     }
+    assert!(cluster.fate(request).failure().message.ends_with("had not answered by the deadline"));
     cluster.network.cut_off = None;
-    cluster.wait(request);
+    cluster.drain();
     assert_eq!(cluster.combined::<([i64; 3], u64)>(name, "books").0[2], 100, "it was made late");
 }
 

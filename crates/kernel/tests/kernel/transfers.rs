@@ -113,7 +113,7 @@ impl Market {
             for (shop, amount) in self.amounts(asset).into_iter().enumerate() {
                 sum += amount;
                 let leg = (shop, (shop + 1) % (self.ids.len() - 1), asset, sum);
-                let ticket = self.queue(0, &[leg], 0);
+                let ticket = self.queue(0, &[leg], MINUTE_MS);
                 assert_eq!(self.cluster.fate(ticket).result::<Option<String>>(), None);
             }
         }
@@ -274,7 +274,7 @@ fn a_task_is_listed_with_the_funds_that_it_waits_for() {
     market.queue(1, &[(0, 1, "cash", 1), (2, 0, "seats", 11)], MINUTE_MS);
     let filter = TaskFilter { principal: None, from: Default::default(), most: 9 };
     let Answer::Tasks(tasks) = market.cluster.query(1, &Query::Tasks(filter)) else { panic!() };
-    assert_eq!(tasks.len(), 1, "neither its coordinator nor a side is listed");
+    assert_eq!(tasks.len(), 1, "its transaction is not listed too");
     let (awaited, until) = &tasks[0].waits[0];
     assert_eq!(*awaited, Awaited::Funds(actor(&market.shop(2)), "seats".into()));
     assert_eq!(until.unwrap().0, tasks[0].began.0 + u64::from(MINUTE_MS));

@@ -16,16 +16,14 @@ use crate::admission::usage::{Held, LITTLE_BYTES, Usage};
 use crate::api::id::Due;
 use crate::api::origin::{Account, Origin};
 use crate::api::rules::{
-    ALARM_ENTRY_BYTES, FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS,
+    FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS,
     SMALL_STEP_BYTES,
 };
 use crate::checkpoint::chain::Link;
 use crate::collections::encoding::encode;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
-use crate::escrow::{self, Aim};
-use crate::messages::message::{Body, Start};
-use crate::parts::wire;
+use crate::messages::message::Body;
 use crate::state::State;
 use crate::tasks::alarms::timer_usage;
 use crate::tasks::effects::Effects;
@@ -135,21 +133,6 @@ impl Crank<'_> {
         let sent = messages.iter().map(|it| it.letter.len()).sum::<usize>() + answer.len();
         let used = if matches!(task.phase, Phase::New) { task.start.letter.len() } else { 0 };
         sent as i64 - used as i64
-    }
-
-    /// Why a transfer or one of its sides may not begin. Each is a task like a handler's. Nothing that ends or undoes one is refused.
-    pub fn shortage_for_transfer(&mut self, task: &Task, start: &Start<'_>) -> Option<Failure> {
-        if self.state.holds_little(0) {
-            return None;
-        }
-        let calls = match wire::read(start.envelope.argument)? {
-            escrow::Message::Transfer(it) if it.aim != Aim::Undo => it.parties.len() as u64,
-            escrow::Message::Side(it) if it.aim != Aim::Undo => 1,
-            _ => return None,
-        };
-        let shortage =
-            self.shortage_for_tasks(task.origin, calls * ALARM_ENTRY_BYTES, task.weight());
-        shortage.map(|it| it.failure)
     }
 
     fn shortage_for_tasks(&mut self, origin: Origin, new: u64, own: u64) -> Option<Shortage> {

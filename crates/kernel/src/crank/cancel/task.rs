@@ -59,7 +59,7 @@ impl Crank<'_> {
                 message.open()?.body
                 && handle == call
             {
-                return Ok(!start.is_escrows() && !start.handover.has_effects);
+                return Ok(start.may_be_dropped());
             }
         }
         Ok(false)
@@ -241,21 +241,20 @@ impl Crank<'_> {
     }
 }
 
-/// The calls whose callees have neither agreed nor answered. A coordinator speaks for its sides.
+/// The calls whose callees have neither agreed nor answered.
 fn pending_calls<'t>(task: &'t Task, poll: &Poll) -> impl Iterator<Item = &'t OpenCall> {
-    let calls = if let Phase::Coordinating(_) = task.phase { &[] } else { &task.calls[..] };
-    calls
+    task.calls
         .iter()
         .filter(|call| call.wait.is_for_call() && !poll.has_agreed(call.id) && !call.is_kept_back())
 }
 
-/// Any other task is sending its undos, ending a hold or trying a transfer, and is left to answer.
+/// Any other task is sending its undos or ending a hold, and is left to answer.
 fn takes_part(task: &Task) -> Result<bool, Fault> {
     Ok(match task.phase {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),
-        Phase::Coordinating(ref coordination) => coordination.is_at_rest(),
         Phase::New
+ | Phase::Unused
         | Phase::UndoingAtOnce(..)
         | Phase::UndoingInTurn(_)
         | Phase::Unwinding(_)

@@ -24,18 +24,15 @@ use crate::{Fault, Time};
 
 /// One try at a message.
 #[derive(Clone, Copy)]
-pub(in crate::crank) struct Try<'s> {
-    pub start: &'s Start<'s>,
+struct Try {
     /// The branch that has sent it, if one has.
     from: Option<u32>,
     /// When it was first tried, and the part's last `destroy` at that time, unless this is the first try.
-    pub first: Option<(Time, u64)>,
-    /// The result of the call that it has waited for. A sleep has none.
-    pub result: &'s [u8],
+    first: Option<(Time, u64)>,
 }
 
-impl Try<'_> {
-    pub fn waited_ms(&self, now_ms: u64) -> u64 {
+impl Try {
+    fn waited_ms(self, now_ms: u64) -> u64 {
         self.first.map_or(0, |(since, _)| now_ms.saturating_sub(since.0))
     }
 }
@@ -43,15 +40,6 @@ impl Try<'_> {
 impl Crank<'_> {
     /// Tries a message. If it must wait, its task is left [deciding](Phase::Deciding).
     pub fn deliver_to_part(&mut self, task: &mut Task, start: &Start<'_>) -> Result<(), Fault> {
-        self.try_message(task, start, &[])
-    }
-
-    fn try_message(
-        &mut self,
-        task: &mut Task,
-        start: &Start<'_>,
-        result: &[u8],
-    ) -> Result<(), Fault> {
         let (actor, apps) = (start.envelope.to, &self.state.apps);
         let program = apps.with_escrow(actor.actor_type).cloned();
         let is_here =
@@ -59,12 +47,8 @@ impl Crank<'_> {
         let (message, program) =
             match (wire::read(start.envelope.argument).filter(|_| is_here), program) {
                 (Some(Message::Transfer(transfer)), _) => {
-                    return self.coordinate(task, actor, *transfer);
+                    return self.run_transfer(task, start, *transfer);
                 }
-                (Some(Message::Vote { birth, side, vote }), _) => {
-                    return self.take_vote(birth, (side, vote), task.handle);
-                }
-                (Some(Message::Withdraw { birth }), _) => return self.withdraw(birth),
                 (Some(message), Some(program)) => (message, program),
                 _ => return self.fail(task, unknown_type(actor.actor_type)),
             };
@@ -85,7 +69,7 @@ impl Crank<'_> {
         self.work.effects.has_no_guest = true;
         let mut writer = Writer { crank: self, task, program: &program, actor, name };
         let mut part = Part::new(&mut writer).expect("its program has an escrow");
-        let ruling = part.receive(message, Try { start, from, first, result });
+        let ruling = part.receive(message, Try { from, first });
         self.fuel += part.finish()?;
         if self.is_taken_back() {
             return Ok(());
@@ -115,7 +99,7 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         let start = task.start.clone();
         match ended {
-            Ok(result) => self.try_message(task, &open_start(&start)?, result),
+            Ok(_) => self.deliver_to_part(task, &open_start(&start)?),
             Err(failure) => self.fail(task, Failure { kind: FailureKind::Error, ..failure }),
         }
     }
@@ -123,7 +107,7 @@ impl Crank<'_> {
 
 impl Part<'_, '_, '_> {
     /// Gives nothing if the message must wait.
-    fn receive(&mut self, message: Message, this: Try<'_>) -> Result<Option<Ruling>, Halt> {
+    fn receive(&mut self, message: Message, this: Try) -> Result<Option<Ruling>, Halt> {
         match (message, self.branch()) {
             (Message::Abandon { name, commits }, _) => return self.abandon(&name, commits, this),
             (Message::Destroyed { ended }, Some(_)) => self.clear(ended)?,
@@ -148,7 +132,6 @@ impl Part<'_, '_, '_> {
             (Message::CommitUndoable { changes, recovery }, None) => {
                 self.end_hold(&borrow_all(&changes), HoldEnd::CommitUndoable, recovery)?;
             }
-            (Message::Side(proposal), None) => return self.take_side(&proposal, this),
             (Message::Absorb { .. }, None)
                 if self.store().status().unwrap_or_default().branches() == 0 =>
             {
@@ -166,7 +149,7 @@ impl Part<'_, '_, '_> {
         &mut self,
         request: Request<'_, '_>,
         (recovery, split): (u64, u64),
-        this: Try<'_>,
+        this: Try,
     ) -> Result<Option<Ruling>, Halt> {
         let (status, destroyed) =
             (self.store().status().unwrap_or_default(), "the actor was destroyed");
@@ -193,7 +176,7 @@ impl Part<'_, '_, '_> {
         &mut self,
         request: Request<'_, '_>,
         recovery: u64,
-        this: Try<'_>,
+        this: Try,
     ) -> Result<Option<Ruling>, Halt> {
         if is_predecessors(recovery, self.store().status().unwrap_or_default().ended()) {
             return Err(outlived());
@@ -206,7 +189,7 @@ impl Part<'_, '_, '_> {
         Ok(Some(Ruling::Done))
     }
 
-    fn decide(&mut self, request: Request<'_, '_>, this: Try<'_>) -> Result<Option<Ruling>, Halt> {
+    fn decide(&mut self, request: Request<'_, '_>, this: Try) -> Result<Option<Ruling>, Halt> {
         let waited_ms = this.waited_ms(self.store().now_ms());
         Ok(match self.home().attempt(Request { waited_ms, ..request }) {
             Decision::Done => Some(Ruling::Done),
@@ -220,7 +203,7 @@ impl Part<'_, '_, '_> {
         &mut self,
         name: &str,
         commits: bool,
-        this: Try<'_>,
+        this: Try,
     ) -> Result<Option<Ruling>, Halt> {
         let (key, writer) = (key_of(&[], name), self.store().writer());
         let held = Rows::new(&writer.crank.state.actors, writer.name).value(LEFT_HOLDS, &key)?;

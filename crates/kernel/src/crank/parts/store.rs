@@ -3,19 +3,20 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use crank_abi::{Address, CallId, Envelope, VatId, branch_id, home_id};
+use crank_abi::{Address, CallId, Envelope, branch_id, home_id};
 use serde::{Deserialize, Serialize};
 
 use crate::api::id::{InVat, TaskId};
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
 use crate::crank::Crank;
+use crate::crank::transfers::transaction::transaction_of;
 use crate::crank::writer::Writer;
 use crate::escrow::{
     Account, Birth, Change, Heard, Message, Page, Share, Shares, Status, Store, Subtotal, Ticket,
     Turn,
 };
 use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
-use crate::messages::txn::{TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{TxnMessage, side_vat};
 use crate::parts::rows::{
     ACCOUNTS, DUE, EMPTY_ACCOUNTS, HEARD, Key, LINES, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES,
     STATUS, WAITERS, damaged, key_of, read_account, read_value, text_of,
@@ -40,8 +41,8 @@ const TICKET_BYTES: usize = 12;
 #[derive(Serialize, Deserialize)]
 struct Place {
     need: u64,
-    /// While it is asleep: that sleep, and the crank in which it began.
-    sleeper: Option<(Ticket, DeliveryId)>,
+    /// While it is asleep: the crank in which it began to be. A place of format 6 has none, and needs no wake.
+    asleep_since: Option<DeliveryId>,
 }
 
 /// The protocol's steps cannot fail, so a damaged row reads as an empty one here, and [`Self::finish`] reports it.
@@ -89,13 +90,9 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
     }
 
     fn wake_sleeper(&mut self, birth: Birth, place: Place) {
-        match place.sleeper {
-            Some(((_, call), began)) if CallId(call) == FOR_TRANSACTION => {
-                let txn = TxnId { vat: VatId(birth.vat), number: birth.task };
-                self.writer.crank.send_at_commit(began, txn.vat, &TxnMessage::Wake(txn));
-            }
-            Some((ticket, waiter)) => self.post_wake(ticket, waiter),
-            None => {}
+        if let Some(began) = place.asleep_since {
+            let txn = transaction_of(birth);
+            self.writer.crank.send_at_commit(began, txn.vat, &TxnMessage::Wake(txn));
         }
     }
 
@@ -150,17 +147,6 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         let waiter = self.checked(self.rows().value(WAITERS, key)).flatten();
         self.put(WAITERS, key, None);
         waiter.into_iter().for_each(|waiter| self.post_wake(ticket, waiter));
-    }
-
-    /// Tells the observer if the running task leaves a place in which it sleeps. That takes no fuel.
-    #[cold]
-    fn note_ended_wait(&mut self, key: &[u8]) {
-        if let Ok(Some(Place { sleeper: Some(((task, _), began)), .. })) =
-            self.rows().value(LINES, key)
-            && task == self.writer.task.id.0
-        {
-            self.writer.crank.observe(|trace| trace.ended_wait = Some(began));
-        }
     }
 
     /// The wake comes from the crank that began to wait, as a sleep's does. So it is part of that request's trace.
@@ -300,15 +286,9 @@ impl Store for PartStore<'_, '_, '_> {
         })
     }
 
-    /// A task that goes to sleep has just opened that call.
     fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>) {
-        if self.writer.crank.trace.is_some() && (turn, need) == (Turn::Asleep, None) {
-            self.note_ended_wait(&place_key(asset, turn, birth));
-        }
-        let Writer { crank, task, .. } = &*self.writer;
-        let sleep = crank.work.effects.calls.last().map_or(FOR_TRANSACTION, |call| call.id);
-        let sleeper = (turn == Turn::Asleep).then_some(((task.id.0, sleep.0), crank.id));
-        let place = need.map(|need| Place { need, sleeper });
+        let asleep_since = (turn == Turn::Asleep).then_some(self.writer.crank.id);
+        let place = need.map(|need| Place { need, asleep_since });
         self.put_value(LINES, &place_key(asset, turn, birth), place.as_ref());
     }
 

@@ -1,22 +1,23 @@
-//! What a guest asks of a coordinator.
+//! What a workflow asks of a transfer's transaction.
 //!
-//! The coordinator's yes comes with an undo. As with [a branch's change](crate::crank::parts::asks), the crank that hears it
+//! That transaction's yes comes with an undo. As with [a branch's change](crate::crank::parts::asks), the crank that hears it
 //! drops that undo and counts the changes as its own, so they stand or fall with that crank.
 
 use std::collections::BTreeMap;
 
-use crank_abi::{Address, CallId, ChangeKind, Envelope, EscrowAsk, Leg, Progress, home_id};
+use crank_abi::{Address, CallId, ChangeKind, Envelope, EscrowAsk, Failure, FailureKind, Leg, Progress, home_id};
 
 use crate::NAME_BYTES_MAX;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
+use crate::apps::Program;
 use crate::collections::encoding::{append, decode};
 use crate::crank::parts::asks::{CHANGES_BYTES_MAX, check_asset};
 use crate::crank::parts::branches::refuse_branch;
+use crate::crank::parts::store::PartStore;
 use crate::crank::writer::Writer;
-use crate::escrow::{Aim, Birth, Message, Party, Refusal, Ruling, Transfer};
+use crate::escrow::{Aim, Birth, Message, Party, Refusal, Ruling, Store, Transfer, note_undo};
 use crate::guest::{Halt, check_size};
 use crate::parts::claims::{Claim, Stage};
-use crate::parts::rows::Rows;
 use crate::parts::{ESCROW, wire};
 use crate::tasks::task::Purpose;
 use crate::tasks::undo::Status;
@@ -56,13 +57,20 @@ impl Writer<'_, '_> {
         deadline_ms: u64,
     ) -> Result<Progress<'static>, Halt> {
         let Address { actor_type, id } = self.actor;
-        let heard = Rows::new(&self.crank.state.actors, self.name).heard()?;
-        let known_by = (home_id(id) != id).then_some(heard.split);
+        // No later actor of this name will do.
+        let mut store = PartStore::new(self);
+        let known_by = Some(if home_id(id) == id {
+            note_undo(&mut store);
+            store.status().unwrap_or_default().recovery()
+        } else {
+            store.heard().split
+        });
+        self.crank.fuel += store.finish()?;
         let party =
             Party { actor_type: actor_type.into(), id: home_id(id).into(), changes, known_by };
         let (aim, list) =
-            if kind == ChangeKind::Hold { (Aim::Hold, list) } else { (Aim::Apply, &[][..]) };
-        self.call_coordinator((aim, vec![party], Some(deadline_ms)), kind, list)
+            if kind == ChangeKind::Hold { (Aim::Hold, Some(list)) } else { (Aim::Apply, None) };
+        self.call_transfer((aim, vec![party], Some(deadline_ms)), kind, list)
     }
 
     fn transfer<'l>(
@@ -71,10 +79,10 @@ impl Writer<'_, '_> {
         deadline_ms: Option<u64>,
     ) -> Result<Progress<'l>, Halt> {
         match self.parties_of(legs)? {
-            Ok(parties) => self.call_coordinator(
+            Ok(parties) => self.call_transfer(
                 (Aim::Move, parties, deadline_ms),
                 ChangeKind::ApplyUndoable,
-                &[],
+                None,
             ),
             Err(progress) => Ok(progress),
         }
@@ -115,17 +123,17 @@ impl Writer<'_, '_> {
         check_size("an actor's type", party.actor_type, NAME_BYTES_MAX)?;
         check_size("an actor's id", party.id, NAME_BYTES_MAX)?;
         refuse_branch(party).map_or(Ok(()), |advice| Err(Halt::violation(advice)))?;
-        super::side::check_consent(self.program, self.actor, party)?;
+        check_consent(self.program, self.actor, party)?;
         // A request is refused if a party is overloaded, as if it had called that itself.
         self.crank.work.effects.located.extend(self.crank.state.apps.vat_of(party));
         Ok(())
     }
 
-    fn call_coordinator(
+    fn call_transfer(
         &mut self,
         (aim, parties, deadline_ms): (Aim, Vec<Party>, Option<u64>),
         kind: ChangeKind,
-        held: &[u8],
+        held: Option<&[u8]>,
     ) -> Result<Progress<'static>, Halt> {
         let (head, undo_bytes) = (&mut self.crank.state.head, KNOWN_BY_BYTES * parties.len());
         let birth = Birth { at_ms: head.time.0, task: head.next_number(), vat: self.crank.vat.0 };
@@ -140,7 +148,7 @@ impl Writer<'_, '_> {
         let call =
             self.call(Envelope { to: self.actor, method: ESCROW, argument }, purpose, None)?;
         let claims = self.crank.work.effects.claims.edit(&self.task.claims);
-        claims.add(held, Stage::Transferring { call, kind, birth, ruling: None });
+        claims.add(held.unwrap_or(argument), Stage::Transferring { call, kind, birth, ruling: None });
         self.crank.fuel += EFFECT_FUEL + BYTE_FUEL * argument.len() as u64 + claims.len() as u64;
         if deadline_ms > Some(birth.at_ms) {
             self.crank.work.effects.claims.note_wait();
@@ -170,6 +178,7 @@ impl Writer<'_, '_> {
                     None => Progress::PartyAbsent(party),
                 }
             }
+            Ruling::Late { actor_type, id } => Progress::Late(Address { actor_type, id }),
             _ => return Err(Halt::violation("that call to the escrow has failed")),
         };
         append(answer, &progress);
@@ -215,4 +224,22 @@ fn add_up(legs: Vec<Leg<'_>>) -> Result<Sums<'_>, Halt> {
         }
     }
     Ok(sums)
+}
+
+/// Fails unless a module lets one actor move another's amounts. Its manifest can name only the types of its own app.
+pub(in crate::crank) fn check_consent(
+    program: &Program,
+    mover: Address<'_>,
+    party: Address<'_>,
+) -> Result<(), Halt> {
+    let (name, by) = (party.actor_type, mover.actor_type);
+    let is_own = (by, home_id(mover.id)) == (name, party.id);
+    let why = match program.manifest.actor_type(name) {
+        None => "it is no type of this app".to_owned(),
+        Some(it) if it.escrow.is_none() => "it has no escrow".to_owned(),
+        Some(it) if is_own || it.moved_by.iter().any(|it| it == by) => return Ok(()),
+        Some(_) => format!("its `moved_by` does not list `{by}`"),
+    };
+    let words = format!("a `{by}` may not move the amounts of a `{name}`: {why}");
+    Err(Halt::Failure(Failure::new(FailureKind::Violation, words)))
 }

@@ -21,9 +21,10 @@ use crate::collections::encoding::{append, decode, encode};
 use crate::crank::Crank;
 use crate::crank::parts::asks::{Part, check_asset, read_changes, read_list};
 use crate::crank::parts::store::FOR_TRANSACTION;
+use crate::crank::transfers::asks::check_consent;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Action, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Store,
+    Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Store,
     is_predecessors, note_undo, objection_to_destroy, own_all,
 };
 use crate::guest::Halt;
@@ -48,20 +49,30 @@ pub(super) struct HomeChange<'a> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Asker {
+pub(in crate::crank) enum Asker {
     /// A part of the same actor. A branch names the split that it has last heard of, and the places of the assets for which it wants rights.
     Part { split: Option<u64>, wants: Option<Vec<usize>> },
     /// Any actor, for one party of a transfer.
     Transfer,
+    /// The same for [a workflow](crate::crank::transfers), which may name the split or recovery of the actor that it means.
+    Workflow { aim: Aim, known_by: Option<u64> },
 }
 
 /// Its result.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Ruling {
+pub(in crate::crank) enum Ruling {
     Done,
     /// With all that the transaction would have needed of these assets.
     Refused(Refusal, Vec<(String, i64)>),
     Absent,
+    /// Done for a workflow, under this recovery.
+    Made(u64),
+}
+
+impl Ruling {
+    pub fn is_done(&self) -> bool {
+        matches!(self, Self::Done | Self::Made(_))
+    }
 }
 
 /// What a part makes of some changes.
@@ -77,6 +88,8 @@ struct Manner<'a> {
     birth: Option<Birth>,
     /// Whether every call that runs beside it goes to a home.
     is_transfer: bool,
+    /// Whether the changes are only held, and a workflow ends that hold after the commit.
+    leaves_hold: bool,
 }
 
 impl Writer<'_, '_> {
@@ -107,7 +120,7 @@ impl Writer<'_, '_> {
             _ => return Ok(None),
         };
         let progress = match &ruling {
-            Ruling::Done => Progress::Done,
+            Ruling::Done | Ruling::Made(_) => Progress::Done,
             Ruling::Refused(Refusal::Short(asset), _) => Progress::Short(asset),
             Ruling::Refused(Refusal::Overflow(asset), _) => Progress::Overflow(asset),
             Ruling::Absent => Progress::Objection("the actor was destroyed"),
@@ -172,7 +185,7 @@ impl Writer<'_, '_> {
             outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::Failure)?;
         let rulings: Option<Vec<Ruling>> = successes.iter().map(|it| decode(&it.result)).collect();
         let rulings = rulings.ok_or_else(|| Halt::violation("a home's ruling is malformed"))?;
-        if rulings.iter().all(|it| matches!(it, Ruling::Done)) {
+        if rulings.iter().all(Ruling::is_done) {
             successes.iter().for_each(|success| self.take_undos(success));
             self.crank.work.effects.undos.note_escrow_change(true, None);
         }
@@ -205,20 +218,19 @@ impl Writer<'_, '_> {
         let mut manner =
             Manner { birth: minds_lines.then(|| self.crank.birth()), ..Manner::default() };
         match &asker {
-            Asker::Part { split: Some(split), .. } if is_predecessors(*split, status.ended()) => {
+            Asker::Part { split: Some(number), .. } | Asker::Workflow { known_by: Some(number), .. } if is_predecessors(*number, status.ended()) => {
                 return Ok(Ruling::Absent);
             }
             Asker::Part { wants, .. } => {
                 manner.wants = parse_branch_id(from.id).map(|it| it.1).zip(wants.as_deref());
             }
-            Asker::Transfer => {
+            Asker::Transfer | Asker::Workflow { .. } => {
                 // The asker's kernel has checked this, but may run an earlier version.
-                let active = self.crank.state.apps.active_for(self.actor.actor_type);
-                crate::crank::transfers::side::check_consent(
-                    active.unwrap_or(self.program),
-                    from,
-                    self.actor,
-                )?;
+                if matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. }) {
+                    let active = self.crank.state.apps.active_for(self.actor.actor_type);
+                    check_consent(active.unwrap_or(self.program), from, self.actor)?;
+                }
+                manner.leaves_hold = matches!(asker, Asker::Workflow { aim: Aim::Hold, .. });
                 if !Part::new(self).expect("its program has an escrow").exists()? {
                     return Ok(Ruling::Absent);
                 }
@@ -228,10 +240,16 @@ impl Writer<'_, '_> {
         let Tried::Ruled(ruling) = self.try_changes(&changes, manner)? else {
             unreachable!("it is the home")
         };
-        if matches!(ruling, Ruling::Done) {
-            self.note_changes(&changes, is_undoable)?;
+        match (&ruling, asker) {
+            (Ruling::Done, Asker::Workflow { aim, .. }) => {
+                if aim != Aim::Undo {
+                    self.remember_undo()?;
+                }
+                Ok(Ruling::Made(status.recovery()))
+            }
+            (Ruling::Done, _) => self.note_changes(&changes, is_undoable).map(|()| ruling),
+            _ => Ok(ruling),
         }
-        Ok(ruling)
     }
 
     /// Notes changes that this part has made, for the workflow that may have called the transaction.
@@ -245,16 +263,21 @@ impl Writer<'_, '_> {
         if !is_undoable || !self.crank.work.scope.record.terms.keeps_undos {
             return Ok(());
         }
-        if self.holds_amounts() && parse_branch_id(self.actor.id).is_none() {
-            let name = self.name;
-            self.crank
-                .apart(|crank| crank.with_part(name, TaskId(0), |part| note_undo(part.store())))?;
+        if parse_branch_id(self.actor.id).is_none() {
+            self.remember_undo()?;
         }
         let mut part = Part::new(self).expect("its program has an escrow");
         let recovery = part.store().status().unwrap_or_default().recovery();
         let registered = part.register_undo(Action::Apply, changes, recovery);
         self.crank.fuel += part.finish()?;
         registered
+    }
+
+    /// Has the running home remember its `destroy`, so that no undo reaches a successor.
+    fn remember_undo(&mut self) -> Result<(), Fault> {
+        let name = self.name;
+        let note = |it: &mut Crank<'_>| it.with_part(name, TaskId(0), |it| note_undo(it.store()));
+        if self.holds_amounts() { self.crank.apart(note) } else { note(self.crank) }.map(drop)
     }
 
     fn holds_amounts(&self) -> bool {
@@ -323,7 +346,8 @@ impl Writer<'_, '_> {
 
     fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
         let mut part = Part::new(self).expect("its program has an escrow");
-        let tried = part.attempt(Action::Apply, changes, manner);
+        let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
+        let tried = part.attempt(action, changes, manner);
         self.crank.fuel += part.finish()?;
         let takes_locks = self.crank.work.scope.record.takes_locks;
         Ok(match tried {
@@ -359,11 +383,13 @@ impl Writer<'_, '_> {
             // One of zero stays, since a branch names its wants by their places.
             shortfalls.push((asset, hold.shortfall(sum)));
         }
-        if shortfalls.iter().any(|it| it.1 != 0) {
+        let opens = manner.leaves_hold && self.crank.work.scope.record.holds.left_at().is_none();
+        let action = if opens { Action::Hold } else { Action::Reserve };
+        if opens || shortfalls.iter().any(|it| it.1 != 0) {
             let (name, ticket) = (self.name, self.crank.state.head.number + 1);
             let tried = self.crank.apart(|crank| {
                 crank.with_part(name, TaskId(ticket), |part| {
-                    let tried = part.attempt(Action::Reserve, &shortfalls, manner);
+                    let tried = part.attempt(action, &shortfalls, manner);
                     if let Ok(Decision::Wait(change)) = tried {
                         part.store().add_waiter(change, FOR_TRANSACTION);
                     }
@@ -387,7 +413,12 @@ impl Writer<'_, '_> {
         for (&(asset, change), (_, sum)) in changes.iter().zip(sums) {
             let hold = scope.record.holds.of(self.name, asset);
             hold.reach(sum);
-            scope.run.sums.add(*hold, change);
+            if !manner.leaves_hold {
+                scope.run.sums.add(*hold, change);
+            }
+        }
+        if opens {
+            scope.record.holds.leave_at(self.name);
         }
         Ok(Tried::Ruled(Ruling::Done))
     }
@@ -465,10 +496,16 @@ impl Crank<'_> {
         }
         let scope = &mut self.work.scope;
         let (holds, sums) = (mem::take(&mut scope.record.holds), mem::take(&mut scope.run.sums));
-        self.end_holds(&holds, &sums)
+        if holds.left_at().is_some() { Ok(()) } else { self.end_holds(&holds, &sums) }
     }
 
     pub(super) fn end_holds(&mut self, holds: &Holds, sums: &Sums) -> Result<(), Fault> {
+        if let Some(name) = holds.left_at() {
+            self.with_part(name, TaskId(0), |part| {
+                let recovery = part.home().recovery();
+                part.home().end_hold(&[], false, recovery)
+            })?;
+        }
         let held =
             SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
         for of_one in held.chunk_by(|a, b| a.0 == b.0) {

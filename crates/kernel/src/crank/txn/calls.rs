@@ -220,7 +220,7 @@ impl Crank<'_> {
         Ok(())
     }
 
-    pub(super) fn answer_instead(&mut self, result: &[u8]) {
+    pub fn answer_instead(&mut self, result: &[u8]) {
         let effects = &mut self.work.effects;
         encode(&mut effects.answer, &Ask::Return(result));
         (effects.forwarded_to, effects.sent_before_answer) = (None, effects.messages.len());

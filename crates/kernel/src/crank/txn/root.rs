@@ -42,7 +42,9 @@ impl Crank<'_> {
         let (message, vat) = (&root.message.clone(), record.id().vat);
         (self.vat, self.work.scope.run.is_used) = (vat, true);
         if root.doom.is_none() && self.state.mail.is_suspended(vat) {
-            let deadline = self.work.scope.record.deadline.clone();
+            // What it lacked may have come.
+            let mut deadline = self.work.scope.record.deadline.clone();
+            deadline.iter_mut().for_each(|it| it.lacks = None);
             self.set_back(Setback::Stuck(Obstacle { vat, code: None }, deadline));
         } else {
             self.dispatch(message)?;
@@ -110,22 +112,20 @@ impl Crank<'_> {
         let record = &mut self.work.scope.record;
         if record.root.is_none() {
             let (mut handle, mut is_admitted) = (None, true);
+            let mut blocks_lane = record.terms.is_from_message;
             if let Body::Start(start) = message.open()?.body {
                 record.terms.origin = start.origin;
+                blocks_lane &= start.transfer_aim().is_none();
                 match start.manner {
                     Manner::Request(_, claim, _) => {
                         let waiter = Waiter::Client(claim.digest);
                         (handle, is_admitted) =
                             (Some(Handle { vat: message.lane.to, waiter }), false);
                     }
-                    // To drop any other would lose what came before it.
-                    Manner::Call(own) if !start.is_escrows() && !start.handover.has_effects => {
-                        handle = Some(own)
-                    }
+                    Manner::Call(own) if start.may_be_dropped() => handle = Some(own),
                     _ => {}
                 }
             }
-            let blocks_lane = record.terms.is_from_message;
             if blocks_lane {
                 self.state.mail.block(message.lane, Some(message.sent()));
             }
@@ -353,7 +353,7 @@ impl Writer<'_, '_> {
 
 impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
-    fn end_as_root(&mut self, end: Result<(), Failure>) -> Result<(), Failure> {
+    pub fn end_as_root(&mut self, end: Result<(), Failure>) -> Result<(), Failure> {
         let scope = &mut self.work.scope;
         let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =

@@ -3,7 +3,7 @@
 //! A transfer is one call with no guest to each party's home, all side by side. If one with a deadline finds a party short, the
 //! whole attempt ends. The root then takes places in that party's lines, and starts again when it is woken or the deadline has passed.
 
-use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Progress, home_id};
+use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Failure, Progress, home_id};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
@@ -18,7 +18,17 @@ use crate::escrow::{Birth, Change, Party, Refusal, borrow_all};
 use crate::guest::Halt;
 use crate::messages::txn::{Deadline, Need, Setback, TxnId, TxnMessage};
 use crate::txn::locks::{Item, Lock, Mode};
-use crate::{Fault, NAME_BYTES_MAX, Time};
+use crate::{ActorId, Fault, NAME_BYTES_MAX, Time};
+
+/// How a transfer has ended.
+pub(in crate::crank) enum Outcome {
+    /// With each party's ruling.
+    Made(Vec<Ruling>),
+    /// This party cannot make its changes or, with no refusal, does not exist.
+    Refused(ActorId, Option<Refusal>),
+    /// This party had not answered by the deadline.
+    Late(ActorId),
+}
 
 impl Writer<'_, '_> {
     /// Makes all of the legs or none, and gives the ask's fuel.
@@ -42,57 +52,71 @@ impl Writer<'_, '_> {
         deadline_ms: Option<u64>,
         answer: &mut Vec<u8>,
     ) -> Result<(), Halt> {
-        let addresses = Vec::from_iter(
-            parties.iter().map(|it| Address { actor_type: &it.actor_type, id: &it.id }),
-        );
-        let (beginning, now) = (self.crank.beginning(), self.crank.work.scope.record.terms.now);
-        let changes = parties.iter().zip(&addresses).flat_map(|(party, to)| {
-            borrow_all(&party.changes).into_iter().map(|change| (*to, change))
+        let changes = parties.iter().flat_map(|party| {
+            borrow_all(&party.changes).into_iter().map(|change| (address_of(party), change))
         });
-        let deadline =
-            deadline_ms.map(|at| self.deadline(Time(at), addresses[0], changes)).transpose()?;
-        if let Some(deadline) = &deadline {
-            if deadline.at < now {
-                let (party, lacks) = (deadline.party.address(), deadline.lacks.as_deref());
-                append(
-                    answer,
-                    &lacks.map_or(Progress::Late(party), |it| Progress::PartyShort(party, it)),
-                );
-                return Ok(());
+        let first = address_of(&parties[0]);
+        let deadline = deadline_ms.map(|at| self.deadline(Time(at), first, changes)).transpose()?;
+        let outcome = self.change_parties(parties, |_| Asker::Transfer, (deadline, true))?;
+        let progress = match &outcome {
+            Outcome::Made(_) => Progress::Done,
+            Outcome::Refused(party, Some(Refusal::Short(asset))) => {
+                Progress::PartyShort(party.address(), asset)
             }
-            let earliest = &mut self.crank.work.scope.run.thread.deadline;
-            if earliest.as_ref().is_none_or(|it| deadline.at < it.at) {
-                *earliest = Some(Box::new(Deadline { lacks: None, ..deadline.clone() }));
+            Outcome::Refused(party, Some(Refusal::Overflow(asset))) => {
+                Progress::PartyOverflow(party.address(), asset)
             }
-        }
-        let asks = parties.iter().zip(&addresses).map(|(party, to)| {
-            let (changes, minds_lines) = (borrow_all(&party.changes), deadline.is_some());
-            (*to, HomeChange { changes, asker: Asker::Transfer, minds_lines, is_undoable: true })
-        });
-        let rulings = self.ask_homes(&Vec::from_iter(asks))?;
-        let refusals = Vec::from_iter(
-            addresses.into_iter().zip(&rulings).filter(|it| !matches!(it.1, Ruling::Done)),
-        );
-        // Funds cannot mend a party that is absent or full.
-        let is_short = |it: &&(_, &Ruling)| matches!(it.1, Ruling::Refused(Refusal::Short(_), _));
-        let Some(&(party, ruling)) = refusals.iter().find(|it| !is_short(it)).or(refusals.first())
-        else {
-            append(answer, &Progress::Done);
-            return Ok(());
-        };
-        self.crank.drop_since(beginning);
-        let progress = match ruling {
-            Ruling::Refused(Refusal::Short(asset), _) => {
-                if let Some(deadline) = deadline.filter(|it| now < it.at) {
-                    return Err(self.wait_for_funds(&refusals, deadline));
-                }
-                Progress::PartyShort(party, asset)
-            }
-            Ruling::Refused(Refusal::Overflow(asset), _) => Progress::PartyOverflow(party, asset),
-            Ruling::Absent | Ruling::Done => Progress::PartyAbsent(party),
+            Outcome::Refused(party, None) => Progress::PartyAbsent(party.address()),
+            Outcome::Late(party) => Progress::Late(party.address()),
         };
         append(answer, &progress);
         Ok(())
+    }
+
+    /// Has each party's home make its changes, or none. With a deadline it waits for funds, and if that `is_strict` the
+    /// transaction does not commit after it.
+    pub(in crate::crank) fn change_parties(
+        &mut self,
+        parties: &[Party],
+        asker: impl Fn(&Party) -> Asker,
+        (deadline, is_strict): (Option<Deadline>, bool),
+    ) -> Result<Outcome, Halt> {
+        let (beginning, now) = (self.crank.beginning(), self.crank.work.scope.record.terms.now);
+        match &deadline {
+            Some(Deadline { at, party, lacks: Some(asset), .. }) if *at < now => {
+                return Ok(Outcome::Refused(party.clone(), Some(Refusal::Short(asset.clone()))));
+            }
+            Some(late) if is_strict && late.at < now => {
+                return Ok(Outcome::Late(late.party.clone()));
+            }
+            Some(deadline) if is_strict => {
+                let earliest = &mut self.crank.work.scope.run.thread.deadline;
+                if earliest.as_ref().is_none_or(|it| deadline.at < it.at) {
+                    *earliest = Some(Box::new(Deadline { lacks: None, ..deadline.clone() }));
+                }
+            }
+            _ => {}
+        }
+        let asks = parties.iter().map(|party| {
+            let (changes, minds_lines) = (borrow_all(&party.changes), deadline.is_some());
+            let change = HomeChange { changes, asker: asker(party), minds_lines, is_undoable: true };
+            (address_of(party), change)
+        });
+        let rulings = self.ask_homes(&Vec::from_iter(asks))?;
+        let refusals =
+            Vec::from_iter(parties.iter().map(address_of).zip(&rulings).filter(|it| !it.1.is_done()));
+        // Funds cannot mend a party that is absent or full.
+        let is_short = |it: &Ruling| matches!(it, Ruling::Refused(Refusal::Short(_), _));
+        let Some(&(party, ruling)) = refusals.iter().find(|it| !is_short(it.1)).or(refusals.first())
+        else {
+            return Ok(Outcome::Made(rulings));
+        };
+        self.crank.drop_since(beginning);
+        if let Some(deadline) = deadline.filter(|it| is_short(ruling) && now < it.at) {
+            return Err(self.wait_for_funds(&refusals, deadline));
+        }
+        let refusal = if let Ruling::Refused(why, _) = ruling { Some(why.clone()) } else { None };
+        Ok(Outcome::Refused(actor_id(party), refusal))
     }
 
     /// Changes the running actor's own escrow, after the older changes that wait there. It waits for funds until the deadline.
@@ -168,6 +192,16 @@ impl Writer<'_, '_> {
 }
 
 impl Crank<'_> {
+    /// Fails an open transaction of this kernel, as soon as the turn under way has ended.
+    pub(in crate::crank) fn fail_after_turn(
+        &mut self,
+        txn: TxnId,
+        failure: Failure,
+    ) -> Result<(), Fault> {
+        let Some(id) = self.state.txns.get(txn).map(|it| it.terms.id) else { return Ok(()) };
+        self.signal(txn.vat, &TxnMessage::Report(id, Setback::Failed(failure)))
+    }
+
     /// What the running transaction goes by in lines. Until it has waited, it comes after all that do.
     pub(super) fn birth(&self) -> Birth {
         let terms = &self.work.scope.record.terms;
@@ -213,4 +247,8 @@ impl Crank<'_> {
 
 fn birth_of(txn: TxnId, since: Time) -> Birth {
     Birth { at_ms: since.0, task: txn.number, vat: txn.vat.0 }
+}
+
+fn address_of(party: &Party) -> Address<'_> {
+    Address { actor_type: &party.actor_type, id: &party.id }
 }

@@ -252,7 +252,7 @@ impl State {
     }
 
     /// Queues the next run of one that waits.
-    pub(super) fn wake(&mut self, txn: TxnId) {
+    pub fn wake(&mut self, txn: TxnId) {
         let Some(mut record) = self.take_record(txn) else { return };
         let vat = record.wait.vat().filter(|it| self.mail.slots.owner(*it) == self.id);
         let vat = record.root.as_ref().map(|_| txn.vat).or(vat);

@@ -294,11 +294,16 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         Ok(())
     }
 
-    /// Its coordinator takes the hold at once, and leaves it to the part that has asked.
+    /// Its transaction takes the hold at once, and leaves it to the part that has asked.
     fn try_patient(&self, world: &mut World, part: usize, amounts: Amounts, number: u8) {
         let (changes, had_lines) = (changes_of(amounts), world.lines != Default::default());
         let changes = &borrow_all(&changes);
-        let (lacks, sleeps_for) = match self.at_side(world, changes, number, |it| it.attempt(0)) {
+        let request = Request { action: Action::Hold, changes, wants: None, waited_ms: 0 };
+        let decision = match self.at_side(world, changes, number, |it| it.is_behind_others()) {
+            Some(asset) => Decision::Refused(Refusal::Short(asset)),
+            None => self.at_home(world, |home| home.attempt(request)),
+        };
+        let (lacks, sleeps_for) = match decision {
             Decision::Wait(change) => {
                 let (asset, change) = change.unwrap_or_default();
                 (Some((place_of(asset), change)), None)

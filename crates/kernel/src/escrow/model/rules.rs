@@ -30,12 +30,6 @@ pub enum Broken {
     /// A change that nothing has woken waits for nothing, or for a branch whose rights it does not need.
     NeedlessWait,
     WrongRead,
-    /// One side of a transfer has committed, and another has not.
-    HalfMade,
-    /// A change with a deadline has taken what an older one waits for.
-    Overtaken,
-    /// A transfer tries again and again, or without having been woken.
-    Restless,
 }
 
 pub fn require(holds: bool, otherwise: Broken) -> Result<(), Broken> {
