@@ -97,6 +97,7 @@ pub(crate) enum Section {
     TaskCancels = 112,
     DroppedCalls = 113,
     ForwardedRequests = 114,
+    AgreedCalls = 115,
     AsideMessages = 140,
     AsideReasons = 141,
     Waits = 160,

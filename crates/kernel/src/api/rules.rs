@@ -169,12 +169,12 @@ pub(crate) const CONDITION_ROWS_MAX: usize = 16;
 
 /// How many commands wait for the cancel of one request. They are mostly repeats of one that has timed out.
 pub(crate) const CANCEL_ASKERS_MAX: usize = 256;
-/// How far into a lane a cancel looks for a call.
-pub(crate) const CANCEL_LANE_MAX: usize = 10_000;
 /// A task that has made so many calls may never come to rest by itself, so a cancel keeps its further replies back.
 pub(crate) const CANCEL_PATIENCE_CALLS: u32 = 16;
 /// How often a cancel looks for a call that it has not found.
 pub(crate) const CANCEL_SEARCH_MS: u64 = 1_000;
+/// A call that has timed out is looked for as soon, and then ever less often, down to once in this time.
+pub(crate) const WITHDRAWAL_SEARCH_MS_MAX: u64 = 60_000;
 /// A request that holds no more than this is small, and small ones together have so much more room.
 pub(crate) const SMALL_REQUEST_BYTES: u64 = 64 << 10;
 pub(crate) const KEPT_FOR_SMALL_BYTES: u64 = 192 << 20;

@@ -2,6 +2,7 @@
 //!
 //! This file is a caller's side of one call, which is the same for a [request](request) and for a [task](task).
 
+mod call;
 mod kept_replies;
 mod request;
 mod task;
@@ -12,7 +13,7 @@ use crank_abi::{CallId, Failure, FailureKind, VatId};
 use crate::api::rules::{CANCEL_SEARCH_MS, EFFECT_FUEL};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
-use crate::messages::cancel::{Ballot, Cancel, Route, Step, TooLate, Vote};
+use crate::messages::cancel::{Ballot, Cancel, Route, Step, Vote};
 use crate::messages::message::{Body, Handle, Sender, Waiter};
 use crate::tasks::cancels::{Poll, Progress};
 use crate::{Alarm, Fault, KernelId, Time};
@@ -26,8 +27,9 @@ impl Crank<'_> {
                 self.take_ask(ballot, decides, route)
             }
             Cancel::Step(ballot, Step::Release) => self.take_release(ballot),
-            Cancel::Step(ballot, Step::Withdraw(callee)) => {
-                self.take_withdrawal(ballot.call, callee)
+            Cancel::Step(ballot, Step::Withdraw) => self.take_withdrawal(ballot.call),
+            Cancel::Step(ballot, Step::WithdrawAgain(waited_ms)) => {
+                self.withdraw_again(ballot, waited_ms)
             }
             Cancel::Step(ballot, step) => match ballot.call.waiter {
                 Waiter::Client(key) => self.hear_for_request(key, ballot, step),
@@ -44,12 +46,10 @@ impl Crank<'_> {
         (call, callee): (Handle, VatId),
         decides: bool,
     ) -> Result<(), Fault> {
-        let (progress, to, route) = match (poll.progress(id_of(call)), decides) {
-            (None | Some(Progress::Asked(_)), true) => {
-                let slots = self.state.mail.slots;
-                (Progress::Deciding, slots.vat_on(slots.owner(callee)), Route::Ahead(callee))
-            }
-            (None, false) => (Progress::Asked(callee), callee, Route::Behind),
+        let (to, route) = (self.kernels_vat(callee), Route::Ahead(callee));
+        let progress = match (poll.progress(id_of(call)), decides) {
+            (None | Some(Progress::Asked(_)), true) => Progress::Deciding,
+            (None, false) => Progress::Asked(to),
             _ => return Ok(()),
         };
         poll.set(id_of(call), progress);
@@ -90,13 +90,13 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Takes a vote or an alarm for the caller that has this poll, or no longer has any. Gives a callee's objection.
+    /// Takes a vote or an alarm for the caller that has this poll, or no longer has any. Gives a callee's objection or decision.
     fn hear(
         &mut self,
         poll: Option<&mut Poll>,
         ballot: Ballot,
         step: Step,
-    ) -> Result<Option<TooLate>, Fault> {
+    ) -> Result<Option<Vote>, Fault> {
         let call = id_of(ballot.call);
         match (poll.filter(|poll| poll.has_issued(ballot)), step) {
             // Its release may have come before the ask.
@@ -109,7 +109,7 @@ impl Crank<'_> {
             (Some(poll), Step::Vote { decided, vote }) if poll.counts(call, decided, vote) => {
                 match vote {
                     Vote::Agrees(vat) => poll.set(call, Progress::Agreed(vat)),
-                    Vote::Objects(why) => return Ok(Some(why)),
+                    Vote::Objects(_) | Vote::Decided => return Ok(Some(vote)),
                     Vote::NotHere => {
                         poll.set(call, Progress::Sought);
                         self.seek(ballot)?;
@@ -124,15 +124,26 @@ impl Crank<'_> {
     /// Only one ask at a time may decide, so those that go to all kernels do not.
     fn seek(&mut self, ballot: Ballot) -> Result<(), Fault> {
         self.send_everywhere(ballot, Step::Ask { decides: false, route: Route::Everywhere })?;
+        self.remind(ballot, Step::AskAgain, CANCEL_SEARCH_MS)
+    }
+
+    /// Has this vat take a step after so long.
+    fn remind(&mut self, ballot: Ballot, step: Step, after_ms: u64) -> Result<(), Fault> {
         let head = &mut self.state.head;
-        let due = (Time(head.time.0.saturating_add(CANCEL_SEARCH_MS)), head.next_number());
-        let again = self.alarm(Body::Cancel(Cancel::Step(ballot, Step::AskAgain)));
+        let due = (Time(head.time.0.saturating_add(after_ms)), head.next_number());
+        let again = self.alarm(Body::Cancel(Cancel::Step(ballot, step)));
         self.work.chain.add(Link::Alarm, &(due, Some(again.letter.checksum())));
         if let Some(trace) = &mut self.trace {
             trace.alarms.push(Alarm::of(due, &again)?);
         }
         self.state.alarms.insert(due, again);
         Ok(())
+    }
+
+    /// The vat that takes the steps for a vat's kernel. It has no actor, and so is never paused.
+    fn kernels_vat(&self, vat: VatId) -> VatId {
+        let slots = self.state.mail.slots;
+        slots.vat_on(slots.owner(vat))
     }
 
     fn send_everywhere(&mut self, ballot: Ballot, step: Step) -> Result<(), Fault> {
@@ -145,8 +156,8 @@ impl Crank<'_> {
         // A turn's first message stays in its lane until the turn ends, and must not be taken for a call that still waits.
         self.state.mail.end_direct();
         self.fuel += EFFECT_FUEL;
-        let message =
-            self.message(to, Sender::Vat(self.vat), Body::Cancel(Cancel::Step(ballot, step)));
+        let from = Sender::Vat(self.kernels_vat(self.vat));
+        let message = self.message(to, from, Body::Cancel(Cancel::Step(ballot, step)));
         self.post(message)
     }
 }

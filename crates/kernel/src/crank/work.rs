@@ -39,8 +39,8 @@ pub(crate) struct Work {
     pub fetches: Vec<Fetch>,
     /// What operators' remedies have sent, each with its incident's number.
     pub remedies: Vec<(u64, Message)>,
-    /// What cancels have set aside, and is to go back into its lanes after this turn.
-    pub returning: Vec<(crank_abi::VatId, Option<u64>)>,
+    /// The vats whose messages a cancel has set aside, and which get them back after this turn.
+    pub returning: Vec<crank_abi::VatId>,
     pub effects: Effects,
     pub scope: Scope,
     pub live: LiveTasks,

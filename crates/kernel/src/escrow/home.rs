@@ -173,10 +173,10 @@ impl<'a, S: Store> Home<'a, S> {
         Lifecycle::new(self.store, self.status, self.split_above)
     }
 
-    /// How much is free of an asset that has a line.
+    /// How much is free of an asset that has a line, if that is known.
     pub(super) fn free_for_line(&self, asset: &str) -> Option<i64> {
         let (account, status) = (self.account(asset), &self.status);
-        account.has_line().then(|| account.home_rights(status).spend)
+        (account.has_line() && account.has_all_rights()).then(|| account.home_rights(status).spend)
     }
 
     /// Follows any change to an asset's line.
@@ -204,8 +204,12 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     #[inline(never)]
-    fn wake_line(&mut self, asset: &str, account: &Account) {
-        Line::new(self.store, asset).wake(account.home_rights(&self.status).spend);
+    fn wake_line(&mut self, asset: &str, account: &mut Account) {
+        let (mut line, free) = (Line::new(self.store, asset), account.home_rights(&self.status).spend);
+        if account.has_all_rights() && line.settle_doubts(free) {
+            account.set_has_line(!line.is_empty());
+        }
+        line.wake(free);
     }
 
     /// Wakes as many changes as the rights suffice for, or all once no more rights can come.

@@ -30,6 +30,8 @@ pub(crate) enum Turn {
     Asleep,
     /// There was enough for it, so it was woken. Younger changes must leave it that much.
     Due,
+    /// Branches have rights, so nobody knows yet whether it lacks this asset. It keeps nothing from others.
+    Unsure,
 }
 
 /// What the places that are due need, of those before a birth. It is kept where the funds run out, if a change with no deadline has
@@ -79,6 +81,17 @@ impl<'a, S: Store> Line<'a, S> {
                 _ => {}
             }
         }
+    }
+
+    /// Now that all rights are here, reserves for the places that were unsure and do lack the asset, and drops the others.
+    /// Says whether there were any.
+    pub fn settle_doubts(&mut self, free: i64) -> bool {
+        let unsure = Vec::from_iter(self.store.places(self.asset, Turn::Unsure, Birth::default()));
+        for &(birth, need) in &unsure {
+            let lacks = !self.allows(birth, need, free);
+            self.set(birth, need, lacks.then_some(Turn::Due));
+        }
+        !unsure.is_empty()
     }
 
     /// Wakes the oldest changes, for as long as what is free suffices.
@@ -157,5 +170,5 @@ impl<'a, S: Store> Line<'a, S> {
 }
 
 impl Turn {
-    const ALL: [Self; 2] = [Self::Asleep, Self::Due];
+    const ALL: [Self; 3] = [Self::Asleep, Self::Due, Self::Unsure];
 }

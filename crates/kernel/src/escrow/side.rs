@@ -50,18 +50,23 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         true
     }
 
-    /// Being short of one asset, takes a place for each other one that it is known to lack. It is as good as woken there, so
+    /// Being short of one asset, takes a place for each other one that it lacks. It is as good as woken there, so
     /// younger changes must leave it enough, and it sleeps in only one line at a time.
     fn reserve_others(&mut self, short: &str) {
         let (Some(birth), changes) = (self.birth, self.changes) else { return };
         for &(asset, change) in changes.iter().filter(|it| it.1 < 0 && it.0 != short) {
             let need = change.unsigned_abs();
-            let lacks = match self.home().free_for_line(asset) {
-                Some(free) => !Line::new(self.store, asset).allows(birth, need, free),
-                None => matches!(self.home().probe((asset, change), 0), Decision::Refused(_)),
+            let turn = match self.home().free_for_line(asset) {
+                Some(free) if Line::new(self.store, asset).allows(birth, need, free) => None,
+                Some(_) => Some(Turn::Due),
+                None => match self.home().probe((asset, change), 0) {
+                    Decision::Done => None,
+                    Decision::Refused(_) => Some(Turn::Due),
+                    Decision::Wait(_) => Some(Turn::Unsure),
+                },
             };
-            if lacks {
-                Line::new(self.store, asset).set(birth, need, Some(Turn::Due));
+            if turn.is_some() {
+                Line::new(self.store, asset).set(birth, need, turn);
                 self.home().review_line(asset);
             }
         }

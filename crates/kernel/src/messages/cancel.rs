@@ -52,16 +52,18 @@ pub(crate) enum Step {
     Release,
     /// From the caller's alarm: nobody had the handle, which may have been on its way.
     AskAgain,
-    /// To the kernel of this callee: the call has timed out, so fail it unless it has begun to take effect.
-    Withdraw(VatId),
+    /// To a kernel that may have the call: it has timed out, so fail it unless it has begun to take effect.
+    Withdraw,
+    /// From the caller's alarm, so many milliseconds after it last asked for that.
+    WithdrawAgain(u64),
 }
 
 /// How an ask finds whoever has the handle.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Route {
-    /// It follows the call in its lane.
+    /// It goes to the vat that is known to have it.
     Behind,
-    /// It goes to the kernel of this vat, so as to find a call that is still queued there.
+    /// It goes to the kernel of this vat, and so passes a call that is still queued there.
     Ahead(VatId),
     /// A copy goes to every kernel, since the call may have been forwarded.
     Everywhere,
@@ -74,6 +76,8 @@ pub(crate) enum Vote {
     Objects(TooLate),
     /// The call has been answered or forwarded, or has not arrived.
     NotHere,
+    /// It has decided, and will answer with a failure.
+    Decided,
 }
 
 /// Why a task cannot be cancelled.
@@ -85,6 +89,8 @@ pub(crate) enum TooLate {
     Asked,
     #[error("it has added amounts to an escrow, which may have been spent")]
     Credited,
+    #[error("one of its messages waits behind too many others; try again later")]
+    Backlog,
 }
 
 impl fmt::Display for Cancel<'_> {
@@ -106,8 +112,9 @@ impl fmt::Display for Cancel<'_> {
                 return write!(formatter, "too late, since {why}");
             }
             Step::Release => "it is called off",
-            Step::Withdraw(_) => "it has timed out, so withdraw it if it has had no effect",
-            Step::AskAgain => "look for the call again",
+            Step::Vote { vote: Vote::Decided, .. } => "it is being cancelled",
+            Step::Withdraw => "it has timed out, so withdraw it if it has had no effect",
+            Step::AskAgain | Step::WithdrawAgain(_) => "look for the call again",
         })
     }
 }

@@ -194,6 +194,13 @@ pub(crate) struct Handle {
     pub waiter: Waiter,
 }
 
+impl Handle {
+    /// What it is looked up by. A request's id does not name its vat.
+    pub fn key(self) -> Self {
+        if let Waiter::Client(_) = self.waiter { Self { vat: VatId(0), ..self } } else { self }
+    }
+}
+
 /// Who waits for an answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Waiter {
@@ -323,10 +330,15 @@ impl<'a> Start<'a> {
         }
     }
 
-    /// Whether a call could fail in place of running. To drop any other would lose what came before it.
+    /// Whether a call could fail in place of running, as far as its method goes.
+    pub fn is_optional(&self) -> bool {
+        !self.is_escrows() || self.transfer_aim().is_some_and(|it| it != escrow::Aim::Undo)
+    }
+
+    /// Whether nothing would be left if it did, since whatever has come before it has an undo that needs no funds.
     pub fn may_be_dropped(&self) -> bool {
-        !self.handover.has_effects
-            && (!self.is_escrows() || self.transfer_aim().is_some_and(|it| it != escrow::Aim::Undo))
+        let Handover { has_effects, is_marked, has_changed_escrow, .. } = self.handover;
+        self.is_optional() && !is_marked && !(has_effects && has_changed_escrow)
     }
 
     /// Whether it is between parts, and one-way. After lost batches, the actor's recovery takes the place of such messages.

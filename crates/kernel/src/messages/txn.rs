@@ -258,6 +258,8 @@ pub(crate) enum Setback {
     Late(Box<Deadline>),
     /// It has passed a limit or was cancelled, and fails whole.
     Failed(Failure),
+    /// It has agreed to a cancel, and is woken if that is called off.
+    StandsStill(Option<Box<Deadline>>),
 }
 
 /// `Calls`, `Replies`, `Retry`, `Rights`, `Wake` and `Probe` wait for a turn. The others are *prompt*: they are delivered
@@ -344,6 +346,7 @@ impl fmt::Display for Setback {
             Self::Short(..) => "it waits for funds",
             Self::Late(_) => "its deadline has passed",
             Self::Failed(failure) => &failure.message,
+            Self::StandsStill(_) => "it may be cancelled",
         })
     }
 }

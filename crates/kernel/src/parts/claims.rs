@@ -3,7 +3,7 @@
 use crank_abi::{CallId, ChangeKind, HoldId, read_amounts};
 use serde::{Deserialize, Serialize};
 
-use crate::api::rules::ALARM_ENTRY_BYTES;
+use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_ENTRY_BYTES};
 use crate::checkpoint::stored::Stored;
 use crate::escrow::{Birth, Held, Ruling};
 use crate::parts::wire;
@@ -62,7 +62,12 @@ impl Claims {
 
     /// About how much memory they take.
     pub fn weight(&self) -> u64 {
-        self.list.iter().map(|claim| ALARM_ENTRY_BYTES + claim.changes.len() as u64).sum()
+        let weight = |claim: &Claim| match claim.stage {
+            // It stands for its transaction, which has a record at its root and parts or places at its parties.
+            Stage::Transferring { .. } => 3 * (TASK_ENTRY_BYTES + claim.changes.len() as u64),
+            _ => ALARM_ENTRY_BYTES + claim.changes.len() as u64,
+        };
+        self.list.iter().map(weight).sum()
     }
 
     /// Takes over from a crank that is being committed.

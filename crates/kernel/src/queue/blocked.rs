@@ -29,7 +29,7 @@ impl Queue {
     }
 
     #[inline]
-    pub(super) fn is_blocked(&self, lane: Lane) -> bool {
+    pub fn is_blocked(&self, lane: Lane) -> bool {
         self.blocked.len() > 0 && self.blocked.contains(&(self.kernel, lane))
     }
 

@@ -13,6 +13,7 @@
 mod admission;
 mod aside;
 mod backlog;
+mod calls;
 mod direct;
 mod levers;
 mod news;
@@ -28,6 +29,8 @@ use crank_abi::VatId;
 
 use self::aside::Aside;
 use self::backlog::Backlog;
+use self::calls::Calls;
+pub(crate) use self::calls::{Leg, Whereabouts};
 use self::direct::Direct;
 use self::levers::Levers;
 pub use self::levers::Standing;
@@ -70,6 +73,7 @@ pub(crate) struct Mail {
     levers: Levers,
     run_queue: Queue,
     aside: Aside,
+    calls: Calls,
     direct: Direct,
     between_turns: BetweenTurns,
     suspects: Suspects,
@@ -122,6 +126,7 @@ impl Mail {
             levers,
             run_queue,
             aside: Aside::restore(saved)?,
+            calls: Calls::restore(saved)?,
             direct: Direct::default(),
             between_turns: BetweenTurns::default(),
             suspects: Suspects::restore(saved)?,
@@ -153,6 +158,10 @@ impl Mail {
         {
             return self.streams.send(kernel, Frame::Message(message));
         }
+        let is_full = self.outboxes.get(&kernel).is_some_and(|it| it.is_suspended(vat));
+        if is_full && self.is_cancels(&message) {
+            return self.streams.send(kernel, Frame::Message(message));
+        }
         self.enqueue(kernel, message);
     }
 
@@ -170,6 +179,7 @@ impl Mail {
             }
         }
         self.backlog.count(&message, 1);
+self.calls.note(&message, true);
         self.queue(kernel).push(message);
     }
 
@@ -190,6 +200,7 @@ impl Mail {
                 Frame::Message(message) => {
                     let (vat, weight) = (message.lane.to, message.weight());
                     self.backlog.count(&message, 1);
+self.calls.note(&message, true);
                     let backlog = self.run_queue.push(message);
                     self.arrived(vat, peer, weight, backlog);
                 }
@@ -350,13 +361,16 @@ impl Mail {
             let Some(weight) = outbox.front().map(Message::weight) else { return };
             let (message, _) = outbox.pop(weight * TURN_FUEL / MESSAGES_PER_TURN);
             self.settle(&message);
-            self.streams.send(peer, Frame::Message(message));
+            if !self.take_dropped_message(&message) {
+ self.streams.send(peer, Frame::Message(message));
+}
         }
     }
 
     /// Accounts for a message that has left its queue.
     fn settle(&mut self, message: &Message) {
         self.backlog.count(message, -1);
+self.calls.note(message, false);
         match message.lane.from {
             Sender::Client(_) => self.queued_requests -= 1,
             Sender::Clock | Sender::Kernel => {}

@@ -4,34 +4,37 @@
 //! commit down that tree, in which the last to be asked decides.
 //!
 //! 1. A task that is asked *objects* if it is [too late](crate::messages::cancel::TooLate). Otherwise it asks its callees.
-//! 2. Once each callee has agreed or returned, it *agrees*. It then stands still: its sleeps and timeouts are kept back.
-//!    No reply has to be, since its callees stand still too. Until then it runs as usual, unless it has made so many
-//!    calls that it may never stop. Then its replies are kept back as well.
+//! 2. Once each callee has agreed or returned, it *agrees*. It then stands still: its sleeps, timeouts and replies are kept back.
+//!    Until then it runs as usual, unless it has made so many calls that it may never stop. A call that is still queued, or is
+//!    an open transaction, agrees and stands still too.
 //! 3. The request's own task may *decide*. So may the only callee that has not agreed, of a task that may. That task then stands
-//!    still. So the end of a chain of calls decides alone, and can also drop a call that is still queued.
-//! 4. A task that may decide, and would agree, fails instead. Its callees are told to decide, and its caller does when it hears.
+//!    still. So the end of a chain of calls decides alone.
+//! 4. A task that may decide, and would agree, fails instead. Its callees are told to decide, and so is its caller.
+//!
+//! Whatever is kept back holds up its lane, so a cancel reorders no message. No step waits for the delivery of an app's message,
+//! which may lie in such a lane: steps have lanes of their own, and a call or a reply that is held up is read where it lies.
 //!
 //! After an objection, all that have agreed are released. [`crate::crank::cancel`] takes the steps.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_abi::{CallId, VatId};
+use crank_abi::{CallId, FailureKind, VatId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::id::{InVat, TaskId};
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::cancel::{Asker, Ballot, Vote};
-use crate::messages::message::Handle;
+use crate::messages::message::{Handle, Verdict};
 use crate::{ActorId, Fault, KeyDigest};
 
 /// The cancels that are under way on one kernel.
 pub(crate) struct Cancels {
     requests: Table<KeyDigest, RequestCancel>,
     tasks: Table<InVat<TaskId>, Arc<TaskCancel>>,
-    /// Calls that are still queued, and have been answered as cancelled.
-    dropped_calls: Table<Handle, ()>,
+    /// The calls that have agreed and have no task, each with its ballot and its callee's vat.
+    agreed_calls: Table<Handle, (Ballot, VatId)>,
     /// The actor and method of each running request that has forwarded. No task names those any more, and a token's scope goes by them.
     forwarded: Table<KeyDigest, (ActorId, String)>,
 }
@@ -116,6 +119,7 @@ impl Poll {
                 false
             }
             (Some(Progress::Deciding), Vote::Objects(_) | Vote::NotHere) => decided,
+            (Some(progress), Vote::Decided) => progress == Progress::Deciding,
             (Some(_), _) => true,
         }
     }
@@ -135,6 +139,12 @@ impl TaskCancel {
         Self { ballot, may_decide: false, has_agreed: false, poll, kept_back: Vec::new() }
     }
 
+    /// Forgets a call that has been answered, and says whether its callee has decided the cancel.
+    pub fn end_call(&mut self, call: CallId, verdict: &Verdict<'_>) -> bool {
+        self.poll.forget(call) == Some(Progress::Deciding)
+            && verdict.failure().is_some_and(|why| why.kind == FailureKind::Cancelled)
+    }
+
     pub fn stands_still(&self) -> bool {
         self.has_agreed || self.poll.calls.values().any(|it| *it == Progress::Deciding)
     }
@@ -145,7 +155,7 @@ impl Cancels {
         Ok(Self {
             requests: Table::restore(Section::RequestCancels, saved)?,
             tasks: Table::restore(Section::TaskCancels, saved)?,
-            dropped_calls: Table::restore(Section::DroppedCalls, saved)?,
+            agreed_calls: Table::restore(Section::AgreedCalls, saved)?,
             forwarded: Table::restore(Section::ForwardedRequests, saved)?,
         })
     }
@@ -187,10 +197,6 @@ impl Cancels {
         self.tasks.get(&task).map(|it| &**it)
     }
 
-    pub fn asked_tasks(&self) -> impl Iterator<Item = InVat<TaskId>> {
-        self.tasks.range(..).map(|(task, _)| *task)
-    }
-
     pub fn take_task(&mut self, task: InVat<TaskId>) -> Option<TaskCancel> {
         self.tasks.remove(&task).map(Arc::unwrap_or_clone)
     }
@@ -209,18 +215,27 @@ impl Cancels {
         stands_still
     }
 
-    pub fn drop_call(&mut self, call: Handle) {
-        self.dropped_calls.insert(call, ());
+    /// Has a call stand still, and says whether it does for this ballot. A later one counts for more.
+    pub fn agree_for_call(&mut self, ballot: Ballot, callee: VatId) -> bool {
+        let is_latest = self.ballot_of_call(ballot.call).is_none_or(|it| it.number <= ballot.number);
+        if is_latest {
+            self.agreed_calls.insert(ballot.call.key(), (ballot, callee));
+        }
+        is_latest
     }
 
-    pub fn is_dropped(&self, call: Handle) -> bool {
-        self.dropped_calls.get(&call).is_some()
-    }
-
-    /// Whether a call whose turn has come was cancelled while it waited.
     #[inline(always)]
-    pub fn take_dropped(&mut self, call: Option<Handle>) -> bool {
-        self.dropped_calls.len() > 0 && call.and_then(|it| self.dropped_calls.remove(&it)).is_some()
+    pub fn has_agreed_calls(&self) -> bool {
+        self.agreed_calls.len() > 0
+    }
+
+    pub fn ballot_of_call(&self, call: Handle) -> Option<Ballot> {
+        self.agreed_calls.get(&call.key()).map(|it| it.0)
+    }
+
+    /// Gives its callee's vat, if it has stood still.
+    pub fn release_call(&mut self, call: Handle) -> Option<VatId> {
+        self.agreed_calls.remove(&call.key()).map(|it| it.1)
     }
 }
 
@@ -228,15 +243,15 @@ impl Part for Cancels {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.requests.checkpoint(delta);
         self.tasks.checkpoint(delta);
-        self.dropped_calls.checkpoint(delta);
+        self.agreed_calls.checkpoint(delta);
         self.forwarded.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { requests, tasks, dropped_calls, forwarded } = self;
+        let Self { requests, tasks, agreed_calls, forwarded } = self;
         requests.list(listing);
         tasks.list(listing);
-        dropped_calls.list(listing);
+        agreed_calls.list(listing);
         forwarded.list(listing);
     }
 }

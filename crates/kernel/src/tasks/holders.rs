@@ -5,10 +5,8 @@
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 
-use crank_abi::VatId;
-
 use crate::api::id::{InVat, TaskId};
-use crate::messages::message::{Handle, Waiter};
+use crate::messages::message::Handle;
 use crate::tasks::task::Task;
 
 #[derive(Default)]
@@ -27,11 +25,11 @@ impl Holders {
         all: impl Iterator<Item = &'t Task>,
     ) -> Option<InVat<TaskId>> {
         let index = self.0.get_or_init(|| {
-            let tasks = all.filter_map(|task| Some((key_of(task.handle?), task.name()))).collect();
+            let tasks = all.filter_map(|task| Some((task.handle?.key(), task.name()))).collect();
             Box::new(Index { tasks, ..Index::default() })
         });
         index.changes_since_use.set(0);
-        index.tasks.get(&key_of(handle)).copied()
+        index.tasks.get(&handle.key()).copied()
     }
 
     /// Takes note of a task that has entered or left the table.
@@ -46,17 +44,12 @@ impl Holders {
     fn change(&mut self, task: &Task, has_entered: bool) {
         let (Some(index), Some(handle)) = (self.0.get_mut(), task.handle) else { return };
         match has_entered {
-            true => index.tasks.insert(key_of(handle), task.name()),
-            false => index.tasks.remove(&key_of(handle)),
+            true => index.tasks.insert(handle.key(), task.name()),
+            false => index.tasks.remove(&handle.key()),
         };
         *index.changes_since_use.get_mut() += 1;
         if index.changes_since_use.get() > index.tasks.len() {
             self.0.take();
         }
     }
-}
-
-/// A request's id does not name its vat.
-fn key_of(handle: Handle) -> Handle {
-    if let Waiter::Client(_) = handle.waiter { Handle { vat: VatId(0), ..handle } } else { handle }
 }

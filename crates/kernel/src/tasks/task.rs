@@ -11,7 +11,7 @@ use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_CALLS_MAX, TASK_ENTRY_BYTES};
 use crate::checkpoint::stored::Stored;
 use crate::collections::prefetch::{prefetch, prefetch_shared};
 use crate::messages::lineage::{Lineage, Offspring};
-use crate::messages::message::{Body, CallName, Handle, Message, Stamp, Start, Waiter};
+use crate::messages::message::{Body, CallName, Handle, Message, Stamp, Start, Verdict, Waiter};
 use crate::parts::claims::Claims;
 use crate::tasks::calls::Calls;
 use crate::tasks::effects::Effects;
@@ -303,6 +303,20 @@ impl Task {
 
     pub fn handle_for(&self, call: &OpenCall) -> Handle {
         Handle { vat: self.start.lane.to, waiter: Waiter::Task(self.id, call.name()) }
+    }
+
+    /// Takes the undos that a reply brings, and the escrow's ruling if it is one.
+    #[inline(always)]
+    pub fn take_over_from(&mut self, call: OpenCall, verdict: &Verdict<'_>) {
+        // What an undo does is not itself undone.
+        if !self.phase.is_undoing() {
+            self.undos.end_call(call, verdict);
+        }
+        if (call.purpose.is_escrows() || call.purpose.is_transfers())
+            && let Verdict::Returned { result, .. } = verdict
+        {
+            self.claims.hear(call.id, result);
+        }
     }
 
     /// The place of an open call in `calls`.

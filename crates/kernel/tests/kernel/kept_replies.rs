@@ -90,9 +90,7 @@ impl Scene {
     }
 }
 
-/// This is what is left of a known issue, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "it has overtaken the reply")]
 fn so_does_another_requests_undo() {
     let mut scene = Scene::new();
     let other = scene.start(0, &[scene.call(1, vec![Field(1, true)]), Sleep(400), Refuse]);
@@ -125,11 +123,13 @@ fn cancel_twice() -> (Scene, [Ticket; 2]) {
 }
 
 #[test]
-fn one_cancel_does_not_wait_for_another() {
+fn a_cancel_whose_undo_lies_behind_anothers_reply_ends_once_that_one_is_decided() {
     let (mut scene, [first, second]) = cancel_twice();
     assert!(scene.cluster.fate(first).is_open());
-    assert_eq!(scene.cluster.fate(second).refusal().code, Code::AlreadyEnded);
+    assert_eq!(scene.field(1), 1, "the undo has overtaken the reply");
     scene.cluster.network.cut_off = None;
     assert_eq!(scene.cluster.wait(first), Fate::Done);
+    assert_eq!(scene.cluster.wait(second).refusal().code, Code::AlreadyEnded);
+    assert_eq!(scene.field(1), 0);
     scene.cluster.assert_replays(7);
 }

@@ -12,7 +12,7 @@ use crate::api::origin::Account;
 use crate::api::rules::CANCEL_ASKERS_MAX;
 use crate::crank::Crank;
 use crate::crank::work::Work;
-use crate::messages::cancel::{Asker, Ballot, Cancel, Order, Step, TooLate};
+use crate::messages::cancel::{Asker, Ballot, Cancel, Order, Step, TooLate, Vote};
 use crate::messages::message::{Body, Handle, Lane, Letter, Message, Sender, Waiter};
 use crate::state::State;
 use crate::tasks::cancels::{Poll, RequestCancel};
@@ -106,10 +106,10 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         let mut cancel = self.state.cancels.take_request(key);
         match (self.hear(cancel.as_mut().map(|it| &mut it.poll), ballot, step)?, cancel) {
-            (Some(why), Some(cancel)) => {
+            (Some(Vote::Objects(why)), Some(cancel)) => {
                 cancel.askers.into_iter().try_for_each(|it| self.refuse_order(it, why))
             }
-            (None, Some(cancel)) => self.advance_request(key, cancel),
+            (_, Some(cancel)) => self.advance_request(key, cancel),
             (_, None) => Ok(()),
         }
     }

@@ -3,15 +3,15 @@
 use std::mem;
 use std::sync::Arc;
 
-use crank_abi::{CallId, FailureKind, VatId};
+use crank_abi::CallId;
 
 use super::cancelled;
 use crate::api::id::{InVat, TaskId};
-use crate::api::rules::{CANCEL_LANE_MAX, GLANCE_FUEL};
+use crate::api::rules::GLANCE_FUEL;
 use crate::crank::Crank;
 use crate::messages::cancel::{Ballot, Route, Step, TooLate, Vote};
-use crate::messages::message::{Body, Handle, Lane, Manner, Sender, Start, Verdict};
-use crate::tasks::cancels::{Poll, Progress, TaskCancel};
+use crate::messages::message::{Body, Handle, Verdict, Waiter};
+use crate::tasks::cancels::{Poll, TaskCancel};
 use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
 use crate::{Content, Fault, Sent};
@@ -28,13 +28,12 @@ impl Crank<'_> {
             (Some(InVat(_, vat)), _) => {
                 return self.send_step(vat, ballot, Step::Ask { decides, route: Route::Behind });
             }
-            (None, _) if decides && self.fail_transaction(ballot.call, cancelled)? => return Ok(()),
-            (None, Route::Everywhere) => return self.let_through(ballot.call),
-            (None, Route::Ahead(callee)) if self.is_queued(ballot.call, callee)? => {
-                self.state.cancels.drop_call(ballot.call);
-                return self.reply(Some(ballot.call), Verdict::Failed(cancelled()));
+            (None, _) => {
+                return match self.ask_call(ballot, decides)? {
+                    None if route == Route::Everywhere => Ok(()),
+                    vote => self.vote(ballot, decides, vote.unwrap_or(Vote::NotHere)),
+                };
             }
-            (None, _) => return self.vote(ballot, decides, Vote::NotHere),
         };
         let mut cancel = match self.state.cancels.of_task(name) {
             Some(it) if it.poll.is_decided() || it.ballot.number > ballot.number => return Ok(()),
@@ -47,25 +46,10 @@ impl Crank<'_> {
         self.with_asked_task(name, |crank, task| crank.review(task, cancel))
     }
 
-    /// Whether a call still waits for its turn, and nothing would be lost by dropping it.
-    pub(super) fn is_queued(&mut self, call: Handle, callee: VatId) -> Result<bool, Fault> {
-        if self.state.cancels.is_dropped(call) {
-            return Ok(false);
-        }
-        let lane = Lane { to: callee, from: Sender::Vat(call.vat) };
-        for message in self.state.mail.queued_in(lane).take(CANCEL_LANE_MAX) {
-            self.fuel += GLANCE_FUEL;
-            if let Body::Start(start @ Start { manner: Manner::Call(handle), .. }) =
-                message.open()?.body
-                && handle == call
-            {
-                return Ok(start.may_be_dropped());
-            }
-        }
-        Ok(false)
-    }
-
     pub(super) fn take_release(&mut self, ballot: Ballot) -> Result<(), Fault> {
+        if self.state.cancels.ballot_of_call(ballot.call) == Some(ballot) {
+            self.release_call(ballot.call);
+        }
         let Some(name) = self.state.tasks.holder_of(ballot.call) else { return Ok(()) };
         if self.state.cancels.of_task(name).is_none_or(|it| it.ballot != ballot || it.may_decide) {
             return Ok(());
@@ -85,16 +69,21 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         let name = InVat(id, self.vat);
         let mut cancel = self.state.cancels.take_task(name);
-        let objection = self.hear(cancel.as_mut().map(|it| &mut it.poll), ballot, step)?;
-        let Some(cancel) = cancel else { return Ok(()) };
-        let is_vote = matches!(step, Step::Vote { .. });
-        if objection.is_none() && is_vote && cancel.poll.awaits_several() {
+        let news = self.hear(cancel.as_mut().map(|it| &mut it.poll), ballot, step)?;
+        let Some(mut cancel) = cancel else { return Ok(()) };
+        let has_agreed = matches!(step, Step::Vote { vote: Vote::Agrees(_), .. });
+        if has_agreed && cancel.poll.awaits_several() {
             self.state.cancels.put_task(name, cancel);
             return Ok(());
         }
-        self.with_asked_task(name, |crank, task| match objection {
-            Some(why) => crank.go_on(task, cancel, Some(Vote::Objects(why))),
-            None => crank.review(task, cancel),
+        self.with_asked_task(name, |crank, task| {
+            match news {
+                Some(Vote::Decided) => crank.decide_for(task, &mut cancel)?,
+                Some(objection) => return crank.go_on(task, cancel, Some(objection)),
+                None if has_agreed => {}
+                None => crank.seek_reply(task, &mut cancel, ballot.call)?,
+            }
+            crank.review(task, cancel)
         })
     }
 
@@ -107,11 +96,11 @@ impl Crank<'_> {
         verdict: &Verdict<'_>,
     ) -> Result<bool, Fault> {
         let Some(mut cancel) = self.state.cancels.take_task(task.name()) else { return Ok(false) };
-        let has_callee_decided = cancel.poll.forget(call) == Some(Progress::Deciding)
-            && verdict.failure().is_some_and(|why| why.kind == FailureKind::Cancelled);
+        let has_callee_decided = cancel.end_call(call, verdict);
         let ends = cancel.may_decide
             && !cancel.poll.is_decided()
             && takes_part(task)?
+            && !task.phase.is_undoing()
             && pending_calls(task, &cancel.poll).next().is_none()
             && match verdict {
                 // The callee's undo has failed, which has marked this task too.
@@ -119,10 +108,10 @@ impl Crank<'_> {
                 _ => self.objection(task)?.is_none(),
             };
         if ends {
-            self.decide(&mut cancel.poll, task.handles())?;
+            self.announce(task, &mut cancel)?;
             self.fail_as_cancelled(task)?;
-        } else if has_callee_decided {
-            cancel.poll.decide();
+        } else if has_callee_decided && !cancel.poll.is_decided() {
+            self.announce(task, &mut cancel)?;
             self.give_replies_back(task);
         }
         self.state.cancels.put_task(task.name(), cancel);
@@ -136,7 +125,7 @@ impl Crank<'_> {
     }
 
     /// Takes whichever step is due.
-    fn review(&mut self, task: &mut Task, mut cancel: TaskCancel) -> Result<(), Fault> {
+    pub(super) fn review(&mut self, task: &mut Task, mut cancel: TaskCancel) -> Result<(), Fault> {
         if !cancel.poll.is_decided() {
             if !task.waits() || task.handle.is_none() {
                 // It may have forwarded.
@@ -169,15 +158,32 @@ impl Crank<'_> {
             return Ok(());
         }
         if decides {
-            self.decide(&mut cancel.poll, task.handles())?;
-            // One that is marked and has not objected undoes by hand, when it hears from its callee.
-            if !task.undos.is_marked() {
-                self.fail_as_cancelled(task)?;
-            }
+            self.decide_for(task, cancel)?;
         } else if !mem::replace(&mut cancel.has_agreed, true) {
             self.vote(cancel.ballot, false, Vote::Agrees(self.vat))?;
         }
         Ok(())
+    }
+
+    /// Ends a task whose callees have all agreed or decided.
+    pub(super) fn decide_for(
+        &mut self,
+        task: &mut Task,
+        cancel: &mut TaskCancel,
+    ) -> Result<(), Fault> {
+        self.announce(task, cancel)?;
+        // One that is marked and has not objected undoes by hand, when it hears from its callee.
+        if task.undos.is_marked() || task.phase.is_undoing() {
+            self.give_replies_back(task);
+            return Ok(());
+        }
+        self.fail_as_cancelled(task)
+    }
+
+    /// Tells a task's callees and its caller that the cancel is decided. Its answer may wait for one of those to hear that.
+    fn announce(&mut self, task: &Task, cancel: &mut TaskCancel) -> Result<(), Fault> {
+        self.decide(&mut cancel.poll, task.handles())?;
+        self.vote(cancel.ballot, true, Vote::Decided)
     }
 
     /// The rule for the point of no return.
@@ -220,11 +226,15 @@ impl Crank<'_> {
     }
 
     fn vote(&mut self, ballot: Ballot, decided: bool, vote: Vote) -> Result<(), Fault> {
+        // Whoever has asked to cancel a request hears of its end.
+        if vote == Vote::Decided && matches!(ballot.call.waiter, Waiter::Client(_)) {
+            return Ok(());
+        }
         self.send_step(ballot.call.vat, ballot, Step::Vote { decided, vote })
     }
 
-    /// A forced recovery may have given the task up.
-    fn with_asked_task(
+    /// Has `step` go on with a task that is out of the table meanwhile.
+    pub(super) fn with_asked_task(
         &mut self,
         name: InVat<TaskId>,
         step: impl FnOnce(&mut Self, &mut Task) -> Result<(), Fault>,
@@ -241,24 +251,23 @@ impl Crank<'_> {
     }
 }
 
-/// The calls whose callees have neither agreed nor answered.
+/// The calls whose callees have neither agreed nor answered. An undo goes on in any case.
 fn pending_calls<'t>(task: &'t Task, poll: &Poll) -> impl Iterator<Item = &'t OpenCall> {
-    task.calls
+    let calls = if task.phase.is_undoing() { &[] } else { &task.calls[..] };
+    calls
         .iter()
         .filter(|call| call.wait.is_for_call() && !poll.has_agreed(call.id) && !call.is_kept_back())
 }
 
-/// Any other task is sending its undos or ending a hold, and is left to answer.
+/// Any other task is ending a hold or its whole request, and is left to answer.
 fn takes_part(task: &Task) -> Result<bool, Fault> {
     Ok(match task.phase {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),
-        Phase::New
- | Phase::Unused
-        | Phase::UndoingAtOnce(..)
-        | Phase::UndoingInTurn(_)
-        | Phase::Unwinding(_)
-        | Phase::Done => false,
+        Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) => {
+            matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }))
+        }
+        Phase::New | Phase::Unused | Phase::Done => false,
     })
 }
 

@@ -3,46 +3,60 @@
 //! The handler hears of the timeout at once, as an uncertain one. The callee's kernel is asked meanwhile, past the callee's lane.
 //! If the call still waits there, or is a transaction that has not been decided, that kernel answers it with a failure. Only that
 //! reply tells the caller's task that the call has had no effect, and lets it go on to its undos.
+//!
+//! The call may also lie in an outbox, or be forwarded at any time. So while a failed task waits for it, every kernel is asked, ever less often.
 
-use crank_abi::{CallId, Failure, FailureKind, VatId};
+use crank_abi::{CallId, Failure, FailureKind};
 
 use crate::Fault;
+use crate::api::id::InVat;
+use crate::api::rules::{CANCEL_SEARCH_MS, WITHDRAWAL_SEARCH_MS_MAX};
 use crate::crank::Crank;
 use crate::messages::cancel::{Ballot, Step};
-use crate::messages::message::{Handle, Verdict, Waiter};
+use crate::messages::message::{Handle, Waiter};
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait};
 
 impl Crank<'_> {
     /// Follows a call's timeout.
     pub fn withdraw_call(&mut self, task: &Task, call: CallId) -> Result<(), Fault> {
         // The handler's run may have been taken back, and will then hear of the timeout again.
-        let Some(
-            call @ OpenCall {
-                wait: Wait::LateReply,
-                purpose: Purpose::Plain,
-                callee: Some(callee),
-                ..
-            },
-        ) = task.find_call(call).map(|place| task.calls[place])
-        else {
+        let Some(call @ OpenCall { callee: Some(callee), .. }) = timed_out(task, call) else {
             return Ok(());
         };
-        let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, call.name()) };
-        let slots = self.state.mail.slots;
-        let ballot = Ballot { call: handle, number: 0 };
-        self.send_step(slots.vat_on(slots.owner(callee)), ballot, Step::Withdraw(callee))
+        let (ballot, to) =
+            (Ballot { call: task.handle_for(&call), number: 0 }, self.kernels_vat(callee));
+        self.send_step(to, ballot, Step::Withdraw)?;
+        if to != self.kernels_vat(self.vat) {
+            self.send_step(self.kernels_vat(self.vat), ballot, Step::Withdraw)?;
+        }
+        if !task.waits() {
+            return Ok(());
+        }
+        self.remind(ballot, Step::WithdrawAgain(CANCEL_SEARCH_MS), CANCEL_SEARCH_MS)
     }
 
-    pub(super) fn take_withdrawal(&mut self, call: Handle, callee: VatId) -> Result<(), Fault> {
-        if self.state.tasks.holder_of(call).is_none()
-            && !self.fail_transaction(call, withdrawn)?
-            && self.is_queued(call, callee)?
-        {
-            self.state.cancels.drop_call(call);
-            self.reply(Some(call), Verdict::Failed(withdrawn()))?;
+    pub(super) fn withdraw_again(&mut self, ballot: Ballot, waited_ms: u64) -> Result<(), Fault> {
+        let Waiter::Task(id, call) = ballot.call.waiter else { return Ok(()) };
+        let task = self.state.tasks.get(&InVat(id, self.vat));
+        let Some(task) = task.filter(|it| timed_out(it, call.id).is_some()) else { return Ok(()) };
+        if task.phase.has_failed() {
+            self.send_everywhere(ballot, Step::Withdraw)?;
+        }
+        let after_ms = waited_ms.saturating_mul(2).min(WITHDRAWAL_SEARCH_MS_MAX);
+        self.remind(ballot, Step::WithdrawAgain(after_ms), after_ms)
+    }
+
+    pub(super) fn take_withdrawal(&mut self, call: Handle) -> Result<(), Fault> {
+        if self.state.tasks.holder_of(call).is_none() {
+            self.fail_call(call, withdrawn)?;
         }
         Ok(())
     }
+}
+
+fn timed_out(task: &Task, call: CallId) -> Option<OpenCall> {
+    let call = task.calls[task.find_call(call)?];
+    (call.wait == Wait::LateReply && call.purpose == Purpose::Plain).then_some(call)
 }
 
 fn withdrawn() -> Failure {

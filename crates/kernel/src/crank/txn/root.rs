@@ -268,6 +268,10 @@ impl Crank<'_> {
                 terms.began = self.state.txns.tick(self.state.head.time);
             }
             Setback::Late(deadline) => keep_deadline(&deadline),
+            Setback::StandsStill(deadline) => {
+                deadline.iter().for_each(|it| keep_deadline(it));
+                record.wait = Wait::Wake;
+            }
             Setback::Failed(failure) => root.doom = Some(Box::new(failure)),
             Setback::Stuck(obstacle, deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));

@@ -89,29 +89,6 @@ impl Mail {
         self.aside.summary.weight > 0 && self.must_follow(lane, None)
     }
 
-    /// The vat and the number of a message that a cancel has set aside.
-    pub fn find_aside(
-        &self,
-        mut is_it: impl FnMut(&Message) -> bool,
-    ) -> Option<(VatId, Option<u64>)> {
-        let mut all =
-            self.aside.messages.range(..).filter(|it| !self.aside.reasons.contains(&it.0.0));
-        all.find(|it| is_it(&it.1.0)).map(|(&(vat, number), _)| (vat, Some(number)))
-    }
-
-    /// Puts that one back or, with no number, all of its vat's. Not to be called during a turn.
-    pub fn bring_back(&mut self, (vat, number): (VatId, Option<u64>)) {
-        let Some(number) = number else { return self.end_aside(vat) };
-        // It is never the first of its lane.
-        if let Some((message, _)) = self.aside.messages.remove(&(vat, number)) {
-            let lane = message.lane;
-            self.aside.summary.weight -= message.weight();
-            // Only an urgent one is not set aside again.
-            self.enqueue(self.id, Message { is_urgent: true, ..message });
-            self.run_queue.move_to_front(lane, 1);
-        }
-    }
-
     /// Whether a message in this lane, for this actor, must wait for one that has been set aside.
     pub fn must_follow(&self, lane: Lane, actor: Option<ActorId>) -> bool {
         match lane.from {
@@ -130,10 +107,21 @@ impl Mail {
         actor: Option<ActorId>,
         reason: Option<&Pause>,
     ) -> bool {
-        let (Aside { messages, reasons, summary }, vat) = (&mut self.aside, message.lane.to);
-        if summary.weight + message.weight() > self.quotas.vat_backlog {
-            return false;
+        let has_room = self.aside.summary.weight + message.weight() <= self.quotas.vat_backlog;
+        if has_room {
+            self.set_aside_anyway(message, actor, reason);
         }
+        has_room
+    }
+
+    /// Keeps one that a waiting task stands for, which bounds their number.
+    pub fn set_aside_anyway(
+        &mut self,
+        message: &Message,
+        actor: Option<ActorId>,
+        reason: Option<&Pause>,
+    ) {
+        let (Aside { messages, reasons, summary }, vat) = (&mut self.aside, message.lane.to);
         let last = messages.range((vat, 0)..=(vat, u64::MAX)).next_back();
         let (number, entry) =
             (last.map_or(0, |((_, number), _)| number + 1), (message.clone(), actor));
@@ -142,17 +130,29 @@ impl Mail {
         if let Some(reason) = reason.filter(|_| !reasons.contains(&vat)) {
             reasons.insert(vat, reason.clone());
         }
-        true
+    }
+
+    /// Has the message whose turn it is wait for those of its lane that are aside. With no room there, the whole lane stands still.
+    pub fn follow_aside(&mut self, message: &Message) {
+        if !self.set_aside(message, None, None) {
+            self.put_in_front(message.clone());
+            self.block(message.lane, Some(message.sent()));
+        }
     }
 
     /// Puts a vat's messages back where they were. Not to be called during a turn.
-    pub(super) fn end_aside(&mut self, vat: VatId) {
+    pub fn end_aside(&mut self, vat: VatId) {
         let mut counts = BTreeMap::<Lane, usize>::new();
         for message in self.aside.take(vat) {
             *counts.entry(message.lane).or_default() += 1;
             self.enqueue(self.id, message);
         }
-        counts.into_iter().for_each(|(lane, count)| self.run_queue.move_to_front(lane, count));
+        for (lane, count) in counts {
+            self.run_queue.move_to_front(lane, count);
+            if matches!(lane.from, Sender::Vat(_)) {
+                self.run_queue.set_blocked(lane, None);
+            }
+        }
     }
 
     pub fn end_all_aside(&mut self) {

@@ -11,6 +11,7 @@ impl Part for Mail {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.run_queue.checkpoint(delta);
         self.aside.checkpoint(delta);
+        self.calls.checkpoint(delta);
         self.suspects.checkpoint(delta);
         self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
         self.streams.checkpoint(delta);
@@ -29,6 +30,7 @@ impl Part for Mail {
             levers,
             run_queue,
             aside,
+            calls,
             direct,
             between_turns,
             suspects,
@@ -46,6 +48,7 @@ impl Part for Mail {
         } = self;
         run_queue.list(listing);
         aside.list(listing);
+        calls.list(listing);
         suspects.list(listing);
         for peer in (0..slots.kernels).map(KernelId).filter(|peer| peer != id) {
             // An outbox that was never used has no records, and must be like none.
