@@ -17,3 +17,16 @@ One more test each in `undo` and `undo_cases` expects no undo from a stalled req
 The two tests in `outbound` of an undo that overtakes its request had put that undo on an earlier step, which is now never sent beside a request with none. They attach it to the request, and keep their timeout and their demands.
 
 `half_of_a_payment..` now demands at least one unsent undo, and not exactly one.
+
+## When transfers became transactions
+
+| Test | It demanded | It demands |
+|---|---|---|
+| `lines::funds_count_by_when_they_came..`, now `a_paused_callers_transfer_is_made_only_if_it_is_resumed_in_time` | Funds that came in time are paid when the caller is resumed, long after the deadline | They are paid only if it is resumed in time, and the refusal is `Late`. Late funds give `Short`, as before |
+| `Market::assert_all_is_free` | A transfer of everything succeeds with a deadline of 0 ms | The same with a minute, which does not pass before the answer is read |
+| `cuts::a_transfer_is_an_open_trade_while_it_is_half_made..`, now `..is_whole_at_every_cut..` | The cash adds up unless a trade is open, and at some cut it does not | It adds up at every cut, and at some cut a trade is open |
+| `kept_replies::one_cancel_does_not_wait_for_another`, now `a_cancel_whose_undo_lies_behind..` | The second request ends while the first cancel is undecided, by an undo that passes a reply | That undo does not pass, and both end once the first is decided. **It no longer demands the early end,** which the order of messages rules out |
+| `cancels::such_a_handler..` | 100 undos are listed | A retry also brings the balance back to 0 |
+| `undo::an_incident_lists_even_those` | Expected to fail | The incident says that its list is not all |
+
+`escrow/model/transfers.rs` went with the two-phase commit that it explored. It also checked the order of lines between two actors in every interleaving, which only `transfers.rs` and `lines.rs` check now, in a few.

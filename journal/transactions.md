@@ -48,8 +48,6 @@ The reads of split actors already fence other kernels to get one moment. So a ro
 
 ## Not done
 
-- A workflow's transfer still has its own two-phase commit, and can be made after its deadline. It should become a call to a transaction with no guest. Cancels speak to its coordinator, and format 6 may hold one that waits.
 - Deciding at the hot kernel is untried.
 - TypeScript cannot call inside a transaction.
-- A cancel that must ask several callees is told that an open transaction is not there, and waits for its answer.
 - A transaction that waits behind a held-back message keeps its locks.

@@ -7,6 +7,19 @@ A wait needs no work between its beginning and its end, however long its line is
 
 **Chosen.** [The rules](../docs/guide/transfers.md). Only this design was built, so the reasons against the others were not measured.
 
+## As a transaction
+
+Since format 7 a workflow's transfer is a call to [a transaction](transactions.md) with no guest. The section after this one describes the two-phase commit that it had before, and the figures are of that too.
+
+- **It blocks no lane.** A message's transaction does, but this call is in the lane from a vat to itself. One silent party would have stopped that vat's other transfers, and their deadlines with them.
+- **Its caller names it.** The name is its birth, so it stands in line from the moment of asking, its caller finds it without a search, and the places that format 6 left are its own.
+- **A hold is taken as the part votes,** and only an abort ends it. Had the commit opened it, a read could have seen a branch end that hold before its home had counted it.
+- **An asset whose rights are at branches gets an unsure place.** A side used to wait for the recall and look again. A transaction has no task there, so the home settles such places when the rights are back. To wake the root instead would let a younger change pass meanwhile.
+- **The upgrade rewrites no row.** Each waiting coordinator becomes a root that runs at once, and sides are dropped. One in mid-vote is an obstacle, since no kernel alone knows its fate.
+- **A commit that is on its way is an open trade, if it is a leg.** The test of generated closes found a workflow that had ended before its home had counted its change towards the imbalance.
+
+A transfer whose deadline is the present moment used to get one try. It is now `Late` if a party is on another kernel.
+
 ## A transfer
 
 Each party's *side* is a task that owns its hold, and votes by *calling* the coordinator. So at every moment a hold has a task, and whoever waits has an open call.
@@ -51,7 +64,8 @@ among random shops, and five of the largest. The target of 100 ms for 1,000 legs
 
 ## Checks
 
-- `escrow/model/transfers.rs` explores two or three transfers between two actors, with deadlines and withdrawals at any moment, and finds five planted mistakes.
+- [The oracle](oracle.md) draws workflows that transfer, fail and undo.
+- Until format 7, `escrow/model/transfers.rs` explored two or three transfers between two actors, with deadlines and withdrawals at any moment, and found five planted mistakes.
   The model of a split actor has holds that wait for funds too.
 - `lost_transfers.rs` has each kernel lose its batches from each moment of a transfer on. The undo property test draws transfers and waits, and fails and cancels them.
 - `cargo xtask sim --transfers` judges the books. 400 further seeds passed, from 1,000 on.

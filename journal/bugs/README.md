@@ -494,7 +494,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [given-up-debit-cannot-be-undone](given-up-debit-cannot-be-undone.md): No remedy could undo the debit of a task that was given up. **Open.**
 - [given-up-history-exports-as-whole](given-up-history-exports-as-whole.md): An export from the store passed with batches that a forced recovery had given up.
 - [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
-- [half-transfer-mended-at-both-ends](half-transfer-mended-at-both-ends.md): One lost credit was mended twice. **Fixed in part.**
+- [half-transfer-mended-at-both-ends](half-transfer-mended-at-both-ends.md): One lost credit was mended twice.
 - [held-deploy-takes-effect-twice](held-deploy-takes-effect-twice.md): A rollback that waited at a paused node took effect a second time.
 - [hot-copies-bar-live-folders](hot-copies-bar-live-folders.md): Snapshots of running nodes barred the only folders that had the confirmed calls.
 - [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
@@ -541,7 +541,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields.
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
 - [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`.
-- [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Fixed in part.**
+- [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Now a stated assumption.**
 - [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit.
 - [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails.
 - [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own.
@@ -597,7 +597,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k72-guest-overflows-native-stack](k72-guest-overflows-native-stack.md): K72: a guest might overflow the native stack. **No bug.**
 - [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
 - [k74-hot-actor-slows-neighbours](k74-hot-actor-slows-neighbours.md): K74: a hot actor slows its neighbours. **No bug.**
-- [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Open.**
+- [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Now a stated assumption.**
 - [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed in part.**
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
 - [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
@@ -724,8 +724,8 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
 - [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
-- [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
-- [withdrawal-misses-a-call](withdrawal-misses-a-call.md): A paused actor can still keep a failed workflow's undos waiting. **Open.**
+- [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one.
+- [withdrawal-misses-a-call](withdrawal-misses-a-call.md): A paused actor can still keep a failed workflow's undos waiting.
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
 - [rehearsal-passes-unseen](rehearsal-passes-unseen.md): A rehearsal passed unseen if its exchange held an earlier upgrade.
 - [rehearsal-stops-live-cluster](rehearsal-stops-live-cluster.md): A node of a drill that had neither flag stopped the live cluster.
@@ -794,7 +794,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [standing-order-is-never-undone-again](standing-order-is-never-undone-again.md): After a forced recovery, every later failure of a standing order stalls. **Open.**
 - [stateless-actor-cannot-refuse](stateless-actor-cannot-refuse.md): An actor that stored nothing could not shut an open stream out.
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
-- [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Fixed in part.**
+- [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Now a stated assumption.**
 - [successor-reads-old-feed](successor-reads-old-feed.md): A new actor's guard opens the events of the destroyed actor that had its name. **No bug.**
 - [suspended-node-runs-old-key-again](suspended-node-runs-old-key-again.md): A node that had been suspended ran a text key a second time.
 - [switch-after-loss-withholds-nothing](switch-after-loss-withholds-nothing.md): A payment was made twice if the loss came before the switch of rules.
@@ -809,7 +809,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [trace-omits-confirmed-cancel](trace-omits-confirmed-cancel.md): A trace left out a cancel if it found the outcome without it.
 - [trace-omits-decision](trace-omits-decision.md): A trace said `stalled` after an operator had let its request succeed.
 - [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
-- [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline. **Fixed in part.**
+- [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline.
 - [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
 - [ts-arm-misses-change-in-long-list](ts-arm-misses-change-in-long-list.md): A TypeScript arm overwrites another's change inside a long list. **Open.**
 - [ts-arm-removes-wrong-item](ts-arm-removes-wrong-item.md): An arm of a `Promise.all` removes the wrong item from a list, with 200.

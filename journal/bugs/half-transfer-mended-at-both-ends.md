@@ -1,6 +1,6 @@
 # One lost credit was mended twice
 
-**Fixed in part.** Found by an independent check of the core. It came from the fix of [lost-transfer-cannot-be-repaired](lost-transfer-cannot-be-repaired.md).
+**Fixed.** Found by an independent check of the core. It came from the fix of [lost-transfer-cannot-be-repaired](lost-transfer-cannot-be-repaired.md).
 
 ## How it showed
 
@@ -23,3 +23,7 @@ Closing an incident that has the change as an open hold writes no such row, so t
 ## Cost
 
 One row for each mended change, until its actor is destroyed. A second repair gets no 409: it is accepted, and its incident shows that it failed.
+
+## In format 7
+
+No half of a transfer can be lost or listed any more. A transfer is [a transaction](../transfers.md#as-a-transaction), whose parts have no task and no incident, and a recovery takes all kernels back to one cut. `Mend` is gone, so an incident from format 6 has only its hold left to end, and that ends once.

@@ -89,7 +89,7 @@ def outcomes(history: History) -> Verdicts:
 
 
 def refusals(history: History) -> Verdicts:
-    """What is plentiful is never refused, and what nobody has always is, at its deadline."""
+    """What is plentiful is refused only as late, and what nobody has always is, at its deadline."""
     for plan, actor, step, (is_made, began_ms, ended_ms) in taken(history, *MOVES):
         sums, wait_ms = _sums(actor, step), step["ms"] or 0
         debited = [asset for (_, asset), change in sums.items() if change < 0]
@@ -99,7 +99,8 @@ def refusals(history: History) -> Verdicts:
         elif is_made:
             is_right = "nothing" not in needs
         else:
-            is_right = bool(needs - {"plenty"}) and ended_ms >= began_ms + wait_ms
+            is_late = step["legs"] and step["ms"] is not None and ended_ms > began_ms + wait_ms
+            is_right = is_late or (bool(needs - {"plenty"}) and ended_ms >= began_ms + wait_ms)
         note = plan.result[step["tag"]]
         yield None if is_right else f"{step} ended as {note}: {history.tell(plan.answer)}"
 

@@ -11,9 +11,12 @@ use crate::repository::workspace;
 const FORMAT_5: &str = "c45a34cd0fdafd0acbdcc654ec1c8507da3aa562";
 const FORMAT_6: &str = "66738c8564568a8e1c0969fa5a08434f60af7a4c";
 
-/// The apps that tests run on it, with their folders in that commit.
-const APPS: [(&str, &str); 2] =
-    [("tidewater", "apps/tidewater/actors"), ("probe", "crates/kernel/tests/probe")];
+/// The apps that tests run on it, with their folders in that commit. Format 5 is tested with the first two.
+const APPS: [(&str, &str); 3] = [
+    ("tidewater", "apps/tidewater/actors"),
+    ("probe", "crates/kernel/tests/probe"),
+    ("bank", "crates/kernel/tests/bank"),
+];
 
 /// Its products, in the user's cache folder.
 pub struct OldRelease(PathBuf);
@@ -21,21 +24,22 @@ pub struct OldRelease(PathBuf);
 impl OldRelease {
     /// The last build of format 6. The first call on a machine builds it, which takes minutes, at a low priority.
     pub fn find_or_build() -> Result<Self, Error> {
-        Self::of(FORMAT_6)
+        Self::of(FORMAT_6, &APPS)
     }
 
     /// Likewise, the last build of format 5. That of format 6 needs it for data and history of that format.
     pub fn of_format_5() -> Result<Self, Error> {
-        Self::of(FORMAT_5)
+        Self::of(FORMAT_5, &APPS[..2])
     }
 
-    fn of(commit: &str) -> Result<Self, Error> {
+    fn of(commit: &str, apps: &[(&str, &str)]) -> Result<Self, Error> {
         let release = Self(cache_folder().join("releases").join(commit));
         let _turn = lock_folder(&release.0)?;
-        if !release.crank().exists() {
+        let missing = Vec::from_iter(apps.iter().copied().filter(|it| !release.app(it.0).exists()));
+        if !release.crank().exists() || !missing.is_empty() {
             find_or_fetch(workspace(), commit)?;
             let source = release.0.join("source");
-            release.build(commit, &source)?;
+            release.build(commit, &source, &missing)?;
             fs::remove_dir_all(&source).at(&source)?;
         }
         Ok(release)
@@ -46,13 +50,13 @@ impl OldRelease {
         self.0.join("crank")
     }
 
-    /// The module of `tidewater` or `probe`, as it built them.
+    /// The module of one of those apps, as it built that.
     pub fn app(&self, name: &str) -> PathBuf {
         self.0.join(name).with_extension("wasm")
     }
 
-    /// The program is moved into place last, since it stands for all.
-    fn build(&self, commit: &str, source: &Path) -> Result<(), Error> {
+    /// Builds the program unless that is there, and these apps.
+    fn build(&self, commit: &str, source: &Path, apps: &[(&str, &str)]) -> Result<(), Error> {
         fs::create_dir_all(source).at(source)?;
         let (archive, target) = (source.join("source.tar"), source.join("target"));
         run(git(workspace()).args(["archive", commit, "--output"]).arg(&archive))?;
@@ -60,16 +64,18 @@ impl OldRelease {
             run(command.current_dir(source).env("CARGO_TARGET_DIR", &target))
         };
         in_source(Command::new("tar").arg("-xf").arg(&archive))?;
-        let build = "-n 10 cargo build --release --locked --package crank";
-        let mut cargo = Command::new("nice");
-        in_source(cargo.args(build.split(' ')))?;
-        let crank = target.join("release/crank");
-        for (name, folder) in APPS {
-            in_source(Command::new(&crank).args(["build", folder]))?;
+        if !self.crank().exists() {
+            let build = "-n 10 cargo build --release --locked --package crank";
+            in_source(Command::new("nice").args(build.split(' ')))?;
+            let crank = target.join("release/crank");
+            fs::rename(&crank, self.crank()).at(&crank)?;
+        }
+        for (name, folder) in apps {
+            in_source(Command::new(self.crank()).args(["build", folder]))?;
             let module = target.join("apps").join(name).with_extension("wasm");
             fs::rename(&module, self.app(name)).at(&module)?;
         }
-        fs::rename(&crank, self.crank()).at(&crank)
+        Ok(())
     }
 }
 

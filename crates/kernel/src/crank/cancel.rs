@@ -10,6 +10,7 @@ mod withdrawal;
 
 use crank_abi::{CallId, Failure, FailureKind, VatId};
 
+pub(crate) use self::withdrawal::is_withdrawal;
 use crate::api::rules::{CANCEL_SEARCH_MS, EFFECT_FUEL};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;

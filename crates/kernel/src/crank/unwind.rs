@@ -13,9 +13,11 @@ use crank_abi::{CallId, Caller, Failure};
 use crate::admin::incident::Kind;
 use crate::api::rules::EFFECT_FUEL;
 use crate::checkpoint::chain::Link;
+use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
+use crate::crank::cancel::is_withdrawal;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{CallName, Handle, Manner, Premise, Stamp, Start, Verdict, Waiter};
+use crate::messages::message::{CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter};
 use crate::parts::ESCROW;
 use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
@@ -140,7 +142,34 @@ impl Crank<'_> {
         if is_repair && task.offspring == Default::default() && task.undos.list().is_empty() {
             return self.reply(task.handle, Verdict::FailedAtOnce(failure, task.lineage));
         }
+        // A retry would not repeat what a forwarder has done.
+        if is_withdrawal(&failure) && !task.undos.has_effects() {
+            let letter = task.start.letter.clone();
+            return self.reply(task.handle, Verdict::Withdrawn(failure, letter.read()?));
+        }
         self.reply(task.handle, Verdict::Failed(failure))
+    }
+
+    /// Keeps a dead letter for a call that has failed after its caller had ended. A stalled callee has made its own record.
+    #[cold]
+    pub fn take_unheard_reply(
+        &mut self,
+        call: CallName,
+        (reply, verdict): (&Message, &Verdict<'_>),
+    ) -> Result<(), Fault> {
+        let (failure, task) = match verdict {
+            Verdict::Failed(failure) | Verdict::Compensated(failure) => (failure, None),
+            Verdict::Withdrawn(failure, letter) => {
+                let message = Message { letter: Stored::new(*letter), ..reply.clone() };
+                let task = open_start(&message).ok().map(|it| self.new_task(&message, &it, None));
+                (failure, task)
+            }
+            _ => return Ok(()),
+        };
+        let incident = self.incident(task.as_ref(), failure.clone())?;
+        let has_changed_escrow = call.stamp.is_in_trade();
+        self.state.incidents.add_dead_letter(Incident { has_changed_escrow, ..incident });
+        Ok(())
     }
 
     pub fn incident(&mut self, task: Option<&Task>, failure: Failure) -> Result<Incident, Fault> {

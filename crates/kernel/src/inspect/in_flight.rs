@@ -21,6 +21,7 @@ use crate::crank::parts::holds::abandoned_task;
 use crate::messages::message::{
     Body, Handle, Handover, Manner, Message, Sender, Start, Verdict, Waiter,
 };
+use crate::messages::txn::{Commit, TxnMessage};
 use crate::outside::restores::Withholding;
 use crate::parts::ESCROW;
 use crate::state::State;
@@ -152,6 +153,10 @@ impl State {
     ) -> Result<Option<InFlight>, Fault> {
         let letter = message.open()?;
         let (kind, envelope, is_open_trade, is_undelivered) = match letter.body {
+            // Its part has yet to count its amounts towards the imbalance.
+            Body::Txn(_, bytes) if let Some(TxnMessage::Commit(Commit { is_leg: true, .. })) = TxnMessage::read(bytes) => {
+                (InFlightKind::Message, None, true, false)
+            }
             Body::Wake(..) | Body::Cancel(_) | Body::Txn(..) => return Ok(None),
             Body::Start(start) if start.is_between_parts() && abandoned_task(start).is_none() => {
                 return Ok(None);
@@ -211,7 +216,7 @@ impl State {
     }
 }
 
-/// A change that a branch has asked its home for counts from the moment of asking. A transfer's side counts while it holds.
+/// A change that a branch has asked its home for counts from the moment of asking.
 fn is_trading(task: &Task) -> bool {
     let is_to_an_actor = |call: &OpenCall| call.wait.is_for_call() && call.callee.is_some();
     task.undos.has_changed_escrow()

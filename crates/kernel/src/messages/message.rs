@@ -285,6 +285,8 @@ pub(crate) enum Verdict<'a> {
     StalledInFormat6(Failure, Vec<u8>),
     /// It has failed, and the app's own code has taken its changes back.
     Compensated(Failure),
+    /// It has timed out and never ran. This is its letter, for a dead letter should its caller have ended.
+    Withdrawn(Failure, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 impl Verdict<'_> {
@@ -296,6 +298,7 @@ impl Verdict<'_> {
             | Self::Stalled(why)
             | Self::FailedAtOnce(why, _)
             | Self::StalledInFormat6(why, _)
+            | Self::Withdrawn(why, _)
             | Self::Compensated(why) => Some(why),
         }
     }

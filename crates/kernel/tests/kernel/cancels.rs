@@ -367,7 +367,12 @@ fn such_a_handler_gets_each_reply_once_if_the_cancel_is_refused() {
     bank.cluster.drain();
     assert_eq!(bank.books()[0].0[0], 100);
     bank.cluster.pass_time(LONG_MS);
-    assert_eq!(bank.cluster.all_incidents()[0].failed_undos.len(), 100);
+    // The change with no undo keeps the others back, until an operator has them sent.
+    let [incident] = bank.cluster.all_incidents().try_into().unwrap();
+    assert_eq!((incident.failed_undos.len(), bank.books()[0].0[0]), (100, 100));
+    assert_eq!(bank.cluster.resolve(&incident, crank_kernel::Remedy::Retry), Fate::Done);
+    bank.cluster.drain();
+    assert_eq!(bank.books()[0].0[0], 0);
 }
 
 #[test]
@@ -387,4 +392,37 @@ fn a_transfer_that_has_stood_still_takes_no_funds_that_came_after_its_deadline()
     assert_eq!(bank.cluster.wait(cancel).refusal().code, Code::TooLate);
     bank.cluster.drain();
     assert_eq!(bank.books()[0], ([0, 0, 101], 0));
+}
+
+#[test]
+fn callees_that_are_open_transactions_or_still_queued_agree() {
+    for has_undo in [true, false] {
+        let mut bank = Bank::new();
+        let [paused, idle] = ["paused", "idle"].map(|stem| bank.cluster.id_on(1, "ledger", stem));
+        let paused_name = &format!("ledger/{paused}");
+        let to = |id: &String| Target { id: id.clone(), is_nearest: false };
+        let arms = vec![
+            vec![Sleep(10), Atomically(to(&idle), vec![to(&paused)])],
+            vec![Sleep(10), Call(to(&paused), LONG_MS, vec![Row(1, true)])],
+            vec![bank.call(2, vec![Field(1, has_undo), Sleep(LONG_MS)])],
+        ];
+        let request = bank.cluster.start(&format!("ledger/{}", bank.ids[0]), "run", &[Join(arms)]);
+        bank.cluster.id_of(request);
+        bank.cluster.pull(paused_name, crank_kernel::Command::Pause);
+        bank.cluster.pass_time(100);
+        bank.cluster.network.cut_off = Some(KernelId(2));
+        let cancel = bank.cluster.begin_cancel(request);
+        (0..30).for_each(|_| bank.cluster.step());
+        bank.cluster.pull(paused_name, crank_kernel::Command::Resume);
+        (0..30).for_each(|_| bank.cluster.step());
+        let books = |bank: &Bank| bank.cluster.combined::<([i64; 3], u64)>(paused_name, "books").0;
+        assert_eq!(books(&bank), [0; 3], "they have not stood still");
+
+        bank.cluster.network.cut_off = None;
+        assert_eq!(bank.cluster.wait(cancel) == Fate::Done, has_undo);
+        bank.cluster.drain();
+        assert_eq!(books(&bank), if has_undo { [0; 3] } else { [1, 1, 0] });
+        bank.cluster.assert_no_incidents();
+        bank.cluster.assert_replays(3);
+    }
 }

@@ -85,8 +85,8 @@ impl Cluster {
 }
 
 #[test]
-fn a_transfer_is_an_open_trade_while_it_is_half_made_but_not_while_it_waits_for_funds() {
-    let (mut market, mut unbalanced) = (Market::new(4, Stormy, 0), 0);
+fn a_transfer_is_whole_at_every_cut_and_opens_no_trade_while_it_waits_for_funds() {
+    let (mut market, mut open) = (Market::new(4, Stormy, 0), 0);
     market.start(0, &[(0, 1, "gold", 1), (1, 2, "seats", 1)], Some(100 * MINUTE_MS), "answer");
     for number in 1..=60 {
         let from = number as usize % 4;
@@ -99,10 +99,10 @@ fn a_transfer_is_an_open_trade_while_it_is_half_made_but_not_while_it_waits_for_
         let stock = |shop| past.combined::<serde_json::Value>(&market.shop(shop), "stock");
         let cash: u64 = (0..4).filter_map(|shop| stock(shop)["amounts"]["cash"].as_u64()).sum();
         let is_open = CutEnd::open_trades(&ends).next().is_some();
-        assert!(if is_open { !is_at_rest } else { cash == 400 }, "cut {number}");
-        unbalanced += u32::from(cash != 400);
+        assert!(cash == 400 && !(is_open && is_at_rest), "cut {number}");
+        open += u32::from(is_open);
     }
-    assert!(unbalanced > 0);
+    assert!(open > 0);
 }
 
 #[test]
@@ -245,7 +245,13 @@ fn a_trade_stays_open_if_its_handler_has_ignored_a_timeout_and_that_call_was_wit
     cluster.pull("ledger/b", Command::Resume);
     cluster.drain();
     assert_eq!(cluster.open_trades(), [InFlightKind::DeadLetter]);
-    assert!(cluster.all_incidents()[0].failure.message.contains("was withdrawn"));
+    let [letter] = cluster.all_incidents().try_into().unwrap();
+    assert!(letter.failure.message.contains("was withdrawn"));
+
+    cluster.resolve(&letter, crank_kernel::Remedy::Retry);
+    cluster.drain();
+    assert_eq!(cluster.open_trades(), []);
+    assert_eq!(cluster.combined::<([i64; 3], u64)>("ledger/b", "books").0[2], 10);
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use bank_actors::Op::{self, *};
 use bank_actors::Target;
-use crank_kernel::{Code, Command, KernelId};
+use crank_kernel::{Code, Command, KernelId, Settings};
+use rand::RngExt;
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
-use crate::network::Weather::Calm;
+use crate::network::Weather::{Calm, Stormy};
 
 const LONG_MS: u64 = 1_000_000;
 
@@ -55,7 +56,10 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let cluster = Cluster::new(3, &["bank"], Calm, 0);
+        Self::with(Cluster::new(3, &["bank"], Calm, 0))
+    }
+
+    fn with(cluster: Cluster) -> Self {
         Self { ids: [0, 1, 2].map(|kernel| cluster.id_on(kernel, "ledger", "l")), cluster }
     }
 
@@ -132,4 +136,55 @@ fn a_cancel_whose_undo_lies_behind_anothers_reply_ends_once_that_one_is_decided(
     assert_eq!(scene.cluster.wait(second).refusal().code, Code::AlreadyEnded);
     assert_eq!(scene.field(1), 0);
     scene.cluster.assert_replays(7);
+}
+
+#[test]
+fn later_messages_wait_even_if_there_is_no_room_to_set_them_aside() {
+    let mut settings = Settings::new(3);
+    settings.quotas.vat_backlog = 100;
+    let mut scene = Scene::with(Cluster::with_settings(&settings, &["bank"], Calm, 0));
+    let send = Send(Target { id: scene.ids[1].clone(), is_nearest: false }, vec![Field(1, false)]);
+    scene.start(0, &[vec![Sleep(1000)], vec![send; 600]].concat());
+    let cancel = scene.keep_a_reply();
+    scene.run(3000);
+    assert_eq!(scene.field(1), 0, "they have overtaken the reply");
+    scene.cluster.network.cut_off = None;
+    assert_eq!(scene.cluster.wait(cancel), Fate::Done);
+    scene.cluster.drain();
+    assert_eq!(scene.field(1), 600);
+    scene.cluster.assert_replays(7);
+}
+
+/// Callees of one request that poll each other, send to each other and fail, so that each one's messages lie behind another's reply.
+#[test]
+fn cancels_are_decided_whatever_lies_behind_the_replies_that_they_keep() {
+    for seed in 0..4 {
+        let mut scene = Scene::with(Cluster::new(3, &["bank"], Stormy, seed));
+        let pairs = [(); 8].map(|()| [3, 3, 2].map(|end| scene.cluster.random.random_range(0..end)));
+        let arms = pairs.map(|[by, of, undoes]| {
+            let failing = vec![scene.call(by, vec![Row(1, true)]), Refuse];
+            let to = Target { id: scene.ids[of].clone(), is_nearest: false };
+            match undoes {
+                0 => scene.poll(by, of),
+                _ => vec![scene.call(by, vec![Try(to, 9 * LONG_MS, failing); 500])],
+            }
+        });
+        let requests = [0, 4].map(|first| {
+            let ops = [Join(arms[first..first + 4].to_vec()), Sleep(LONG_MS)];
+            let request = scene.start(first % 3, &ops);
+            scene.cluster.id_of(request);
+            request
+        });
+        scene.run(1500);
+        let cancels = requests.map(|it| scene.cluster.begin_cancel(it));
+        for cancel in cancels {
+            assert_eq!(scene.cluster.wait(cancel), Fate::Done, "seed {seed}");
+        }
+        scene.cluster.drain();
+        for id in &scene.ids {
+            let books: ([i64; 3], u64) = scene.cluster.combined(&format!("ledger/{id}"), "books");
+            assert_eq!(books.0, [0; 3], "seed {seed}");
+        }
+        scene.cluster.assert_no_incidents();
+    }
 }

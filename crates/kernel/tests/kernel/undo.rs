@@ -265,13 +265,13 @@ fn undos_that_do_not_fit_a_reply_or_its_receiver_fail_no_request_but_make_a_fail
     }
 }
 
-/// What remains of K22.
 #[test]
-#[should_panic(expected = "an undo is missing")]
-fn an_incident_lists_even_those() {
+fn an_incident_says_that_the_undos_which_it_lists_are_not_all() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);
     cluster.perform(&a, &[LargeUndos(4096, 0), book(&b), Refuse]).stall();
-    assert_eq!(cluster.all_incidents()[0].undos.len(), 4097, "an undo is missing");
+    let [incident] = cluster.all_incidents().try_into().unwrap();
+    assert!(incident.failure.message.ends_with("would not take back all that it did"));
+    assert_eq!((incident.failed_undos.len(), cluster.count(&b)), (4096, 1));
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! A call that times out before its delivery is withdrawn, so a paused actor ties up nobody.
 
+use std::collections::BTreeMap;
+
 use bank_actors::Op::{self, *};
 use bank_actors::Target;
-use crank_kernel::{Command, KernelId};
+use crank_kernel::{Command, KernelId, Settings};
 
 use crate::cluster::{Cluster, Ticket};
 use crate::network::Weather::Calm;
@@ -71,4 +73,46 @@ fn nothing_is_taken_back_until_the_kernel_of_the_callee_has_confirmed() {
     scene.cluster.network.cut_off = None;
     scene.cluster.wait(deal).failure();
     assert_eq!(scene.booked(), [0; 3]);
+}
+
+/// A deal on kernel 0 books 1 at a healthy ledger, and runs a statement that times out at a paused one on kernel 1.
+fn withdraws(backlog: u64, ahead: usize, op: impl Fn(&dyn Fn(&str) -> Target) -> Op) {
+    let mut settings = Settings::new(2);
+    settings.quotas.vat_backlog = backlog;
+    let mut cluster = Cluster::with_settings(&settings, &["bank"], Calm, 0);
+    let names = [("deal", 0), ("healthy", 0), ("relay", 0), ("paused", 1)];
+    let ids = BTreeMap::from(names.map(|(it, kernel)| (it, cluster.id_on(kernel, "ledger", it))));
+    let to = |stem: &str| Target { id: ids[stem].clone(), is_nearest: false };
+    let name = |stem: &str| format!("ledger/{}", ids[stem]);
+
+    let flood = [Sleep(100)].into_iter().chain(vec![Send(to("paused"), vec![]); 1000]);
+    let flood = Vec::from_iter(flood);
+    let floods = Vec::from_iter((0..ahead / 1000).map(|_| cluster.start(&name("deal"), "run", &flood)));
+    let ops = [Sleep(200), Call(to("healthy"), 1000, vec![Field(1, true)]), op(&to)];
+    let deal = cluster.start(&name("deal"), "run", &ops);
+    cluster.drain();
+    cluster.pull(&name("paused"), Command::Pause);
+    (0..20).for_each(|_| cluster.pass_time(500));
+    floods.into_iter().for_each(|it| _ = cluster.fate(it).bytes());
+    cluster.fate(deal).failure();
+
+    cluster.pull(&name("paused"), Command::Resume);
+    cluster.drain();
+    for stem in ids.keys() {
+        assert_eq!(cluster.combined::<([i64; 3], u64)>(&name(stem), "books").0, [0; 3], "{stem}");
+    }
+    cluster.assert_no_incidents();
+    cluster.assert_replays(5);
+}
+
+#[test]
+fn a_call_is_found_deep_in_a_lane_and_in_an_outbox() {
+    for (backlog, ahead) in [(100_000, 12_000), (500, 12_000)] {
+        withdraws(backlog, ahead, |to| Call(to("paused"), 1000, vec![Field(1, false)]));
+    }
+}
+
+#[test]
+fn a_forwarded_call_is_found_and_its_forwarders_step_is_undone() {
+    withdraws(1000, 0, |to| ForwardWithin(1000, to("relay"), to("paused"), vec![Field(1, false)]));
 }

@@ -4,7 +4,9 @@ mod feeds;
 mod lost_calls;
 mod market;
 mod older;
+mod successors;
 mod traces;
+mod transfers;
 mod unfinished;
 
 use std::fs;

@@ -1,21 +1,38 @@
 //! Format 5 comes by way of the program of format 6, which leaves it under earlier rules and with its old modules.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crank_forge::OldRelease;
-use crank_harness::Setup;
+use crank_harness::{Cluster, Setup};
 use serde_json::{Value, json};
 
 use super::{NEW, OLD, PATIENT, new_setup, passes, upgrade};
 use crate::events::perform;
 use crate::stage::crank;
 
+fn setup(program: PathBuf) -> Setup {
+    Setup::new(program).inside(env!("CARGO_TARGET_TMPDIR")).shape(1, 2, 1)
+}
+
+pub(super) fn start_format_5() -> Cluster {
+    let first = OldRelease::of_format_5().unwrap();
+    setup(first.crank()).app(first.app("probe")).start().unwrap()
+}
+
+/// Starts what a stopped cluster of format 5 has left.
+pub(super) fn upgrade_to_format_6(oldest: &Cluster) -> Cluster {
+    let convert = |folder: &Path| {
+        let (mut command, first) = (Command::new(OLD.crank()), OldRelease::of_format_5().unwrap());
+        oldest.enclose(&mut command).args(["upgrade", "--json", "--old"]).arg(first.crank());
+        passes(command.args(PATIENT).args([oldest.folder(), folder]));
+    };
+    setup(OLD.crank()).start_after(convert).unwrap()
+}
+
 #[test]
 fn a_task_of_format_5_ends_after_two_upgrades_and_the_whole_history_replays() {
-    let first = OldRelease::of_format_5().unwrap();
-    let setup = |program| Setup::new(program).inside(env!("CARGO_TARGET_TMPDIR")).shape(1, 2, 1);
-    let mut oldest = setup(first.crank()).app(first.app("probe")).start().unwrap();
+    let (first, mut oldest) = (OldRelease::of_format_5().unwrap(), start_format_5());
     let [caller, paused] = [0, 1].map(|kernel| oldest.id_on(kernel, "puppet", "p").unwrap());
     crank(&oldest, &["vat", "pause", &format!("puppet/{paused}")]);
     let script = json!([{"Add": 30}, {"Call": [paused, [{"Add": 7}, "Count"]]}, "Count"]);
@@ -23,12 +40,7 @@ fn a_task_of_format_5_ends_after_two_upgrades_and_the_whole_history_replays() {
     oldest.send(&waiting.clone().until_saved()).unwrap();
     oldest.close().unwrap();
 
-    let to_format_6 = |folder: &Path| {
-        let mut command = Command::new(OLD.crank());
-        oldest.enclose(&mut command).args(["upgrade", "--json", "--old"]).arg(first.crank());
-        passes(command.args(PATIENT).args([oldest.folder(), folder]));
-    };
-    let mut old = setup(OLD.crank()).start_after(to_format_6).unwrap();
+    let mut old = upgrade_to_format_6(&oldest);
     old.close().unwrap();
     let prepare = |folder: &Path| _ = passes(&mut upgrade(&old, old.folder(), folder));
     let new = new_setup(1, 2).start_after(prepare).unwrap();

@@ -16,6 +16,8 @@ use crate::messages::cancel::{Ballot, Step};
 use crate::messages::message::{Handle, Waiter};
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait};
 
+const WITHDRAWN: &str = "the call timed out, and was withdrawn before it took effect";
+
 impl Crank<'_> {
     /// Follows a call's timeout.
     pub fn withdraw_call(&mut self, task: &Task, call: CallId) -> Result<(), Fault> {
@@ -60,8 +62,9 @@ fn timed_out(task: &Task, call: CallId) -> Option<OpenCall> {
 }
 
 fn withdrawn() -> Failure {
-    Failure::new(
-        FailureKind::Cancelled,
-        "the call timed out, and was withdrawn before it took effect",
-    )
+    Failure::new(FailureKind::Cancelled, WITHDRAWN)
+}
+
+pub(crate) fn is_withdrawal(failure: &Failure) -> bool {
+    failure.kind == FailureKind::Cancelled && failure.message == WITHDRAWN
 }

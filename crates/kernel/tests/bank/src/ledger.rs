@@ -84,6 +84,10 @@ pub enum Op {
     Refuse,
     /// Panic, which also ends the other parts of a join.
     Panic,
+    /// Have a ledger add 1 to the fields of others, in one transaction.
+    Atomically(Target, Vec<Target>),
+    /// Like `Forward` with an amount of 1, and with a timeout in milliseconds.
+    ForwardWithin(u64, Target, Target, Vec<Op>),
 }
 
 #[crankworks::actor(split, moved_by(Ledger))]
@@ -114,6 +118,14 @@ impl Ledger {
     fn relay(ctx: Context<Self>, (amount, to, ops): (i64, Target, Vec<Op>)) -> Result<Answer<()>> {
         ctx.with(|ledger| ledger.add_to_row(ctx, (amount, true)))?;
         Ok(to.call(ctx, ops).forward())
+    }
+
+    #[internal]
+    async fn add_to_all(ctx: Context<Self>, all: Vec<Target>) -> Result<()> {
+        for Target { id, .. } in all {
+            ctx.actor::<Ledger>(&id).add_to_field((1, true)).await?;
+        }
+        Ok(())
     }
 
     #[internal]
@@ -220,6 +232,10 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
         Op::Complain(words) => bail!("{words}"),
         Op::Refuse => bail!("refused"),
         Op::Panic => panic!("panicked"),
+        Op::ForwardWithin(timeout_ms, by, to, ops) => {
+ ctx.actor::<Ledger>(&by.id).relay((1, to, ops)).timeout(ms(timeout_ms)).await?
+}
+        Op::Atomically(by, all) => ctx.actor::<Ledger>(&by.id).add_to_all(all).await?,
     }
     Ok(())
 }
