@@ -26,6 +26,7 @@ The two tests in `outbound` of an undo that overtakes its request had put that u
 | `Market::assert_all_is_free` | A transfer of everything succeeds with a deadline of 0 ms | The same with a minute, which does not pass before the answer is read |
 | `cuts::a_transfer_is_an_open_trade_while_it_is_half_made..`, now `..is_whole_at_every_cut..` | The cash adds up unless a trade is open, and at some cut it does not | It adds up at every cut, and at some cut a trade is open |
 | `kept_replies::one_cancel_does_not_wait_for_another`, now `a_cancel_whose_undo_lies_behind..` | The second request ends while the first cancel is undecided, by an undo that passes a reply | That undo does not pass, and both end once the first is decided. **It no longer demands the early end,** which the order of messages rules out |
+| `memory::the_waiting_transfers_of_one_request..` | 12,000 transfers from 15 kernels fill the request's room at their parties' kernel | As many fill it at their callers' kernel. A party has no task now, and its places are smaller than what the callers are charged |
 | `cancels::such_a_handler..` | 100 undos are listed | A retry also brings the balance back to 0 |
 | `undo::an_incident_lists_even_those` | Expected to fail | The incident says that its list is not all |
 

@@ -153,7 +153,7 @@ fn the_waiting_transfers_of_one_request_count_against_its_room() {
     let [payer, payee] = ["payer", "payee"].map(|stem| cluster.id_on(0, "ledger", stem));
     let transfer = |_| vec![Op::Transfer(payer.clone(), payee.clone(), 1, Some(u32::MAX.into()))];
     let issuer = |number: usize| {
-        let id = cluster.id_on(1 + number % 15, "ledger", &format!("issuer{number}-"));
+        let id = cluster.id_on(0, "ledger", &format!("issuer{number}-"));
         Op::Send(Target { id, is_nearest: false }, vec![Op::Join((0..100).map(transfer).collect())])
     };
     let ops = Vec::from_iter((0..120).map(issuer));
