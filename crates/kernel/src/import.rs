@@ -121,7 +121,8 @@ impl Converter {
     pub fn finish(self) -> Result<Converted, ConvertError> {
         let Self { id, settings, sandbox, records, coordinators, obstacles } = self;
         refuse(obstacles)?;
-        let mut kernel = Kernel::restore(id, settings.clone(), sandbox.clone(), records.into_iter())?;
+        let mut kernel =
+            Kernel::restore(id, settings.clone(), sandbox.clone(), records.into_iter())?;
         // Today's statuses lack only the stage of a recount.
         let is_recovering = |it: &ActorId| kernel.state.escrow_status(it.address()).is_err();
         let recovering = kernel.actor_ids().into_iter().filter(is_recovering);

@@ -277,13 +277,8 @@ impl<'a> Scout<'a> {
     fn watch(&mut self) -> Result<bool, Finding> {
         let cursor = self.cursor.as_mut().expect("it has approached");
         let (deliveries, count, cancelled, resumed) = Default::default();
-        let open = || Window {
-            opened: Place::of(&cursor.kernel),
-            deliveries,
-            count,
-            cancelled,
-            resumed,
-        };
+        let open =
+            || Window { opened: Place::of(&cursor.kernel), deliveries, count, cancelled, resumed };
         let (window, before) = (self.window.get_or_insert_with(open), Place::of(&cursor.kernel));
         let outputs = cursor.step(Some(&mut |delivery: Delivery| {
             let leads = Lead::all_of(&delivery, &before);

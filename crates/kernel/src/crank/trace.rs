@@ -307,7 +307,9 @@ impl From<Verdict<'_>> for Outcome {
             Verdict::Returned { result, .. } => {
                 Self::Returned(Bytes::copy_from_slice(bare_result(result)))
             }
-            Verdict::Failed(failure) | Verdict::FailedAtOnce(failure, _) | Verdict::Withdrawn(failure, _) => Self::Failed(failure),
+            Verdict::Failed(failure)
+            | Verdict::FailedAtOnce(failure, _)
+            | Verdict::Withdrawn(failure, _) => Self::Failed(failure),
             Verdict::Compensated(failure) => Self::Compensated(failure),
             Verdict::Stalled(failure) | Verdict::StalledInFormat6(failure, _) => {
                 Self::Stalled(failure)

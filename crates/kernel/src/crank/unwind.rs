@@ -17,7 +17,9 @@ use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::crank::cancel::is_withdrawal;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter};
+use crate::messages::message::{
+    CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
+};
 use crate::parts::ESCROW;
 use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};

@@ -205,7 +205,8 @@ impl<'a, S: Store> Home<'a, S> {
 
     #[inline(never)]
     fn wake_line(&mut self, asset: &str, account: &mut Account) {
-        let (mut line, free) = (Line::new(self.store, asset), account.home_rights(&self.status).spend);
+        let (mut line, free) =
+            (Line::new(self.store, asset), account.home_rights(&self.status).spend);
         if account.has_all_rights() && line.settle_doubts(free) {
             account.set_has_line(!line.is_empty());
         }

@@ -63,9 +63,9 @@ pub(crate) enum Ruling {
     },
     /// This party had not answered by the deadline.
     Late {
- actor_type: String,
- id: String,
- },
+        actor_type: String,
+        id: String,
+    },
 }
 
 /// What one part says to another. Only the first five and a transfer are answered, with a [`Ruling`].

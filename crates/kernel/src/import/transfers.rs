@@ -9,6 +9,7 @@ use crank_abi::{Envelope, Failure, home_id};
 use serde::Deserialize;
 
 use super::Obstacle;
+use crate::actors::ActorName;
 use crate::api::id::{InVat, TaskId};
 use crate::api::origin::Origin;
 use crate::collections::encoding::take;
@@ -23,7 +24,6 @@ use crate::tasks::calls::Calls;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{OpenCall, open_start};
 use crate::txn::record::{Record, Root};
-use crate::actors::ActorName;
 use crate::{ActorId, Fault, Source, Time};
 
 /// The number of a coordinator's phase.
@@ -124,10 +124,7 @@ impl Coordinator {
         }
         let argument = &wire::write(&escrow::Message::Transfer(transfer));
         let start = Start { envelope: Envelope { argument, ..start.envelope }, ..start };
-        let letter = Letter {
-            source: Source::Delivery(asked_in),
-            body: Body::Start(start),
-        };
+        let letter = Letter { source: Source::Delivery(asked_in), body: Body::Start(start) };
         let lessons = Lessons {
             deadlines: vec![Deadline { wait: 0, at, party, lacks }],
             in_line_since: Some(Time(self.birth.at_ms)),

@@ -154,7 +154,10 @@ impl State {
         let letter = message.open()?;
         let (kind, envelope, is_open_trade, is_undelivered) = match letter.body {
             // Its part has yet to count its amounts towards the imbalance.
-            Body::Txn(_, bytes) if let Some(TxnMessage::Commit(Commit { is_leg: true, .. })) = TxnMessage::read(bytes) => {
+            Body::Txn(_, bytes)
+                if let Some(TxnMessage::Commit(Commit { is_leg: true, .. })) =
+                    TxnMessage::read(bytes) =>
+            {
                 (InFlightKind::Message, None, true, false)
             }
             Body::Wake(..) | Body::Cancel(_) | Body::Txn(..) => return Ok(None),

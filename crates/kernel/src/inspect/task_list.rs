@@ -149,8 +149,8 @@ impl State {
         let (caller, envelope) = match first.open()?.body {
             // The workflow that has asked for it is listed with those funds.
             Body::Start(start) if start.is_escrows() && awaited_funds(record).is_some() => {
- return Ok(None);
- }
+                return Ok(None);
+            }
             Body::Start(start) => (start.caller, start.envelope),
             Body::Txn(_, bytes) => {
                 let Some(TxnMessage::Calls(Calls { calls, .. })) = TxnMessage::read(bytes) else {

@@ -179,7 +179,7 @@ impl Mail {
             }
         }
         self.backlog.count(&message, 1);
-self.calls.note(&message, true);
+        self.calls.note(&message, true);
         self.queue(kernel).push(message);
     }
 
@@ -200,7 +200,7 @@ self.calls.note(&message, true);
                 Frame::Message(message) => {
                     let (vat, weight) = (message.lane.to, message.weight());
                     self.backlog.count(&message, 1);
-self.calls.note(&message, true);
+                    self.calls.note(&message, true);
                     let backlog = self.run_queue.push(message);
                     self.arrived(vat, peer, weight, backlog);
                 }
@@ -362,15 +362,15 @@ self.calls.note(&message, true);
             let (message, _) = outbox.pop(weight * TURN_FUEL / MESSAGES_PER_TURN);
             self.settle(&message);
             if !self.take_dropped_message(&message) {
- self.streams.send(peer, Frame::Message(message));
-}
+                self.streams.send(peer, Frame::Message(message));
+            }
         }
     }
 
     /// Accounts for a message that has left its queue.
     fn settle(&mut self, message: &Message) {
         self.backlog.count(message, -1);
-self.calls.note(message, false);
+        self.calls.note(message, false);
         match message.lane.from {
             Sender::Client(_) => self.queued_requests -= 1,
             Sender::Clock | Sender::Kernel => {}

@@ -217,7 +217,8 @@ impl Cancels {
 
     /// Has a call stand still, and says whether it does for this ballot. A later one counts for more.
     pub fn agree_for_call(&mut self, ballot: Ballot, callee: VatId) -> bool {
-        let is_latest = self.ballot_of_call(ballot.call).is_none_or(|it| it.number <= ballot.number);
+        let is_latest =
+            self.ballot_of_call(ballot.call).is_none_or(|it| it.number <= ballot.number);
         if is_latest {
             self.agreed_calls.insert(ballot.call.key(), (ballot, callee));
         }

@@ -211,9 +211,7 @@ impl Task {
     /// Whether it has a further crank to come, and so belongs in the table.
     pub fn waits(&self) -> bool {
         match self.phase {
-            Phase::Waiting { .. }
-            | Phase::Deciding { .. }
-            | Phase::Draining(_) => true,
+            Phase::Waiting { .. } | Phase::Deciding { .. } | Phase::Draining(_) => true,
             Phase::UndoingAtOnce(..) | Phase::UndoingInTurn(_) | Phase::Unwinding(_) => {
                 !self.calls.is_empty()
             }

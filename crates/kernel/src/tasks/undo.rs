@@ -205,7 +205,9 @@ impl Undos {
                 Handover { undos: &[], ..*handover }
             }
             Verdict::Returned { handover, .. } => *handover,
-            Verdict::Failed(_) | Verdict::FailedAtOnce(..) | Verdict::Withdrawn(..) => Handover::default(),
+            Verdict::Failed(_) | Verdict::FailedAtOnce(..) | Verdict::Withdrawn(..) => {
+                Handover::default()
+            }
             Verdict::Compensated(_) => {
                 self.note_compensation();
                 Handover::default()

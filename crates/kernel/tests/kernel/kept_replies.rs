@@ -160,7 +160,8 @@ fn later_messages_wait_even_if_there_is_no_room_to_set_them_aside() {
 fn cancels_are_decided_whatever_lies_behind_the_replies_that_they_keep() {
     for seed in 0..4 {
         let mut scene = Scene::with(Cluster::new(3, &["bank"], Stormy, seed));
-        let pairs = [(); 8].map(|()| [3, 3, 2].map(|end| scene.cluster.random.random_range(0..end)));
+        let pairs =
+            [(); 8].map(|()| [3, 3, 2].map(|end| scene.cluster.random.random_range(0..end)));
         let arms = pairs.map(|[by, of, undoes]| {
             let failing = vec![scene.call(by, vec![Row(1, true)]), Refuse];
             let to = Target { id: scene.ids[of].clone(), is_nearest: false };

@@ -87,7 +87,8 @@ fn withdraws(backlog: u64, ahead: usize, op: impl Fn(&dyn Fn(&str) -> Target) ->
 
     let flood = [Sleep(100)].into_iter().chain(vec![Send(to("paused"), vec![]); 1000]);
     let flood = Vec::from_iter(flood);
-    let floods = Vec::from_iter((0..ahead / 1000).map(|_| cluster.start(&name("deal"), "run", &flood)));
+    let floods =
+        Vec::from_iter((0..ahead / 1000).map(|_| cluster.start(&name("deal"), "run", &flood)));
     let ops = [Sleep(200), Call(to("healthy"), 1000, vec![Field(1, true)]), op(&to)];
     let deal = cluster.start(&name("deal"), "run", &ops);
     cluster.drain();

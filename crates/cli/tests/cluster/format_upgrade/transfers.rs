@@ -52,7 +52,8 @@ fn they_keep_their_places_and_deadlines_and_can_be_cancelled_and_undone() {
     let until_open = json!({"Until": [1, DAY_MS]});
     let at_gate = json!({"Call": [{"id": gate, "is_nearest": false}, DAY_MS, [until_open]]});
     let holding = run(saver, "holds", json!([{"Hold": [-20, [at_gate], "Commit"]}]));
-    let failing = run(deal, "fails", json!([{"Field": [3, true]}, pay(saver, 5), at_gate, "Refuse"]));
+    let failing =
+        run(deal, "fails", json!([{"Field": [3, true]}, pay(saver, 5), at_gate, "Refuse"]));
     // The oldest needs the most, so whatever loses its place would be passed.
     let line = [
         run(deal, "first", json!([pay(payer, 100)])),

@@ -16,8 +16,7 @@ use crate::admission::usage::{Held, LITTLE_BYTES, Usage};
 use crate::api::id::Due;
 use crate::api::origin::{Account, Origin};
 use crate::api::rules::{
-    FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS,
-    SMALL_STEP_BYTES,
+    FAILURE_BYTES_MAX, FAVOUR_BYTES, FAVOUR_MS, PUT_OFF_FUEL_PER_MS, PUT_OFF_MS, SMALL_STEP_BYTES,
 };
 use crate::checkpoint::chain::Link;
 use crate::collections::encoding::encode;

@@ -25,7 +25,11 @@ struct Queued {
 
 impl Crank<'_> {
     /// Gives nothing if the call is not here, or must run.
-    pub(super) fn ask_call(&mut self, ballot: Ballot, decides: bool) -> Result<Option<Vote>, Fault> {
+    pub(super) fn ask_call(
+        &mut self,
+        ballot: Ballot,
+        decides: bool,
+    ) -> Result<Option<Vote>, Fault> {
         let callee = match self.state.txns.answering(ballot.call) {
             Some(txn) => txn.vat,
             None => match self.find_call(ballot.call)? {

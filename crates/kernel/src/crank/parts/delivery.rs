@@ -199,12 +199,7 @@ impl Part<'_, '_, '_> {
     }
 
     /// Ends a hold that a task has left. To end it is to remove its row, so none is ended twice.
-    fn abandon(
-        &mut self,
-        name: &str,
-        commits: bool,
-        this: Try,
-    ) -> Result<Option<Ruling>, Halt> {
+    fn abandon(&mut self, name: &str, commits: bool, this: Try) -> Result<Option<Ruling>, Halt> {
         let (key, writer) = (key_of(&[], name), self.store().writer());
         let held = Rows::new(&writer.crank.state.actors, writer.name).value(LEFT_HOLDS, &key)?;
         let (Some(Held { changes, recovery }), None) = (held, this.first) else {

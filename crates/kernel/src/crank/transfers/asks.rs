@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::{Address, CallId, ChangeKind, Envelope, EscrowAsk, Failure, FailureKind, Leg, Progress, home_id};
+use crank_abi::{
+    Address, CallId, ChangeKind, Envelope, EscrowAsk, Failure, FailureKind, Leg, Progress, home_id,
+};
 
 use crate::NAME_BYTES_MAX;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
@@ -148,7 +150,8 @@ impl Writer<'_, '_> {
         let call =
             self.call(Envelope { to: self.actor, method: ESCROW, argument }, purpose, None)?;
         let claims = self.crank.work.effects.claims.edit(&self.task.claims);
-        claims.add(held.unwrap_or(argument), Stage::Transferring { call, kind, birth, ruling: None });
+        claims
+            .add(held.unwrap_or(argument), Stage::Transferring { call, kind, birth, ruling: None });
         self.crank.fuel += EFFECT_FUEL + BYTE_FUEL * argument.len() as u64 + claims.len() as u64;
         if deadline_ms > Some(birth.at_ms) {
             self.crank.work.effects.claims.note_wait();

@@ -218,7 +218,10 @@ impl Writer<'_, '_> {
         let mut manner =
             Manner { birth: minds_lines.then(|| self.crank.birth()), ..Manner::default() };
         match &asker {
-            Asker::Part { split: Some(number), .. } | Asker::Workflow { known_by: Some(number), .. } if is_predecessors(*number, status.ended()) => {
+            Asker::Part { split: Some(number), .. }
+            | Asker::Workflow { known_by: Some(number), .. }
+                if is_predecessors(*number, status.ended()) =>
+            {
                 return Ok(Ruling::Absent);
             }
             Asker::Part { wants, .. } => {

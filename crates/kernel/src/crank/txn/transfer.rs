@@ -99,15 +99,18 @@ impl Writer<'_, '_> {
         }
         let asks = parties.iter().map(|party| {
             let (changes, minds_lines) = (borrow_all(&party.changes), deadline.is_some());
-            let change = HomeChange { changes, asker: asker(party), minds_lines, is_undoable: true };
+            let change =
+                HomeChange { changes, asker: asker(party), minds_lines, is_undoable: true };
             (address_of(party), change)
         });
         let rulings = self.ask_homes(&Vec::from_iter(asks))?;
-        let refusals =
-            Vec::from_iter(parties.iter().map(address_of).zip(&rulings).filter(|it| !it.1.is_done()));
+        let refusals = Vec::from_iter(
+            parties.iter().map(address_of).zip(&rulings).filter(|it| !it.1.is_done()),
+        );
         // Funds cannot mend a party that is absent or full.
         let is_short = |it: &Ruling| matches!(it, Ruling::Refused(Refusal::Short(_), _));
-        let Some(&(party, ruling)) = refusals.iter().find(|it| !is_short(it.1)).or(refusals.first())
+        let Some(&(party, ruling)) =
+            refusals.iter().find(|it| !is_short(it.1)).or(refusals.first())
         else {
             return Ok(Outcome::Made(rulings));
         };

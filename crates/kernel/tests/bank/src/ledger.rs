@@ -233,8 +233,8 @@ async fn run_one(ctx: Context<Ledger>, op: Op) -> Result<()> {
         Op::Refuse => bail!("refused"),
         Op::Panic => panic!("panicked"),
         Op::ForwardWithin(timeout_ms, by, to, ops) => {
- ctx.actor::<Ledger>(&by.id).relay((1, to, ops)).timeout(ms(timeout_ms)).await?
-}
+            ctx.actor::<Ledger>(&by.id).relay((1, to, ops)).timeout(ms(timeout_ms)).await?
+        }
         Op::Atomically(by, all) => ctx.actor::<Ledger>(&by.id).add_to_all(all).await?,
     }
     Ok(())
