@@ -64,7 +64,7 @@ pub(crate) struct Root {
     pub is_admitted: bool,
     /// Whether the messages behind it wait.
     pub blocks_lane: bool,
-    /// How often it has waited for a lock.
+    /// How often it has waited for a lock since it last made a call.
     pub waits: u8,
     /// What it is to fail with.
     pub doom: Option<Box<Failure>>,

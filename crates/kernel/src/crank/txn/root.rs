@@ -43,7 +43,9 @@ impl Crank<'_> {
         let (message, vat) = (&root.message.clone(), record.id().vat);
         (self.vat, self.work.scope.run.is_used) = (vat, true);
         if root.doom.is_none() && self.state.mail.is_suspended(vat) {
-            let deadline = self.work.scope.record.deadline.clone();
+            // What it lacked may have come.
+            let mut deadline = self.work.scope.record.deadline.clone();
+            deadline.iter_mut().for_each(|it| it.lacks = None);
             self.set_back(Setback::Stuck(Obstacle { vat, code: None }, deadline));
         } else {
             self.run_root(message)?;
@@ -132,22 +134,20 @@ impl Crank<'_> {
         let record = &mut self.work.scope.record;
         if record.root.is_none() {
             let (mut handle, mut is_admitted) = (None, true);
+            let mut blocks_lane = record.terms.is_from_message;
             if let Body::Start(start) = message.open()?.body {
                 record.terms.origin = start.origin;
+                blocks_lane &= start.transfer_aim().is_none();
                 match start.manner {
                     Manner::Request(_, claim, _) => {
                         let waiter = Waiter::Client(claim.digest);
                         (handle, is_admitted) =
                             (Some(Handle { vat: message.lane.to, waiter }), false);
                     }
-                    // To drop any other would lose what came before it.
-                    Manner::Call(own) if !start.is_escrows() && !start.handover.has_effects => {
-                        handle = Some(own)
-                    }
+                    Manner::Call(own) if start.may_be_dropped() => handle = Some(own),
                     _ => {}
                 }
             }
-            let blocks_lane = record.terms.is_from_message;
             if blocks_lane {
                 self.state.mail.block(message.lane, Some(message.sent()));
             }
@@ -170,8 +170,11 @@ impl Crank<'_> {
                     self.root(message)?;
                     self.avoid_crowd(&wait);
                     let root = self.root(message)?;
-                    root.waits =
-                        root.waits.saturating_add(matches!(wait, Wait::Lock { .. }).into());
+                    root.waits = match wait {
+                        Wait::Lock { .. } => root.waits.saturating_add(1),
+                        Wait::Replies { .. } => 0,
+                        _ => root.waits,
+                    };
                     // It could otherwise wait for one lock after another, for ever.
                     self.work.scope.record.takes_locks |= root.waits >= WAITS_BEFORE_LOCKING;
                     self.suspend(wait)?;
@@ -298,6 +301,10 @@ impl Crank<'_> {
                 }
             }
             Setback::Late(deadline) => keep_deadline(&deadline),
+            Setback::StandsStill(deadline) => {
+                deadline.iter().for_each(|it| keep_deadline(it));
+                record.wait = Wait::Wake;
+            }
             Setback::Failed(failure) => root.doom = Some(Box::new(failure)),
             Setback::Stuck(obstacle, deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));
@@ -392,7 +399,7 @@ impl Writer<'_, '_> {
 
 impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
-    pub(super) fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
+    pub fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
         let scope = &mut self.work.scope;
         let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
