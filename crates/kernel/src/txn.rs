@@ -141,23 +141,25 @@ impl Transactions {
     }
 
     pub fn release_locks(&mut self, record: &mut Record) {
-        self.release_those(record, |_| true);
-    }
-
-    /// Releases the locks of fields and rows, and keeps those that guard holds.
-    pub fn release_data_locks(&mut self, record: &mut Record) {
-        self.release_those(record, Lock::is_of_data);
-    }
-
-    fn release_those(&mut self, record: &mut Record, is_meant: impl Fn(Lock) -> bool) {
         let (age, is_awaited) = (record.age(), self.locks.has_claims());
-        record.locks.retain(|it| {
-            if is_meant(it.0) {
-                self.locks.release(it.0, age);
-                self.freed.extend(is_awaited.then_some(it.0));
+        for (lock, _) in record.locks.drain(..) {
+            self.locks.release(lock, age);
+            self.freed.extend(is_awaited.then_some(lock));
+        }
+    }
+
+    /// Releases the locks of fields and rows that it had not yet at this place of its list. It keeps those that guard holds.
+    pub fn release_data_locks(&mut self, record: &mut Record, first: usize) {
+        let (age, later) = (record.age(), record.locks.split_off(first));
+        let earlier = BTreeSet::from_iter(record.locks.iter().map(|it| it.0));
+        for (lock, mode) in later {
+            if lock.is_of_data() && !earlier.contains(&lock) {
+                self.locks.release(lock, age);
+                self.freed.push(lock);
+            } else {
+                record.locks.push((lock, mode));
             }
-            !is_meant(it.0)
-        });
+        }
     }
 
     #[inline(always)]

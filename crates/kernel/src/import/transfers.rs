@@ -139,17 +139,10 @@ impl Coordinator {
             lessons,
             ..Terms::default()
         };
-        let root = Root {
-            message: Message::new(self.start.lane, &letter, &mut Vec::new()),
-            handle: self.handle,
-            is_admitted: true,
-            blocks_lane: false,
-            waits: 0,
-            doom: None,
-            needs,
-        };
+        let message = Message::new(self.start.lane, &letter, &mut Vec::new());
+        let root = Root { handle: self.handle, needs, ..Root::new(message) };
         let (root, last_crank) = (Some(root), Some(asked_in));
-        state.txns.put(Record { terms, root, last_crank, ..Record::default() });
+        state.txns.put(Box::new(Record { terms, root, last_crank, ..Record::default() }));
         state.wake(txn);
         Ok(())
     }

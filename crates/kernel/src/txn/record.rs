@@ -4,6 +4,7 @@ use crank_abi::{Failure, VatId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::api::rules::WAITS_BEFORE_LOCKING;
 use crate::checkpoint::stored::Stored;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, Need, Terms, TxnId};
@@ -64,8 +65,10 @@ pub(crate) struct Root {
     pub is_admitted: bool,
     /// Whether the messages behind it wait.
     pub blocks_lane: bool,
-    /// How often it has waited for a lock since it last made a call.
+    /// For how many locks it has waited in turn, since it last made a call.
     pub waits: u8,
+    /// Where a part has met a crowd. Its own calls may not show that vat.
+    pub crowded: Option<VatId>,
     /// What it is to fail with.
     pub doom: Option<Box<Failure>>,
     /// The parties in whose lines it has places.
@@ -126,6 +129,19 @@ impl Record {
         self.root.as_ref()?.handle.filter(|it| !matches!(it.waiter, Waiter::Client(_)))
     }
 
+    /// Precedes a root's next wait. One that waits for lock after lock begins to keep them, or that could go on for ever.
+    pub fn count_wait(&mut self, wait: &Wait) {
+        let Some(root) = &mut self.root else { return };
+        root.waits = match (&self.wait, wait) {
+            // Its claim has let only older ones pass.
+            (Wait::Lock { lock: last, .. }, Wait::Lock { lock, .. }) if last == lock => root.waits,
+            (_, Wait::Lock { .. }) => root.waits.saturating_add(1),
+            (_, Wait::Replies { .. }) => 0,
+            _ => root.waits,
+        };
+        self.takes_locks |= root.waits >= WAITS_BEFORE_LOCKING;
+    }
+
     pub fn add_peer(&mut self, kernel: KernelId) {
         if !self.peers.contains(&kernel) {
             self.peers.push(kernel);
@@ -149,8 +165,8 @@ impl Record {
 impl Root {
     /// One that nobody waits for, and that has not waited yet.
     pub fn new(message: Message) -> Self {
-        let (handle, blocks_lane, waits, doom, needs) = Default::default();
-        Self { message, handle, is_admitted: true, blocks_lane, waits, doom, needs }
+        let (handle, blocks_lane, waits, crowded, doom, needs) = Default::default();
+        Self { message, handle, is_admitted: true, blocks_lane, waits, crowded, doom, needs }
     }
 }
 

@@ -45,6 +45,8 @@ pub(crate) struct RunState {
     pub thread: Thread,
     /// The next entry of the tape.
     pub cursor: usize,
+    /// How many of the record's locks it has taken. They are the last.
+    pub new_locks: usize,
     /// How many asks have come whose answers may be pinned.
     pub asks: u32,
     /// The innermost calls that have left this kernel and have no reply.

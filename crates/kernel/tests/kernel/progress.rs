@@ -101,7 +101,8 @@ fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
     let hot = crowded_cell(&mut stage);
     let firsts = [0; 100].map(|kernel| stage.cell(kernel));
     let tickets = firsts.map(|first| stage.start(&first, &format!("emit call {hot} {{ set }}")));
-    stage.steps(100);
+    // One at a time, they would take over 600.
+    stage.steps(200);
     for ticket in tickets {
         let Fate::Finished(finished) = stage.cluster.fate(ticket) else { panic!("it is open") };
         assert!(stage.cluster.events().any(|event| event.request == Some(finished.request)));
@@ -122,4 +123,20 @@ fn a_request_that_has_moved_can_fail_and_be_cancelled() {
     let &Fate::Saved(request) = stage.cluster.fate(waiting) else { panic!("it is not open") };
     assert_eq!(stage.cluster.direct(0, Command::Cancel { request, owner: None }), Fate::Done);
     assert_eq!(stage.cluster.fate(waiting).failure().kind, FailureKind::Cancelled);
+}
+
+#[test]
+fn those_who_read_a_field_and_write_a_row_before_it_do_not_wound_each_other() {
+    let mut stage = Stage::new();
+    let hot = stage.cell(2);
+    let firsts = [0; 20].map(|kernel| stage.cell(kernel));
+    let before = stage.cluster.deliveries();
+    for first in firsts {
+        // A message cannot move.
+        stage.start(&first, &format!("send {first} {{ call {hot} {{ get swap 1 set }} }}"));
+        stage.steps(3);
+    }
+    stage.cluster.drain();
+    assert_eq!(stage.cluster.events().count(), 20);
+    assert!(stage.cluster.deliveries() - before <= 20 * 9);
 }

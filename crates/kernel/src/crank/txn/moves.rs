@@ -19,7 +19,7 @@ use crate::tasks::task::open_start;
 use crate::txn::record::{Answer, Record, Root, Wait};
 
 impl Crank<'_> {
-    /// Precedes a root's calls to these vats. Has it move, if the busiest vat that it has met is crowded and elsewhere.
+    /// Precedes a root's calls to these vats. Has it move, if it meets a crowded one and the busiest that it has met is elsewhere.
     #[inline]
     pub(super) fn consider_move(&mut self, vats: &[VatId]) -> Result<(), Halt> {
         let (scope, now) = (&mut self.work.scope, self.state.head.time);
@@ -33,15 +33,28 @@ impl Crank<'_> {
             return Ok(());
         }
         let first = scope.run.busiest.is_none().then_some(terms.id.txn.vat);
-        let met = vats.iter().copied().chain(first).filter_map(|vat| crowds.count_use(vat, now));
-        scope.run.busiest = met.chain(scope.run.busiest).max();
-        match scope.run.busiest.filter(|it| it.is_crowded(now)).map(|it| it.vat) {
+        let reported = first.and(scope.record.root.as_ref()).and_then(|root| root.crowded);
+        let used = vats.iter().copied().chain(first);
+        if terms.id.attempt == 0 {
+            used.clone().for_each(|vat| crowds.count_use(vat, now));
+        }
+        let met = used.chain(reported).filter_map(|vat| crowds.get(vat));
+        scope.run.busiest = met.clone().chain(scope.run.busiest).max();
+        // To wait at a cooler actor with the lock of a busier one would make a crowd there.
+        let is_crowded = met.clone().any(|it| it.is_crowded(now));
+        match scope.run.busiest.filter(|_| is_crowded).map(|it| it.vat) {
             Some(vat) if self.kernel_of(vat) != self.state.id => {
                 // Its request is refused if too much waits there.
                 self.work.effects.located.push(vat);
                 Err(self.set_back(Setback::Moves(vat)))
             }
-            _ => Ok(()),
+            _ => {
+                // It would otherwise be told of that crowd in every attempt.
+                if reported.is_some() {
+                    self.work.scope.record.terms.placing = Placing::Fixed;
+                }
+                Ok(())
+            }
         }
     }
 

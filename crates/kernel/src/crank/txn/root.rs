@@ -9,7 +9,7 @@ use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
 use crate::api::origin::Origin;
-use crate::api::rules::{OPEN_BYTES_MAX, WAITS_BEFORE_LOCKING};
+use crate::api::rules::OPEN_BYTES_MAX;
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
@@ -169,14 +169,7 @@ impl Crank<'_> {
                 Some(Interrupt::Wait(wait)) => {
                     self.root(message)?;
                     self.avoid_crowd(&wait);
-                    let root = self.root(message)?;
-                    root.waits = match wait {
-                        Wait::Lock { .. } => root.waits.saturating_add(1),
-                        Wait::Replies { .. } => 0,
-                        _ => root.waits,
-                    };
-                    // It could otherwise wait for one lock after another, for ever.
-                    self.work.scope.record.takes_locks |= root.waits >= WAITS_BEFORE_LOCKING;
+                    self.work.scope.record.count_wait(&wait);
                     self.suspend(wait)?;
                 }
                 Some(Interrupt::Setback(why)) => {
@@ -291,15 +284,14 @@ impl Crank<'_> {
                 lessons.renewed_for.push(lane);
                 terms.began = self.state.txns.tick(self.state.head.time);
             }
-            // Its own calls may not show that vat, so it moves at once.
-            Setback::Crowded(vat) | Setback::Moves(vat) => {
-                if matches!(why, Setback::Crowded(_)) {
-                    self.state.txns.crowds.hear_of(vat, self.state.head.time);
-                }
-                if terms.placing == Placing::Free && root.is_admitted {
-                    self.move_to(vat, &mut record)?;
-                }
+            Setback::Crowded(vat) => {
+                self.state.txns.crowds.hear_of(vat, self.state.head.time);
+                root.crowded = Some(vat);
             }
+            Setback::Moves(vat) if terms.placing == Placing::Free && root.is_admitted => {
+                self.move_to(vat, &mut record)?
+            }
+            Setback::Moves(_) => {}
             Setback::Late(deadline) => keep_deadline(&deadline),
             Setback::StandsStill(deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));

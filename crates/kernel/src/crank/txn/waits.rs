@@ -11,7 +11,7 @@ use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage};
 use crate::state::State;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Kernels, Record, Told, Wait};
-use crate::txn::scope::Interrupt;
+use crate::txn::scope::{Interrupt, Scope};
 use crate::{Fault, Source, Time, escrow};
 
 impl Crank<'_> {
@@ -66,10 +66,30 @@ impl Crank<'_> {
         }
         self.fuel += LOCK_FUEL;
         match self.state.txns.locks.take(lock, mode, record.age()) {
-            Ok(news) => record.locks.extend(news.map(|mode| (lock, mode))),
-            Err(mode) => return Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false })),
+            Ok(None) => {}
+            Ok(Some(mode)) => {
+                record.locks.push((lock, mode));
+                self.work.scope.run.new_locks += 1;
+            }
+            Err(mode) => {
+                self.give_back_if_new(lock);
+                return Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false }));
+            }
         }
         Ok(())
+    }
+
+    /// Releases a lock that this run has taken to read, and cannot have to write, and those of the data that it has used since.
+    /// Nothing that has left rests on them.
+    ///
+    /// Otherwise all who wait to read and then write would each get the lock, and wound each other for it.
+    #[cold]
+    fn give_back_if_new(&mut self, lock: Lock) {
+        let Scope { record, run, .. } = &mut self.work.scope;
+        let first = record.locks.iter().position(|it| it.0 == lock);
+        if let Some(first) = first.filter(|it| it + run.new_locks >= record.locks.len()) {
+            self.state.txns.release_data_locks(record, first);
+        }
     }
 
     fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
@@ -187,7 +207,7 @@ impl Crank<'_> {
     /// unless it has replied to a call with undos that it computed from them.
     pub(super) fn let_others_pass(&mut self, record: &mut Record) {
         if record.root.is_some() && !(record.terms.keeps_undos && record.has_served) {
-            self.state.txns.release_data_locks(record);
+            self.state.txns.release_data_locks(record, 0);
         }
     }
 
