@@ -36,6 +36,7 @@ mod earlier;
 mod excerpts;
 mod export;
 mod files;
+mod given_up;
 mod history;
 mod index;
 mod keyring;

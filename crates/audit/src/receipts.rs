@@ -4,7 +4,7 @@
 //! much of the history, even against someone who has every node's key. A receipt is checked as its batch
 //! is run: by a replay if there is one, and otherwise from the checkpoint before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use crank_kernel::{BatchIndex, Hash, KernelId, Notice, Outcome, Outputs, RequestId};
@@ -93,7 +93,45 @@ impl<'a> Checklist<'a> {
             }
         });
         let results = self.results.into_iter().map(OnceLock::into_inner);
-        results.map(|result| result.expect("every batch was run, or has failed")).collect()
+        let mut results = Vec::from_iter(results.map(|it| it.expect("every batch was run, or has failed")));
+        let failed = Vec::from_iter((0..results.len()).filter(|&it| results[it].is_err()));
+        let again = Vec::from_iter(failed.iter().map(|&it| self.receipts[it].clone()));
+        for (place, checked) in failed.into_iter().zip(Checklist::new(&again).check_given_up(auditor)) {
+            if let Some(checked) = checked {
+                results[place] = checked;
+            }
+        }
+        results
+    }
+
+    /// Checks those that are of batches which a recovery has given up. Such a receipt fails if its answer was changed.
+    fn check_given_up(self, auditor: &Auditor<'_>) -> Vec<Option<Checked>> {
+        let (mut changed, mut reached) = (BTreeSet::new(), None);
+        for (&(kernel, batch), places) in &self.places {
+            let is_given_up = || {
+                let former = auditor.former_hash(kernel, batch).ok().flatten();
+                places.iter().any(|&it| Some(self.receipts[it].hash.0) == former)
+            };
+            if Some((kernel, batch)) <= reached || kernel.0 >= auditor.history.settings().kernels || !is_given_up() {
+                continue;
+            }
+            let replayed = auditor.changed_after(kernel, batch).and_then(|requests| {
+                changed.extend(requests);
+                auditor.replay_given_up((kernel, batch), |cursor, outputs| {
+                    self.check_batch(cursor, outputs);
+                    reached = Some((kernel, outputs.batch));
+                })
+            });
+            replayed.unwrap_or_else(|finding| self.fail(places, &finding));
+        }
+        let judge = |(result, receipt): (OnceLock<Checked>, &Receipt)| match (result.into_inner()?, &receipt.request) {
+            (Ok(()), Some(Text(request))) if changed.contains(request) => {
+                let words = format!("the receipt of request {request} is true, but a recovery has since changed that answer");
+                Some(Err(Finding::in_index(receipt.kernel, receipt.batch, words)))
+            }
+            (checked, _) => Some(checked),
+        };
+        self.results.into_iter().zip(self.receipts).map(judge).collect()
     }
 
     /// The legs that reach every unchecked receipt. One that is beyond the history fails here.

@@ -79,6 +79,16 @@ impl Cursor {
         self.place
     }
 
+    /// Whether it was given out with this stamp.
+    pub fn has_stamp(&self, stamp: u32) -> bool {
+        self.stamp == Some(stamp)
+    }
+
+    /// The same, but before all events of a time or later.
+    pub fn no_later_than(self, time: Time) -> Self {
+        Self { place: self.place.min(Place::before(time)), ..self }
+    }
+
     pub(crate) fn fits(&self, stamp: u32) -> bool {
         self.stamp.is_none_or(|own| own == stamp)
     }

@@ -96,8 +96,9 @@ impl View {
     }
 
     pub fn handler(&self, request: RequestId) -> Answered<Option<(ActorId, String)>> {
-        let found = self.search(request.key, |(batch, _, record)| {
-            let is_its = batch == request.batch && decode_request(record)?.0 == request.key;
+        let found = self.search(request.key, |(_, _, record)| {
+            let (key, admitted, ..) = decode_request(record)?;
+            let is_its = (key, admitted) == (request.key, request.batch);
             decode_handler(record).filter(|_| is_its)
         })?;
         let is_in_gap = request.batch <= self.start.batch && !self.starts_at_origin();

@@ -6,6 +6,7 @@ pub mod event_log;
 pub mod fault;
 pub mod fetch;
 pub mod generation;
+pub mod handler_log;
 pub mod id;
 pub mod imbalance;
 pub mod in_flight;
@@ -18,6 +19,7 @@ pub mod packet;
 pub mod pause;
 pub mod per_kernel;
 pub mod problem;
+pub mod recovery;
 pub mod remedy;
 pub mod revision;
 

@@ -212,6 +212,7 @@ impl Kernel {
                 .feed
                 .page(*since, state.restores.era)?
                 .map_or_else(Answer::Refused, Answer::Events),
+            Query::EndedEras => Answer::EndedEras(state.restores.ended_eras.clone()),
             Query::Fetches => Answer::Fetches(state.fetches.all()?),
             Query::Logbook => Answer::Logbook(state.logbook.entries()),
         })

@@ -11,7 +11,7 @@ use crate::checkpoint::{Listing, Part};
 use crate::crank::txn::reads::Decisions;
 use crate::state::State;
 use crate::{
-    Batch, BatchIndex, Delta, Fault, Hash, KernelId, Mark, Observer, Outputs, Pressure, Restorer,
+    Batch, BatchIndex, Delta, Fault, HandlerLog, Hash, KernelId, Mark, Observer, Outputs, Pressure, Restorer,
     Settings,
 };
 
@@ -50,6 +50,16 @@ impl Kernel {
         observer: &mut dyn Observer,
     ) -> Result<Outputs, Fault> {
         self.state.run(batch, Some(observer))
+    }
+
+    /// Has it log what its handlers do from now on, and gives that log.
+    pub fn handler_log(&mut self) -> &mut HandlerLog {
+        self.state.handler_log.get_or_insert_default()
+    }
+
+    /// Ends that.
+    pub fn drop_handler_log(&mut self) {
+        self.state.handler_log = None;
     }
 
     /// What has changed since the last call, or since the kernel was made or restored.
@@ -115,7 +125,7 @@ impl Kernel {
     pub fn mark(&self) -> Mark {
         let State { head, feed, restores, .. } = &self.state;
         let era = feed.shifted(restores.era);
-        Mark { batch: head.batch, time: head.time, hash: head.hash, era }
+        Mark { batch: head.batch, time: self.state.feed_time(), hash: head.hash, era }
     }
 
     /// How many cranks have run since the first batch.

@@ -68,25 +68,19 @@ impl Excerpt {
             branch_books: None,
         };
         let mut admitted = admitted.iter().peekable();
-        let mut handler = |request: RequestId| {
-            admitted.next_if(|(key, _)| *key == request.key).map_or(&[][..], |(_, handler)| handler)
-        };
+        let mut handler = |request: RequestId| admitted.next_if(|it| it.0 == request.key).map(|it| it.1);
         for (place, notice) in notices.iter().enumerate() {
             let ends_next = |request| matches!(notices.get(place + 1), Some(Notice::Finished(it)) if it.request == request);
-            // A repeat is told of an earlier batch.
+            // A repeat is not admitted, and is told of an earlier batch.
             match notice {
-                &Notice::Saved(_, request)
-                    if request.batch == until.batch && !ends_next(request) =>
-                {
-                    excerpt.add_request(request, None, false, handler(request));
+                &Notice::Saved(_, request) if !ends_next(request) => {
+                    if let Some(handler) = handler(request) {
+                        excerpt.add_request(request, None, false, handler);
+                    }
                 }
                 Notice::Finished(finished) if finished.batch == until.batch => {
-                    excerpt.add_request(
-                        finished.request,
-                        Some(&finished.outcome),
-                        false,
-                        handler(finished.request),
-                    );
+                    let handler = handler(finished.request).unwrap_or_default();
+                    excerpt.add_request(finished.request, Some(&finished.outcome), false, handler);
                 }
                 _ => {}
             }

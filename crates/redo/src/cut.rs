@@ -1,54 +1,116 @@
 //! The latest consistent cut, and the order of the batches beyond it.
 
-use crank_kernel::{BatchIndex, Packet};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
-use crate::first_run::{FirstRun, Ran};
+use crank_kernel::{BatchIndex, KernelId};
 
-/// The last batch of each kernel, such that none has taken in a packet from beyond another's.
-pub fn latest(runs: &[FirstRun]) -> Vec<BatchIndex> {
-    let mut cut = Vec::from_iter(runs.iter().map(FirstRun::end));
-    loop {
-        let is_from_beyond = |packet: &Packet| {
+use crate::first_run::{FirstRun, Heard, Ran};
+
+/// All kernels' surviving batches, and where they are cut.
+pub struct Cut {
+    runs: Vec<FirstRun>,
+    ends: Vec<Ends>,
+}
+
+/// Some batches of one kernel.
+#[derive(Clone, Copy)]
+pub struct Ends {
+    /// The last that stays as it is.
+    pub cut: BatchIndex,
+    /// The last whose events readers may have had. It is the last that survives, unless that is a deposed leader's.
+    pub published: BatchIndex,
+    /// The last that survives, or that any other kernel has heard from.
+    pub known: BatchIndex,
+}
+
+impl Cut {
+    /// The last batch of each kernel, such that none has taken in a packet from beyond another's.
+    pub fn latest(runs: Vec<FirstRun>) -> Self {
+        let mut ends = Vec::from_iter(runs.iter().map(|run| {
+            let recorded = run.after(run.floor).iter().rfind(|ran| ran.is_recorded);
+            let published = recorded.map_or(run.floor, |ran| ran.index);
+            Ends { cut: run.end(), published, known: run.end() }
+        }));
+        let mut is_deposed = vec![false; runs.len()];
+        for packet in runs.iter().flat_map(|run| run.after(run.floor)).flat_map(|ran| &ran.heard) {
             let from = packet.from.0 as usize;
-            runs.get(from).is_some_and(|run| packet.batch > cut[from] || !run.has_sent(packet))
-        };
-        let end = |(run, &end): (&FirstRun, _)| {
-            let first = run.through(end).iter().find(|ran| ran.packets().any(is_from_beyond));
-            first.map_or(end, |ran| BatchIndex(ran.index.0 - 1))
-        };
-        let next = Vec::from_iter(runs.iter().zip(&cut).map(end));
-        if next == cut {
-            return cut;
+            let Some((run, ends)) = runs.get(from).zip(ends.get_mut(from)) else { continue };
+            ends.known = ends.known.max(packet.batch);
+            match run.has_sent(packet) {
+                true => ends.published = ends.published.max(packet.batch),
+                false => is_deposed[from] |= packet.batch <= run.end(),
+            }
         }
-        cut = next;
+        for (ends, is_deposed) in ends.iter_mut().zip(is_deposed) {
+            // Nobody can tell where a deposed leader's batches begin, so all that are not known to be committed are given up.
+            match is_deposed {
+                true => ends.cut = ends.published,
+                false => ends.published = ends.cut,
+            }
+        }
+        loop {
+            let is_from_beyond = |packet: &Heard| {
+                let from = packet.from.0 as usize;
+                runs.get(from).is_some_and(|run| packet.batch > ends[from].cut || !run.has_sent(packet))
+            };
+            let earlier = runs.iter().zip(&ends).map(|(run, ends)| {
+                let first = run.through(ends.cut).iter().find(|ran| ran.heard.iter().any(is_from_beyond));
+                first.map(|ran| BatchIndex(ran.index.0 - 1))
+            });
+            let earlier = Vec::from_iter(earlier);
+            if earlier.iter().all(Option::is_none) {
+                return Self { runs, ends };
+            }
+            ends.iter_mut().zip(earlier).for_each(|(ends, cut)| ends.cut = cut.unwrap_or(ends.cut));
+        }
     }
-}
 
-/// All batches beyond a cut. Each comes after those that it has heard from, and otherwise they go by their times.
-pub fn in_causal_order<'a>(
-    runs: &'a [FirstRun],
-    cut: &[BatchIndex],
-) -> Vec<(&'a FirstRun, &'a Ran)> {
-    let (mut reached, mut order) = (cut.to_vec(), Vec::new());
-    loop {
-        let must_wait = |packet: &Packet| {
-            let from = packet.from.0 as usize;
-            runs.get(from).is_some_and(|run| packet.batch > reached[from] && run.has_sent(packet))
-        };
-        let heads =
-            runs.iter().zip(&reached).filter_map(|(run, &at)| Some((run, run.after(at).first()?)));
-        let Some((run, ran)) =
-            heads.min_by_key(|(_, ran)| (ran.packets().any(must_wait), ran.time))
-        else {
-            return order;
-        };
-        reached[run.id.0 as usize] = ran.index;
-        order.push((run, ran));
+    pub fn runs(&self) -> &[FirstRun] {
+        &self.runs
     }
-}
 
-/// The last batch of a kernel that survives, or that any other has heard from.
-pub fn last_known(runs: &[FirstRun], of: &FirstRun) -> BatchIndex {
-    let packets = runs.iter().flat_map(|run| run.after(run.floor)).flat_map(Ran::packets);
-    packets.filter(|it| it.from == of.id).map(|it| it.batch).fold(of.end(), Ord::max)
+    pub fn ends(&self, kernel: KernelId) -> Ends {
+        self.ends[kernel.0 as usize]
+    }
+
+    /// A kernel's batches beyond the cut.
+    pub fn beyond(&self, kernel: KernelId) -> &[Ran] {
+        self.runs[kernel.0 as usize].after(self.ends(kernel).cut)
+    }
+
+    /// Those of all kernels.
+    pub fn all_beyond(&self) -> impl Iterator<Item = &Ran> {
+        self.runs.iter().flat_map(|run| self.beyond(run.id))
+    }
+
+    /// Whether some of a kernel's batches are known to be lost.
+    pub fn has_lost(&self, kernel: KernelId) -> bool {
+        self.ends(kernel).known > self.ends(kernel).published
+    }
+
+    /// Whose turn it is, for each batch beyond the cut. Each comes after those that it has heard from, and otherwise they go by their times.
+    pub fn causal_order(&self) -> Vec<KernelId> {
+        let mut reached = Vec::from_iter(self.ends.iter().map(|it| it.cut));
+        let head = |kernel: usize, reached: &[BatchIndex]| self.runs[kernel].after(reached[kernel]).first();
+        let entry = |kernel, reached: &[BatchIndex]| Some(Reverse((head(kernel, reached)?.time, kernel)));
+        let mut ready = BinaryHeap::from_iter((0..reached.len()).filter_map(|it| entry(it, &reached)));
+        // For each kernel, those whose next batch has heard from one of its that is yet to come.
+        let (mut waiting, mut order) = (vec![Vec::new(); reached.len()], Vec::new());
+        while let Some(Reverse((time, kernel))) = ready.pop() {
+            let ran = head(kernel, &reached).expect("it has an entry");
+            let awaited = ran.heard.iter().map(|it| (it.from.0 as usize, it)).find(|&(from, packet)| {
+                self.runs.get(from).is_some_and(|run| packet.batch > reached[from] && run.has_sent(packet))
+            });
+            if let Some((from, _)) = awaited {
+                waiting[from].push(Reverse((time, kernel)));
+                continue;
+            }
+            reached[kernel] = ran.index;
+            order.push(KernelId(kernel as u32));
+            ready.extend(waiting[kernel].drain(..).chain(entry(kernel, &reached)));
+        }
+        assert!(waiting.iter().all(Vec::is_empty), "a batch's hash covers all that it has heard");
+        order
+    }
 }

@@ -1,20 +1,26 @@
 //! What a kernel's surviving batches did the first time.
 
-use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Era, Fetch, Hash, Input, KernelId, KeyDigest, Notice, Packet, Time,
+    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest, Notice,
+    RequestTag, SeenCall, Time,
 };
 
+use crate::footprints::Observed;
+use crate::progress::Progress;
 use crate::{Error, Survivors};
 
 /// One kernel's batches after its floor.
 pub struct FirstRun {
     pub id: KernelId,
     pub floor: BatchIndex,
-    /// The kernel's era and time after the last of them.
+    /// The kernel's era after the last of them, and that era as cursors name it.
     pub era: Era,
+    pub feed_era: Era,
+    /// Its time at the floor, and after the last of them.
+    pub floor_time: Time,
     pub time: Time,
     /// The hash of the last of them, or of the floor.
     pub hash: Hash,
@@ -25,20 +31,35 @@ pub struct FirstRun {
 pub struct Ran {
     pub index: BatchIndex,
     pub bytes: Bytes,
-    pub batch: Batch,
     pub hash: Hash,
+    /// Whether a replica has recorded that hash, so that the batch was committed.
+    pub is_recorded: bool,
     /// The kernel's time, which never goes back.
     pub time: Time,
+    pub heard: Vec<Heard>,
     pub notices: Vec<Notice>,
     /// The requests that have answered and dropped their changes.
     pub rolled_back: Vec<KeyDigest>,
     pub fetches: Vec<Fetch>,
+    pub events: EventLog,
+    pub observed: Observed,
+    pub values: Vec<(RequestTag, FirstValues)>,
+}
+
+/// Where a packet came from.
+#[derive(Clone, Copy)]
+pub struct Heard {
+    pub from: KernelId,
+    pub batch: BatchIndex,
+    /// The start of that batch's hash.
+    pub hash: u64,
 }
 
 impl FirstRun {
-    pub fn of(survivors: &dyn Survivors, id: KernelId) -> Result<Self, Error> {
+    pub fn of(survivors: &dyn Survivors, id: KernelId, progress: &Progress) -> Result<Self, Error> {
         let mut kernel = survivors.at_floor(id)?;
-        let (floor, mut batches) = (kernel.batch(), Vec::new());
+        let (start, mut batches) = (kernel.mark(), Vec::new());
+        kernel.handler_log();
         for surviving in survivors.tail(id) {
             let index = kernel.batch().next();
             let fault = |fault| Error::Fault(id, index, fault);
@@ -47,19 +68,52 @@ impl FirstRun {
             if surviving.hash.is_some_and(|recorded| recorded != outputs.hash) {
                 return Err(Error::Diverged(id, index));
             }
+            let heard = batch.inputs.iter().filter_map(|input| match input {
+                Input::Packet(it) => Some(Heard { from: it.from, batch: it.batch, hash: it.hash }),
+                _ => None,
+            });
+            let (log, mut observed) = (kernel.handler_log(), Observed::default());
+            observed.add(&mut log.runs);
             batches.push(Ran {
                 index,
                 bytes: surviving.batch.clone(),
-                batch,
                 hash: outputs.hash,
-                time: outputs.pressure.time,
+                is_recorded: surviving.hash.is_some(),
+                time: kernel.mark().time,
+                heard: heard.collect(),
                 notices: outputs.notices,
                 rolled_back: outputs.rolled_back,
                 fetches: outputs.fetches,
+                events: outputs.emitted,
+                observed,
+                values: std::mem::take(&mut kernel.handler_log().values),
             });
+            progress.advance(1);
         }
-        let (era, time, hash) = (kernel.pressure().era, kernel.pressure().time, kernel.hash());
-        Ok(Self { id, floor, era, time, hash, batches })
+        let (end, era) = (kernel.mark(), kernel.pressure().era);
+        let (floor, floor_time, feed_era) = (start.batch, start.time, end.era);
+        Ok(Self { id, floor, era, feed_era, floor_time, time: end.time, hash: end.hash, batches })
+    }
+
+    /// Runs the batches again, as far as these requests have any part in them, and describes their calls.
+    pub fn calls_of(
+        &self,
+        survivors: &dyn Survivors,
+        requests: &BTreeSet<RequestTag>,
+    ) -> Result<Vec<(Time, SeenCall)>, Error> {
+        let has_any = |ran: &Ran| ran.observed.requests().any(|it| requests.contains(&it));
+        let Some(last) = self.batches.iter().rposition(has_any) else { return Ok(Vec::new()) };
+        let (mut kernel, mut calls) = (survivors.at_floor(self.id)?, Vec::new());
+        kernel.handler_log().sought.clone_from(requests);
+        for ran in &self.batches[..=last] {
+            let outputs = Batch::decode(&ran.bytes).and_then(|batch| kernel.run(&batch));
+            outputs.map_err(|fault| Error::Fault(self.id, ran.index, fault))?;
+            let log = kernel.handler_log();
+            calls.extend(log.calls.drain(..).map(|call| (ran.time, call)));
+            log.runs.clear();
+            log.values.clear();
+        }
+        Ok(calls)
     }
 
     /// The last batch that survives.
@@ -78,33 +132,25 @@ impl FirstRun {
     }
 
     /// Whether a packet of this kernel's has left from a batch that survives.
-    pub fn has_sent(&self, packet: &Packet) -> bool {
+    pub fn has_sent(&self, packet: &Heard) -> bool {
         packet.batch <= self.floor
             || self.get(packet.batch).is_some_and(|it| it.hash.short() == packet.hash)
     }
 
+    /// The time of a batch that is not before the floor.
+    pub fn time_of(&self, index: BatchIndex) -> Time {
+        self.get(index).map_or(self.floor_time, |ran| ran.time)
+    }
+
     /// Any batch that survives, even one before the floor.
-    pub fn batch<'a>(
-        &'a self,
-        survivors: &dyn Survivors,
-        index: BatchIndex,
-    ) -> Result<Cow<'a, Batch>, Error> {
+    pub fn batch(&self, survivors: &dyn Survivors, index: BatchIndex) -> Result<Batch, Error> {
         match self.get(index) {
-            Some(ran) => Ok(Cow::Borrowed(&ran.batch)),
-            None => survivors.earlier(self.id, index).map(Cow::Owned),
+            Some(ran) => Batch::decode(&ran.bytes).map_err(|it| Error::Fault(self.id, index, it)),
+            None => survivors.earlier(self.id, index),
         }
     }
 
     fn get(&self, index: BatchIndex) -> Option<&Ran> {
         self.batches.get(index.0.checked_sub(self.floor.0 + 1)? as usize)
-    }
-}
-
-impl Ran {
-    pub fn packets(&self) -> impl Iterator<Item = &Packet> {
-        self.batch.inputs.iter().filter_map(|input| match input {
-            Input::Packet(packet) => Some(packet),
-            _ => None,
-        })
     }
 }

@@ -6,7 +6,8 @@
 //! 1. Each kernel's surviving batches are run, to learn what they answered (`first_run.rs`).
 //! 2. All kernels step back to the latest consistent cut (`cut.rs`). If nothing that a peer has heard was lost, none moves.
 //! 3. The requests and commands beyond the cut are listed in the order in which they were decided (`script.rs`).
-//! 4. All kernels run that list side by side, one request at a time (`stage.rs`).
+//! 4. All kernels run that list side by side (`stage.rs`). Requests that conflict keep their order (`footprints.rs`).
+//! 5. Feeds keep the events that they had, and are told how the redo differs (`events.rs`).
 //!
 //! **A request that is redone gives its first answer, or has no effect.** If it answers otherwise, the redo starts again with
 //! that request at the end of the list, and in the end with the request revoked. So the result is an ordinary history, in
@@ -15,7 +16,11 @@
 //! This crate does no I/O. The same survivors always give the same result.
 
 mod cut;
+mod events;
 mod first_run;
+mod footprints;
+mod progress;
+mod rejections;
 mod releases;
 mod report;
 mod script;
@@ -25,12 +30,20 @@ use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId};
 use rayon::prelude::*;
 
+use self::cut::Cut;
 use self::first_run::FirstRun;
+use self::footprints::Footprints;
+pub use self::progress::Progress;
 pub use self::releases::Releases;
-pub use self::report::{Changed, DroppedCall, DroppedCommand, KernelEnd, Report};
+pub use self::report::{Changed, DroppedCall, DroppedCommand, KernelEnd, LostRequest, Report};
 use self::script::Script;
-pub use self::script::is_same;
 use self::stage::Stage;
+
+/// How many requests may run side by side.
+const WINDOW_STEPS_MAX: usize = 4096;
+
+/// After so many passes that have broken the order, all amounts count as scarce. After twice as many, requests run one at a time.
+const DISORDERLY_PASSES_MAX: usize = 4;
 
 /// What survives of all kernels. Each is given from its *floor* on, and the floors are a consistent cut of true history.
 pub trait Survivors: Sync {
@@ -60,8 +73,6 @@ pub struct Surviving {
 pub struct Recovered {
     /// For each kernel, the encoded batches that follow its floor, with their hashes.
     pub batches: Vec<Vec<(Bytes, Hash)>>,
-    /// For each kernel, the surviving batches beyond the cut, with the hashes that their receipts name.
-    pub dropped: Vec<Vec<(Bytes, Hash)>>,
     /// Each kernel at the end of `batches`.
     pub kernels: Vec<Kernel>,
     /// What an operator must accept.
@@ -84,27 +95,37 @@ pub enum Error {
     Diverged(KernelId, BatchIndex),
 }
 
-/// Cuts and redoes. `progress` hears how many steps of how many a pass has done.
-pub fn recover(
-    survivors: &dyn Survivors,
-    progress: &dyn Fn(usize, usize),
-) -> Result<Recovered, Error> {
-    let ids = (0..survivors.kernels()).into_par_iter().map(KernelId);
-    let runs = ids.map(|id| FirstRun::of(survivors, id)).collect::<Result<Vec<_>, _>>()?;
-    let cut = cut::latest(&runs);
-    let mut script = Script::of(survivors, &runs, &cut)?;
-    let stage = loop {
-        let mut stage = Stage::at_cut(survivors, &runs, &cut)?;
-        stage.perform(&script, progress)?;
-        if !script.put_off_changed(&stage) {
-            break stage;
+/// Cuts and redoes.
+pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recovered, Error> {
+    let ids = Vec::from_iter((0..survivors.kernels()).map(KernelId));
+    progress.begin(0, ids.iter().map(|&id| survivors.tail(id).len()).sum());
+    let runs = ids.into_par_iter().with_max_len(1).map(|id| FirstRun::of(survivors, id, progress));
+    let cut = Cut::latest(runs.collect::<Result<_, _>>()?);
+    let mut footprints = Footprints::default();
+    footprints.learn(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
+    let mut script = Script::of(survivors, &cut, &footprints)?;
+
+    let (mut window_max, mut disorderly) = (WINDOW_STEPS_MAX, 0);
+    let (stage, pass) = loop {
+        progress.begin(progress.passes() + 1, script.steps.len());
+        let mut stage = Stage::at_cut(survivors, &cut, &script)?;
+        let pass = stage.perform(&script, (&footprints, window_max), progress)?;
+        footprints.learn(&pass.observed());
+        if pass.was_overloaded() && window_max > 1 {
+            window_max = window_max.div_ceil(8);
+        } else if !pass.has_kept_order(&script, &footprints) {
+            disorderly += 1;
+            match disorderly / DISORDERLY_PASSES_MAX {
+                0 => {}
+                1 => footprints.make_all_scarce(),
+                _ => window_max = 1,
+            }
+        } else if !script.amend((survivors, &cut), &pass) {
+            break (stage, pass);
         }
     };
-    let report = Report::of((&runs, &cut), &script, &stage);
-    let (kernels, batches) = stage.finish().unzip();
-    let dropped = runs
-        .iter()
-        .zip(&cut)
-        .map(|(run, &cut)| run.after(cut).iter().map(|it| (it.bytes.clone(), it.hash)).collect());
-    Ok(Recovered { batches, dropped: dropped.collect(), kernels, report })
+    let report = Report::of((survivors, &cut), &script, &pass)?;
+    let (kernels, batches): (Vec<_>, _) = stage.finish(&cut, &report.changed)?.into_iter().unzip();
+    let hash = Hash::of(&Vec::from_iter(kernels.iter().flat_map(|it| it.hash().0)));
+    Ok(Recovered { batches, kernels, report: Report { hash, ..report } })
 }

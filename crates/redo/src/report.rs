@@ -1,16 +1,18 @@
 //! All that a recovery changes, for an operator to accept.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::HttpRequest;
 use crank_kernel::{
-    ActorId, BatchIndex, Command, FetchKey, Hash, KernelId, Key, Outcome, Request, RequestId, Time,
+    ActorId, BatchIndex, Command, FetchKey, Hash, KernelId, Key, Outcome, Request, RequestId,
+    RequestTag, SeenCall, Time,
 };
+use rayon::prelude::*;
 
-use crate::cut;
-use crate::first_run::FirstRun;
-use crate::script::{Script, is_revoked, is_same};
-use crate::stage::Stage;
+use crate::cut::Cut;
+use crate::script::{Retry, Script, is_revoked, is_same};
+use crate::stage::Pass;
+use crate::{Error, Survivors};
 
 /// Every request that survives and is not listed here keeps its first answer.
 #[derive(Debug, Clone)]
@@ -23,6 +25,11 @@ pub struct Report {
     pub redone: usize,
     /// The requests whose answers are no longer the first.
     pub changed: Vec<Changed>,
+    /// The requests that were admitted in batches that survive, and may have been answered in ones that are lost. Each has the
+    /// answer that it has now.
+    pub in_doubt: Vec<Changed>,
+    /// The requests that only lost batches admitted, as far as other kernels saw them.
+    pub lost: Vec<LostRequest>,
     /// The calls to the outside that were made beyond the cut, and that the new history does not make.
     pub calls: Vec<DroppedCall>,
     /// The commands that were carried out beyond the cut, and not again.
@@ -57,6 +64,17 @@ pub struct Changed {
     pub after: Option<Outcome>,
 }
 
+/// A request that no source holds. It has no effect any more.
+#[derive(Debug, Clone)]
+pub struct LostRequest {
+    /// All that is known of its id.
+    pub tag: RequestTag,
+    /// When another kernel first saw it.
+    pub time: Time,
+    /// The calls that other kernels ran for it.
+    pub calls: Vec<SeenCall>,
+}
+
 /// A call that a server outside may have had.
 #[derive(Debug, Clone)]
 pub struct DroppedCall {
@@ -78,57 +96,88 @@ pub struct DroppedCommand {
 }
 
 impl Report {
-    pub(crate) fn of(
-        (runs, cut): (&[FirstRun], &[BatchIndex]),
-        script: &Script,
-        stage: &Stage,
-    ) -> Self {
-        let name = |it: &Request| (it.actor.clone(), it.method.clone(), it.key.clone());
-        let mut changed = Vec::new();
-        let scripted = BTreeSet::from_iter(script.requests().map(|it| it.id));
-        for (&request, before) in script.under_way.iter().filter(|it| !scripted.contains(it.0)) {
-            let after = stage.outcome(request);
-            if after.is_none_or(|after| !is_same(before, after)) {
-                changed.push(Changed {
-                    request,
-                    call: None,
-                    before: Some(before.clone()),
-                    after: after.cloned(),
-                });
-            }
-        }
-        for retry in script.requests() {
-            let after = stage.outcome(retry.id);
-            let is_kept = match (&retry.first, after) {
-                (Some(before), Some(after)) => is_same(before, after),
-                (Some(_), None) => false,
-                (None, after) => !after.is_some_and(is_revoked),
-            };
-            if !is_kept {
-                let (call, before) = (Some(name(&retry.redo.request)), retry.first.clone());
-                changed.push(Changed { request: retry.id, call, before, after: after.cloned() });
-            }
-        }
-        changed.sort_by_key(|it| it.request);
-
-        let beyond = runs.iter().zip(cut).flat_map(|(run, &cut)| run.after(cut));
-        let calls = beyond.flat_map(|ran| &ran.fetches).filter(|it| !stage.calls.contains(&it.key));
+    /// Its hash is still to be filled in.
+    pub(crate) fn of((survivors, cut): (&dyn Survivors, &Cut), script: &Script, pass: &Pass) -> Result<Self, Error> {
+        let calls = cut.all_beyond().flat_map(|ran| &ran.fetches).filter(|it| !pass.has_called(&it.key));
         let calls = calls.filter_map(|fetch| {
             let HttpRequest { method, url, .. } = serde_cbor_2::from_slice(&fetch.request).ok()?;
             Some(DroppedCall { key: fetch.key, line: format!("{method} {url}") })
         });
-        let kernels = runs.iter().zip(cut).map(|(run, &cut)| {
-            let (kernel, batch, time, known) =
-                (run.id, run.end(), run.time, cut::last_known(runs, run));
-            KernelEnd { kernel, batch, time, cut, known }
+        let kernels = cut.runs().iter().map(|run| {
+            let ends = cut.ends(run.id);
+            KernelEnd { kernel: run.id, batch: run.end(), time: run.time, cut: ends.cut, known: ends.known }
         });
-        Self {
-            hash: Hash::of(&Vec::from_iter(stage.hashes().flat_map(|hash| hash.0))),
+        Ok(Self {
+            hash: Hash::default(),
             kernels: kernels.collect(),
             redone: script.requests().count(),
-            changed,
+            changed: changed(script, pass),
+            in_doubt: in_doubt(cut, script, pass),
+            lost: lost((survivors, cut), script, pass)?,
             calls: calls.collect(),
-            commands: stage.dropped_commands.clone(),
+            commands: pass.dropped_commands().cloned().collect(),
+        })
+    }
+}
+
+impl Changed {
+    fn of(retry: &Retry, pass: &Pass) -> Self {
+        let Request { actor, method, key, .. } = retry.redo.request.clone();
+        let (before, after) = (retry.first.clone(), pass.outcome(retry.id).cloned());
+        Self { request: retry.id, call: Some((actor, method, key)), before, after }
+    }
+}
+
+fn changed(script: &Script, pass: &Pass) -> Vec<Changed> {
+    let is_kept = |before: Option<&Outcome>, request| match (before, pass.outcome(request)) {
+        (Some(before), after) => after.is_some_and(|after| is_same(before, after)),
+        (None, after) => !after.is_some_and(is_revoked),
+    };
+    let scripted = script.par_requests().filter(|it| !is_kept(it.first.as_ref(), it.id));
+    let mut changed: BTreeMap<_, _> = scripted.map(|it| (it.id, Changed::of(it, pass))).collect();
+    for (&request, before) in script.under_way.iter().filter(|it| !is_kept(Some(it.1), *it.0)) {
+        let (before, after) = (Some(before.clone()), pass.outcome(request).cloned());
+        changed.entry(request).or_insert(Changed { request, call: None, before, after });
+    }
+    changed.into_values().collect()
+}
+
+fn in_doubt(cut: &Cut, script: &Script, pass: &Pass) -> Vec<Changed> {
+    let scripted = script.par_requests().filter(|it| it.first.is_none() && cut.has_lost(it.id.kernel));
+    let mut in_doubt: BTreeMap<_, _> = scripted.map(|it| (it.id, Changed::of(it, pass))).collect();
+    for run in cut.runs().iter().filter(|run| cut.has_lost(run.id)) {
+        let earlier = pass.ended(run.id).filter(|(request, _)| request.batch <= cut.ends(run.id).cut);
+        for (request, after) in earlier.filter(|it| !script.under_way.contains_key(&it.0)) {
+            in_doubt.insert(request, Changed { request, call: None, before: None, after: Some(after.clone()) });
         }
     }
+    in_doubt.into_values().collect()
+}
+
+/// Whatever ran beyond the cut for a request that does not survive, and has not run again.
+fn lost((survivors, cut): (&dyn Survivors, &Cut), script: &Script, pass: &Pass) -> Result<Vec<LostRequest>, Error> {
+    if !cut.runs().iter().any(|run| cut.has_lost(run.id)) {
+        return Ok(Vec::new());
+    }
+    let mut known: Vec<_> = pass.observed().into_par_iter().flat_map_iter(|it| it.requests()).collect();
+    known.par_extend(script.par_requests().map(|it| it.tag));
+    known.extend(script.refused.iter().copied().chain([RequestTag::default()]));
+    known.par_sort_unstable();
+    let seen = cut.runs().par_iter().flat_map_iter(|run| cut.beyond(run.id)).flat_map_iter(|ran| ran.observed.requests());
+    let tags: BTreeSet<_> = seen.filter(|it| known.binary_search(it).is_err()).collect();
+
+    let calls = cut.runs().par_iter().map(|run| run.calls_of(survivors, &tags));
+    let mut lost = BTreeMap::new();
+    for (time, call) in calls.collect::<Result<Vec<_>, _>>()?.into_iter().flatten() {
+        let tag = call.request;
+        let request = lost.entry(tag).or_insert(LostRequest { tag, time, calls: Vec::new() });
+        request.time = request.time.min(time);
+        // A transaction's part runs several times.
+        if !request.calls.contains(&call) {
+            request.calls.push(call);
+        }
+    }
+    let mut lost = Vec::from_iter(lost.into_values());
+    lost.sort_by_key(|it| it.time);
+    Ok(lost)
 }

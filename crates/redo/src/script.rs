@@ -1,37 +1,38 @@
 //! What is to be redone, and in which order.
 
+mod reader;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    Attempt, BatchIndex, Command, FetchKey, Fetched, Finished, Input, KernelId, Notice, Outcome,
-    Redo, RequestId, Time,
+    Command, FetchKey, Fetched, Input, KernelId, Outcome, Redo, RequestId, RequestTag, Time,
 };
+use rayon::prelude::*;
 
-use crate::first_run::{FirstRun, Ran};
-use crate::stage::Stage;
-use crate::{Error, Survivors, cut};
-
-/// A request that ran for longer has mostly waited. It is redone from where it began, and waits again.
-const PROMPT_MS: u64 = 1000;
-
-/// How many batches before its admission a request is looked for.
-const QUEUED_BATCHES_MAX: u64 = 1000;
+use self::reader::{Finder, Reader};
+use crate::cut::Cut;
+use crate::footprints::Footprints;
+use crate::rejections::{Left, Rejections};
+use crate::stage::Pass;
+use crate::{Error, Survivors};
 
 /// How often a request may answer otherwise before it is revoked.
 const TRIES_MAX: u32 = 3;
 
 /// All that happened beyond the cut and came from outside.
-#[derive(Default)]
 pub struct Script {
-    /// In the order in which they were decided, and then the requests that were put off.
+    /// In the order in which they were decided, and then the requests that were put off. Their times never go back.
     pub steps: Vec<Step>,
-    /// The first answers of the requests that were admitted before the cut and ended after it. Transactions among them are withdrawn and redone. For any other, its step is only a repeat of its key.
+    /// The first answers of the requests that were admitted before the cut and ended after it.
     pub under_way: BTreeMap<RequestId, Outcome>,
     /// What servers outside have answered.
     pub answers: BTreeMap<FetchKey, Fetched>,
+    /// The requests that were refused beyond the cut.
+    pub refused: Vec<RequestTag>,
     /// The time of the last batch that survives.
     pub end: Time,
+    rejections: Rejections,
 }
 
 pub struct Step {
@@ -43,76 +44,140 @@ pub struct Step {
 pub enum Action {
     Request(Box<Retry>),
     /// An input that carries a command.
-    Command(Input),
+    Command(Box<Input>),
 }
 
 /// A request, and how its redo has gone so far.
 pub struct Retry {
     pub id: RequestId,
+    pub tag: RequestTag,
     pub redo: Redo,
     /// Its first answer, unless it was still running.
     pub first: Option<Outcome>,
+    /// Whether it was admitted before the cut. If it is a transaction, it is withdrawn and redone. Any other goes on by itself.
+    pub is_under_way: bool,
     /// How often it has answered otherwise.
     tries: u32,
 }
 
-/// Reads the batches beyond the cut into a script.
-#[derive(Default)]
-struct Reader {
-    script: Script,
-    /// A request that has moved to a later place leaves a gap.
-    steps: Vec<Option<Step>>,
-    /// Where each request was put as it was admitted, and which of them have yet to end.
-    places: BTreeMap<RequestId, usize>,
-    running: BTreeSet<RequestId>,
-}
-
 impl Script {
-    pub fn of(
-        survivors: &dyn Survivors,
-        runs: &[FirstRun],
-        cut: &[BatchIndex],
-    ) -> Result<Self, Error> {
-        let mut reader = Reader::default();
-        for (run, ran) in cut::in_causal_order(runs, cut) {
-            reader.read(survivors, run, ran)?;
+    pub fn of(survivors: &dyn Survivors, cut: &Cut, footprints: &Footprints) -> Result<Self, Error> {
+        let rejections = Rejections::among(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
+        let read = |run| Reader::read(Finder::new(survivors, run), cut, (footprints, &rejections));
+        let readers = cut.runs().par_iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        let end = cut.runs().iter().map(|run| run.time).max().unwrap_or_default();
+        let (steps, under_way, answers, refused) = Default::default();
+        let mut script = Self { steps, under_way, answers, refused, end, rejections };
+        let (mut batches, mut undecided) = (Vec::new(), Vec::new());
+        for reader in readers {
+            script.under_way.extend(reader.under_way);
+            script.answers.extend(reader.answers);
+            script.refused.extend(reader.refused);
+            batches.push(reader.steps.into_iter());
+            undecided.extend(reader.undecided);
         }
-        let Reader { script, steps, running, .. } = reader;
-        // A request that was cancelled for good does not run, so only the others' cancels are left to do.
-        let is_needed = |step: &Step| match step.command() {
-            Some(Command::Cancel { request, .. }) => match script.under_way.get(request) {
-                Some(outcome) => !matches!(outcome, Outcome::Returned(_)),
-                None => running.contains(request) || request.batch <= cut[step.kernel.0 as usize],
-            },
-            _ => true,
-        };
-        Ok(Self { steps: steps.into_iter().flatten().filter(is_needed).collect(), ..script })
+        let mut time = Time::default();
+        for kernel in cut.causal_order() {
+            for step in batches[kernel.0 as usize].next().into_iter().flatten().flatten() {
+                time = time.max(step.time);
+                script.steps.push(Step { time, ..step });
+            }
+        }
+        undecided.sort_by_key(|step| step.time);
+        script.put_at_end(undecided);
+        Ok(script)
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Retry> {
-        self.steps.iter().filter_map(|step| match &step.action {
-            Action::Request(retry) => Some(&**retry),
-            Action::Command(_) => None,
-        })
+        self.steps.iter().filter_map(Step::retry)
+    }
+
+    pub fn par_requests(&self) -> impl ParallelIterator<Item = &Retry> {
+        self.steps.par_iter().filter_map(Step::retry)
+    }
+
+    /// Learns from a pass in which some request has ended otherwise than at first. Says whether any has, so that another must follow.
+    pub fn amend(&mut self, (survivors, cut): (&dyn Survivors, &Cut), pass: &Pass) -> bool {
+        if !self.par_requests().any(|retry| retry.has_changed_in(pass)) {
+            return false;
+        }
+        // Either may have taken what the others needed, so none of those has had a fair try.
+        if !(self.put_off_open((survivors, cut), pass) | self.keep_rejected(pass)) {
+            self.put_off_changed(pass);
+        }
+        true
+    }
+
+    /// Has the transactions that were open at the cut, and were never decided, run last. Says whether there were any.
+    fn put_off_open(&mut self, (survivors, cut): (&dyn Survivors, &Cut), pass: &Pass) -> bool {
+        let scripted = BTreeSet::from_iter(self.requests().filter(|it| it.is_under_way).map(|it| it.id));
+        let mut steps = Vec::new();
+        for run in cut.runs().iter().filter(|run| !cut.has_lost(run.id)) {
+            let mut finder = Finder::new(survivors, run);
+            let ended = pass.ended(run.id).map(|it| it.0).filter(|it| it.batch <= cut.ends(run.id).cut);
+            let open = ended.filter(|it| !scripted.contains(it) && !self.under_way.contains_key(it));
+            let retries = BTreeSet::from_iter(open).into_iter().filter_map(|id| finder.under_way(id));
+            steps.extend(retries.map(|retry| retry.at(self.end)));
+        }
+        let is_any = !steps.is_empty();
+        self.put_at_end(steps);
+        is_any
+    }
+
+    /// A workflow whose calls ran in lost batches counts as rejected if it has left nothing in the others, has now answered otherwise,
+    /// and had first answered exactly what its method has answered elsewhere when rejected, and never when it left something. So do
+    /// all with that answer. Says whether there was any.
+    fn keep_rejected(&mut self, pass: &Pass) -> bool {
+        let is_unknown = |retry: &Retry| self.rejections.left_by(retry.tag) == Some(Left::Unknown);
+        let changed = self.requests().filter(|it| is_unknown(it) && it.has_changed_in(pass));
+        let suspects = BTreeSet::from_iter(changed.filter_map(|it| it.answer(it.first.as_ref())));
+        if suspects.is_empty() {
+            return false;
+        }
+        let now = Rejections::among(&pass.observed());
+        let (mut rejected, mut effective) = (BTreeSet::new(), BTreeSet::new());
+        for retry in self.requests() {
+            for (left, outcome) in [(&self.rejections, retry.first.as_ref()), (&now, pass.outcome(retry.id))] {
+                let answer = retry.answer(outcome).filter(|it| suspects.contains(it));
+                match left.left_by(retry.tag) {
+                    Some(Left::Rejected) => rejected.extend(answer),
+                    Some(Left::Something) => effective.extend(answer),
+                    _ => {}
+                }
+            }
+        }
+        let is_rejected = |retry: &Retry| {
+            let answer = retry.answer(retry.first.as_ref());
+            is_unknown(retry) && answer.is_some_and(|it| rejected.contains(&it) && !effective.contains(&it))
+        };
+        let kept = Vec::from_iter(self.steps.iter().map(|it| it.retry().is_some_and(is_rejected)));
+        for (step, _) in self.steps.iter_mut().zip(&kept).filter(|it| *it.1) {
+            if let Action::Request(retry) = &mut step.action {
+                retry.redo.outcome.clone_from(&retry.first);
+            }
+        }
+        kept.contains(&true)
     }
 
     /// Moves to the end each request that has ended otherwise than at first, and revokes those that have had their tries.
-    /// Says whether there was any, so that the pass must be made again.
-    pub fn put_off_changed(&mut self, stage: &Stage) -> bool {
+    fn put_off_changed(&mut self, pass: &Pass) {
         let has_changed = |step: &mut Step| match &mut step.action {
-            Action::Request(retry) => {
-                retry.note(stage.outcome(retry.id), stage.has_saved(retry.id))
+            Action::Request(retry) if retry.has_changed_in(pass) => {
+                retry.count_try();
+                true
             }
-            Action::Command(_) => false,
+            _ => false,
         };
         let mut changed = Vec::from_iter(self.steps.extract_if(.., has_changed));
         // Two that were put off may spoil each other, so they take turns to go first.
-        if changed.iter().all(|step| matches!(&step.action, Action::Request(it) if it.tries > 1)) {
+        if changed.iter().filter_map(Step::retry).all(|it| it.tries > 1) {
             changed.reverse();
         }
-        let is_any = !changed.is_empty();
-        self.steps.extend(changed.into_iter().map(|step| Step { time: self.end, ..step }));
-        is_any
+        self.put_at_end(changed);
+    }
+
+    fn put_at_end(&mut self, steps: Vec<Step>) {
+        self.steps.extend(steps.into_iter().map(|step| Step { time: self.end, ..step }));
     }
 }
 
@@ -123,27 +188,56 @@ impl Step {
             Action::Request(_) => None,
         }
     }
+
+    pub fn retry(&self) -> Option<&Retry> {
+        match &self.action {
+            Action::Request(retry) => Some(retry),
+            Action::Command(_) => None,
+        }
+    }
+
+    /// Its request, if that is to run.
+    pub fn running(&self) -> Option<RequestTag> {
+        self.retry().filter(|it| it.redo.outcome.is_none()).map(|it| it.tag)
+    }
 }
 
 impl Retry {
-    /// Takes note of how a pass has ended it. Says whether that was not its first answer.
-    fn note(&mut self, outcome: Option<&Outcome>, is_saved: bool) -> bool {
-        // One that had no answer yet may have any, but it was confirmed as saved, so it must not be refused.
-        // One that still waits, as at a paused vat, could be refused or answer otherwise once the cluster serves.
-        let has_changed = match (&self.first, outcome) {
-            (Some(first), Some(now)) => !is_same(first, now),
-            (None, Some(now)) => is_revoked(now),
-            (first, None) => first.is_some() || !is_saved,
-        };
-        if self.redo.outcome.is_some() || !has_changed {
+    fn new(id: RequestId, redo: Redo, is_under_way: bool) -> Self {
+        let tag = RequestTag::of(&redo.request, id.key);
+        Self { id, tag, redo, first: None, is_under_way, tries: 0 }
+    }
+
+    fn at(self, time: Time) -> Step {
+        Step { kernel: self.id.kernel, time, action: Action::Request(Box::new(self)) }
+    }
+
+    /// Whether a pass has run it, and has not given it its first answer.
+    fn has_changed_in(&self, pass: &Pass) -> bool {
+        if self.redo.outcome.is_some() || self.is_under_way && !pass.has_withdrawn(self.id) {
             return false;
         }
+        // One that had no answer yet may have any, but it was confirmed as saved, so it must not be refused.
+        // One that still waits, as at a paused vat, could be refused or answer otherwise once the cluster serves.
+        match (&self.first, pass.outcome(self.id)) {
+            (Some(first), Some(now)) => !is_same(first, now),
+            (None, Some(now)) => is_revoked(now),
+            (first, None) => first.is_some() || !pass.is_running(self.id),
+        }
+    }
+
+    fn count_try(&mut self) {
         self.tries += 1;
         if self.tries == TRIES_MAX {
             let words = "this request rested on one that was lost, and a recovery has taken its effects away";
             self.redo.outcome = Some(Outcome::Failed(Failure::new(FailureKind::Revoked, words)));
         }
-        true
+    }
+
+    /// A result, with the method that has given it.
+    fn answer<'a>(&'a self, outcome: Option<&'a Outcome>) -> Option<(&'a str, &'a str, &'a [u8])> {
+        let (Some(Outcome::Returned(result)), request) = (outcome, &self.redo.request) else { return None };
+        Some((&request.actor.actor_type, &request.method, result))
     }
 }
 
@@ -161,121 +255,4 @@ pub fn is_same(one: &Outcome, other: &Outcome) -> bool {
         | (Outcome::Stalled(one), Outcome::Stalled(other)) => one.kind == other.kind,
         _ => one == other,
     }
-}
-
-impl Reader {
-    fn read(&mut self, survivors: &dyn Survivors, run: &FirstRun, ran: &Ran) -> Result<(), Error> {
-        let (kernel, time) = (run.id, ran.time);
-        self.script.end = self.script.end.max(time);
-        for (position, input) in (0..).zip(&ran.batch.inputs) {
-            let is_done =
-                || ran.notices.contains(&Notice::Done(Attempt { batch: ran.index, position }));
-            match (input, input.command()) {
-                (Input::Fetched(fetched), _) => {
-                    self.script.answers.entry(fetched.key).or_insert_with(|| (**fetched).clone());
-                }
-                // These leave nothing that lasts.
-                (_, None | Some(Command::Tick | Command::Restrain(_))) => {}
-                (_, Some(command)) if matches!(command, Command::Cancel { .. }) || is_done() => {
-                    self.steps.push(Some(Step {
-                        kernel,
-                        time,
-                        action: Action::Command(input.clone()),
-                    }));
-                }
-                _ => {}
-            }
-        }
-        for notice in &ran.notices {
-            match notice {
-                // It may have been queued long before, even ahead of the floor.
-                &Notice::Saved(attempt, id)
-                    if id.batch == ran.index && !self.places.contains_key(&id) =>
-                {
-                    let batch = run.batch(survivors, attempt.batch)?;
-                    let Some(Input::Request(request)) = batch.inputs.get(attempt.position as usize)
-                    else {
-                        continue;
-                    };
-
-                    let (request, first) = (request.clone(), (attempt, batch.seed));
-                    let redo = Redo {
-                        request,
-                        admitted: id.batch,
-                        first,
-                        began: (time, ran.batch.seed),
-                        outcome: None,
-                    };
-                    self.begin(id, redo, time);
-                }
-                Notice::Finished(finished) if finished.batch == ran.index => {
-                    self.end(survivors, (run, ran), finished)
-                }
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    fn begin(&mut self, id: RequestId, redo: Redo, time: Time) {
-        let action = Action::Request(Box::new(Retry { id, redo, first: None, tries: 0 }));
-        self.places.insert(id, self.steps.len());
-        self.running.insert(id);
-        self.steps.push(Some(Step { kernel: id.kernel, time, action }));
-    }
-
-    fn end(
-        &mut self,
-        survivors: &dyn Survivors,
-        (run, ran): (&FirstRun, &Ran),
-        Finished { request, outcome, .. }: &Finished,
-    ) {
-        if !self.places.contains_key(request) {
-            self.script.under_way.insert(*request, outcome.clone());
-            let Some(redo) = find(survivors, run, *request) else { return };
-            self.begin(*request, redo, ran.time);
-        }
-        let place = self.places[request];
-        // A repeat of its key in the same batch has a notice too.
-        if !self.running.remove(request) {
-            return;
-        }
-        let Some(Step { action: Action::Request(retry), time, .. }) = &mut self.steps[place] else {
-            unreachable!("that is its place until it ends");
-        };
-        // Its client may have paid in another way since, so it must not take effect now.
-        let had_no_effect = matches!(outcome, Outcome::Failed(_) | Outcome::Compensated(_))
-            || ran.rolled_back.contains(&request.key);
-        retry.redo.outcome = had_no_effect.then(|| outcome.clone());
-        retry.first = Some(outcome.clone());
-        if ran.time.0 - time.0 <= PROMPT_MS {
-            let step = self.steps[place].take();
-            self.steps.push(step);
-        }
-    }
-}
-
-/// A request that was admitted before the cut, unless the batch that brought it in cannot be found.
-fn find(survivors: &dyn Survivors, run: &FirstRun, id: RequestId) -> Option<Redo> {
-    let began = run.batch(survivors, id.batch).ok().map(|it| (it.time, it.seed))?;
-    for index in
-        (id.batch.0.saturating_sub(QUEUED_BATCHES_MAX).max(1)..=id.batch.0).rev().map(BatchIndex)
-    {
-        let batch = run.batch(survivors, index).ok()?;
-        for (position, input) in (0..).zip(&batch.inputs) {
-            if let Input::Request(request) = input
-                && request.digest() == id.key
-            {
-                let first = (Attempt { batch: index, position }, batch.seed);
-                return Some(Redo {
-                    request: request.clone(),
-                    admitted: id.batch,
-                    first,
-                    began,
-                    outcome: None,
-                });
-            }
-        }
-    }
-    None
 }

@@ -1,159 +1,208 @@
 //! All kernels side by side, with packets that are never lost or late.
+//!
+//! The script is taken in *windows*: stretches in which no timer falls due and no command is given. A window runs in *waves* of
+//! requests that do not [conflict](crate::footprints), and a wave in *rounds*, in each of which every kernel that has work runs one batch.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod member;
+mod recall;
+mod results;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
-use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    Answer, Attempt, BATCH_FUEL, Batch, BatchIndex, Command, Era, FetchKey, Fetched, Hash, Input,
-    Kernel, KernelId, Notice, Outcome, Query, RequestId, Time,
+    Answer, Command, Era, FetchKey, Fetched, Hash, Input, Kernel, KernelId, Outcome, Query,
+    RequestId, Time,
 };
 use rayon::prelude::*;
 
-use crate::first_run::FirstRun;
+use self::member::Member;
+use self::recall::Recall;
+use self::results::Results;
+use crate::cut::Cut;
+use crate::footprints::{Footprints, Observed};
+use crate::progress::Progress;
 use crate::script::{Action, Script, Step};
-use crate::{DroppedCommand, Error, Releases, Survivors, cut};
+use crate::{Changed, DroppedCommand, Error, Releases, Survivors, events};
 
-/// An app may never come to rest. So a step ends after so many rounds, or so many more while its request has not ended.
+/// An app may never come to rest. So a wave ends so many rounds after its requests, or after so many in all.
 const ROUNDS_MAX: usize = 64;
 const AWAITING_ROUNDS_MAX: usize = 4096;
 
-/// Acknowledgements wait for a batch to ride in, until a kernel is owed so many.
-const UNACKNOWLEDGED_MAX: u64 = 16;
+/// A window's batches have the time of its first step, so it spans no more than this.
+const WINDOW_MS: u64 = 100;
 
-/// One pass of a redo.
+/// With fewer inputs than this, a round is over before other threads could wake.
+const SHARED_INPUTS_MIN: usize = 8;
+
+/// A kernel, and its batches after the floor.
+type Ended = (Kernel, Vec<(Bytes, Hash)>);
+
+/// A pass under way.
 pub struct Stage {
     members: Vec<Member>,
     time: Time,
     /// All seeds follow from this, and so from the surviving history.
     salt: Hash,
-    saved: BTreeSet<RequestId>,
-    outcomes: BTreeMap<RequestId, Outcome>,
-    /// The recorded answers of servers outside that no call has had yet.
     answers: BTreeMap<FetchKey, Fetched>,
-    /// The calls to the outside that were made again.
-    pub calls: BTreeSet<FetchKey>,
-    pub dropped_commands: Vec<DroppedCommand>,
 }
 
-struct Member {
-    id: KernelId,
-    kernel: Kernel,
-    /// Those after the floor.
-    batches: Vec<(Bytes, Hash)>,
-    inbox: Vec<Input>,
-    /// The requests and commands that have yet to be admitted or carried out.
-    attempts: BTreeMap<Attempt, Input>,
+/// What has come of one run through the whole script.
+pub struct Pass {
+    /// By kernel.
+    results: Vec<Results>,
+    /// The steps of each window, and the wave of each.
+    windows: Vec<(Range<usize>, Vec<u32>)>,
 }
 
 impl Stage {
     /// Every kernel just after the cut, and told of the recovery.
-    pub fn at_cut(
-        survivors: &dyn Survivors,
-        runs: &[FirstRun],
-        cut: &[BatchIndex],
-    ) -> Result<Self, Error> {
+    pub fn at_cut(survivors: &dyn Survivors, cut: &Cut, script: &Script) -> Result<Self, Error> {
+        let runs = cut.runs();
         let salt = Hash::of(&Vec::from_iter(runs.iter().flat_map(|run| run.hash.0)));
         let era = Era(runs.iter().map(|run| run.era.0 + 1).max().unwrap_or_default());
-        let member = |(run, &cut): (&FirstRun, &BatchIndex)| {
-            let (kernel, (batches, inbox, attempts)) =
-                (survivors.at_floor(run.id)?, Default::default());
-            let mut member = Member { id: run.id, kernel, batches, inbox, attempts };
-            for ran in run.through(cut) {
-                member.run(&ran.batch, ran.bytes.clone())?;
-            }
-            let commands =
-                [Command::Recovered { era }, Command::Restored { mark: salt.short() as u32 }];
-            let first = Batch { inputs: commands.map(Input::Command).into(), ..Batch::default() };
-            member.run(&first, first.encode())?;
-            // A number that a receipt or a request's id may name is never used for other work.
-            for _ in member.kernel.batch().0..cut::last_known(runs, run).0 {
-                member.run(&Batch::default(), Bytes::new())?;
-            }
-            Ok(member)
-        };
-        let members = runs.par_iter().zip(cut).map(member).collect::<Result<Vec<_>, _>>()?;
-        let (time, saved, outcomes, answers, calls, dropped_commands) = Default::default();
-        Ok(Self { members, time, salt, saved, outcomes, answers, calls, dropped_commands })
+        let commands = [Command::Restored { mark: salt.short() as u32 }, Command::Recovered { era }];
+        let start = |step: &Step| Some((step.retry().filter(|it| it.redo.outcome.is_none())?.tag, step.time));
+        let mut starts: Vec<_> = script.steps.par_iter().filter_map(start).collect();
+        starts.par_sort_unstable();
+        let era_end = events::era_end(cut);
+        let members = runs.par_iter().map(|run| {
+            let recall = Recall::of(cut.beyond(run.id), &starts);
+            Member::at_cut((survivors, cut), run.id, (&era_end, &commands), recall)
+        });
+        let members = members.collect::<Result<Vec<_>, _>>()?;
+        let time = members.iter().map(|it| it.kernel.pressure().time).min().unwrap_or_default();
+        Ok(Self { members, time, salt, answers: script.answers.clone() })
     }
 
+    /// Runs the script, with so many steps in a window at most.
     pub fn perform(
         &mut self,
         script: &Script,
-        progress: &dyn Fn(usize, usize),
-    ) -> Result<(), Error> {
-        self.answers.clone_from(&script.answers);
-        // Incidents get other numbers from here on, so a remedy for a later one could hit the wrong one.
-        let is_stray = |step: &Step| match step.command() {
-            Some(&Command::Resolve { incident, .. }) => {
-                !self.member(step.kernel).has_incident(incident)
-            }
-            Some(Command::Cut { .. }) => true,
-            _ => false,
-        };
-        let (strays, steps): (Vec<_>, Vec<_>) = script.steps.iter().partition(|it| is_stray(it));
-        for step in strays {
-            let (kernel, command) = (step.kernel, step.command().expect("it is a command").clone());
-            let reason = "what it names lay beyond the cut".to_owned();
-            self.dropped_commands.push(DroppedCommand { kernel, command, reason });
-        }
-        self.finish_deploys()?;
-        for retry in script.requests().filter(|it| script.under_way.contains_key(&it.id)) {
-            let withdraw =
-                Command::Withdraw { request: retry.id, actor: retry.redo.request.actor.clone() };
-            self.members[retry.id.kernel.0 as usize].inbox.push(Input::Command(withdraw));
-        }
-        // Work that was under way must not end before it hears of its cancel.
-        let is_early = |step: &&Step| matches!(step.command(), Some(Command::Cancel { request, .. }) if script.under_way.contains_key(request));
-        let (early, steps): (Vec<_>, Vec<_>) = steps.into_iter().partition(is_early);
-        early.into_iter().for_each(|step| self.submit(step));
-        (0..self.members.len()).try_for_each(|place| self.run(place))?;
-        self.send_again()?;
-        self.settle(AWAITING_ROUNDS_MAX, None)?;
-        for (done, &step) in steps.iter().enumerate() {
-            progress(done, steps.len());
-            self.pass_time(step.time)?;
-            self.submit(step);
-            match &step.action {
-                Action::Request(retry) => self.settle(ROUNDS_MAX, Some(retry.id))?,
-                Action::Command(_) => {
-                    self.settle(ROUNDS_MAX, None)?;
+        (footprints, window_max): (&Footprints, usize),
+        progress: &Progress,
+    ) -> Result<Pass, Error> {
+        let is_done = self.begin(script)?;
+        let (mut next, mut windows) = (0, Vec::new());
+        while let Some(first) = script.steps.get(next) {
+            self.pass_time(first.time)?;
+            let rest = &script.steps[next..script.steps.len().min(next + window_max)];
+            let window = &rest[..self.window_length(rest, footprints)];
+            match &first.action {
+                Action::Command(_) if is_done.contains(&next) => {}
+                Action::Command(input) => {
+                    self.member(first.kernel).inbox.push((**input).clone());
+                    self.settle(ROUNDS_MAX, true)?;
                     self.finish_deploys()?;
                 }
+                Action::Request(_) => {
+                    let waves = footprints.waves(&Vec::from_iter(window.iter().map(Step::running)));
+                    self.run_window(window, &waves)?;
+                    windows.push((next..next + window.len(), waves));
+                }
             }
+            progress.advance(window.len());
+            next += window.len();
         }
         self.pass_time(script.end)?;
-        self.settle(AWAITING_ROUNDS_MAX, None)
+        self.settle(AWAITING_ROUNDS_MAX, true)?;
+        let results = self.members.iter_mut().map(|it| std::mem::take(&mut it.results)).collect();
+        Ok(Pass { results, windows })
     }
 
-    /// How a request has ended in this pass, if it has.
-    pub fn outcome(&self, request: RequestId) -> Option<&Outcome> {
-        self.outcomes.get(&request)
+    /// Ends the redo on every kernel. Gives each with its batches after the floor.
+    pub fn finish(mut self, cut: &Cut, changed: &[Changed]) -> Result<Vec<Ended>, Error> {
+        let muted = Vec::from_iter(self.members.iter_mut().map(|it| &it.kernel.handler_log().muted));
+        let corrections = events::corrections(cut, &muted);
+        let finish = |(mut member, corrections): (Member, Vec<_>)| {
+            let own = changed.iter().map(|it| it.request).filter(|it| it.kernel == member.id);
+            member.finish(own.collect(), &corrections)?;
+            Ok((member.kernel, member.batches))
+        };
+        self.members.into_par_iter().zip(corrections).map(finish).collect()
     }
 
-    /// Whether a request has been admitted in this pass, or its key was found to be spent.
-    pub fn has_saved(&self, request: RequestId) -> bool {
-        self.saved.contains(&request)
+    /// Withdraws the open transactions, and lets other work go on. Gives the places of the commands that need no turn of their own.
+    fn begin(&mut self, script: &Script) -> Result<Vec<usize>, Error> {
+        self.finish_deploys()?;
+        let under_way = || script.requests().filter(|it| it.is_under_way);
+        for retry in under_way() {
+            let withdraw = Command::Withdraw { request: retry.id, actor: retry.redo.request.actor.clone() };
+            self.member(retry.id.kernel).inbox.push(Input::Command(withdraw));
+        }
+        let mut done = Vec::new();
+        for (place, step) in script.steps.iter().enumerate() {
+            let (Action::Command(input), member) = (&step.action, self.member(step.kernel)) else { continue };
+            match input.command() {
+                // Incidents get other numbers from here on, so a remedy for a later one could hit the wrong one.
+                Some(command @ &Command::Resolve { incident, .. }) if !member.has_incident(incident) => {
+                    let (command, reason) = (command.clone(), "that incident was opened beyond the cut".into());
+                    member.results.dropped_commands.push(DroppedCommand { kernel: step.kernel, command, reason });
+                }
+                // Work that was under way must not end before it hears of its cancel.
+                Some(Command::Cancel { request, .. }) if script.under_way.contains_key(request) => {
+                    member.inbox.push((**input).clone())
+                }
+                _ => continue,
+            }
+            done.push(place);
+        }
+        self.recall(self.time);
+        self.run_round(&vec![true; self.members.len()])?;
+        self.send_again()?;
+        self.settle(AWAITING_ROUNDS_MAX, true)?;
+        under_way().try_for_each(|retry| self.member(retry.id.kernel).note_if_withdrawn(retry))?;
+        Ok(done)
     }
 
-    /// The hash of each kernel's last batch.
-    pub fn hashes(&self) -> impl Iterator<Item = Hash> {
-        self.members.iter().map(|member| member.kernel.hash())
+    /// How many of some steps can begin at the present time. It is at least one.
+    fn window_length(&self, steps: &[Step], footprints: &Footprints) -> usize {
+        let dues = self.members.iter().filter_map(|it| it.kernel.pressure().next_due);
+        let mut until = dues.filter(|&due| due > self.time).fold(Time(self.time.0 + WINDOW_MS), Ord::min);
+        let fits = |step: &&Step| {
+            let wake = step.running().and_then(|it| footprints.wake_of(it));
+            // A sleep that began early would end early.
+            let fits = step.retry().is_some() && step.time < until && !wake.is_some_and(|it| it.is_sleep && step.time > self.time);
+            until = wake.map_or(until, |it| until.min(it.at));
+            fits
+        };
+        steps.iter().take_while(fits).count().max(1)
     }
 
-    pub fn finish(self) -> impl Iterator<Item = (Kernel, Vec<(Bytes, Hash)>)> {
-        self.members.into_iter().map(|member| (member.kernel, member.batches))
+    fn run_window(&mut self, steps: &[Step], waves: &[u32]) -> Result<(), Error> {
+        self.recall(steps.last().map_or(self.time, |it| it.time));
+        let mut order = Vec::from_iter(waves.iter().zip(steps.iter().filter_map(Step::retry)));
+        order.sort_by_key(|(wave, retry)| (**wave, retry.id.kernel));
+        for wave in order.chunk_by(|one, other| one.0 == other.0) {
+            let submit = |member: &mut Member| {
+                let own = &wave[wave.partition_point(|it| it.1.id.kernel < member.id)..];
+                for (_, retry) in own.iter().take_while(|it| it.1.id.kernel == member.id) {
+                    if !retry.is_under_way || member.results.withdrawn.contains(&retry.id) {
+                        member.inbox.push(Input::Redo(Box::new(retry.redo.clone())));
+                    }
+                }
+            };
+            match wave.len() < SHARED_INPUTS_MIN {
+                true => self.members.iter_mut().for_each(submit),
+                false => self.members.par_iter_mut().for_each(submit),
+            }
+            self.settle(ROUNDS_MAX, false)?;
+            self.members.iter_mut().for_each(|member| member.results.awaited.clear());
+        }
+        Ok(())
     }
 
-    fn member(&self, kernel: KernelId) -> &Member {
-        &self.members[kernel.0 as usize]
+    fn member(&mut self, kernel: KernelId) -> &mut Member {
+        &mut self.members[kernel.0 as usize]
     }
 
-    fn submit(&mut self, step: &Step) {
-        self.members[step.kernel.0 as usize].inbox.push(match &step.action {
-            Action::Request(retry) => Input::Redo(Box::new(retry.redo.clone())),
-            Action::Command(input) => input.clone(),
-        });
+    /// Has every kernel know the times and seeds that it needs by then.
+    fn recall(&mut self, until: Time) {
+        for member in &mut self.members {
+            let recall = member.recall.until(until, self.time);
+            member.inbox.extend(recall.map(|it| Input::Recovery(Box::new(it))));
+        }
     }
 
     /// Sends what was on its way at the cut.
@@ -162,9 +211,7 @@ impl Stage {
             for stream in self.members[place].kernel.streams() {
                 let query = Query::Resend { to: stream.peer, after: stream.acked };
                 if let Answer::Resend(packets) = self.members[place].ask(&query)? {
-                    self.members[stream.peer.0 as usize]
-                        .inbox
-                        .extend(packets.into_iter().map(Input::Packet));
+                    self.member(stream.peer).inbox.extend(packets.into_iter().map(Input::Packet));
                 }
             }
         }
@@ -177,9 +224,8 @@ impl Stage {
             releases.note(&member.kernel).map_err(|fault| member.fault(fault))?;
         }
         for member in &mut self.members {
-            member
-                .inbox
-                .splice(..0, releases.commands_for(&member.kernel).into_iter().map(Input::Command));
+            let commands = releases.commands_for(&member.kernel);
+            member.inbox.splice(..0, commands.into_iter().map(Input::Command));
         }
         Ok(())
     }
@@ -190,129 +236,98 @@ impl Stage {
         loop {
             let dues = self.members.iter().filter_map(|member| member.kernel.pressure().next_due);
             match dues.min().map(|due| due.max(Time(reached.0 + 1))) {
-                Some(due) if due <= until => (self.time, reached) = (due, due),
+                Some(due) if due <= until => (self.time, reached) = (due.max(self.time), due.max(self.time)),
                 _ => break,
             }
-            self.settle(ROUNDS_MAX, None)?;
+            self.recall(self.time);
+            self.settle(ROUNDS_MAX, true)?;
         }
-        self.time = until;
+        self.time = self.time.max(until);
+        self.recall(self.time);
         Ok(())
     }
 
-    /// Runs batches until no kernel has anything to do.
-    fn settle(&mut self, rounds: usize, awaited: Option<RequestId>) -> Result<(), Error> {
-        for round in 0..AWAITING_ROUNDS_MAX {
-            let is_awaiting = awaited.is_some_and(|request| !self.outcomes.contains_key(&request));
-            let busy = |wants_acks| {
-                let places = 0..self.members.len();
-                Vec::from_iter(
-                    places.filter(|&it| self.members[it].has_work(self.time, wants_acks)),
-                )
-            };
-            let mut places = busy(false);
-            if places.is_empty() && (is_awaiting || awaited.is_none()) {
-                places = busy(true);
+    /// Runs rounds until no kernel has anything to do. Acknowledgements count as work if `wants_acks`, or while a request has not ended.
+    fn settle(&mut self, mut rounds: usize, wants_acks: bool) -> Result<(), Error> {
+        for _ in 0..AWAITING_ROUNDS_MAX {
+            let is_awaiting = self.members.iter().any(|it| !it.results.awaited.is_empty());
+            let busy = |wants_acks| Vec::from_iter(self.members.iter().map(|it| it.has_work(self.time, wants_acks)));
+            let mut has_work = busy(false);
+            if !has_work.contains(&true) && (is_awaiting || wants_acks) {
+                has_work = busy(true);
             }
-            if places.is_empty() || (round >= rounds && !is_awaiting) {
+            if !has_work.contains(&true) || rounds == 0 {
                 break;
             }
-            places.into_iter().try_for_each(|place| self.run(place))?;
+            rounds -= usize::from(!is_awaiting);
+            self.run_round(&has_work)?;
         }
         Ok(())
     }
 
-    fn run(&mut self, place: usize) -> Result<(), Error> {
-        let member = &mut self.members[place];
-        let (kernel, index, inputs) =
-            (member.id, member.kernel.batch().next(), std::mem::take(&mut member.inbox));
-        for (position, input) in (0..).zip(&inputs) {
-            if !matches!(
-                input,
-                Input::Packet(_) | Input::Fetched(_) | Input::Command(Command::Withdraw { .. })
-            ) {
-                member.attempts.insert(Attempt { batch: index, position }, input.clone());
-            }
-        }
-        let seed =
-            Hash::of(&[self.salt.short(), kernel.0.into(), index.0].map(u64::to_le_bytes).concat())
-                .short();
-        let batch = Batch { time: self.time, fuel: BATCH_FUEL, seed, inputs, ..Batch::default() };
-        let outputs = member.run(&batch, batch.encode())?;
-        for key in member.kernel.open_calls().map_err(|fault| member.fault(fault))? {
-            self.calls.insert(key);
-            member.inbox.extend(self.answers.remove(&key).map(|it| Input::Fetched(Box::new(it))));
-        }
-        for notice in outputs.notices {
-            match notice {
-                Notice::Finished(it) => _ = self.outcomes.insert(it.request, it.outcome),
-                Notice::Saved(attempt, request) => {
-                    self.saved.insert(request);
-                    // Its key had expired and was used anew, but here the first use has ended later.
-                    if let Some(Input::Redo(redo)) = member.attempts.remove(&attempt)
-                        && redo.admitted != request.batch
-                    {
-                        let words = "its key is still that of an earlier request";
-                        let failure = Failure::new(FailureKind::Revoked, words);
-                        let own = RequestId { batch: redo.admitted, ..request };
-                        self.outcomes.insert(own, Outcome::Failed(failure));
-                    }
-                }
-                Notice::Done(attempt) => _ = member.attempts.remove(&attempt),
-                Notice::Refused(attempt, problem) => match member.attempts.remove(&attempt) {
-                    // That is not its first answer, so it is put off.
-                    Some(Input::Redo(redo)) => {
-                        let request =
-                            RequestId { kernel, batch: redo.admitted, key: redo.request.digest() };
-                        let failure = Failure::new(FailureKind::Revoked, problem.detail);
-                        self.outcomes.insert(request, Outcome::Failed(failure));
-                    }
-                    Some(input) => {
-                        let (command, reason) =
-                            (input.command().expect("it is a command").clone(), problem.detail);
-                        self.dropped_commands.push(DroppedCommand { kernel, command, reason });
-                    }
-                    // It was queued at the cut. If it was admitted later, it is in the script.
-                    None => {}
-                },
-            }
-        }
-        for packet in outputs.packets {
-            self.members[packet.to.0 as usize].inbox.push(Input::Packet(packet));
+    /// No kernel hears anything of the same round, so the result does not depend on which runs first.
+    fn run_round(&mut self, has_work: &[bool]) -> Result<(), Error> {
+        let Self { members, time, salt, answers } = self;
+        let busy = Vec::from_iter(members.iter_mut().zip(has_work).filter(|it| *it.1).map(|it| it.0));
+        let is_small = busy.len() == 1 || busy.iter().map(|it| it.inbox.len()).sum::<usize>() < SHARED_INPUTS_MIN;
+        let run = |member: &mut Member| member.run(*time, *salt, answers);
+        let packets: Result<Vec<_>, _> = match is_small {
+            true => busy.into_iter().map(run).collect(),
+            false => busy.into_par_iter().with_max_len(1).map(run).collect(),
+        };
+        for packet in packets?.into_iter().flatten() {
+            self.member(packet.to).inbox.push(Input::Packet(packet));
         }
         Ok(())
     }
 }
 
-impl Member {
-    fn run(&mut self, batch: &Batch, bytes: Bytes) -> Result<crank_kernel::Outputs, Error> {
-        let outputs = self.kernel.run(batch).map_err(|fault| self.fault(fault))?;
-        self.batches.push((bytes, outputs.hash));
-        Ok(outputs)
+impl Pass {
+    /// How a request has ended, if it has.
+    pub fn outcome(&self, request: RequestId) -> Option<&Outcome> {
+        self.of(request.kernel).outcomes.get(&request)
     }
 
-    fn has_work(&self, now: Time, wants_acks: bool) -> bool {
-        let pressure = self.kernel.pressure();
-        let wants_acks = wants_acks || pressure.unacknowledged > UNACKNOWLEDGED_MAX;
-        let is_news =
-            |input: &Input| wants_acks || !matches!(input, Input::Packet(it) if it.count == 0);
-        pressure.runnable
-            || pressure.next_due.is_some_and(|due| due <= now)
-            || self.inbox.iter().any(is_news)
+    /// The requests of a kernel that have ended, in no order.
+    pub fn ended(&self, kernel: KernelId) -> impl Iterator<Item = (RequestId, &Outcome)> {
+        self.of(kernel).outcomes.iter().map(|(request, outcome)| (*request, outcome))
     }
 
-    fn has_incident(&self, number: u64) -> bool {
-        let after = number.saturating_sub(1);
-        [Query::Stalled { after }, Query::DeadLetters { after }].iter().any(|query| {
-            matches!(self.ask(query), Ok(Answer::Stalled(page) | Answer::DeadLetters(page))
-                if page.first().is_some_and(|it| it.number == number))
+    /// Whether a request was admitted, and has not ended.
+    pub fn is_running(&self, request: RequestId) -> bool {
+        self.of(request.kernel).running.contains(&request)
+    }
+
+    pub fn has_withdrawn(&self, request: RequestId) -> bool {
+        self.of(request.kernel).withdrawn.contains(&request)
+    }
+
+    pub fn has_called(&self, key: &FetchKey) -> bool {
+        self.results.iter().any(|it| it.calls.contains(key))
+    }
+
+    pub fn dropped_commands(&self) -> impl Iterator<Item = &DroppedCommand> {
+        self.results.iter().flat_map(|it| &it.dropped_commands)
+    }
+
+    pub fn observed(&self) -> Vec<&Observed> {
+        self.results.iter().map(|it| &it.observed).collect()
+    }
+
+    /// Whether some kernel has found a wave too large.
+    pub fn was_overloaded(&self) -> bool {
+        self.results.iter().any(|it| it.was_overloaded)
+    }
+
+    /// Whether it has run every two requests that conflict in their order, by all that is known now.
+    pub fn has_kept_order(&self, script: &Script, footprints: &Footprints) -> bool {
+        self.windows.par_iter().all(|(steps, waves)| {
+            let requests = Vec::from_iter(script.steps[steps.clone()].iter().map(Step::running));
+            footprints.waves(&requests) == *waves
         })
     }
 
-    fn ask(&self, query: &Query) -> Result<Answer, Error> {
-        self.kernel.query(query).map_err(|fault| self.fault(fault))
-    }
-
-    fn fault(&self, fault: crank_kernel::Fault) -> Error {
-        Error::Fault(self.id, self.kernel.batch(), fault)
+    fn of(&self, kernel: KernelId) -> &Results {
+        &self.results[kernel.0 as usize]
     }
 }

@@ -60,7 +60,7 @@ pub use cluster::join::readdress;
 pub use cluster::trust::Security;
 pub use custody::Archiving;
 pub use generations::{FIRST_MAP, Holding, NodeState, store_of};
-pub use http::{Offline, describe_outcome};
+pub use http::{Offline, describe_command, describe_outcome};
 pub use outbound::{Allowed, Secrets};
 pub use past_reads::{PAST_READS_SUBCOMMAND, serve_past_reads};
 #[doc(hidden)]
@@ -70,6 +70,7 @@ pub use programs::Programs;
 pub use restoring::{facts_of_recovery, was_accepted};
 pub use server::{StartError, serve};
 pub use settings::{Explaining, Settings, Shape, Threads};
+pub use snapshot_notes::snapshots_in;
 pub use stderr::Stderr;
 pub use trial::Trial;
 pub use upgrading::{OldFolder, has_shared_store};

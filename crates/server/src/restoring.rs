@@ -51,10 +51,11 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
     Ok(map)
 }
 
-/// What a recovery adds to the next generation's map. That generation claims a store of its own.
-pub fn facts_of_recovery(accepted: Hash) -> Vec<Fact> {
+/// What a recovery adds to the next generation's map. That generation claims a store of its own, and lists no snapshot that is lost.
+pub fn facts_of_recovery(accepted: Hash, lost: &[&crank_audit::SnapshotCut]) -> Vec<Fact> {
     let accepted = Fact::Note(ACCEPTED_NOTE.into(), Some(accepted.0.to_vec().into()));
-    vec![accepted, Fact::Note(crate::custody::STORE_NOTE.into(), None)]
+    let facts = [accepted, Fact::Note(crate::custody::STORE_NOTE.into(), None)].into_iter();
+    facts.chain(lost.iter().map(|it| snapshot_notes::removal(it))).collect()
 }
 
 /// Whether a map's generation began with the recovery whose report has this hash.

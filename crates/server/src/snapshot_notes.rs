@@ -40,6 +40,15 @@ pub fn note(snapshot: &SnapshotCut) -> Fact {
     Fact::Note(format!("{NOTES}{}", snapshot.id), Some(encode(snapshot).into()))
 }
 
+/// The snapshots that a map lists.
+pub fn snapshots_in(map: &Map) -> impl Iterator<Item = SnapshotCut> {
+    map.notes(NOTES).filter_map(decode)
+}
+
+pub fn removal(snapshot: &SnapshotCut) -> Fact {
+    Fact::Note(format!("{NOTES}{}", snapshot.id), None)
+}
+
 fn encode(snapshot: &SnapshotCut) -> Vec<u8> {
     postcard::to_allocvec(snapshot).expect("it encodes")
 }

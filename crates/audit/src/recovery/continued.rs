@@ -9,7 +9,7 @@ use crank_node::archive::Recorded;
 use crank_redo::Recovered;
 use crank_storage::checkpoint::{PieceId, landmark};
 use crank_storage::segment::{Segment, Span};
-use crank_storage::{Inventory, Store, StoreError, Summary};
+use crank_storage::{Inventory, Summary};
 use rayon::prelude::*;
 
 use super::{Remains, read};
@@ -29,12 +29,11 @@ struct Continuation {
     spans: Vec<Span>,
     checkpoints: Vec<BatchIndex>,
     added: Vec<Segment>,
-    dropped: Vec<Segment>,
 }
 
 impl<'a, 'o> Continued<'a, 'o> {
     pub(super) fn of(remains: &'a Remains<'o>, recovered: &Recovered) -> Result<Self, Finding> {
-        let (history, Recovered { batches: redone, dropped, report, .. }) =
+        let (history, Recovered { batches: redone, report, .. }) =
             (&remains.history, recovered);
         let continuation = |place: usize| {
             let (kernel, floor) = (KernelId(place as u32), remains.floors[place]);
@@ -50,12 +49,10 @@ impl<'a, 'o> Continued<'a, 'o> {
             }
             let mut batches = read(history, kernel, start, floor)?;
             batches.extend(numbered(floor, &redone[place]).filter(|it| it.index > start));
-            let at_cut = summary.after(&batches[..(cut.0 - start.0) as usize]);
             Ok(Continuation {
                 spans,
                 checkpoints: outline.checkpoints.into_iter().filter(|&it| it <= start).collect(),
                 added: segments(kernel, summary, &batches),
-                dropped: segments(kernel, at_cut, &Vec::from_iter(numbered(cut, &dropped[place]))),
             })
         };
         let kernels = (0..remains.floors.len())
@@ -63,19 +60,6 @@ impl<'a, 'o> Continued<'a, 'o> {
             .map(continuation)
             .collect::<Result<_, Finding>>()?;
         Ok(Self { history, kernels })
-    }
-
-    /// Keeps the batches beyond the cut, since receipts name them.
-    pub fn write_dropped(&self, store: &dyn Store) -> Result<(), StoreError> {
-        for (kernel, Continuation { dropped, .. }) in self.kernels.iter().enumerate() {
-            for segment in dropped {
-                store.put(
-                    &format!("dropped/{kernel}/{}", segment.span().name()),
-                    segment.encode(),
-                )?;
-            }
-        }
-        Ok(())
     }
 }
 

@@ -57,11 +57,11 @@ struct Tail {
 }
 
 impl<'a> Recovery<'a> {
-    /// Reads the sources, and changes none. `on_step` hears how far the redo has come.
+    /// Reads the sources, and changes none. `redo` shows how far it has come.
     pub fn plan(
         sources: &'a Sources,
         (sandbox, progress): (&'a Sandbox, &'a Progress),
-        on_step: &dyn Fn(usize, usize),
+        redo: &crank_redo::Progress,
     ) -> Result<Self, RecoveryError> {
         let history = Live::open(sources)?;
         sources.check_against(&history)?;
@@ -72,7 +72,7 @@ impl<'a> Recovery<'a> {
         };
         let tails = floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
         let remains = Remains { history, sandbox, progress, floors, tails };
-        let mut recovered = crank_redo::recover(&remains, on_step)?;
+        let mut recovered = crank_redo::recover(&remains, redo)?;
         recovered.kernels.clear();
         Ok(Self { remains, recovered })
     }
@@ -87,10 +87,14 @@ impl<'a> Recovery<'a> {
         self.remains.tails.iter().flat_map(|tail| &tail.stranded)
     }
 
-    /// Writes the new history as an export, with the batches beyond the cut under `dropped/`.
+    /// Whether a snapshot lies before the cut, so that it is one of the new history too.
+    pub fn keeps(&self, snapshot: &crate::SnapshotCut) -> bool {
+        self.report().kernels.iter().all(|it| snapshot.batch(it.kernel) <= it.cut)
+    }
+
+    /// Writes the new history as an export.
     pub fn write(&self, store: &dyn Store) -> Result<Exported, RecoveryError> {
         let continued = Continued::of(&self.remains, &self.recovered)?;
-        continued.write_dropped(store).map_err(ExportError::from)?;
         Ok(crate::export(&continued, store, self.remains.progress)?)
     }
 }

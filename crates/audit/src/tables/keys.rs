@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::{Attempt, Batch, BatchIndex, Delivery, Input, KernelId, Key, Notice, Source};
+use crank_kernel::{Attempt, Batch, BatchIndex, Delivery, KernelId, Key, Notice, Source};
 use crank_node::archive::Recorded;
 
 use crate::{Finding, History};
@@ -23,7 +23,7 @@ impl<'a> WaitingKeys<'a> {
 
     pub fn add(&mut self, index: BatchIndex, batch: &Batch) {
         for (position, input) in (0..).zip(&batch.inputs) {
-            if let Input::Request(request) = input {
+            if let Some(request) = input.request() {
                 self.keys.insert(Attempt { batch: index, position }, request.key.clone());
             }
         }

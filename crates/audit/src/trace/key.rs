@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use crank_kernel::{
-    ActorId, Attempt, Batch, BatchIndex, Input, KernelId, Key, Notice, Request, RequestId,
+    ActorId, Attempt, Batch, BatchIndex, KernelId, Key, Notice, Request, RequestId,
 };
 use crank_storage::segment::Span;
 use crank_storage::{Damage, format6};
@@ -113,11 +113,11 @@ impl Auditor<'_> {
                 continue;
             }
             let batch = Batch::decode(&recorded.batch).map_err(|it| unreadable(it.to_string()))?;
-            for (position, input) in (0..).zip(batch.inputs) {
-                if let Input::Request(request) = input
+            for (position, input) in (0..).zip(&batch.inputs) {
+                if let Some(request) = input.request()
                     && (&request.actor, &request.key) == (actor, key)
                 {
-                    attempts.push((Attempt { batch: recorded.index, position }, request.principal));
+                    attempts.push((Attempt { batch: recorded.index, position }, request.principal.clone()));
                 }
             }
         }

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::panic::resume_unwind;
 use std::str::FromStr;
 
-use crank_kernel::{Content, Delivery, DeliveryId, KernelId, RequestId, Source};
+use crank_kernel::{BatchIndex, Content, Delivery, DeliveryId, KernelId, Redo, RequestId, Source};
 use serde::Serialize;
 
 pub use self::key::EarlierAttempt;
@@ -43,7 +43,7 @@ pub struct Trace {
     pub request: Option<String>,
     /// What its client was told, if it has ended, or what an operator has decided since.
     pub outcome: Option<OutcomeView>,
-    /// Each is followed by those that it caused, and they by theirs.
+    /// Each is followed by those that it caused, and they by theirs. There is none if a recovery has given the request its outcome without running it.
     pub deliveries: Vec<Branch>,
     /// The messages and alarms that were still on their way when the history ended.
     pub pending: Vec<Pending>,
@@ -132,9 +132,17 @@ impl<'a> Auditor<'a> {
         request: Option<RequestId>,
         limit: usize,
     ) -> Result<Trace, AuditError> {
-        let (kernel, batch) = match first {
-            Subject::Request(id) => (id.kernel, id.batch),
-            Subject::Delivery(id) => (id.kernel, id.batch),
+        let (kernel, batch, redo) = match first {
+            Subject::Request(id) => (id.kernel, id.batch, self.outline_holding(id.kernel, id.batch).map(|_| self.redo_of(id))??),
+            Subject::Delivery(id) => (id.kernel, id.batch, None),
+        };
+        let batch = match (first, redo) {
+            (Subject::Request(id), Some((_, Redo { outcome: Some(outcome), .. }))) => {
+                let (request, outcome, (deliveries, pending)) = (Some(id.to_string()), Some((&outcome).into()), Default::default());
+                return Ok(Trace { request, outcome, deliveries, pending, truncated: false });
+            }
+            (Subject::Request(id), Some((redone, _))) => self.admission_of(id, redone)?,
+            _ => batch,
         };
         let is_first = |delivery: &Delivery| match first {
             Subject::Request(id) => delivery.admitted == Some(id),
@@ -178,6 +186,17 @@ impl<'a> Auditor<'a> {
         }
         let trace = search.into_trace(request, &legend);
         Ok(Trace { outcome: decision.or(trace.outcome), ..trace })
+    }
+
+    /// The batch that admitted a request which a recovery has brought in again. It may have waited in a queue.
+    fn admission_of(&self, request: RequestId, redone: BatchIndex) -> Result<BatchIndex, AuditError> {
+        let mut cursor = self.cursor_after(request.kernel, BatchIndex(redone.0 - 1))?;
+        while let Some(outputs) = cursor.step(None)? {
+            if outputs.admitted.iter().any(|(key, _)| key == request.key) {
+                return Ok(outputs.batch);
+            }
+        }
+        Ok(redone)
     }
 
     /// Brings up to so many of the kernels that a request will probably reach to its time, side by side.

@@ -14,7 +14,8 @@ use crank_kernel::{Generation, KernelId};
 use crank_node::{Entry, NodeId};
 use crank_server::{FIRST_MAP, Holding, NodeState};
 use crank_storage::Store;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
@@ -25,6 +26,10 @@ use crate::remote::Remote;
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 /// For a node to say where it stands, or for its port to take a connection.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+/// For the kernels to serve once all nodes answer, before they count as unable to.
+const START_LIMIT: Duration = Duration::from_secs(30);
+/// How many files are on their way at once.
+const UPLOADS: usize = 16;
 /// For one file to reach a node's disk.
 const UPLOAD_LIMIT: Duration = Duration::from_secs(120);
 /// For the nodes to load the new history, unless the user has set a limit.
@@ -147,8 +152,22 @@ impl<'a> Members<'a> {
         MembersOrigin { nodes, all: self.endpoints.keys().copied().collect() }
     }
 
+    /// Whether every kernel serves. A cluster that has only just started is given some time if `is_patient`, unless a kernel is shut.
+    pub fn comes_to_serve(&self, is_patient: bool) -> Result<bool> {
+        let began = Instant::now();
+        while !self.is_serving()? {
+            let cluster = survey(self.remote, self.runtime)?;
+            let mut reasons = cluster.all_kernels().flat_map(|it| &it.replicas).flat_map(|it| &it.reason);
+            if !is_patient || began.elapsed() > START_LIMIT || reasons.any(|it| it.starts_with("shut")) {
+                return Ok(false);
+            }
+            std::thread::sleep(POLL_PAUSE);
+        }
+        Ok(true)
+    }
+
     /// Whether every kernel has a leader that serves, and the control plane has too.
-    pub fn is_serving(&self) -> Result<bool> {
+    fn is_serving(&self) -> Result<bool> {
         let cluster = survey(self.remote, self.runtime)?;
         Ok(cluster.all_kernels().all(|kernel| {
             let serving = Vec::from_iter(
@@ -169,25 +188,18 @@ impl<'a> Members<'a> {
         let generation = map.generation();
         let mut files = vec![(None, "index.json".to_owned()), (None, "report.json".to_owned())];
         for (kernel, _) in map.groups() {
-            for folder in ["kernels", "dropped"] {
-                files.extend(
-                    export
-                        .list(&format!("{folder}/{kernel}"))?
-                        .into_iter()
-                        .map(|name| (Some(kernel), name)),
-                );
-            }
+            let names = export.list(&format!("kernels/{kernel}"))?;
+            files.extend(names.into_iter().map(|name| (Some(kernel), name)));
         }
         eprintln!("sending {} files to {} nodes", files.len(), self.endpoints.len());
-        for (kernel, name) in files {
+        let upload = async |(kernel, name): (Option<KernelId>, String)| {
             let file = export.get(&name)?.context("the new history has lost a file")?;
-            let needs = |node| kernel.is_none_or(|kernel| map.held_by(node).any(|it| it == kernel));
+            let needs = |node: &&NodeId| kernel.is_none_or(|kernel| map.held_by(**node).any(|it| it == kernel));
             let path = format!("files/export/{name}");
-            self.each(async |node| match needs(node) {
-                true => self.order(node, generation, &path, file.clone()).await,
-                false => Ok(()),
-            })?;
-        }
+            let orders = self.endpoints.keys().filter(needs).map(|&node| self.order(node, generation, &path, file.clone()));
+            try_join_all(orders).await.map(drop)
+        };
+        self.runtime.block_on(stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload))?;
         let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));
         self.each(async |node| self.order(node, generation, &path, file.clone()).await)?;
         let install = async |node| self.order(node, generation, "install", Bytes::new()).await;

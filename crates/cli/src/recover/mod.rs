@@ -3,12 +3,14 @@
 mod members;
 mod proposal;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use crank_audit::{ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, Sources};
+use crank_audit::{ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources};
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
@@ -21,8 +23,8 @@ use crate::export::{copy_at, create_privately, location};
 use crate::remote::Remote;
 use crate::report::Report;
 
-/// The redo says how far it has come after so many steps.
-const STEPS_PER_LINE: usize = 50_000;
+/// How often the redo says how far it has come.
+const PROGRESS_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -50,7 +52,18 @@ pub struct Options {
 struct Found {
     origins: Vec<(String, Box<dyn Origin>)>,
     maps: Vec<Map>,
+    /// The snapshots that stores and exports describe.
+    snapshots: Vec<SnapshotCut>,
     warnings: Vec<String>,
+}
+
+/// A recovery, with all that installing it takes.
+struct Planned<'a> {
+    recovery: &'a Recovery<'a>,
+    proposal: &'a Proposal,
+    maps: &'a [Map],
+    /// The snapshots that still hold, and those that do not.
+    snapshots: (Vec<&'a SnapshotCut>, Vec<&'a SnapshotCut>),
 }
 
 impl Options {
@@ -63,77 +76,84 @@ impl Options {
 
     /// Without a cluster there is nothing to seal.
     fn restore(&self, destination: &str, report: Report) -> Result<()> {
-        self.with_recovery(self.find(Found::default(), None)?, |recovery, proposal, _| {
+        self.with_recovery(self.find(None)?, |Planned { recovery, proposal, snapshots, .. }| {
             if !self.is_accepted(proposal, report)? {
                 return Ok(());
             }
-            warn_of_gaps(recovery.write(&create_privately(destination)?)?.short);
-            proposal.show(
-                report,
-                true,
-                &format!("Now start a new cluster with --restore {destination}"),
-            );
+            let export = create_privately(destination)?;
+            warn_of_gaps(recovery.write(&export)?.short);
+            snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&export))?;
+            proposal.show(report, true, &format!("Now start a new cluster with --restore {destination}"));
             Ok(())
         })
     }
 
     fn recover(&self, runtime: &Runtime, report: Report) -> Result<()> {
         let dead = BTreeSet::from_iter(self.dead.iter().copied().map(NodeId));
-        let members = Members::reach(&self.remote, runtime, &dead)?;
-        if let Some(hash) =
-            self.accept.filter(|&hash| crank_server::was_accepted(members.map(), hash))
-        {
-            let installed =
-                serde_json::json!({"ok": true, "hash": hash.to_string(), "installed": true});
-            members.until_serving(members.map().generation())?;
-            report.result(&installed, "That recovery is installed, and the cluster serves.");
+        let mut members = Members::reach(&self.remote, runtime, &dead)?;
+        let installed = |members: &Members<'_>| self.accept.filter(|&it| crank_server::was_accepted(members.map(), it));
+        if installed(&members).is_none() {
+            let Err(error) = self.seal(&members, report).and_then(|()| self.install(&members, &dead, report)) else {
+                return Ok(());
+            };
+            // Another run may have installed the same meanwhile, and so have taken the nodes away from this one.
+            match self.accept.map(|_| Members::reach(&self.remote, runtime, &dead)) {
+                Some(Ok(now)) if installed(&now).is_some() => members = now,
+                _ => return Err(error),
+            }
+        }
+        members.until_serving(members.map().generation())?;
+        let hash = self.accept.map(|it| it.to_string());
+        let installed = serde_json::json!({"ok": true, "hash": hash, "installed": true});
+        report.result(&installed, "That recovery is installed, and the cluster serves.");
+        Ok(())
+    }
+
+    /// Seals the nodes, unless they are sealed or this is only a plan.
+    fn seal(&self, members: &Members<'_>, report: Report) -> Result<()> {
+        if self.plan || members.are_sealed() {
             return Ok(());
         }
-        if !self.plan && !members.are_sealed() {
+        if !members.is_any_sealed() {
             ensure!(
-                members.is_any_sealed() || !self.from.is_empty() || !members.is_serving()?,
+                !members.comes_to_serve(self.dead.is_empty())?,
                 "every kernel serves, so there is nothing to recover; see `crank status`"
             );
-            // A source that cannot be read, or a hash that is wrong, must not stop the kernels that serve.
-            let found = self.find(Found::default(), Some(&members))?;
-            if self.accept.is_some() && !members.is_any_sealed() {
-                self.with_recovery(found, |_, proposal, _| {
-                    self.is_accepted(proposal, report).map(drop)
-                })?;
+            // A source that cannot be used, or a hash that is wrong, must not stop the kernels that serve.
+            let found = self.find(Some(members))?;
+            match self.accept {
+                Some(_) => self.with_recovery(found, |it| self.is_accepted(it.proposal, report).map(drop))?,
+                None if self.from.is_empty() => {}
+                None => Sources::gather(found.origins)?.check()?,
             }
-            eprintln!(
-                "sealing every node: the cluster serves nothing until a recovery is accepted"
-            );
-            members.seal()?;
         }
-        self.with_recovery(
-            self.find(Found::default(), Some(&members))?,
-            |recovery, proposal, maps| {
-                if !self.is_accepted(proposal, report)? {
-                    return Ok(());
-                }
-                let old = Map::union(maps.iter()).expect("a node has answered");
-                // Two runs that would install other maps must not be taken for one.
-                let id = Hash::of(&postcard::to_allocvec(&(proposal.hash(), &old))?).short();
-                let generation = Generation { number: old.generation().number + 1, id };
-                let work =
-                    tempfile::tempdir().context("cannot make a folder for the new history")?;
-                let export = ObjectStore::create(work.path())?;
-                eprintln!("writing the new history");
-                warn_of_gaps(recovery.write(&export)?.short);
-                export.put("report.json", proposal.json(true).to_string().into())?;
-                let facts = crank_server::facts_of_recovery(proposal.hash());
-                members.install(&export, &old.succeeded_by(generation, &dead, facts))?;
-                eprintln!("installed; waiting for the nodes to load it");
-                members.until_serving(generation)?;
-                proposal.show(
-                    report,
-                    true,
-                    &format!("The cluster serves again, in generation {generation}."),
-                );
-                Ok(())
-            },
-        )
+        eprintln!("sealing every node: the cluster serves nothing until a recovery is accepted");
+        members.seal()
+    }
+
+    /// Shows the report, or installs the recovery if that is accepted.
+    fn install(&self, members: &Members<'_>, dead: &BTreeSet<NodeId>, report: Report) -> Result<()> {
+        self.with_recovery(self.find(Some(members))?, |Planned { recovery, proposal, maps, snapshots }| {
+            if !self.is_accepted(proposal, report)? {
+                return Ok(());
+            }
+            let old = Map::union(maps.iter()).expect("a node has answered");
+            // Two runs that would install other maps must not be taken for one.
+            let id = Hash::of(&postcard::to_allocvec(&(proposal.hash(), &old))?).short();
+            let generation = Generation { number: old.generation().number + 1, id };
+            let work = tempfile::tempdir().context("cannot make a folder for the new history")?;
+            let export = ObjectStore::create(work.path())?;
+            eprintln!("writing the new history");
+            warn_of_gaps(recovery.write(&export)?.short);
+            export.put("report.json", proposal.json(true).to_string().into())?;
+            let facts = crank_server::facts_of_recovery(proposal.hash(), &snapshots.1);
+            members.install(&export, &old.succeeded_by(generation, dead, facts))?;
+            drop(work);
+            eprintln!("installed; waiting for the nodes to load it");
+            members.until_serving(generation)?;
+            proposal.show(report, true, &format!("The cluster serves again, in generation {generation}."));
+            Ok(())
+        })
     }
 
     /// Shows the report if no hash was given, and fails if another was.
@@ -158,7 +178,8 @@ impl Options {
         Ok(false)
     }
 
-    fn find(&self, mut found: Found, members: Option<&Members<'_>>) -> Result<Found> {
+    fn find(&self, members: Option<&Members<'_>>) -> Result<Found> {
+        let mut found = Found::default();
         if let Some(members) = members {
             found.origins.push(("the nodes".into(), Box::new(members.origin())));
             found.maps.extend(members.maps().cloned());
@@ -182,28 +203,34 @@ impl Options {
         Ok(found)
     }
 
-    fn with_recovery(
-        &self,
-        found: Found,
-        then: impl FnOnce(&Recovery<'_>, &Proposal, &[Map]) -> Result<()>,
-    ) -> Result<()> {
-        eprintln!("reading what survives");
-        let sources = Sources::gather(found.origins)?;
-        let (sandbox, progress) =
-            (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
-        let on_step = |done: usize, total| {
-            if done.is_multiple_of(STEPS_PER_LINE) {
-                eprintln!("redoing: {done} of {total}");
-            }
-        };
-        let recovery = Recovery::plan(&sources, (&sandbox, &progress), &on_step)?;
-        then(&recovery, &Proposal::of(&recovery, &self.dead, found.warnings), &found.maps)
+    fn with_recovery(&self, found: Found, then: impl FnOnce(Planned<'_>) -> Result<()>) -> Result<()> {
+        let Found { origins, maps, snapshots, warnings } = found;
+        let (sandbox, progress) = (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
+        let redo = crank_redo::Progress::default();
+        eprintln!("{redo}");
+        let sources = Sources::gather(origins)?;
+        let recovery = &showing(&redo, || Recovery::plan(&sources, (&sandbox, &progress), &redo))?;
+        let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
+        let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
+        let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));
+        let proposal = &Proposal::of(recovery, (&self.dead, &snapshots.1), &warnings);
+        then(Planned { recovery, proposal, maps: &maps, snapshots })
     }
 }
 
 impl Found {
     fn open(&mut self, place: &str, own: Option<&Map>) -> Result<Box<dyn Origin>> {
-        let Some(folder) = OfflineFolder::open(Path::new(place))? else { return copy_at(place) };
+        let Some(folder) = OfflineFolder::open(Path::new(place))? else {
+            let origin = copy_at(place)?;
+            // The nodes' maps list all that count for them.
+            if own.is_none() {
+                let store = ObjectStore::open(place)?;
+                for id in SnapshotCut::ids_in(&store)? {
+                    self.snapshots.extend(SnapshotCut::load(&store, &id)?);
+                }
+            }
+            return Ok(origin);
+        };
         if let Some((_, map)) = folder.memo.read::<(NodeId, Map)>()? {
             let is_ours =
                 |own: &Map| (own.charter(), own.generation()) == (map.charter(), map.generation());
@@ -215,6 +242,23 @@ impl Found {
         }
         Ok(Box::new(folder))
     }
+}
+
+/// Does some work, and says how far it has come now and then, and at its end.
+fn showing<T>(progress: &crank_redo::Progress, work: impl FnOnce() -> T) -> T {
+    std::thread::scope(|scope| {
+        let (_working, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            let (mut said, mut goes_on) = (progress.to_string(), true);
+            while goes_on {
+                goes_on = ended.recv_timeout(PROGRESS_PAUSE) == Err(RecvTimeoutError::Timeout);
+                if std::mem::replace(&mut said, progress.to_string()) != said {
+                    eprintln!("{said}");
+                }
+            }
+        });
+        work()
+    })
 }
 
 fn open_store(place: &str) -> Result<SharedStore> {

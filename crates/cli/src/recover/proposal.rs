@@ -1,18 +1,14 @@
 //! A recovery's report, in words and as JSON, and the hash by which an operator accepts it.
 
 use std::collections::BTreeSet;
-use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
-use crank_audit::Recovery;
-use crank_kernel::{Hash, Outcome};
-use crank_redo::{Changed, DroppedCall, DroppedCommand, KernelEnd};
+use crank_audit::{Json, Recovery, SnapshotCut};
+use crank_kernel::{Hash, Outcome, Request, SeenCall, Time};
+use crank_redo::{Changed, DroppedCall, DroppedCommand, KernelEnd, LostRequest};
 use serde_json::{Value, json};
 
 use crate::report::{Report, printable};
-
-/// How much of a command is shown.
-const COMMAND_CHARACTERS_MAX: usize = 200;
 
 pub struct Proposal {
     hash: Hash,
@@ -20,65 +16,45 @@ pub struct Proposal {
     words: String,
 }
 
-impl Proposal {
-    pub fn of(recovery: &Recovery<'_>, dead: &[u64], warnings: Vec<String>) -> Self {
-        let (report, mut words) = (recovery.report(), String::new());
-        let mut line = |text: String| _ = writeln!(words, "{text}");
-        let kernels = Vec::from_iter(report.kernels.iter().map(|&KernelEnd { kernel, batch, time, cut, known }| {
-            let when = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0));
-            let lost = if known > batch { format!("; batches up to {known} at least are LOST") } else { String::new() };
-            let redone = if cut < batch { format!("; it is redone after batch {cut}") } else { String::new() };
-            line(format!("kernel {kernel} survives up to batch {batch}, at {when}{lost}{redone}"));
-            json!({"kernel": kernel, "batch": batch, "time_ms": time, "cut": cut, "known": known})
-        }));
-        line("A request that a kernel admitted after that time is lost. Sent again with its key, it runs once.\n".into());
-        line(format!(
-            "{} requests are redone. {} answers change.",
-            report.redone,
-            report.changed.len()
-        ));
-        let changed = Vec::from_iter(report.changed.iter().map(|Changed { request, call, before, after }| {
-            let (actor, method, key) = match call {
-                Some((actor, method, key)) => (json!(actor.to_string()), json!(method), json!(key.to_string())),
-                None => Default::default(),
-            };
-            let (before, after) = (answer(before.as_ref()), answer(after.as_ref()));
-            line(format!("  {request} {actor} {method}, key {key}\n    was {before}\n    now {after}"));
-            json!({"request": request.to_string(), "actor": actor, "method": method, "key": key, "before": before, "after": after})
-        }));
-        let lost = Vec::from_iter(recovery.stranded().map(|it| {
-            let (actor, key) = (it.actor.to_string(), it.key.to_string());
-            line(printable(format!(
-                "Lost, since the batches before it are: {actor} {}, key {key}",
-                it.method
-            )));
-            json!({"actor": actor, "method": it.method, "key": key})
-        }));
-        let calls = Vec::from_iter(report.calls.iter().map(|DroppedCall { key, line: call }| {
-            line(printable(format!("A server outside may have had a call that is no longer in the history: {call}, key {key}")));
-            json!({"call": call, "key": key.to_string()})
-        }));
-        let commands = Vec::from_iter(report.commands.iter().map(
-            |DroppedCommand { kernel, command, reason }| {
-                let command = format!("{:.COMMAND_CHARACTERS_MAX$}", format!("{command:?}"));
-                line(printable(format!(
-                    "Kernel {kernel} does not carry out {command} again: {reason}"
-                )));
-                json!({"kernel": kernel, "command": command, "reason": reason})
-            },
-        ));
-        let dead = BTreeSet::from_iter(dead);
-        dead.iter().for_each(|node| {
-            line(format!("Node {node} is removed, and all that only it holds is given up."))
-        });
-        warnings.iter().for_each(|warning| line(format!("Warning: {warning}")));
+/// The lines of a report, as they are written.
+#[derive(Default)]
+struct Lines(String);
 
-        let hash = Hash::of(json!([report.hash.to_string(), dead, lost]).to_string().as_bytes());
+impl Proposal {
+    /// `closes` are the snapshots that no longer hold.
+    pub fn of(recovery: &Recovery<'_>, (dead, closes): (&[u64], &[&SnapshotCut]), warnings: &[String]) -> Self {
+        let (report, mut lines) = (recovery.report(), Lines::default());
+        let kernels = lines.list("", &report.kernels, kernel_end);
+        lines.add("A request that a kernel admitted after that time is lost. Sent again with its key, it runs once.");
+        lines.0.push('\n');
+        lines.add(&format!("{} requests are redone. {} answers change.", report.redone, report.changed.len()));
+        let changed = lines.list("", &report.changed, changed);
+        let heading = "These were admitted, and may have had another answer from batches that are lost:";
+        let in_doubt = lines.list(heading, &report.in_doubt, in_doubt);
+        let heading = "These are lost, since the batches before them are:";
+        let mut lost = lines.list(heading, recovery.stranded(), stranded);
+        let heading = "These are lost, and other kernels have seen this much of them:";
+        lost.extend(lines.list(heading, &report.lost, seen));
+        let heading = "A server outside may have had these calls, which are no longer in the history:";
+        let calls = lines.list(heading, &report.calls, |DroppedCall { key, line }| {
+            (format!("{line}, key {key}"), json!({"call": line, "key": key.to_string()}))
+        });
+        let commands = lines.list("These commands are not carried out again:", &report.commands, command);
+        let closes = lines.list("These snapshots no longer hold, and are taken off the list:", closes, |it| {
+            let kind = if it.close { "the close" } else { "the snapshot" };
+            (format!("{kind} {}", it.id), json!({"id": it.id, "close": it.close, "time_ms": it.time_ms}))
+        });
+        let dead = BTreeSet::from_iter(dead);
+        dead.iter().for_each(|node| lines.add(&format!("Node {node} is removed, and all that only it holds is given up.")));
+        warnings.iter().for_each(|warning| lines.add(&format!("Warning: {warning}")));
+
+        let hash = Hash::of(json!([report.hash.to_string(), dead, lost, closes]).to_string().as_bytes());
         let json = json!({
             "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "changed": changed,
-            "lost": lost, "calls": calls, "commands": commands, "dead": dead, "warnings": warnings,
+            "in_doubt": in_doubt, "lost": lost, "calls": calls, "commands": commands, "closes": closes, "dead": dead,
+            "warnings": warnings,
         });
-        Self { hash, json, words }
+        Self { hash, json, words: lines.0 }
     }
 
     pub fn hash(&self) -> Hash {
@@ -94,6 +70,77 @@ impl Proposal {
     pub fn show(&self, report: Report, is_installed: bool, next: &str) {
         report.result(&self.json(is_installed), format!("{}\n{next}", self.words));
     }
+}
+
+impl Lines {
+    fn add(&mut self, line: &str) {
+        self.0 += &printable(line.to_owned());
+        self.0.push('\n');
+    }
+
+    /// Writes a line for each item, under a heading unless there is none, and gives the items as JSON.
+    fn list<T>(&mut self, heading: &str, items: impl IntoIterator<Item = T>, describe: impl Fn(T) -> (String, Value)) -> Vec<Value> {
+        let (lines, values): (Vec<_>, Vec<_>) = items.into_iter().map(describe).unzip();
+        if !lines.is_empty() && !heading.is_empty() {
+            self.add(heading);
+        }
+        lines.iter().for_each(|line| self.add(&format!("  {line}")));
+        values
+    }
+}
+
+fn kernel_end(&KernelEnd { kernel, batch, time, cut, known }: &KernelEnd) -> (String, Value) {
+    let mut line = format!("kernel {kernel} survives up to batch {batch}, at {}", when(time));
+    if known > batch {
+        line += &format!("; batches up to {known} at least are LOST");
+    }
+    if cut < batch {
+        line += &format!("; it is redone after batch {cut}");
+    }
+    (line, json!({"kernel": kernel, "batch": batch, "time_ms": time, "cut": cut, "known": known}))
+}
+
+fn changed(it: &Changed) -> (String, Value) {
+    let ((line, mut json), before) = (in_doubt(it), answer(it.before.as_ref()));
+    let line = format!("{line}, and was {before}");
+    json["before"] = before;
+    (line, json)
+}
+
+fn in_doubt(Changed { request, call, after, .. }: &Changed) -> (String, Value) {
+    let after = answer(after.as_ref());
+    let mut json = json!({"request": request.to_string(), "actor": null, "method": null, "key": null, "after": after});
+    let mut line = request.to_string();
+    if let Some((actor, method, key)) = call {
+        line += &format!(" ({actor} {method}, key {key})");
+        (json["actor"], json["method"], json["key"]) = (json!(actor.to_string()), json!(method), json!(key.to_string()));
+    }
+    (format!("{line} is now {after}"), json)
+}
+
+fn stranded(Request { actor, method, key, .. }: &Request) -> (String, Value) {
+    (format!("{actor} {method}, key {key}"), json!({"actor": actor.to_string(), "method": method, "key": key.to_string()}))
+}
+
+/// Other kernels know only how the last part of its id begins.
+fn seen(LostRequest { tag, time, calls }: &LostRequest) -> (String, Value) {
+    let describe = |SeenCall { caller, actor, method, argument, .. }: &SeenCall| {
+        let (caller, argument) = (caller.as_ref().map(ToString::to_string), Json::of(argument));
+        let line = format!("{} called {actor} {method} {}", caller.as_deref().unwrap_or("a client"), argument.text());
+        (line, json!({"caller": caller, "actor": actor.to_string(), "method": method, "argument": argument}))
+    };
+    let (lines, calls): (Vec<_>, Vec<_>) = calls.iter().map(describe).unzip();
+    let request = format!("*-*-{:08x}*", tag.digest_start());
+    (format!("{request}, at {}: {}", when(*time), lines.join("; ")), json!({"request": request, "time_ms": time, "calls": calls}))
+}
+
+fn command(DroppedCommand { kernel, command, reason }: &DroppedCommand) -> (String, Value) {
+    let (name, of) = crank_server::describe_command(command);
+    (format!("{name} {of} on kernel {kernel}: {reason}"), json!({"kernel": kernel, "command": name, "of": of, "reason": reason}))
+}
+
+fn when(time: Time) -> impl std::fmt::Display {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0))
 }
 
 fn answer(outcome: Option<&Outcome>) -> Value {

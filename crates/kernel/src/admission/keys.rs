@@ -255,15 +255,6 @@ impl Keys {
         assert!(earlier.is_none(), "a key is admitted only if it is not known");
     }
 
-    /// Has a key that was admitted in this batch count as admitted in an earlier one. Says whether there is such a key.
-    pub fn backdate(&mut self, digest: KeyDigest, admitted: BatchIndex) -> bool {
-        if let Some(running) = self.running.remove(&digest) {
-            self.running.insert(&digest, Running { admitted, ..running });
-            return true;
-        }
-        self.ended.get_mut(&digest).map(|(running, ..)| running.admitted = admitted).is_some()
-    }
-
     /// Frees a key that has ended in this batch.
     pub fn forget(&mut self, digest: KeyDigest) {
         self.ended.remove(&digest);

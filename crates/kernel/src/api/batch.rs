@@ -12,8 +12,8 @@ use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
-    ActorId, Attempt, BatchIndex, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory,
-    Outcome, Packet, Remedy, RequestId, Revision, Storer, Time, Vat,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory,
+    Packet, RecoveryInput, Redo, Remedy, RequestId, Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -55,23 +55,10 @@ pub enum Input {
     Directive(Box<Directive>),
     /// From a server outside.
     Fetched(Box<Fetched>),
-    /// From a recovery.
+    /// From a recovery, in a client's place.
     Redo(Box<Redo>),
-}
-
-/// A request that was first admitted beyond the cut of a recovery.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Redo {
-    /// As its client sent it.
-    pub request: Request,
-    /// The batch that first admitted it, so that it keeps its id.
-    pub admitted: BatchIndex,
-    /// Where it first came in, and that batch's seed, so that its calls to the outside keep their keys.
-    pub first: (Attempt, u64),
-    /// The time and the seed of the batch that first admitted it. A transaction is told the same again.
-    pub began: (Time, u64),
-    /// The answer that its key is to keep, if it must not run.
-    pub outcome: Option<Outcome>,
+    /// From a recovery.
+    Recovery(Box<RecoveryInput>),
 }
 
 /// A client's call.
@@ -152,7 +139,8 @@ pub enum Command {
         /// Their version. One that is not above the kernel's changes nothing.
         rules: u8,
     },
-    /// The cluster was recovered, and goes on from a consistent cut here. Requests that wait for their first crank are refused.
+    /// The cluster was recovered, and goes on from a consistent cut here. Requests that wait for their first crank are refused,
+    /// and events are muted until the redo [ends](RecoveryInput::End).
     Recovered {
         /// The era that begins. It is later than any kernel's so far.
         era: Era,
@@ -289,7 +277,16 @@ impl Input {
         match self {
             Self::Command(command) => Some(command),
             Self::Directive(directive) => Some(&directive.command),
-            Self::Request(_) | Self::Packet(_) | Self::Fetched(_) | Self::Redo(_) => None,
+            _ => None,
+        }
+    }
+
+    /// The request, whether its client has brought it or a recovery.
+    pub fn request(&self) -> Option<&Request> {
+        match self {
+            Self::Request(request) => Some(request),
+            Self::Redo(redo) => Some(&redo.request),
+            _ => None,
         }
     }
 }

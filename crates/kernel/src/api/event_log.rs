@@ -7,7 +7,7 @@ use crank_abi::Address;
 use serde_bytes::Bytes;
 
 use crate::collections::encoding::{append, decode, take};
-use crate::{Event, RequestId};
+use crate::{Event, RecordedEvent, RequestId};
 
 /// Events, in the order in which they were emitted.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -50,6 +50,14 @@ impl EventLog {
     pub(crate) fn add_encoded(&mut self, crank: u64, bytes: &[u8], is_addressed: bool) {
         self.bytes.extend_from_slice(bytes);
         self.entries.push(Entry { length: bytes.len(), is_addressed, crank, request: None });
+    }
+
+    /// Adds one that a recovery has recorded, unless that is malformed.
+    pub(crate) fn add_recorded(&mut self, RecordedEvent { bytes, origin }: &RecordedEvent) {
+        let Some(event) = decode::<Event>(bytes) else { return };
+        let ((crank, request), is_addressed) = (*origin, !event.recipients.is_empty());
+        self.bytes.extend_from_slice(bytes);
+        self.entries.push(Entry { length: bytes.len(), is_addressed, crank, request });
     }
 
     /// Keeps only the first so many.

@@ -31,6 +31,23 @@ pub(crate) struct Account {
     pub request: [u8; 4],
 }
 
+/// A short name of a request, which all that it causes has too. It begins with the first four bytes of its key's digest.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestTag(pub u64);
+
+impl RequestTag {
+    /// That of a request, whose key has this digest.
+    pub fn of(Request { principal, actor, method, argument, .. }: &Request, key: KeyDigest) -> Self {
+        let envelope = Envelope { to: actor.address(), method, argument };
+        Account::new(xxh3_64(principal.as_bytes()), envelope, key).tag()
+    }
+
+    /// The first four bytes of the digest, with which the last part of the request's id begins.
+    pub fn digest_start(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+}
+
 /// One principal's calls of one method.
 pub(crate) type Calls = ([u8; 4], [u8; 2]);
 
@@ -48,6 +65,11 @@ impl Account {
             actor: short(to.id),
             request: *key.0.first_chunk().expect("a digest is longer"),
         }
+    }
+
+    pub fn tag(self) -> RequestTag {
+        let rest = xxh3_64(&ByteArray::from(self)[..]) as u32;
+        RequestTag(u64::from(u32::from_be_bytes(self.request)) << 32 | u64::from(rest))
     }
 
     /// Stands for this account on another kernel.

@@ -150,6 +150,14 @@ pub struct Event {
 }
 
 impl Event {
+    /// The [crank](Self::crank) of one that a recovery has published at its end.
+    pub const NO_CRANK: u64 = u64::MAX;
+
+    /// The topic by which filters and scopes go: its own, or that of the event which it [takes back](crate::RETRACTED).
+    pub fn subject(topic: &str) -> &str {
+        topic.strip_prefix(crate::RETRACTED).unwrap_or(topic)
+    }
+
     /// The actors whose feeds it is in.
     pub fn feeds(&self) -> &[ActorId] {
         if self.recipients.is_empty() {
@@ -165,7 +173,7 @@ impl Event {
 pub struct Mark {
     /// The last batch that it has run.
     pub batch: BatchIndex,
-    /// Its time.
+    /// Its time, as feeds have it. During a recovery's redo, that is ahead of the time that actors see.
     pub time: Time,
     /// Its chain hash.
     pub hash: Hash,

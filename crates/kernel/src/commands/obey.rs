@@ -137,10 +137,12 @@ impl State {
             Command::Cut { .. } => return Ok(()),
             Command::Recovered { era } => {
                 (self.restores.era, self.restores.recovered_in) = (*era, attempt.batch);
+                self.restores.is_redoing = true;
                 return Ok(());
             }
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
+                self.restores.end_redo();
                 (self.restores.mark, self.restores.restored_by) = (*mark, crate::Time(u64::MAX));
                 self.begin_withholding();
                 return Ok(());

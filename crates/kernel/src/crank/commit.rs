@@ -460,7 +460,7 @@ impl Writer<'_, '_> {
             return halt.into_failure().map(Err);
         }
         let Self { program, actor, name, .. } = self;
-        let now = self.crank.handlers_time();
+        let now = self.crank.handlers_time(self.task, actor);
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(
             &mut self.crank.work.entry,
@@ -474,6 +474,7 @@ impl Writer<'_, '_> {
         }
         let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {
+            _ if self.crank.state.handler_log.is_some() => self.run_logged((&entry, cause), memory)?,
             true => adapter::run_method(&entry, memory, &mut self)?,
             false => run_guest(&program.module, &entry, memory, &mut self)?,
         };

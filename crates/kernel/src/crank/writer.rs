@@ -177,7 +177,8 @@ impl Answers for Writer<'_, '_> {
             }
             Ask::Random => {
                 self.crank.work.effects.draws += 1;
-                let draw = (self.crank.work.seed, self.crank.id, self.crank.work.effects.draws);
+                let (_, seed) = self.crank.values_of_run(self.task, self.actor);
+                let draw = (seed, self.crank.work.effects.draws);
                 let draw = blake3::hash(encode(&mut self.crank.work.scratch, &draw));
                 answer.extend_from_slice(draw.as_bytes());
             }

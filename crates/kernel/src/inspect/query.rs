@@ -117,6 +117,8 @@ pub enum Query {
     Handler(RequestId, String),
     /// Who has stored much?
     Stored,
+    /// Where do the events end that came before each recovery?
+    EndedEras,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -185,6 +187,8 @@ pub enum Answer {
     CountedCut(Box<CutEnd>, Imbalance),
     /// The bytes of each.
     Stored(Vec<(Storer, u64)>),
+    /// One for each recovery, oldest first.
+    EndedEras(Vec<crate::EndedEra>),
 }
 
 /// What has become of a request.

@@ -113,6 +113,11 @@ impl Feed {
         self.extent.shift = by;
     }
 
+    /// The place after the last event.
+    pub fn end(&self) -> Cursor {
+        self.cursor(self.extent.last)
+    }
+
     /// The era as cursors name it.
     pub fn shifted(&self, era: Era) -> Era {
         Era(era.0.wrapping_add(self.extent.shift))
@@ -120,7 +125,7 @@ impl Feed {
 
     /// The next events, or why they cannot be had.
     pub fn page(&self, since: Since, era: Era) -> Result<Result<FeedPage, Problem>, Fault> {
-        let (forgotten, end) = (self.forgotten(), self.cursor(self.extent.last));
+        let (forgotten, end) = (self.forgotten(), self.end());
         let after = match since {
             Since::Oldest => self.cursor(forgotten),
             Since::Now => end,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Era, KeyDigest, Time};
+use crate::{BatchIndex, Cursor, Era, EraEnd, KeyDigest, Time};
 
 /// The last recovery or restore. It decides which calls to the outside may be repeats.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -20,10 +20,29 @@ pub(crate) struct Restores {
     pub withholding: Withholding,
     /// The first batch after the cut of the last recovery.
     pub recovered_in: BatchIndex,
-    /// The batch that first admitted each request that is being redone, with its time and seed, until that is admitted again.
-    pub first_batches: BTreeMap<KeyDigest, (BatchIndex, (Time, u64))>,
+    /// Whether a recovery's redo is under way, whose events are muted.
+    pub is_redoing: bool,
+    /// The batch that first admitted each request that is being redone, until that is admitted again.
+    pub first_batches: BTreeMap<KeyDigest, BatchIndex>,
+    /// The time and the seed that each run of a handler had at first, for those that are about to be redone.
+    pub first_values: BTreeMap<u64, (Time, u64)>,
     /// The requests whose transactions are being aborted, so that they can be redone.
     pub withdrawn: BTreeSet<KeyDigest>,
+    /// The latest time under which a recovery has published events.
+    pub published_until: Time,
+    /// One for each recovery, oldest first.
+    pub ended_eras: Vec<EndedEra>,
+}
+
+/// An [`EraEnd`], as one kernel remembers it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedEra {
+    /// For actors' feeds.
+    pub end: EraEnd,
+    /// The era, as the cursors of this kernel's own feed name it.
+    pub era: Era,
+    /// The place after its last event there.
+    pub last: Cursor,
 }
 
 /// Whether a kernel [withholds](crate::crank::withheld_calls) the calls to the outside that lost batches may have made.
@@ -38,6 +57,15 @@ pub(crate) enum Withholding {
 }
 
 impl Restores {
+    #[inline]
+    pub fn take_first_batch(&mut self, key: KeyDigest) -> Option<BatchIndex> {
+        self.is_redoing.then(|| self.first_batches.remove(&key))?
+    }
+
+    pub fn end_redo(&mut self) {
+        (self.is_redoing, self.first_batches, self.first_values) = Default::default();
+    }
+
     /// The mark of work that an operator has allowed to repeat calls to the outside. The next restore ends that consent.
     pub fn consent(&self) -> u32 {
         self.mark.wrapping_add(1)

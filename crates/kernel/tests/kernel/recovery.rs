@@ -55,7 +55,7 @@ impl Logs {
     }
 
     fn recover(&self) -> (Cluster, Report) {
-        let recovered = crank_redo::recover(self, &|_, _| {}).unwrap();
+        let recovered = crank_redo::recover(self, &Default::default()).unwrap();
         let mut cluster = Cluster::of_kernels(recovered.kernels, self.0.1);
         for (member, batches) in cluster.members.iter_mut().zip(recovered.batches) {
             let entry = |(_, hash)| (Batch::default(), Outputs { hash, ..Outputs::default() });

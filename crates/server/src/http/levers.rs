@@ -237,7 +237,16 @@ async fn find_vat(api: &ApiState, name: &str) -> Result<(KernelId, Vat), ApiErro
 }
 
 fn describe_entry(LogbookEntry { attempt, time, principal, note, command }: LogbookEntry) -> Value {
-    let (name, of) = match command {
+    let (name, of) = describe_command(&command);
+    json!({
+        "batch": attempt.batch, "time_ms": time, "principal": principal, "note": note,
+        "command": name, "of": of,
+    })
+}
+
+/// A command's name, and what it is about.
+pub fn describe_command(command: &Command) -> (&'static str, Value) {
+    match command {
         Command::Activate { module } => ("activate", json!({"module": module.to_string()})),
         Command::Pause(vat) => ("pause", json!({"vat": vat.name})),
         Command::Resume(vat) => ("resume", json!({"vat": vat.name})),
@@ -254,18 +263,17 @@ fn describe_entry(LogbookEntry { attempt, time, principal, note, command }: Logb
             }
             Remedy::Discard => ("discard", json!({"incident": incident})),
             Remedy::Call(call) => {
-                let call = describe_invocation(&call);
+                let call = describe_invocation(call);
                 let of = json!({"incident": incident, "invocation": call, "accept_repeat": accept_repeat});
                 ("call", of)
             }
             Remedy::Decide(outcome) => {
-                ("decide", json!({"incident": incident, "ended": describe_outcome(&outcome)}))
+                ("decide", json!({"incident": incident, "ended": describe_outcome(outcome)}))
             }
         },
+        Command::Install { module } => ("install", json!({"module": crank_kernel::Hash::of(module).to_string()})),
+        Command::Follow(release) => ("activate", json!({"module": release.module.to_string()})),
+        Command::Cancel { request, .. } => ("cancel", json!({"request": request.to_string()})),
         _ => ("other", json!({})),
-    };
-    json!({
-        "batch": attempt.batch, "time_ms": time, "principal": principal, "note": note,
-        "command": name, "of": of,
-    })
+    }
 }

@@ -238,7 +238,7 @@ impl Judge {
                      from a majority"
                 ),
                 Input::Fetched(_) => {}
-                Input::Redo(_) => panic!("only a recovery redoes a request"),
+                Input::Redo(_) | Input::Recovery(_) => panic!("only a recovery redoes a request"),
                 // It has left its kernel, so all that it says must be in that one's durable log.
                 Input::Packet(packet) => {
                     assert_eq!(packet.to, kernel, "a packet is in the wrong kernel's log");
@@ -261,7 +261,7 @@ impl Judge {
                     self.last_news = now;
                 }
             }
-            Input::Redo(_) | Input::Request(_) | Input::Command(_) | Input::Directive(_) => {}
+            Input::Redo(_) | Input::Recovery(_) | Input::Request(_) | Input::Command(_) | Input::Directive(_) => {}
         }
     }
 

@@ -51,7 +51,7 @@ impl World {
             tails,
         };
         let crank_redo::Recovered { batches, kernels, report, .. } =
-            crank_redo::recover(&logs, &|_, _| {})
+            crank_redo::recover(&logs, &Default::default())
                 .unwrap_or_else(|error| panic!("no recovery: {error}"));
         let (mut first, mut now) = (Fates::default(), Fates::default());
         for (kernel, (tail, batches)) in
@@ -70,7 +70,7 @@ impl World {
             assert!(now.saved.contains(&request), "a recovery loses {request} in silence");
             let (before, after) = (first.ended.get(&request), now.ended.get(&request));
             let is_kept = before
-                .is_none_or(|before| after.is_some_and(|after| crank_redo::is_same(before, after)));
+                .is_none_or(|before| after.is_some_and(|after| before == after));
             assert!(
                 is_kept,
                 "a recovery changes {request} from {before:?} to {after:?} in silence"

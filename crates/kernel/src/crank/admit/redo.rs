@@ -1,13 +1,16 @@
-//! Requests that a recovery brings in again. Each keeps its id, and either runs or is only given its answer.
+//! The [inputs of a recovery](crate::api::recovery). A request that is redone keeps its id, and either runs or is only given its answer.
 
 use crank_abi::FailureKind;
 
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::origin::Account;
 use crate::crank::work::Work;
-use crate::messages::message::{Handle, Manner, Waiter};
+use crate::messages::message::{Handle, Waiter};
 use crate::state::State;
-use crate::{ActorId, Attempt, Fault, Finished, Notice, Outcome, Redo, RequestId, Time};
+use crate::{
+    ActorId, Attempt, EndedEra, Fault, Finished, Notice, Outcome, RecoveryInput, Redo, RequestId,
+    Time,
+};
 
 impl State {
     pub fn take_redo(
@@ -30,13 +33,42 @@ impl State {
             let finished =
                 Finished { request, batch: attempt.batch, hash: Default::default(), outcome };
             work.notices.extend([Notice::Saved(attempt, request), Notice::Finished(finished)]);
+            work.admitted.add(claim.digest, actor.address(), &redo.request.method);
             return Ok(());
         }
         match self.queue_request((attempt, Some(redo.first)), claim, &redo.request, work) {
-            Ok(()) => _ = self.restores.first_batches.insert(claim.digest, (admitted, redo.began)),
+            Ok(()) => _ = self.restores.first_batches.insert(claim.digest, admitted),
             Err(problem) => work.notices.push(Notice::Refused(attempt, problem)),
         }
         Ok(())
+    }
+
+    pub fn take_recovery_input(&mut self, input: &RecoveryInput, work: &mut Work) {
+        let restores = &mut *self.restores;
+        match input {
+            RecoveryInput::Echo { time, events, .. } => {
+                restores.published_until = restores.published_until.max(*time);
+                events.iter().for_each(|event| work.events.add_recorded(event));
+            }
+            RecoveryInput::EndEra(end) => {
+                restores.published_until = restores.published_until.max(end.time);
+                let (era, last) = (self.feed.shifted(restores.era), self.feed.end());
+                restores.ended_eras.push(EndedEra { end: end.clone(), era, last });
+            }
+            RecoveryInput::Recall { values, forget } => {
+                forget.iter().for_each(|run| _ = restores.first_values.remove(run));
+                restores.first_values.extend(values.iter().map(|it| (it.run, (it.time, it.seed))));
+            }
+            RecoveryInput::End { .. } => restores.end_redo(),
+            RecoveryInput::Publish(events) => {
+                events.iter().for_each(|event| work.events.add_recorded(event))
+            }
+        }
+    }
+
+    /// The time that feeds give to this batch. A redo runs behind the events that were echoed before it.
+    pub fn feed_time(&self) -> Time {
+        self.head.time.max(self.restores.published_until)
     }
 
     /// Has a request cancelled if it is a transaction that is open, which leaves nothing.
@@ -73,27 +105,5 @@ impl State {
             }
             !is_withdrawn
         });
-    }
-
-    /// The time and the seed that a transaction had at first, if a recovery is redoing its request.
-    pub fn first_beginning(&self, manner: Manner) -> Option<(Time, u64)> {
-        let Manner::Request(_, claim, _) = manner else { return None };
-        self.restores.first_batches.get(&claim.digest).map(|(_, began)| *began)
-    }
-
-    /// Gives the redone requests that this batch has admitted the ids that their clients know.
-    pub fn restore_first_ids(&mut self, notices: &mut [Notice]) {
-        if self.restores.first_batches.is_empty() {
-            return;
-        }
-        for notice in notices {
-            if let Notice::Saved(_, request) | Notice::Finished(Finished { request, .. }) = notice
-                && let Some(&(first, _)) = self.restores.first_batches.get(&request.key)
-            {
-                request.batch = first;
-            }
-        }
-        let keys = &mut self.keys;
-        self.restores.first_batches.retain(|&digest, (first, _)| !keys.backdate(digest, *first));
     }
 }

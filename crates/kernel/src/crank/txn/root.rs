@@ -4,7 +4,7 @@
 
 use std::mem;
 
-use crank_abi::{Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
+use crank_abi::{Address, Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
@@ -54,12 +54,10 @@ impl Crank<'_> {
     #[inline]
     pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
         let MethodKind::Transaction { fuel_factor } = kind else { return };
-        let (first, scope) = (self.state.first_beginning(start.manner), &mut self.work.scope);
+        self.fix_values_of_attempt(start.lineage, task, start.envelope.to);
+        let scope = &mut self.work.scope;
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
         let terms = &mut scope.record.terms;
-        if scope.record.tape.len() == 0 {
-            (terms.now, terms.seed) = first.unwrap_or((self.state.head.time, self.work.seed));
-        }
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
         // Each run must make its calls under the same names.
@@ -392,9 +390,13 @@ impl Crank<'_> {
 
     /// The time that a handler is told. It stands still for the length of a transaction's attempt.
     #[inline]
-    pub fn handlers_time(&self) -> Time {
+    pub fn handlers_time(&self, task: &Task, actor: Address<'_>) -> Time {
         let scope = &self.work.scope;
-        if scope.run.is_atomic { scope.record.terms.now } else { self.state.head.time }
+        match scope.run.is_atomic {
+            true => scope.record.terms.now,
+            false if self.state.restores.is_redoing => self.values_of_run(task, actor).0,
+            false => self.state.head.time,
+        }
     }
 
     /// Why a request whose run has been interrupted must be refused, if it must. One that has waited already is not, unless it goes further.

@@ -55,6 +55,7 @@ impl Sender {
             | Query::Logbook
             | Query::Registry { .. }
             | Query::Events(_)
+            | Query::EndedEras
             | Query::Fetches
             | Query::Ping
             | Query::Cut

@@ -16,7 +16,7 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
-use crank_kernel::{Code, Cursor, KernelId, Problem, Since};
+use crank_kernel::{Code, Cursor, Event, KernelId, Problem, Since};
 use crank_node::Freshness;
 use crank_trust::Need;
 use serde::Deserialize;
@@ -30,6 +30,7 @@ pub use self::tail::Tails;
 use self::tail::{Page, Tail};
 use super::error::ApiError;
 use super::guard::{Outbox, Places, STREAM_PLACES};
+use super::lost_events::resume_events;
 use super::readership::Readership;
 use super::route::{Route, number, text};
 use super::{ApiState, Pass, Shared};
@@ -110,6 +111,10 @@ async fn open(
     };
     let mut places = Places::default();
     pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
+    let (since, retractions) = match since {
+        Since::After(given) => resume_events(&api, kernel, given).await.map(|(it, text)| (Since::After(it), text))?,
+        other => (other, Bytes::new()),
+    };
     let first = Page::read(&api, kernel, since, Freshness::Linearizable).await?;
 
     let told = match since {
@@ -133,12 +138,15 @@ async fn open(
             last_sent,
             _places: places,
         }
-        .relay(first)
+        .relay(first, retractions)
     }))
 }
 
 impl Listener {
-    async fn relay(mut self, Page { frames, end, .. }: Page) -> Result<(), ApiError> {
+    async fn relay(mut self, Page { frames, end, .. }: Page, retractions: Bytes) -> Result<(), ApiError> {
+        if !retractions.is_empty() {
+            self.send(retractions).await;
+        }
         let (api, kernel) = (Arc::clone(&self.api), self.kernel);
         let is_resumed = self.told.is_some_and(|it| it.number > 0);
         self.mark_progress().await;
@@ -239,8 +247,8 @@ impl Listener {
         let ActorRequest { actor_type, id, topic: wanted_topic, .. } = &self.request;
         fits(actor_type, &*actor.actor_type)
             && fits(id, &*actor.id)
-            && fits(wanted_topic, topic)
-            && self.pass.hears(actor, topic)
+            && (fits(wanted_topic, topic) || fits(wanted_topic, Event::subject(topic)))
+            && self.pass.hears(actor, Event::subject(topic))
     }
 
     /// Or else the cursor of a client that hears little would expire among other people's events.

@@ -30,6 +30,7 @@ use super::error::ApiError;
 use super::events::frame;
 use super::events::stream::{self, EVENT_STREAM};
 use super::guard::{Outbox, Places, STREAM_PLACES};
+use super::lost_events::resume_feed;
 use super::readership::Readership;
 use super::route::{Route, text};
 use super::{ApiState, Pass, Shared};
@@ -94,7 +95,7 @@ async fn open(
     let (is_now, follows) = (after.as_deref() == Some("now"), follow != Some(false));
     let given = after.as_deref().filter(|_| !is_now).map(str::parse::<Cursor>).transpose();
     let given = given.map_err(|error| Problem::new(Code::BadCursor, error.to_string()))?;
-    api.kernel_of_named(&actor).await?;
+    let kernel = api.kernel_of_named(&actor).await?;
     let mut places = Places::default();
     pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
     Readership::require(&api, &pass, &actor).await?;
@@ -111,6 +112,10 @@ async fn open(
         let detail = "`after` lies in the future, or is of another cluster";
         return Err(Problem::new(Code::BadCursor, detail).into());
     }
+    let (given, retractions) = match given {
+        Some(given) => resume_feed(&api, kernel, given).await.map(|(it, text)| (Some(it), text))?,
+        None => Default::default(),
+    };
     let start = if is_now { Some(Cursor::starting_after(end)) } else { given };
     let mut reader =
         Reader::new(Arc::clone(&api), Audience::of([&actor]), start).charged_to(outbox.clone());
@@ -131,6 +136,9 @@ async fn open(
             last_sent,
             _places: places,
         };
+        if !retractions.is_empty() {
+            listener.send(retractions).await;
+        }
         listener.pass_on(first.into_frames(), reader.cursor()).await?;
         listener.mark_progress().await;
         if follows { listener.follow(reader).await } else { listener.read_to(reader, &ends).await }
@@ -227,9 +235,10 @@ impl Listener {
     }
 
     fn wants(&self, Frame { event, .. }: &Frame) -> bool {
+        let subject = crank_kernel::Event::subject(&event.topic);
         event.feeds().contains(&self.actor)
-            && self.topic.as_ref().is_none_or(|topic| *topic == event.topic)
-            && self.pass.hears(&self.actor, &event.topic)
+            && self.topic.as_ref().is_none_or(|topic| topic == subject || *topic == event.topic)
+            && self.pass.hears(&self.actor, subject)
     }
 
     /// Or else the cursor of a quiet feed would grow old, and expire.

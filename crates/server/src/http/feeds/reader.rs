@@ -364,11 +364,10 @@ impl Frame {
         let event =
             decode_event(record).ok_or_else(|| not_indexed(kernel, "an event is damaged"))?;
         let mut text = frame::begin(cursor, (kernel, batch, time));
-        let _ = write!(
-            text,
-            ",\"delivery\":\"{}\"",
-            DeliveryId { kernel, batch, position: event.crank }
-        );
+        if event.crank != Event::NO_CRANK {
+            let delivery = DeliveryId { kernel, batch, position: event.crank };
+            let _ = write!(text, ",\"delivery\":\"{delivery}\"");
+        }
         if let Some(request) = event.request {
             let _ = write!(text, ",\"request\":\"{request}\"");
         }

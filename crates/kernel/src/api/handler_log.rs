@@ -1,0 +1,89 @@
+//! What each run of a handler has asked for, as far as a recovery must know.
+//!
+//! A recovery keeps this log while it runs the old batches, and again while it redoes them. From it, it learns which requests may
+//! run side by side, which have left nothing, and what time and seed each handler was given. The log changes no result.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use crate::{ActorId, EventLog, FirstValues, RequestTag, Time};
+
+/// All that was logged since its owner last emptied it.
+#[derive(Debug, Default)]
+pub struct HandlerLog {
+    /// Every run, whether or not it was committed.
+    pub runs: Vec<HandlerRun>,
+    /// What was given to each run of a transaction's root, and to each run outside a transaction.
+    pub values: Vec<(RequestTag, FirstValues)>,
+    /// The events that a redo has muted.
+    pub muted: EventLog,
+    /// The requests whose calls are to be described.
+    pub sought: BTreeSet<RequestTag>,
+    /// Those calls.
+    pub calls: Vec<SeenCall>,
+}
+
+/// One run of a handler, from its start or from an await.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct HandlerRun {
+    /// A run that is made again has the same.
+    pub name: u64,
+    /// The request that has caused it.
+    pub request: RequestTag,
+    /// A hash of its actor's name. Branches count as their actor.
+    pub actor: u64,
+    /// What it has done with that actor.
+    pub uses: Uses,
+    /// Whether it is the first of its task.
+    pub is_start: bool,
+    /// Whether it is a client's transaction, or part of one.
+    pub is_in_clients_transaction: bool,
+    /// How many calls it has made.
+    pub calls: u32,
+    /// The sum of what its writes have changed. Writes that take each other back add up to 0.
+    pub difference: u64,
+    /// Whether it has done anything that no later run takes back: moved an amount, sent, emitted, set a timer or called the outside.
+    pub leaves_more: bool,
+    /// When the first timer or sleep that it has begun is due.
+    pub wakes_at: Option<Time>,
+    /// Whether that is a sleep.
+    pub sleeps: bool,
+}
+
+/// What a run has done with an actor, apart from reading its state.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Uses {
+    /// It has changed its state or its timers, or has seen its amounts.
+    pub is_exclusive: bool,
+    /// It has asked to change its amounts.
+    pub changes_amounts: bool,
+    /// That was refused.
+    pub is_refused: bool,
+}
+
+/// The start of a handler, in full.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SeenCall {
+    /// The request that has caused it.
+    pub request: RequestTag,
+    /// The actor that has made it, if any has.
+    pub caller: Option<ActorId>,
+    /// Its receiver.
+    pub actor: ActorId,
+    /// The method.
+    pub method: String,
+    /// Its argument, as CBOR.
+    pub argument: Bytes,
+}
+
+impl Uses {
+    /// All that either has done.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            is_exclusive: self.is_exclusive || other.is_exclusive,
+            changes_amounts: self.changes_amounts || other.changes_amounts,
+            is_refused: self.is_refused || other.is_refused,
+        }
+    }
+}

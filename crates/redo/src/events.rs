@@ -1,0 +1,99 @@
+//! Keeps true what readers of feeds have had.
+//!
+//! The events of the batches beyond the cut are published again in their old places, and those of the redo are muted. At the end,
+//! an old event that the redo has not emitted is retracted, and one that only the redo has emitted is published.
+
+use bytes::Bytes;
+use crank_kernel::{
+    BatchIndex, EncodedEvent, EraEnd, Event, EventLog, KernelId, KeyDigest, RETRACTED,
+    RecordedEvent, RecoveryInput, Time,
+};
+use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::cut::Cut;
+use crate::first_run::Ran;
+
+/// An event of the first run, or of the redo.
+struct Emitted<'a> {
+    content: u128,
+    request: Option<KeyDigest>,
+    /// The batch of an old one.
+    batch: Option<BatchIndex>,
+    /// Its kernel, and its place among that kernel's.
+    place: (KernelId, usize),
+    event: EncodedEvent<'a>,
+}
+
+/// What stands in the place of a batch beyond the cut.
+pub fn echo(ran: &Ran, published: BatchIndex) -> RecoveryInput {
+    let recorded = |it: EncodedEvent<'_>| RecordedEvent { bytes: Bytes::copy_from_slice(it.bytes()), origin: it.origin() };
+    let events = ran.events.iter().filter(|_| ran.index <= published).map(recorded).collect();
+    RecoveryInput::Echo { batch: ran.bytes.clone(), hash: ran.hash, time: ran.time, events }
+}
+
+pub fn era_end(cut: &Cut) -> EraEnd {
+    let runs = || cut.runs().iter();
+    let kernels = runs().map(|run| (cut.ends(run.id).published, run.time_of(cut.ends(run.id).published)));
+    EraEnd {
+        stamp: runs().fold(0, |sum: u32, run| sum.wrapping_add(run.feed_era.0)),
+        time: Time(runs().map(|run| run.time.0 + 1).max().unwrap_or_default()),
+        kernels: kernels.collect(),
+    }
+}
+
+/// For each kernel, the retractions and then the new events, given all that each has muted.
+pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
+    let all = muted.par_iter().enumerate().flat_map_iter(|(kernel, muted)| {
+        let kernel = KernelId(kernel as u32);
+        let echoed = cut.beyond(kernel).iter().filter(move |it| it.index <= cut.ends(kernel).published);
+        let old = echoed.flat_map(|ran| ran.events.iter().map(|event| (Some(ran.index), event)));
+        old.chain(muted.iter().map(|event| (None, event))).enumerate().map(move |(place, (batch, event))| {
+            let (content, request) = (xxh3_128(event.bytes()), event.origin().1.map(|it| it.key));
+            Emitted { content, request, batch, place: (kernel, place), event }
+        })
+    });
+    let mut all: Vec<_> = all.collect();
+    all.par_sort_unstable_by_key(|it| (it.content, it.request, it.place));
+    let alike = all.par_chunk_by(|one, other| one.content == other.content);
+    let mut left: Vec<_> = alike.flat_map_iter(unmatched).collect();
+    left.sort_by_key(|it| it.place);
+
+    let mut corrections = vec![Vec::new(); muted.len()];
+    for Emitted { batch, place: (kernel, _), event, .. } in left {
+        let bytes = batch.map_or_else(|| event.bytes().to_vec(), |it| retraction(it, event.decode()));
+        let origin = (Event::NO_CRANK, event.origin().1);
+        corrections[kernel.0 as usize].push(RecordedEvent { bytes: bytes.into(), origin });
+    }
+    corrections
+}
+
+/// Pairs old and new events that say the same, unless they name different requests. Gives those that are left.
+fn unmatched<'e, 'a>(alike: &'e [Emitted<'a>]) -> Vec<&'e Emitted<'a>> {
+    // The old and the new, of those that name no request and of those that do.
+    let [[mut bare_old, mut bare_new], [mut old, mut new]]: [[Vec<&Emitted<'a>>; 2]; 2] = Default::default();
+    for same in alike.chunk_by(|one, other| one.request == other.request) {
+        let of_age = |is_old| same.iter().filter(move |it| it.batch.is_some() == is_old);
+        let pairs = of_age(true).count().min(of_age(false).count());
+        let (old, new) = if same[0].request.is_some() { (&mut old, &mut new) } else { (&mut bare_old, &mut bare_new) };
+        old.extend(of_age(true).skip(pairs));
+        new.extend(of_age(false).skip(pairs));
+    }
+    // Whether an event names its request depends on whether it was emitted on the kernel that answered.
+    for (bare, named) in [(&mut bare_old, &mut new), (&mut bare_new, &mut old)] {
+        let pairs = bare.len().min(named.len());
+        bare.drain(..pairs);
+        named.drain(..pairs);
+    }
+    [bare_old, bare_new, old, new].concat()
+}
+
+/// It is for the same feeds. Its value is `{"batch": .., "data": ..}`, which are those of the event that it takes back.
+fn retraction(batch: BatchIndex, event: Event) -> Vec<u8> {
+    const MAP_OF_TWO: u8 = 0xa2;
+    let cbor = |text| serde_cbor_2::to_vec(&text).expect("it is text");
+    let number = serde_cbor_2::to_vec(&batch.0).expect("it is a number");
+    let data = [&[MAP_OF_TWO][..], &cbor("batch"), &number, &cbor("data"), &event.data].concat();
+    let event = Event { topic: format!("{RETRACTED}{}", event.topic), data: data.into(), ..event };
+    postcard::to_allocvec(&event).expect("it is plain data")
+}
