@@ -58,7 +58,7 @@ impl Auditor<'_> {
         Ok(changed?.unwrap_or_default())
     }
 
-    /// The batch in which a recovery has brought a request in again, if one has.
+    /// The last batch in which a recovery has brought a request in again, if one has.
     pub(crate) fn redo_of(&self, request: RequestId) -> Result<Option<(BatchIndex, Redo)>, Finding> {
         self.search_redo((request.kernel, request.batch), |index, input| match input {
             Input::Redo(redo) if redo.admitted == request.batch && redo.request.digest() == request.key => Some((index, *redo)),
@@ -66,7 +66,7 @@ impl Auditor<'_> {
         })
     }
 
-    /// Looks through the inputs of the first redo after a batch.
+    /// Looks through the inputs of the first redo after a batch, and gives the last that it finds.
     fn search_redo<T>(
         &self,
         (kernel, after): (KernelId, BatchIndex),
@@ -85,18 +85,19 @@ impl Auditor<'_> {
         }
         // A segment that cannot be read here is no reason to give up, unless the redo is in it.
         let start = spans.partition_point(|&span| era(span, span.last).is_ok_and(|it| it == own));
+        let mut found = None;
         for &span in &spans[start..] {
             for (index, batch) in self.batches_in(kernel, span)?.into_iter().filter(|it| it.0 > after) {
                 for input in batch.inputs {
                     let is_end = matches!(&input, Input::Recovery(it) if matches!(**it, RecoveryInput::End { .. }));
-                    let found = meet(index, input);
-                    if found.is_some() || is_end {
+                    found = meet(index, input).or(found);
+                    if is_end {
                         return Ok(found);
                     }
                 }
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
     fn batches_in(&self, kernel: KernelId, span: Span) -> Result<Vec<(BatchIndex, Batch)>, Finding> {

@@ -25,7 +25,7 @@ pub struct Access {
     request: RequestTag,
     actor: u64,
     uses: Uses,
-    is_in_clients_transaction: bool,
+    is_clients_root: bool,
 }
 
 /// When a request's first timer or sleep is due.
@@ -50,10 +50,10 @@ impl Observed {
     pub fn add(&mut self, runs: &mut Vec<HandlerRun>) {
         let mut accesses = Vec::with_capacity(runs.len());
         for run in runs.drain(..) {
-            let HandlerRun { request, actor, uses, is_in_clients_transaction, .. } = run;
-            accesses.push(Access { request, actor, uses, is_in_clients_transaction });
+            let HandlerRun { request, actor, uses, is_clients_root, .. } = run;
+            accesses.push(Access { request, actor, uses, is_clients_root });
             self.wakes.extend(run.wakes_at.map(|at| (request, Wake { at, is_sleep: run.sleeps })));
-            self.other_runs.extend((!is_in_clients_transaction).then_some(run));
+            self.other_runs.extend((!run.is_in_clients_transaction).then_some(run));
         }
         accesses.sort_unstable();
         merge(&mut accesses);
@@ -89,7 +89,7 @@ impl Footprints {
 
     /// Whether a request has begun a transaction, which has no effect until it is decided.
     pub fn is_transaction(&self, request: RequestTag) -> bool {
-        self.of(request).iter().any(|it| it.is_in_clients_transaction)
+        self.of(request).iter().any(|it| it.is_clients_root)
     }
 
     pub fn was_refused(&self, request: RequestTag) -> bool {
@@ -132,7 +132,7 @@ fn merge(sorted: &mut Vec<Access>) {
         let is_same = (next.request, next.actor) == (kept.request, kept.actor);
         if is_same {
             kept.uses = kept.uses.and(next.uses);
-            kept.is_in_clients_transaction |= next.is_in_clients_transaction;
+            kept.is_clients_root |= next.is_clients_root;
         }
         is_same
     });

@@ -9,9 +9,9 @@
 //! 4. All kernels run that list side by side (`stage.rs`). Requests that conflict keep their order (`footprints.rs`).
 //! 5. Feeds keep the events that they had, and are told how the redo differs (`events.rs`).
 //!
-//! **A request that is redone gives its first answer, or has no effect.** If it answers otherwise, the redo starts again with
-//! that request at the end of the list, and in the end with the request revoked. So the result is an ordinary history, in
-//! which every request is whole, and the redo need not know whether a request is a transaction or a workflow.
+//! **A request that is redone gives its first answer, or has no effect.** A transaction that is now refused leaves nothing, so it is
+//! tried again after the others. If any request takes effect with another answer, the redo starts again with that request at the end
+//! of the list. One that never gives its answer is revoked. So the result is an ordinary history, in which every request is whole.
 //!
 //! This crate does no I/O. The same survivors always give the same result.
 
@@ -113,7 +113,7 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
         footprints.learn(&pass.observed());
         if pass.was_overloaded() && window_max > 1 {
             window_max = window_max.div_ceil(8);
-        } else if !pass.has_kept_order(&script, &footprints) {
+        } else if !pass.has_kept_order(&footprints) {
             disorderly += 1;
             match disorderly / DISORDERLY_PASSES_MAX {
                 0 => {}

@@ -99,7 +99,7 @@ impl Script {
     /// Learns from a pass in which some request has ended otherwise than at first. Says whether any has, so that another must follow.
     pub fn amend(&mut self, (survivors, cut): (&dyn Survivors, &Cut), pass: &Pass) -> bool {
         if !self.par_requests().any(|retry| retry.has_changed_in(pass)) {
-            return false;
+            return pass.has_revoked_any() && self.put_off_open((survivors, cut), pass);
         }
         // Either may have taken what the others needed, so none of those has had a fair try.
         if !(self.put_off_open((survivors, cut), pass) | self.keep_rejected(pass)) {
@@ -198,7 +198,7 @@ impl Step {
 
     /// Its request, if that is to run.
     pub fn running(&self) -> Option<RequestTag> {
-        self.retry().filter(|it| it.redo.outcome.is_none()).map(|it| it.tag)
+        self.retry()?.running()
     }
 }
 
@@ -208,13 +208,18 @@ impl Retry {
         Self { id, tag, redo, first: None, is_under_way, tries: 0 }
     }
 
+    /// Its tag, if it is to run.
+    pub fn running(&self) -> Option<RequestTag> {
+        self.redo.outcome.is_none().then_some(self.tag)
+    }
+
     fn at(self, time: Time) -> Step {
         Step { kernel: self.id.kernel, time, action: Action::Request(Box::new(self)) }
     }
 
     /// Whether a pass has run it, and has not given it its first answer.
     fn has_changed_in(&self, pass: &Pass) -> bool {
-        if self.redo.outcome.is_some() || self.is_under_way && !pass.has_withdrawn(self.id) {
+        if self.redo.outcome.is_some() || pass.has_revoked(self.id) || self.is_under_way && !pass.has_withdrawn(self.id) {
             return false;
         }
         // One that had no answer yet may have any, but it was confirmed as saved, so it must not be refused.
@@ -229,9 +234,15 @@ impl Retry {
     fn count_try(&mut self) {
         self.tries += 1;
         if self.tries == TRIES_MAX {
-            let words = "this request rested on one that was lost, and a recovery has taken its effects away";
-            self.redo.outcome = Some(Outcome::Failed(Failure::new(FailureKind::Revoked, words)));
+            self.redo = self.revocation();
         }
+    }
+
+    /// What gives it the outcome `revoked`.
+    pub fn revocation(&self) -> Redo {
+        let words = "this request rested on one that was lost, and a recovery has taken its effects away";
+        let outcome = Some(Outcome::Failed(Failure::new(FailureKind::Revoked, words)));
+        Redo { outcome, is_on_trial: false, ..self.redo.clone() }
     }
 
     /// A result, with the method that has given it.

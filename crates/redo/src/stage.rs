@@ -8,12 +8,11 @@ mod recall;
 mod results;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use crank_kernel::{
     Answer, Command, Era, FetchKey, Fetched, Hash, Input, Kernel, KernelId, Outcome, Query,
-    RequestId, Time,
+    RequestId, RequestTag, Time,
 };
 use rayon::prelude::*;
 
@@ -23,7 +22,7 @@ use self::results::Results;
 use crate::cut::Cut;
 use crate::footprints::{Footprints, Observed};
 use crate::progress::Progress;
-use crate::script::{Action, Script, Step};
+use crate::script::{Action, Retry, Script, Step};
 use crate::{Changed, DroppedCommand, Error, Releases, Survivors, events};
 
 /// An app may never come to rest. So a wave ends so many rounds after its requests, or after so many in all.
@@ -32,6 +31,9 @@ const AWAITING_ROUNDS_MAX: usize = 4096;
 
 /// A window's batches have the time of its first step, so it spans no more than this.
 const WINDOW_MS: u64 = 100;
+
+/// How often the transactions that have failed their trials are tried again, while each time some more succeed.
+const RETRIALS_MAX: usize = 256;
 
 /// With fewer inputs than this, a round is over before other threads could wake.
 const SHARED_INPUTS_MIN: usize = 8;
@@ -52,9 +54,11 @@ pub struct Stage {
 pub struct Pass {
     /// By kernel.
     results: Vec<Results>,
-    /// The steps of each window, and the wave of each.
-    windows: Vec<(Range<usize>, Vec<u32>)>,
+    windows: Vec<Window>,
 }
+
+/// The requests of a window, unless they do not run, and the wave of each.
+type Window = (Vec<Option<RequestTag>>, Vec<u32>);
 
 impl Stage {
     /// Every kernel just after the cut, and told of the recovery.
@@ -97,9 +101,8 @@ impl Stage {
                     self.finish_deploys()?;
                 }
                 Action::Request(_) => {
-                    let waves = footprints.waves(&Vec::from_iter(window.iter().map(Step::running)));
-                    self.run_window(window, &waves)?;
-                    windows.push((next..next + window.len(), waves));
+                    self.recall(window.last().map_or(self.time, |it| it.time));
+                    windows.push(self.run_window(&Vec::from_iter(window.iter().filter_map(Step::retry)), footprints)?);
                 }
             }
             progress.advance(window.len());
@@ -107,6 +110,7 @@ impl Stage {
         }
         self.pass_time(script.end)?;
         self.settle(AWAITING_ROUNDS_MAX, true)?;
+        self.try_again(script, (footprints, window_max), &mut windows)?;
         let results = self.members.iter_mut().map(|it| std::mem::take(&mut it.results)).collect();
         Ok(Pass { results, windows })
     }
@@ -152,8 +156,49 @@ impl Stage {
         self.run_round(&vec![true; self.members.len()])?;
         self.send_again()?;
         self.settle(AWAITING_ROUNDS_MAX, true)?;
-        under_way().try_for_each(|retry| self.member(retry.id.kernel).note_if_withdrawn(retry))?;
+        for Retry { id, .. } in self.withdrawn(under_way())? {
+            self.member(id.kernel).results.withdrawn.insert(*id);
+        }
         Ok(done)
+    }
+
+    /// Has the transactions that have failed their trials run after all others, for as long as that helps. Revokes the rest.
+    fn try_again(&mut self, script: &Script, (footprints, window_max): (&Footprints, usize), windows: &mut Vec<Window>) -> Result<(), Error> {
+        let outcomes = Vec::from_iter(self.members.iter().map(|it| &it.results.outcomes));
+        let is_open = |it: &&Retry| it.redo.is_on_trial && !outcomes[it.id.kernel.0 as usize].contains_key(&it.id);
+        let open: Vec<_> = script.par_requests().filter(is_open).collect();
+        let mut failed = self.withdrawn(open)?;
+        if failed.is_empty() {
+            return Ok(());
+        }
+        let tags = failed.iter().map(|it| it.tag).collect();
+        for member in &mut self.members {
+            member.inbox.push(Input::Recovery(Box::new(member.recall.again(&tags))));
+        }
+        for _ in 0..RETRIALS_MAX {
+            for window in failed.chunks(window_max) {
+                windows.push(self.run_window(window, footprints)?);
+            }
+            let before = failed.len();
+            failed = self.withdrawn(failed)?;
+            if failed.len() == before {
+                break;
+            }
+        }
+        for window in failed.chunks(window_max) {
+            for retry in window {
+                let member = self.member(retry.id.kernel);
+                member.results.revoked.insert(retry.id);
+                member.inbox.push(Input::Redo(Box::new(retry.revocation())));
+            }
+            self.settle(AWAITING_ROUNDS_MAX, true)?;
+        }
+        Ok(())
+    }
+
+    fn withdrawn<'r>(&self, among: impl IntoIterator<Item = &'r Retry>) -> Result<Vec<&'r Retry>, Error> {
+        let is_withdrawn = |retry: &'r Retry| Ok(self.members[retry.id.kernel.0 as usize].is_withdrawn(retry)?.then_some(retry));
+        among.into_iter().filter_map(|it| is_withdrawn(it).transpose()).collect()
     }
 
     /// How many of some steps can begin at the present time. It is at least one.
@@ -170,9 +215,10 @@ impl Stage {
         steps.iter().take_while(fits).count().max(1)
     }
 
-    fn run_window(&mut self, steps: &[Step], waves: &[u32]) -> Result<(), Error> {
-        self.recall(steps.last().map_or(self.time, |it| it.time));
-        let mut order = Vec::from_iter(waves.iter().zip(steps.iter().filter_map(Step::retry)));
+    fn run_window(&mut self, requests: &[&Retry], footprints: &Footprints) -> Result<Window, Error> {
+        let running = Vec::from_iter(requests.iter().map(|it| it.running()));
+        let waves = footprints.waves(&running);
+        let mut order = Vec::from_iter(waves.iter().zip(requests));
         order.sort_by_key(|(wave, retry)| (**wave, retry.id.kernel));
         for wave in order.chunk_by(|one, other| one.0 == other.0) {
             let submit = |member: &mut Member| {
@@ -190,7 +236,7 @@ impl Stage {
             self.settle(ROUNDS_MAX, false)?;
             self.members.iter_mut().for_each(|member| member.results.awaited.clear());
         }
-        Ok(())
+        Ok((running, waves))
     }
 
     fn member(&mut self, kernel: KernelId) -> &mut Member {
@@ -320,11 +366,17 @@ impl Pass {
     }
 
     /// Whether it has run every two requests that conflict in their order, by all that is known now.
-    pub fn has_kept_order(&self, script: &Script, footprints: &Footprints) -> bool {
-        self.windows.par_iter().all(|(steps, waves)| {
-            let requests = Vec::from_iter(script.steps[steps.clone()].iter().map(Step::running));
-            footprints.waves(&requests) == *waves
-        })
+    pub fn has_kept_order(&self, footprints: &Footprints) -> bool {
+        self.windows.par_iter().all(|(requests, waves)| footprints.waves(requests) == *waves)
+    }
+
+    /// Whether it has revoked a transaction that had failed all its trials.
+    pub fn has_revoked(&self, request: RequestId) -> bool {
+        self.of(request.kernel).revoked.contains(&request)
+    }
+
+    pub fn has_revoked_any(&self) -> bool {
+        self.results.iter().any(|it| !it.revoked.is_empty())
     }
 
     fn of(&self, kernel: KernelId) -> &Results {

@@ -13,6 +13,7 @@ use crank_node::{Freshness, Operation};
 use serde_json::Value;
 
 use crate::agenda::Agenda;
+use crate::probe::Probe;
 use crate::shape::ms;
 use crate::workload::encode;
 use crate::{Chance, Fault, Faults, World};
@@ -32,6 +33,8 @@ pub(crate) struct Operator {
     has_commanded: bool,
     is_restoring: bool,
     resumes_only_held: bool,
+    /// Whether there was a recovery, after which calls to the outside are withheld.
+    pub minds_withheld_calls: bool,
 }
 
 enum Plan {
@@ -54,6 +57,7 @@ impl Operator {
             has_commanded,
             is_restoring,
             resumes_only_held,
+            minds_withheld_calls: false,
         }
     }
 
@@ -105,7 +109,7 @@ impl Operator {
         self.stop();
         self.is_restoring = true;
         self.resumes_only_held = !self.has_commanded;
-        if self.has_commanded {
+        if self.has_commanded || self.minds_withheld_calls {
             self.agenda.add(world.now(), Plan::Review);
         }
     }
@@ -132,6 +136,9 @@ impl Operator {
                 Plan::Review => {
                     for kernel in world.shape.placement.kernels() {
                         self.read(world.now(), kernel, Query::Standing);
+                        if self.minds_withheld_calls {
+                            self.read(world.now(), kernel, Query::Stalled { after: 0 });
+                        }
                     }
                     self.agenda.add(world.now() + REVIEW_INTERVAL, Plan::Review);
                 }
@@ -140,10 +147,17 @@ impl Operator {
     }
 
     /// Acts on what a kernel has answered.
-    pub fn hear(&mut self, world: &World, kernel: KernelId, answer: Answer) {
+    pub fn hear(&mut self, world: &mut World, kernel: KernelId, answer: Answer) {
         let commands = match answer {
+            Answer::Stalled(incidents) if self.is_restoring && self.minds_withheld_calls => {
+                if let Some(last) = incidents.last() {
+                    self.read(world.now(), kernel, Query::Stalled { after: last.number });
+                }
+                incidents.iter().filter_map(|it| self.decide_withheld(world, it)).collect()
+            }
             Answer::DeadLetters(incidents) | Answer::Stalled(incidents) => {
-                let some = incidents.iter().take(self.chance.scale(1..=20) as usize);
+                // To accept a repeat without looking would pay twice.
+                let some = incidents.iter().filter(|it| !it.failure.message.contains("--accept-repeat")).take(self.chance.scale(1..=20) as usize);
                 some.map(|incident| self.resolve(incident)).collect()
             }
             // Nobody has paused or limited anything, so any other vat that stands still is a bug.
@@ -181,6 +195,20 @@ impl Operator {
             runaway_backlog: self.chance.scale(1..=255),
             ..usual
         }
+    }
+
+    /// Asks the server whether it has had a call that is withheld, as the manual says.
+    fn decide_withheld(&mut self, world: &mut World, incident: &Incident) -> Option<Command> {
+        let (_, call) = incident.failure.message.split_once("succeed with the server's response: ")?;
+        let remedy = match world.response_to(call.split(' ').nth(1)?) {
+            Some(response) => {
+                world.probes.reach(Probe::WithheldCallAnswered);
+                Remedy::Decide(Outcome::Returned(response))
+            }
+            None => Remedy::Retry,
+        };
+        let key = self.chance.between(0..=u64::MAX);
+        Some(Command::Resolve { incident: incident.number, key, remedy, accept_repeat: true })
     }
 
     fn resolve(&mut self, incident: &Incident) -> Command {

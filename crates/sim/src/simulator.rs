@@ -77,6 +77,8 @@ struct Run {
     world: World,
     clients: Clients,
     nemesis: Nemesis,
+    /// Whether a recovery has lost calls that set the workloads up, so that later ones may have failed for want of them.
+    has_lost_set_up: bool,
 }
 
 impl Simulator {
@@ -114,7 +116,7 @@ impl Simulator {
         let mut world = World::new(app, shape.clone(), of_world, self.tracing);
         world.known_batches = faults.contains(&Fault::OldMajority).then(Default::default);
         let nemesis = Nemesis::new(of_nemesis, faults.clone(), &world);
-        let mut run = Run { chance, operator: Chance::new(!seed), world, clients, nemesis };
+        let mut run = Run { chance, operator: Chance::new(!seed), world, clients, nemesis, has_lost_set_up: false };
 
         // What goes wrong in the open often began with a false word, so the audit is held either way.
         let aloud = matches!(self.tracing, Tracing::Story | Tracing::Everything);
@@ -142,23 +144,10 @@ impl Run {
         self.prepare(storm, "activate the app", |clients, world| clients.deploy(world, 1));
         self.prepare(storm, "set the workloads up", Clients::set_up);
 
-        if self.nemesis.shut.is_empty() {
-            self.nemesis.rage(&mut self.world);
-            self.clients.plan(&self.world, self.chance.scale(24..=200), storm);
-            if self.world.shape.forgets_keys() || self.chance.one_in(4) {
-                self.clients.plan_steady(&self.world, self.chance.between(64..=256) as u32, storm);
-            }
-            self.clients.operator.plan(&self.world, storm);
-            let rollout = Rollout::plan(&mut self.operator, &self.world, storm);
-            self.clients.roll_out(&self.world, rollout);
-            self.pass(storm, |_| false);
-        }
-        self.nemesis.relent(&mut self.world);
+        self.weather(storm);
         if !self.nemesis.shut.is_empty() {
             self.stay_shut();
-            self.world.judge.adjourned = true;
-            self.clients.abandon();
-            return self.world.recover().iter().for_each(|it| self.clients.check_recovered(it));
+            self.recover(storm);
         }
         self.clients.operator.restore(&self.world);
         self.clients.plan(&self.world, 4, ms(500));
@@ -192,6 +181,48 @@ impl Run {
         if self.chance.one_in(4) {
             self.surge();
         }
+    }
+
+    /// The clients and the operator work through a storm.
+    fn weather(&mut self, storm: Duration) {
+        if self.nemesis.shut.is_empty() {
+            self.nemesis.rage(&mut self.world);
+            self.clients.plan(&self.world, self.chance.scale(24..=200), storm);
+            if self.world.shape.forgets_keys() || self.chance.one_in(4) {
+                self.clients.plan_steady(&self.world, self.chance.between(64..=256) as u32, storm);
+            }
+            self.clients.operator.plan(&self.world, storm);
+            let rollout = Rollout::plan(&mut self.operator, &self.world, storm);
+            self.clients.roll_out(&self.world, rollout);
+            self.pass(storm, |_| false);
+        }
+        self.nemesis.relent(&mut self.world);
+    }
+
+    /// The operator recovers the cluster, and clients send again what is lost. Another storm follows, and the whole new history is
+    /// then judged like any other.
+    fn recover(&mut self, storm: Duration) {
+        self.world.judge.adjourned = true;
+        self.clients.abandon();
+        self.world.audit();
+        let (histories, at_rest) = self.world.recover();
+        at_rest.iter().for_each(|it| self.clients.check_recovered(it));
+        self.world.install(histories);
+        self.nemesis = self.nemesis.successor(&self.world);
+        let inherited = self.world.audit();
+
+        self.prepare(storm, "install the app again", |clients, world| clients.deploy(world, 0));
+        self.prepare(storm, "activate the app again", |clients, world| clients.deploy(world, 1));
+        self.has_lost_set_up = self.clients.send_again(&self.world, &inherited, true);
+        if !self.clients.has_set_up() {
+            self.clients.set_up(&self.world);
+        }
+        self.clients.operator.restore(&self.world);
+        self.demand("set the workloads up again", |run| run.clients.are_done());
+        self.clients.operator.stop();
+        self.clients.send_again(&self.world, &inherited, false);
+        self.weather(storm);
+        self.world.probes.reach_if(!self.has_lost_set_up, Probe::JudgedAfterRecovery);
     }
 
     /// A healthy cluster gets far more at once than its limits let in, while some of its nodes stand still. Once they go
@@ -248,7 +279,9 @@ impl Run {
             self.world.assert_histories(replays);
             replays.iter().for_each(Replay::assert_finished);
             assert_one_version(replays);
-            self.clients.check(&self.world, replays);
+            if !self.has_lost_set_up {
+                self.clients.check(&self.world, replays);
+            }
         }
     }
 

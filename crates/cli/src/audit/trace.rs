@@ -124,16 +124,20 @@ async fn in_index(
 }
 
 fn heading(trace: &Trace) -> String {
+    let when = match trace.deliveries.first() {
+        Some(first) => format!("at {}", words::time(first.delivery.time_ms)),
+        None => "was given its outcome by a recovery, and did not run again".into(),
+    };
     format!(
-        "request {} at {}\n{}\n",
+        "request {} {when}\n{}\n",
         trace.request.as_deref().unwrap_or("unknown"),
-        words::time(trace.deliveries[0].delivery.time_ms),
         trace.outcome.as_ref().map_or("has no outcome here".into(), words::outcome),
     )
 }
 
 fn tree(trace: &Trace) -> String {
-    let (start, mut text) = (trace.deliveries[0].delivery.time_ms, String::new());
+    let Some(first) = trace.deliveries.first() else { return String::new() };
+    let (start, mut text) = (first.delivery.time_ms, String::new());
     // A chain of only children is drawn straight down, or a long task would drift off the page.
     let mut stems: Vec<String> = Vec::new();
     let (has_later_sibling, mut has_children) = relatives(&trace.deliveries);

@@ -202,6 +202,7 @@ impl<'a> Members<'a> {
         self.runtime.block_on(stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload))?;
         let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));
         self.each(async |node| self.order(node, generation, &path, file.clone()).await)?;
+        eprintln!("installing");
         let install = async |node| self.order(node, generation, "install", Bytes::new()).await;
         let first = *self.endpoints.keys().next().expect("a node has answered");
         self.runtime.block_on(install(first))?;

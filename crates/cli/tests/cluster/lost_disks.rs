@@ -11,11 +11,11 @@ use tidewater::actors::{self, Balance, Trade};
 
 use crate::stage::{
     Trading, body, expect_notices, fresh_id, hosts, is_open, open_firm_on, post, problem, replica,
-    setup, start,
+    setup, start, try_to_open,
 };
 
 /// Runs `crank recover` with these flags, and gives its JSON or its error.
-fn try_to_recover(cluster: &Cluster, flags: &[&str]) -> Result<Value, String> {
+pub fn try_to_recover(cluster: &Cluster, flags: &[&str]) -> Result<Value, String> {
     let line = ["recover", "--json", "--timeout-ms", "180000"];
     let ran = cluster.crank().args(line).args(flags).output().unwrap();
     match ran.status.success() {
@@ -159,6 +159,7 @@ fn a_trade_that_rests_on_a_lost_request_is_revoked_and_all_others_stand() {
     cluster.send(&actors::open_contract(&funded, &early, &seller, "ACME")).unwrap();
     cluster.send(&actors::open_contract(&unfunded, &late, &seller, "ACME")).unwrap();
     notify(&mut cluster, (1, &early), 100, 100);
+    notify(&mut cluster, (0, &seller), 100, 100);
     let committed = replica(&cluster, 0, cluster.describe().unwrap().kernels[0].leader.unwrap());
     cluster.hash_at(2, 0, committed.unwrap().committed.unwrap()).unwrap();
     cluster.terminate(&[2]).unwrap();
@@ -170,10 +171,13 @@ fn a_trade_that_rests_on_a_lost_request_is_revoked_and_all_others_stand() {
     };
     let [stands, revoked] = [&funded, &unfunded].map(|it| body(&settle(&cluster, it), 200));
     notify(&mut cluster, (1, &early), 50, 150);
+    notify(&mut cluster, (0, &seller), 70, 170);
     cluster.kill(&[1, 3]).unwrap();
     [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart(&[1, 2, 3]).unwrap();
     wait_until_shut(&mut cluster, 2);
+    let refused = try_to_open(&cluster, 2, &fresh_id(&cluster, 0, "firm")).unwrap();
+    problem(&refused, 503, Outcome::Refused);
 
     let plan = try_to_recover(&cluster, &["--plan"]).unwrap();
     open_firm_on(&cluster, 1);
@@ -203,12 +207,18 @@ fn a_trade_that_rests_on_a_lost_request_is_revoked_and_all_others_stand() {
         (80, 20, 150)
     );
     assert!(is_open(&cluster, &meanwhile) && !is_open(&cluster, &late));
+    // The notices of a lost request go with it, and both streams go on.
+    assert_eq!(balance(&seller).notices, 100);
+    assert!(report["lost"].as_array().unwrap().iter().any(|it| it["calls"][0]["method"] == "notice"));
+    notify(&mut cluster, (0, &seller), 30, 130);
+    notify(&mut cluster, (1, &early), 9, 159);
 
     // To give either command again does no harm.
     try_to_recover(&cluster, &["--accept", report["hash"].as_str().unwrap()]).unwrap();
     assert!(try_to_recover(&cluster, &[]).unwrap_err().contains("nothing to recover"));
     cluster.kill(&cluster.all()).and_then(|()| cluster.restart(&cluster.all())).unwrap();
     settles_between(&cluster, 0, 1);
+    notify(&mut cluster, (0, &seller), 10, 140);
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
@@ -293,4 +303,167 @@ fn a_disk_from_before_a_recovery_is_set_aside_and_its_node_catches_up() {
     assert!(kept.flatten().any(|it| it.path().join("before/log").exists()));
     cluster.kill(&[1]).unwrap();
     assert!(is_open(&cluster, &firm));
+}
+
+/// A recovery lacks node 2's disk, which has batches that no other has. That disk comes back, after
+/// `ruin`, either soon or when the others have cut their logs.
+fn a_disk_with_given_up_batches_is_set_aside(comes_back_late: bool, ruin: impl Fn(&Path)) {
+    let mut cluster = start(3, 1);
+    cluster.wait_until_serving().unwrap();
+    cluster.terminate(&[3]).unwrap();
+    let forgotten = open_firm_on(&cluster, 0);
+    let trading = Trading::begin(&mut cluster);
+    wait_for_checkpoint(&mut cluster, &[2]);
+    trading.finish();
+    cluster.kill(&[1, 2]).unwrap();
+    let old = cluster.node(2).data_dir.with_extension("old");
+    assert!(Command::new("cp").arg("-R").args([&cluster.node(2).data_dir, &old]).status().unwrap().success());
+    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    cluster.restart(&cluster.all()).unwrap();
+    wait_until_shut(&mut cluster, 3);
+    recover(&mut cluster, &[]);
+    let later = open_firm_on(&cluster, 0);
+    if comes_back_late {
+        let trading = Trading::begin(&mut cluster);
+        (0..3).for_each(|_| trading.goes_on(&mut cluster));
+        trading.finish();
+    }
+
+    ruin(&old);
+    cluster.kill(&[2]).unwrap();
+    crate::old_disks::put_back(&mut cluster, &[2]);
+    // Whatever the node itself answers, from its start until it has caught up, is of the new history.
+    let path = format!("/v1/actors/firm/{forgotten}/cash?min_batch=1");
+    let has_caught_up = |cluster: &Cluster| {
+        let status = cluster.get(2, &path).ok()?.status;
+        assert_ne!(status, 200, "the returning node shows a firm that was given up");
+        (status == 422 && cluster.get(2, "/readyz").ok()?.status == 200).then_some(())
+    };
+    cluster.wait_for("node 2 to catch up", has_caught_up).unwrap();
+    for other in [1, 3] {
+        cluster.wait_until_serving().and_then(|_| cluster.kill(&[other])).unwrap();
+        assert!(is_open(&cluster, &later) && !is_open(&cluster, &forgotten));
+        open_firm_on(&cluster, 0);
+        cluster.restart(&[other]).unwrap();
+    }
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_disk_with_given_up_batches_brings_none_back_when_it_returns_soon() {
+    a_disk_with_given_up_batches_is_set_aside(false, |_| {});
+}
+
+#[test]
+fn a_disk_with_given_up_batches_brings_none_back_when_it_returns_late() {
+    a_disk_with_given_up_batches_is_set_aside(true, |_| {});
+}
+
+#[test]
+fn a_checkpoint_with_given_up_batches_brings_none_back_even_without_its_log() {
+    a_disk_with_given_up_batches_is_set_aside(false, |folder| std::fs::remove_dir_all(folder.join("log")).unwrap());
+}
+
+#[test]
+fn a_checkpoint_beyond_the_surviving_log_is_what_it_goes_on_from() {
+    let mut cluster = start(3, 1);
+    cluster.wait_until_serving().unwrap();
+    cluster.terminate(&[3]).unwrap();
+    let kept = open_firm_on(&cluster, 0);
+    let trading = Trading::begin(&mut cluster);
+    wait_for_checkpoint(&mut cluster, &[2]);
+    trading.finish();
+    cluster.kill(&[1, 2]).and_then(|()| cluster.wipe(1)).unwrap();
+    std::fs::remove_dir_all(cluster.node(2).data_dir.join("log")).unwrap();
+    cluster.restart(&cluster.all()).unwrap();
+    wait_until_shut(&mut cluster, 3);
+
+    recover(&mut cluster, &[]);
+    assert!(is_open(&cluster, &kept));
+    settles_between(&cluster, 0, 0);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn the_requests_of_a_log_without_its_checkpoint_are_named_as_lost() {
+    let mut cluster = start(3, 1);
+    let trading = Trading::begin(&mut cluster);
+    // By then the log no longer begins at the first batch.
+    (0..3).for_each(|_| trading.goes_on(&mut cluster));
+    wait_for_checkpoint(&mut cluster, &[3]);
+    trading.finish();
+    let last = cluster.send(&actors::open_firm("last", 1, &BTreeMap::new())).unwrap().batch;
+    cluster.hash_at(3, 0, last.unwrap()).unwrap();
+    cluster.terminate(&[3]).and_then(|()| cluster.kill(&[1, 2])).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    std::fs::remove_dir_all(cluster.node(3).data_dir.join("kernels")).unwrap();
+    cluster.restart(&cluster.all()).unwrap();
+    wait_until_shut(&mut cluster, 3);
+
+    let report = recover(&mut cluster, &[]);
+    assert!(report["kernels"][0]["batch"].as_u64() < last, "{}", report["kernels"]);
+    assert!(report["lost"].as_array().unwrap().iter().any(|it| it["actor"] == "firm/last"));
+}
+
+/// With `has_store`, the recovery finds the batches that the survivor lacks in the store. Without, it cannot read the store, and gives them up.
+fn a_survivor_is_behind_the_store(has_store: bool) {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (place, away) = (store.path().join("store"), store.path().join("away"));
+    let flags = ["--checkpoint-bytes", "200000", "--archive"];
+    let mut cluster = setup(5, 1).flags(flags).flags([&place]).start().unwrap();
+    assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
+    // The size of the requests decides where the segments end.
+    let open_firms = |cluster: &Cluster, count: usize, kilobytes: usize| {
+        let holdings = (0..kilobytes * 10).map(|symbol| (format!("{symbol:0100}"), 1)).collect();
+        for _ in 0..count {
+            cluster.send(&actors::open_firm(&fresh_id(cluster, 0, "firm"), 1, &holdings)).unwrap();
+        }
+    };
+    let wait_until_stored = |cluster: &mut Cluster, node, batch| {
+        let is_stored = |cluster: &Cluster| (replica(cluster, 0, node)?.stored? >= batch).then_some(());
+        cluster.wait_for("the store", is_stored).unwrap();
+    };
+    open_firms(&cluster, 4, 60);
+    wait_until_stored(&mut cluster, 2, 1);
+    cluster.terminate(&[2]).unwrap();
+    let only_stored = cluster.send(&actors::open_firm("stored", 1, &BTreeMap::new())).unwrap().batch;
+    open_firms(&cluster, 12, 60);
+    wait_until_stored(&mut cluster, 1, only_stored.unwrap());
+
+    cluster.kill(&[1, 3]).unwrap();
+    [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+    cluster.restart(&[1, 2, 3]).unwrap();
+    wait_until_shut(&mut cluster, 2);
+    if !has_store {
+        try_to_recover(&cluster, &[]).unwrap();
+        std::fs::rename(&place, &away).unwrap();
+    }
+    let report = recover(&mut cluster, &[]);
+    assert_eq!(report["warnings"] == json!([]), has_store, "{report}");
+    if !has_store {
+        assert!(Command::new("cp").arg("-RT").args([&away, &place]).status().unwrap().success());
+    }
+    assert_eq!(is_open(&cluster, "stored"), has_store);
+    let later = cluster.send(&actors::open_firm("later", 1, &BTreeMap::new())).unwrap().batch;
+    open_firms(&cluster, 40, 20);
+    wait_until_stored(&mut cluster, 2, later.unwrap());
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+
+    cluster.kill(&cluster.all()).unwrap();
+    let restored = cluster.folder().join("restored");
+    let flags = ["--from", place.to_str().unwrap(), "--to", restored.to_str().unwrap()];
+    let hash = try_to_recover(&cluster, &flags).unwrap()["hash"].clone();
+    try_to_recover(&cluster, &[&flags[..], &["--accept", hash.as_str().unwrap()]].concat()).unwrap();
+    let next = setup(3, 1).flags(["--restore", flags[3]]).start().unwrap();
+    assert_eq!((is_open(&next, "stored"), is_open(&next, "later")), (has_store, true));
+}
+
+#[test]
+fn batches_that_only_the_shared_store_has_are_kept() {
+    a_survivor_is_behind_the_store(true);
+}
+
+#[test]
+fn batches_that_were_given_up_are_not_mixed_with_the_new_ones_in_the_shared_store() {
+    a_survivor_is_behind_the_store(false);
 }

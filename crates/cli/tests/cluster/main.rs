@@ -41,6 +41,7 @@ mod keys;
 mod levers;
 mod live_history;
 mod lost_disks;
+mod recoveries;
 mod lost_early;
 mod lost_majority;
 mod lost_nodes;

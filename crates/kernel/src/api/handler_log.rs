@@ -37,8 +37,10 @@ pub struct HandlerRun {
     pub uses: Uses,
     /// Whether it is the first of its task.
     pub is_start: bool,
-    /// Whether it is a client's transaction, or part of one.
+    /// Whether it is part of a transaction that a client or a timer has begun.
     pub is_in_clients_transaction: bool,
+    /// Whether it is the root of a client's.
+    pub is_clients_root: bool,
     /// How many calls it has made.
     pub calls: u32,
     /// The sum of what its writes have changed. Writes that take each other back add up to 0.

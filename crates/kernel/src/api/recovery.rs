@@ -26,6 +26,9 @@ pub struct Redo {
     pub first: (Attempt, u64),
     /// The answer that its key is to keep, if it must not run.
     pub outcome: Option<Outcome>,
+    /// Whether it is a transaction that has taken effect before. If it now fails or drops its changes, it is withdrawn: its key
+    /// is freed, and no notice tells of its end. So it can be tried again.
+    pub is_on_trial: bool,
 }
 
 /// Any other input of a recovery. None has a notice.

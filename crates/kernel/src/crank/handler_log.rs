@@ -16,6 +16,7 @@ use crate::crank::{Crank, adapter};
 use crate::guest::wire::read_ask;
 use crate::guest::{Answers, Halt, Ran, run_guest};
 use crate::messages::lineage::Lineage;
+use crate::messages::message::{Handle, Waiter};
 use crate::tasks::task::Task;
 use crate::txn::record::Record;
 use crate::{ActorId, Fault, FirstValues, HandlerLog, HandlerRun, SeenCall, Time, Uses};
@@ -99,6 +100,7 @@ impl Writer<'_, '_> {
         let terms = &scope.record.terms;
         run.is_in_clients_transaction =
             scope.run.is_atomic && !terms.keeps_undos && !terms.is_from_message;
+        run.is_clients_root = run.is_in_clients_transaction && matches!(task.handle, Some(Handle { waiter: Waiter::Client(_), .. }));
         if !scope.run.is_atomic {
             let values = self.crank.values_of_run(task, actor);
             self.crank.log_values(task.origin.account, run.name, values);

@@ -28,6 +28,8 @@ pub(crate) struct Restores {
     pub first_values: BTreeMap<u64, (Time, u64)>,
     /// The requests whose transactions are being aborted, so that they can be redone.
     pub withdrawn: BTreeSet<KeyDigest>,
+    /// The requests that are [on trial](crate::Redo::is_on_trial).
+    pub on_trial: BTreeSet<KeyDigest>,
     /// The latest time under which a recovery has published events.
     pub published_until: Time,
     /// One for each recovery, oldest first.
@@ -63,7 +65,7 @@ impl Restores {
     }
 
     pub fn end_redo(&mut self) {
-        (self.is_redoing, self.first_batches, self.first_values) = Default::default();
+        (self.is_redoing, self.first_batches, self.first_values, self.on_trial) = Default::default();
     }
 
     /// The mark of work that an operator has allowed to repeat calls to the outside. The next restore ends that consent.

@@ -3,22 +3,24 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Batch, BatchIndex, Command, Input, Kernel, KernelId, Notice, Outcome, Outputs, Request,
+    Batch, BatchIndex, Event, Input, Kernel, KernelId, Notice, Outcome, Request,
     RequestId, Settings, Time,
 };
 use crank_redo::{Error, Report, Surviving, Survivors};
-use probe_actors::Step::*;
 use rand::RngExt;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, SANDBOX, encode};
+use crate::cluster::{Cluster, SANDBOX};
 use crate::fate::Fate;
-use crate::network::Weather::{Calm, Stormy};
+use crate::network::Weather::Stormy;
 
 const FIRMS: usize = 6;
 
+/// Trades as transactions, and as workflows.
+const APPS: [&str; 2] = ["tidewater", "tidewater-five"];
+
 /// The settings and the time of a cluster, and what is left of each kernel's log.
-struct Logs((Settings, Time), Vec<Vec<Surviving>>);
+pub struct Logs((Settings, Time), Vec<Vec<Surviving>>);
 
 impl Survivors for Logs {
     fn kernels(&self) -> u32 {
@@ -40,7 +42,7 @@ impl Survivors for Logs {
 
 impl Logs {
     /// All batches, but of kernel 0 only the first so many.
-    fn losing(cluster: &Cluster, survive: usize) -> Self {
+    pub fn losing(cluster: &Cluster, survive: usize) -> Self {
         let log = |member: &crate::cluster::Member| {
             Vec::from_iter(
                 member
@@ -54,16 +56,57 @@ impl Logs {
         Self((cluster.settings.clone(), cluster.time), logs)
     }
 
-    fn recover(&self) -> (Cluster, Report) {
+    pub fn tail_mut(&mut self, kernel: usize) -> &mut Vec<Surviving> {
+        &mut self.1[kernel]
+    }
+
+    /// Each kernel's log is replayed, as its replicas would.
+    pub fn recover(&self) -> (Cluster, Report) {
         let recovered = crank_redo::recover(self, &Default::default()).unwrap();
         let mut cluster = Cluster::of_kernels(recovered.kernels, self.0.1);
-        for (member, batches) in cluster.members.iter_mut().zip(recovered.batches) {
-            let entry = |(_, hash)| (Batch::default(), Outputs { hash, ..Outputs::default() });
-            member.log = batches.into_iter().map(entry).collect();
+        for (id, (member, batches)) in (0..).zip(cluster.members.iter_mut().zip(recovered.batches)) {
+            let mut replica = self.at_floor(KernelId(id)).unwrap();
+            for (batch, hash) in batches {
+                let batch = Batch::decode(&batch).unwrap();
+                let mut outputs = replica.run(&batch).unwrap();
+                assert_eq!(outputs.hash, hash);
+                // Feeds go by this time.
+                outputs.pressure.time = replica.mark().time;
+                member.log.push((batch, outputs));
+            }
         }
         cluster.drain();
         (cluster, recovered.report)
     }
+}
+
+/// A kernel's events up to a batch, each with its place.
+fn feed(cluster: &Cluster, kernel: usize, batches: usize) -> Vec<(Time, BatchIndex, Event)> {
+    let outputs = cluster.members[kernel].log.iter().take(batches).map(|it| &it.1);
+    outputs.flat_map(|it| it.emitted.iter().map(|event| (it.pressure.time, it.batch, event.decode()))).collect()
+}
+
+/// Requires that every event that survives keeps its place. Gives the trades of each contract that a reader then has booked.
+fn booked(before: &Cluster, survive: usize, after: &Cluster) -> BTreeMap<String, u64> {
+    let mut booked = Vec::new();
+    for kernel in 0..before.members.len() {
+        let old = feed(before, kernel, if kernel == 0 { survive } else { usize::MAX });
+        let new = feed(after, kernel, usize::MAX);
+        assert!(new.starts_with(&old), "kernel {kernel} has other events than its readers had");
+        for (_, batch, Event { actor, topic, data, .. }) in new {
+            let (actor, data) = (actor.to_string(), crate::cluster::decode::<Value>(&data));
+            if topic == "settled" {
+                booked.push((actor, json!({"batch": batch, "data": data})));
+            } else {
+                assert_eq!(topic, "retracted:settled");
+                booked.remove(booked.iter().position(|it| (&it.0, &it.1) == (&actor, &data)).unwrap());
+            }
+        }
+    }
+    booked.into_iter().fold(BTreeMap::new(), |mut counts, (contract, _)| {
+        *counts.entry(contract).or_default() += 1;
+        counts
+    })
 }
 
 /// Every request that was answered, with its id and its answer.
@@ -124,6 +167,7 @@ fn trade(cluster: &mut Cluster, funds: u64, roots: &[usize]) -> usize {
 /// Requires that each answer that survives stands or is listed, and that the books follow from the answers that stand.
 fn check(before: &Cluster, survive: usize, funds: u64) -> Report {
     let (mut after, report) = Logs::losing(before, survive).recover();
+    check_lost(before, survive, &report);
     let mut settled = BTreeMap::<String, u64>::new();
     for (request, id, batch, first) in answered(before) {
         let is_lost = id.kernel == KernelId(0) && batch.0 > survive as u64;
@@ -143,7 +187,9 @@ fn check(before: &Cluster, survive: usize, funds: u64) -> Report {
         }
     }
     after.drain();
+    let booked = booked(before, survive, &after);
     for (contract, count) in settled {
+        assert_eq!(booked.get(&contract).copied().unwrap_or(0), count, "the feed of {contract}");
         assert_eq!(
             after.view::<Value>(&contract, "summary", &())["settled_count"],
             count,
@@ -164,6 +210,23 @@ fn check(before: &Cluster, survive: usize, funds: u64) -> Report {
     report
 }
 
+/// Requires that the report names only lost requests as lost, and each that has paid or been paid on another kernel.
+fn check_lost(before: &Cluster, survive: usize, report: &Report) {
+    let digest_start = |id: &RequestId| u32::from_be_bytes(*id.key.0.first_chunk().unwrap());
+    let lost = answered(before).into_iter().filter(|it| it.1.kernel == KernelId(0) && it.1.batch.0 > survive as u64);
+    let lost = BTreeMap::from_iter(lost.map(|(request, id, _, outcome)| (digest_start(&id), (request, outcome))));
+    let named = BTreeMap::from_iter(report.lost.iter().map(|it| (it.tag.digest_start(), it)));
+    assert!(named.keys().all(|it| lost.contains_key(it)), "{named:?}");
+    for (start, (request, outcome)) in lost {
+        let terms = before.view::<Value>(&request.actor.to_string(), "summary", &());
+        let is_far = |side| before.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap())) != 0;
+        let has_settled = matches!(&outcome, Outcome::Returned(it) if crate::cluster::decode::<Value>(it)["status"] == "settled");
+        if has_settled && (is_far("buyer") || is_far("seller")) {
+            assert!(named[&start].calls.iter().all(|it| it.actor.actor_type == "firm"));
+        }
+    }
+}
+
 #[test]
 fn no_kernel_moves_back_if_nothing_is_lost() {
     let mut cluster = Cluster::new(3, &["tidewater"], Stormy, 1);
@@ -175,131 +238,42 @@ fn no_kernel_moves_back_if_nothing_is_lost() {
 /// Kernel 0 has firms, but no contract.
 #[test]
 fn no_answer_changes_if_every_request_survives() {
-    for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10, 10, 10]) {
-        let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
-        let survive = trade(&mut cluster, funds, &[1, 2]);
-        let report = check(&cluster, survive, funds);
-        assert!(
-            report.redone > 100 && report.changed.is_empty(),
-            "{} {:#?}",
-            report.redone,
-            report.changed
-        );
+    for app in APPS {
+        for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10, 10, 10]) {
+            let mut cluster = Cluster::new(3, &[app], Stormy, seed);
+            let survive = trade(&mut cluster, funds, &[1, 2]);
+            let Report { redone, changed, .. } = check(&cluster, survive, funds);
+            assert!(redone > 100 && changed.is_empty(), "{app}, seed {seed}: {} of {redone}: {changed:#?}", changed.len());
+        }
     }
 }
 
 #[test]
 fn the_books_are_whole_and_every_other_answer_stands_when_requests_are_lost() {
-    for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10]) {
+    for app in APPS {
+        for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10]) {
+            let mut cluster = Cluster::new(3, &[app], Stormy, seed);
+            let survive = trade(&mut cluster, funds, &[0, 1, 2]);
+            let report = check(&cluster, survive, funds);
+            println!("{app}, funds {funds}: {} of {} answers change", report.changed.len(), report.redone);
+            assert_eq!(report.changed.is_empty(), funds > 10);
+            assert!(!report.lost.is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_trade_is_revoked_only_if_it_cannot_be_paid_for_without_the_lost_ones() {
+    for seed in 1..4 {
         let mut cluster = Cluster::new(3, &["tidewater"], Stormy, seed);
-        let survive = trade(&mut cluster, funds, &[0, 1, 2]);
-        let report = check(&cluster, survive, funds);
-        println!("funds {funds}: {} of {} answers change", report.changed.len(), report.redone);
-        assert_eq!(report.changed.is_empty(), funds > 10);
+        let survive = trade(&mut cluster, 10, &[0, 1, 2]);
+        let (after, report) = Logs::losing(&cluster, survive).recover();
+        let requests = BTreeMap::from_iter(answered(&cluster).into_iter().map(|it| (it.1, it.0)));
+        for changed in &report.changed {
+            let Request { actor, argument, .. } = &requests[&changed.request];
+            let (terms, qty) = (after.view::<Value>(&actor.to_string(), "summary", &()), crate::cluster::decode::<Value>(argument)["qty"].as_u64());
+            let [buyer, seller] = ["buyer", "seller"].map(|side| after.combined::<Value>(&format!("firm/{}", terms[side].as_str().unwrap()), "balance"));
+            assert!(buyer["cash"].as_u64() < qty || seller["holdings"]["ACME"].as_u64() < qty, "seed {seed}: {changed:?}");
+        }
     }
-}
-
-fn puppets() -> (Cluster, [String; 2]) {
-    let cluster = Cluster::new(2, &["probe"], Calm, 1);
-    let names = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
-    (cluster, names)
-}
-
-/// Has kernel 1 hear from a batch of kernel 0's. Gives how many came before that.
-fn cross(cluster: &mut Cluster, [near, far]: &[String; 2]) -> usize {
-    let survive = cluster.members[0].log.len();
-    cluster.begin(near, &[Send(far.clone(), Vec::new())]);
-    survive
-}
-
-#[test]
-fn a_request_that_was_queued_before_the_cut_and_first_ran_after_it_is_redone() {
-    let (mut cluster, names) = puppets();
-    cluster.fuel = Some(0);
-    let request = cluster.request(&format!("puppet/{}", names[1]), "perform", encode(&[Add(5)]));
-    let ticket = cluster.submit(request.clone());
-    (0..4).for_each(|_| cluster.step());
-    let survive = cross(&mut cluster, &names);
-    while cluster.members[1].kernel.streams().iter().all(|it| it.received == 0) {
-        // Only kernel 0 runs anything, until kernel 1 has taken in its message.
-        cluster.fuel = Some(if cluster.members[0].log.len() == cluster.members[1].log.len() {
-            0
-        } else {
-            1 << 24
-        });
-        cluster.step();
-    }
-    cluster.fuel = None;
-    let Fate::Finished(first) = cluster.wait(ticket) else { panic!("it is refused") };
-
-    let (mut after, report) = Logs::losing(&cluster, survive).recover();
-    assert!(
-        report.redone == 1
-            && report.changed.is_empty()
-            && report.kernels[1].cut < first.request.batch
-    );
-    assert!(
-        matches!(after.send(request), Fate::Finished(it) if (it.request, &it.outcome) == (first.request, &first.outcome))
-    );
-}
-
-#[test]
-fn a_deposed_leaders_batches_do_not_pass_for_those_that_a_peer_has_heard_from() {
-    let (mut cluster, names) = puppets();
-    let survive = cross(&mut cluster, &names);
-    cluster.drain();
-    let mut logs = Logs::losing(&cluster, survive);
-    logs.1[0].resize(
-        survive + 100,
-        Surviving { batch: Batch { seed: 7, ..Batch::default() }.encode(), hash: None },
-    );
-    let report = logs.recover().1;
-    assert!(report.kernels[1].cut < report.kernels[1].batch);
-}
-
-#[test]
-fn a_recorded_answer_from_outside_is_used_again_and_any_other_call_is_withheld() {
-    let (mut cluster, [near, far]) = puppets();
-    let survive = cluster.members[1].log.len();
-    cluster.begin(&far, &[Send(near.clone(), Vec::new())]);
-    cluster.drain();
-    let post = |path| Fetch("POST".into(), format!("http://outside/{path}"), 60_000);
-    let paid = cluster.request(&format!("puppet/{near}"), "perform", encode(&[post("paid")]));
-    let ticket = cluster.submit(paid.clone());
-    cluster.drain();
-    let call = crate::fetches::open(&cluster).remove(0);
-    crate::fetches::answer(&mut cluster, &call, "receipt");
-    cluster.wait(ticket);
-    cluster.begin(&near, &[post("unanswered")]);
-    cluster.drain();
-
-    let mut logs = Logs::losing(&cluster, usize::MAX);
-    logs.1[1].truncate(survive);
-    let (mut after, report) = logs.recover();
-    assert!(
-        report.redone == 2 && report.changed.is_empty() && report.calls.is_empty(),
-        "{report:?}"
-    );
-    assert_eq!(after.send(paid).result::<Vec<String>>(), ["200 receipt"]);
-    let withheld = after
-        .incidents(0)
-        .into_iter()
-        .filter(|it| it.failure.message.contains("that was not sent"));
-    assert!(
-        withheld.map(|it| it.failure.message.contains("/unanswered")).eq([true])
-            && crate::fetches::open(&after).is_empty()
-    );
-}
-
-#[test]
-fn a_deploy_that_one_kernel_has_lost_is_finished() {
-    let mut cluster = Cluster::new(2, &[], Calm, 1);
-    cluster.command(&Command::Tick).unwrap();
-    let survive = cluster.members[0].log.len();
-    cluster.deploy(&crank_forge::app("probe")).unwrap();
-    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
-    cluster.tell(&far, &[Call(near.clone(), vec![Add(1)])]);
-    let (mut after, report) = Logs::losing(&cluster, survive).recover();
-    assert!(report.changed.is_empty(), "{report:?}");
-    after.tell(&far, &[Call(near, Vec::new())]);
 }

@@ -144,6 +144,7 @@ impl Reader {
             || ran.rolled_back.contains(&request.key)
             || matches!(outcome, Outcome::Returned(_)) && rejections.left_by(retry.tag) == Some(Left::Rejected);
         retry.redo.outcome = had_no_effect.then(|| outcome.clone());
+        retry.redo.is_on_trial = !had_no_effect && footprints.is_transaction(retry.tag);
         retry.first = Some(outcome.clone());
         let has_waited = match ran.time.0 - time.0 {
             0..=PROMPT_MS => footprints.wake_of(retry.tag).is_some_and(|it| it.is_sleep),
@@ -184,7 +185,7 @@ impl<'a> Finder<'a> {
         let batch = self.batch(attempt.batch)?;
         let Some(Input::Request(request)) = batch.inputs.get(attempt.position as usize) else { return Ok(None) };
         let (request, first) = (request.clone(), (attempt, batch.seed));
-        Ok(Some(Redo { request, admitted: id.batch, first, outcome: None }))
+        Ok(Some(Redo { request, admitted: id.batch, first, outcome: None, is_on_trial: false }))
     }
 
     fn batch(&mut self, index: BatchIndex) -> Result<&Batch, Error> {

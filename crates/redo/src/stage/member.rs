@@ -89,13 +89,13 @@ impl Member {
         Ok(outputs.packets)
     }
 
-    /// Notes whether a request that was under way at the cut has been aborted, so that it must be redone.
-    pub fn note_if_withdrawn(&mut self, retry: &Retry) -> Result<(), Error> {
-        let state = self.ask(&Query::Request(retry.id, retry.redo.request.principal.clone()))?;
-        if state == Answer::Request(RequestState::Absent) && !self.results.outcomes.contains_key(&retry.id) {
-            self.results.withdrawn.insert(retry.id);
+    /// Whether a request has been withdrawn, so that it has no outcome and does not run.
+    pub fn is_withdrawn(&self, retry: &Retry) -> Result<bool, Error> {
+        if self.results.outcomes.contains_key(&retry.id) {
+            return Ok(false);
         }
-        Ok(())
+        let state = self.ask(&Query::Request(retry.id, retry.redo.request.principal.clone()))?;
+        Ok(state == Answer::Request(RequestState::Absent) && self.results.is_decided(retry.id))
     }
 
     /// Ends the redo, and corrects the feeds.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crank_kernel::{FirstValues, RecoveryInput, RequestTag, Time};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::first_run::Ran;
 
@@ -14,6 +14,7 @@ const SLACK_MS: u64 = 2000;
 pub struct Recall {
     to_give: VecDeque<(Time, FirstValues)>,
     to_forget: VecDeque<(Time, u64)>,
+    all: Vec<(RequestTag, FirstValues)>,
 }
 
 impl Recall {
@@ -25,7 +26,7 @@ impl Recall {
             last.extend(ran.values.iter().map(|(request, it)| (it.run, (ran.time, *request, *it))));
         }
         let (mut to_give, mut to_forget) = (Vec::new(), Vec::new());
-        for (ran_at, request, values) in last.into_values() {
+        for &(ran_at, request, values) in last.values() {
             let start = starts.binary_search_by_key(&request, |it| it.0).ok().map(|it| starts[it].1);
             let early = Time(ran_at.0.saturating_sub(SLACK_MS));
             to_give.push((start.unwrap_or(early), values));
@@ -33,7 +34,16 @@ impl Recall {
         }
         to_give.sort_unstable_by_key(|(time, values)| (*time, values.run));
         to_forget.sort_unstable();
-        Self { to_give: to_give.into(), to_forget: to_forget.into() }
+        let all = last.into_values().map(|(_, request, values)| (request, values)).collect();
+        Self { to_give: to_give.into(), to_forget: to_forget.into(), all }
+    }
+
+    /// The values of some requests once more, for good.
+    pub fn again(&mut self, requests: &FxHashSet<RequestTag>) -> RecoveryInput {
+        self.to_forget.clear();
+        let mut values = Vec::from_iter(self.all.iter().filter(|it| requests.contains(&it.0)).map(|it| it.1));
+        values.sort_unstable_by_key(|it| it.run);
+        RecoveryInput::Recall { values, forget: Vec::new() }
     }
 
     /// What is needed by a time, if there is anything that has not been given.

@@ -17,6 +17,8 @@ pub struct Results {
     pub outcomes: FxHashMap<RequestId, Outcome>,
     pub running: FxHashSet<RequestId>,
     pub withdrawn: BTreeSet<RequestId>,
+    /// The transactions that were on trial, and have failed to the last.
+    pub revoked: BTreeSet<RequestId>,
     /// Those of the present wave that have yet to end.
     pub awaited: FxHashSet<RequestId>,
     /// The calls to the outside that were made again.
@@ -49,6 +51,11 @@ impl Results {
             };
             self.attempts.insert(Attempt { batch, position }, pending);
         }
+    }
+
+    /// Whether no attempt of a request still waits in a queue.
+    pub fn is_decided(&self, request: RequestId) -> bool {
+        !self.attempts.values().any(|it| matches!(it, Pending::Request(own) if *own == request))
     }
 
     pub fn note(&mut self, notice: Notice) {

@@ -42,6 +42,7 @@ pub(crate) struct Clients {
     /// The last key that a workload used with each actor.
     keys: BTreeMap<ActorId, Key>,
     rollout: Rollout,
+    has_set_up: bool,
     pub operator: Operator,
     /// The odds that a call comes with a burst of oversized ones.
     oversized_odds: f64,
@@ -55,6 +56,8 @@ pub(crate) struct Clients {
 struct Activity {
     workload: Box<dyn Workload>,
     calls: Vec<(Call, Request)>,
+    /// How many of those have set it up.
+    set_up: usize,
     readings: Vec<Reading>,
 }
 
@@ -68,12 +71,13 @@ impl Clients {
     pub fn new(mut chance: Chance, workloads: Vec<Box<dyn Workload>>, faults: &Faults) -> Self {
         let workloads = workloads
             .into_iter()
-            .map(|workload| Activity { workload, calls: Vec::new(), readings: Vec::new() })
+            .map(|workload| Activity { workload, calls: Vec::new(), set_up: 0, readings: Vec::new() })
             .collect();
         let (sent, keys, rollout) = Default::default();
         Self {
             operator: Operator::new(chance.fork(), faults.clone()),
             oversized_odds: if faults.contains(&Fault::Oversized) { 0.05 } else { 0.0 },
+            has_set_up: false,
             checked: None,
             answered: None,
             chance,
@@ -117,10 +121,12 @@ impl Clients {
 
     /// Makes every workload's first calls.
     pub fn set_up(&mut self, world: &World) {
+        self.has_set_up = true;
         for workload in 0..self.workloads.len() {
             for call in self.workloads[workload].workload.set_up(&mut self.chance) {
                 // A UUID would be refused if a storm made it outlive its window.
                 let key = self.text_key();
+                self.workloads[workload].set_up += 1;
                 let job = self.call(world, workload, call, key, Until::Finished);
                 self.agenda.add(world.now(), Errand::Send(job));
             }
@@ -150,6 +156,36 @@ impl Clients {
         (self.agenda, self.rollout) = (Agenda::new(), Rollout::default());
         self.sent.clear();
         self.operator.stop();
+    }
+
+    /// After a recovery, sends again with their keys the calls that it has lost, and a few that it has not. Those that set the
+    /// workloads up go if `sets_up`, and otherwise the rest. Says whether any was lost that later calls may have needed.
+    pub fn send_again(&mut self, world: &World, replays: &[Replay], sets_up: bool) -> bool {
+        // An earlier generation's tickets are given out again.
+        (self.timeouts, self.operator.minds_withheld_calls) = (Agenda::new(), true);
+        let mut was_needed = false;
+        for Activity { calls, set_up, readings, .. } in &mut self.workloads {
+            readings.clear();
+            let (first, later) = calls.split_at(*set_up);
+            for (call, request) in if sets_up { first } else { later } {
+                let kernel = world.home(&call.actor);
+                let (replay, until) = (&replays[kernel.0 as usize], Until::Finished);
+                let admissions = replay.admissions_of(request);
+                let has_ended = admissions.iter().any(|it| replay.finished(it.id).is_some());
+                let is_lost = admissions.iter().all(|it| replay.has_not_run(it.id));
+                was_needed |= sets_up && is_lost && !later.is_empty();
+                if !has_ended && (admissions.is_empty() || sets_up) || !world.shape.forgets_keys() && self.chance.one_in(8) {
+                    let job = Job::new(kernel, Operation::Call(request.clone(), until));
+                    self.agenda.add(world.now() + self.chance.within(ms(500)), Errand::Send(job));
+                }
+            }
+        }
+        was_needed
+    }
+
+    /// Whether the workloads' first calls have been made.
+    pub fn has_set_up(&self) -> bool {
+        self.has_set_up
     }
 
     pub fn due(&self) -> Duration {
@@ -283,13 +319,13 @@ impl Clients {
 
     /// Has each workload check what the true log made of its calls.
     pub fn check(&self, world: &World, replays: &[Replay]) {
-        for Activity { workload, calls, readings } in &self.workloads {
+        for Activity { workload, calls, readings, .. } in &self.workloads {
             let mut ended = BTreeMap::new();
             for (call, request) in calls {
                 let kernel = world.home(&call.actor);
                 let replay = &replays[kernel.0 as usize];
                 let admissions = replay.admissions_of(request).iter();
-                let own = admissions.filter(|admission| admission.request == *request);
+                let own = admissions.filter(|admission| admission.request == *request && !replay.has_not_run(admission.id));
                 for admission in own {
                     let Some(finished) = replay.finished(admission.id) else { continue };
                     let times = Times {

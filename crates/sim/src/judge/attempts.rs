@@ -245,7 +245,7 @@ impl Attempts {
                 }
             }
         }
-        for admission in replays.iter().flat_map(Replay::admissions) {
+        for admission in replays.iter().flat_map(Replay::admissions).filter(|it| !it.is_inherited) {
             assert!(
                 explained.contains(&admission.id),
                 "promise 1: every attempt so far was refused or a timely repeat, yet this is admitted as {}: {:?}",

@@ -46,6 +46,7 @@ impl Judge {
         for id in replays
             .iter()
             .flat_map(Replay::admissions)
+            .filter(|it| !it.is_inherited)
             .map(|it| it.id)
             .filter(|id| is_cancelled(*id))
         {

@@ -180,6 +180,15 @@ impl Ledger {
         }
     }
 
+    /// Takes the history that a generation begins with as committed.
+    pub fn inherit(&mut self, history: impl Iterator<Item = (Duration, Bytes)>) {
+        for (cut_at, batch) in history {
+            self.frontier = self.frontier.next();
+            let (position, members) = (Position { term: 0, index: self.frontier }, Arc::clone(&self.named[0]));
+            self.pinned.push(Proposal { position, batch, members, cut_at });
+        }
+    }
+
     /// The batches that the cluster is held to, from the first.
     pub fn pinned(&self) -> &[Proposal] {
         &self.pinned

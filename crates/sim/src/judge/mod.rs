@@ -92,6 +92,8 @@ struct Docket {
     histories: BTreeMap<NodeId, BatchIndex>,
     /// A segment that has been taken from every replica, and that none is therefore held to.
     gap: Option<Span>,
+    /// The last batch that a recovery has installed.
+    inherited: BatchIndex,
 }
 
 impl Judge {
@@ -104,6 +106,7 @@ impl Judge {
             sealed: BTreeMap::new(),
             histories: BTreeMap::new(),
             gap: None,
+            inherited: BatchIndex(0),
         };
         Self {
             clients: Attempts::default(),
@@ -120,6 +123,13 @@ impl Judge {
             referrals: BTreeMap::new(),
             calls: BTreeMap::new(),
         }
+    }
+
+    /// A kernel begins with the history that a recovery has made. Each batch comes with when it was cut.
+    pub fn inherit(&mut self, kernel: KernelId, history: impl Iterator<Item = (Duration, Bytes)>) {
+        let docket = self.docket(kernel);
+        docket.ledger.inherit(history);
+        docket.inherited = docket.ledger.frontier();
     }
 
     /// The last batch of a kernel that could be committed by now.
@@ -377,7 +387,7 @@ impl Judge {
     /// Replays every kernel's true log, and checks all that was said against it.
     pub fn audit(&self, app: &App, shape: &Shape, probes: &mut Probes) -> Vec<Replay> {
         let replays = self.dockets.iter().map(|(&kernel, docket)| {
-            let mut replay = Replay::new(kernel, app, shape);
+            let mut replay = Replay::new(kernel, app, shape, docket.inherited);
             let check = |replay: &Replay| {
                 let claims = docket.claims.get(&replay.batch()).into_iter().flatten();
                 claims.for_each(|claim| replay.check(claim));

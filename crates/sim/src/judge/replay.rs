@@ -1,6 +1,6 @@
 //! One kernel's true log, run on a lone kernel: what every replica should have computed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub(crate) struct Admission {
     pub id: RequestId,
     /// When the batch that carried it was cut.
     pub cut_at: Duration,
+    /// Whether it is from before a recovery, so that no client of this generation has caused it.
+    pub is_inherited: bool,
     /// The time of the batch that ended it.
     ended_at: Option<Time>,
 }
@@ -75,6 +77,10 @@ pub(crate) struct Replay {
     id: KernelId,
     kernel: Kernel,
     twin: Twin,
+    /// The last batch that a recovery has installed.
+    inherited: BatchIndex,
+    /// The requests that a recovery has only given their answers.
+    not_run: BTreeSet<RequestId>,
     /// Every batch so far, with its hash.
     history: Vec<Recorded>,
     /// When each of them was cut.
@@ -107,12 +113,14 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn new(id: KernelId, app: &App, shape: &Shape) -> Self {
+    pub fn new(id: KernelId, app: &App, shape: &Shape, inherited: BatchIndex) -> Self {
         let Shape { settings, limits, .. } = shape;
         Self {
             id,
             kernel: Kernel::new(id, settings.clone(), app.sandbox.clone()),
             twin: Twin::new(id, settings.clone(), app.sandbox.clone()),
+            inherited,
+            not_run: BTreeSet::new(),
             history: Vec::new(),
             cuts: Vec::new(),
             sum: RootSum::default(),
@@ -136,16 +144,18 @@ impl Replay {
 
     pub fn run(&mut self, bytes: &Bytes, cut_at: Duration, probes: &mut Probes) {
         let batch = Batch::decode(bytes).expect("a committed batch decodes");
-        let outputs = self.kernel.run_observed(&batch, &mut |delivery: Delivery| {
+        let (index, mut emitted) = (self.batch().next(), Vec::new());
+        let outputs = self.kernel.run_observed(&batch, &mut |mut delivery: Delivery| {
             self.last_cranks.extend(delivery.finished.map(|it| (it, delivery.id.position)));
             escrow::probe(&delivery, probes);
+            emitted.extend(delivery.events.extract_if(.., |it| it.recipients.is_empty()));
         });
         let outputs = outputs.expect("a lone kernel has no faults");
         self.cuts.push(cut_at);
         self.twin.follow(&batch, &self.kernel, &outputs);
-        let (index, hash) = (outputs.batch, outputs.hash);
+        let (hash, is_inherited) = (outputs.hash, index <= self.inherited);
         self.history.push(Recorded { index, batch: bytes.clone(), hash });
-        self.check_checkpoint_comes(bytes.len() as u64, batch.checkpoint);
+        self.check_checkpoint_comes(bytes.len() as u64, batch.checkpoint || is_inherited);
         self.check_parked(probes);
         self.root = batch.checkpoint.then(|| {
             self.twin.restore(self.kernel.checkpoint().seal(&mut self.sum), &self.kernel);
@@ -156,7 +166,7 @@ impl Replay {
                 let offered = self.offered.entry(from).or_default();
                 probes.reach_if(count > 0 && first <= *offered, Probe::PacketRepeatedInLog);
                 *offered = (*offered).max((first + u64::from(count)).saturating_sub(1));
-            } else if !matches!(input, Input::Fetched(_)) {
+            } else if !matches!(input, Input::Fetched(_) | Input::Recovery(_)) {
                 let logged_at = outputs.pressure.time;
                 let attempt = Attempt { batch: index, position };
                 self.waiting.insert(attempt, Waiting { input, cut_at, logged_at });
@@ -166,8 +176,13 @@ impl Replay {
             self.sent.insert((to, first, count), messages);
         }
         self.fetches = outputs.fetches;
-        self.events.extend(outputs.events.into_iter().map(|event| (index, event)));
+        // A recovery publishes events in other places than it emits them.
+        let events = if is_inherited { emitted } else { outputs.events };
+        self.events.extend(events.into_iter().map(|event| (index, event)));
         outputs.notices.into_iter().for_each(|notice| self.note(notice, probes));
+        if is_inherited {
+            self.obeyed.clear();
+        }
     }
 
     fn check_checkpoint_comes(&mut self, bytes: u64, is_checkpoint: bool) {
@@ -217,11 +232,13 @@ impl Replay {
                 _ => panic!("{notice:?} is for no command"),
             },
             &Notice::Saved(ref attempt, id) => {
-                let Waiting { input: Input::Request(request), cut_at, logged_at } = take(attempt)
-                else {
-                    panic!("{notice:?} is for no request");
-                };
-                self.admit(Admission { request, id, cut_at, ended_at: None }, logged_at, probes);
+                let Waiting { input, cut_at, logged_at } = take(attempt);
+                let request = input.request().unwrap_or_else(|| panic!("{notice:?} is for no request")).clone();
+                if matches!(input, Input::Redo(redo) if redo.outcome.is_some()) {
+                    self.not_run.insert(id);
+                }
+                let is_inherited = attempt.batch <= self.inherited;
+                self.admit(Admission { request, id, cut_at, is_inherited, ended_at: None }, logged_at, probes);
             }
             Notice::Finished(finished) => {
                 let first = self.finished.entry(finished.request).or_insert(finished.clone());
@@ -350,6 +367,11 @@ impl Replay {
 
     pub fn admissions(&self) -> impl Iterator<Item = &Admission> {
         self.admitted.values().flatten()
+    }
+
+    /// Whether a recovery has given a request its answer without running it, so that it has no effect.
+    pub fn has_not_run(&self, request: RequestId) -> bool {
+        self.not_run.contains(&request)
     }
 
     pub fn finished(&self, request: RequestId) -> Option<&Finished> {

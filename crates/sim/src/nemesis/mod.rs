@@ -95,6 +95,12 @@ impl Nemesis {
         }
     }
 
+    /// That of the next generation, which loses no majority again.
+    pub fn successor(&mut self, world: &World) -> Self {
+        let faults = &self.faults - &Faults::from([Fault::MajorityWipe, Fault::OldMajority]);
+        Self::new(self.chance.fork(), faults, world)
+    }
+
     /// Begins the storm, unless it has begun.
     pub fn rage(&mut self, world: &mut World) {
         if std::mem::replace(&mut self.raging, true) {

@@ -138,7 +138,7 @@ fn a_disk_that_is_given_up_and_a_wiped_one_are_too_many() {
 }
 
 #[test]
-fn with_both_voters_wiped_it_stays_shut() {
+fn with_both_voters_wiped_it_stays_shut_until_it_is_recovered() {
     let mut stage = Stage::after_an_absence(&tidewater(), true);
     stage.wait(ms(2_000));
     stage.world.stop(AWAY, Death::PowerLoss);
@@ -155,4 +155,9 @@ fn with_both_voters_wiped_it_stays_shut() {
     stage.wait(ms(5_000));
     assert_eq!(stage.status().matches("shut").count(), 3, "{}", stage.status());
     stage.world.judge.adjourned = true;
+    stage.world.audit();
+    let (histories, _) = stage.world.recover();
+    stage.world.install(histories);
+    stage.wait(ms(10_000));
+    stage.assert_has_the_call();
 }

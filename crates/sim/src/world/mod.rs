@@ -7,6 +7,7 @@
 mod clocks;
 mod controls;
 mod doubles;
+mod generation;
 mod inquiry;
 mod log;
 mod machine;

@@ -4,7 +4,7 @@
 //! several elections, so that leaders die and are deposed with calls under way. The real driver's retries and list of
 //! allowed origins are not here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest, HttpResponse};
@@ -19,8 +19,8 @@ pub type Server = Box<dyn FnMut(&str, &HttpRequest) -> HttpAnswer>;
 pub(super) struct Outside {
     server: Server,
     answered: BTreeMap<FetchKey, Fetched>,
-    /// The URLs with `/once/` in them that were carried out, unless an operator has accepted repeats.
-    payments: Option<BTreeSet<String>>,
+    /// The URLs with `/once/` in them that were carried out, each with its key.
+    payments: BTreeMap<String, FetchKey>,
 }
 
 impl Default for Outside {
@@ -30,7 +30,7 @@ impl Default for Outside {
             let (headers, body) = (Vec::new(), format!("\"{key}\""));
             HttpAnswer::Response(HttpResponse { status: 200, headers, body })
         };
-        Self { server: Box::new(echo), answered: BTreeMap::new(), payments: Some(BTreeSet::new()) }
+        Self { server: Box::new(echo), answered: BTreeMap::new(), payments: BTreeMap::new() }
     }
 }
 
@@ -38,6 +38,13 @@ impl World {
     /// Has this play every server outside.
     pub fn serve_outside(&mut self, server: Server) {
         self.outside.server = server;
+    }
+
+    /// The response that a payment has had, as CBOR, if it was made.
+    pub(crate) fn response_to(&self, url: &str) -> Option<bytes::Bytes> {
+        let Fetched { answer, .. } = &self.outside.answered[self.outside.payments.get(url)?];
+        let HttpAnswer::Response(response) = serde_cbor_2::from_slice(answer).ok()? else { return None };
+        serde_cbor_2::to_vec(&response).ok().map(Into::into)
     }
 
     pub(super) fn call_out(&mut self, node: NodeId, call: Outbound) {
@@ -49,9 +56,8 @@ impl World {
                 serde_cbor_2::from_slice(&fetch.request).expect("the SDK wrote it");
             // A request whose key is forgotten may rightly run again.
             let is_once = request.url.contains("/once/") && !self.shape.forgets_keys();
-            if let Some(payments) = payments.as_mut().filter(|_| is_once) {
-                assert!(payments.insert(request.url.clone()), "{} is paid twice", request.url);
-            }
+            let is_first = !is_once || payments.insert(request.url.clone(), fetch.key).is_none();
+            assert!(is_first, "{} is paid twice", request.url);
             let answer = server(&fetch.key.to_string(), &request);
             let (key, effects) = (fetch.key, has_effects(&request, &answer));
             Fetched {

@@ -1,13 +1,13 @@
 //! The operator's `crank recover`, on what the simulated disks still hold, and the judgement of its result.
 //!
-//! The cut and the redo are the real ones. Sealing and installing are the server's, and real clusters test those.
+//! The cut and the redo are the real ones. Sealing and sending the files are the server's, and real clusters test those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use crank_kernel::{
-    Answer, Attempt, Batch, BatchIndex, Input, Kernel, KernelId, Notice, Outcome, Request,
-    RequestId, Sandbox, Settings,
+    Answer, Attempt, Batch, BatchIndex, Event, Kernel, KernelId, Notice, Outcome, RETRACTED, Request,
+    RequestId, Sandbox, Settings, Time,
 };
 use crank_redo::{Error, Surviving, Survivors};
 use serde_json::Value;
@@ -38,11 +38,14 @@ struct Fates {
     requests: BTreeMap<RequestId, Request>,
     saved: BTreeSet<RequestId>,
     ended: BTreeMap<RequestId, Outcome>,
+    /// Each kernel's events, with their places.
+    feeds: Vec<Vec<(Time, BatchIndex, Event)>>,
 }
 
 impl World {
-    /// Panics unless the new history replays, and keeps or lists every answer that a disk still holds.
-    pub(crate) fn recover(&mut self) -> Option<Recovered<'_>> {
+    /// Panics unless the new history replays, and keeps or lists every answer that a disk still holds. Gives each kernel's
+    /// batches, and the cluster at their end if it is at rest.
+    pub(crate) fn recover(&mut self) -> (Vec<Vec<Bytes>>, Option<Recovered<'_>>) {
         let tails =
             self.shape.placement.kernels().map(|kernel| self.furthest_log(kernel)).collect();
         let logs = Logs {
@@ -70,11 +73,20 @@ impl World {
             assert!(now.saved.contains(&request), "a recovery loses {request} in silence");
             let (before, after) = (first.ended.get(&request), now.ended.get(&request));
             let is_kept = before
-                .is_none_or(|before| after.is_some_and(|after| before == after));
+                .is_none_or(|before| after.is_some_and(|after| tell_the_same(before, after)));
             assert!(
                 is_kept,
                 "a recovery changes {request} from {before:?} to {after:?} in silence"
             );
+        }
+        for (kernel, (old, new)) in self.shape.placement.kernels().zip(first.feeds.iter().zip(&now.feeds)) {
+            // Readers have had the events of committed batches only.
+            let truth = self.judge.true_log(kernel).zip(&logs.tails[kernel.0 as usize]);
+            let committed = truth.take_while(|((_, batch), held)| **batch == held.batch).count() as u64;
+            let is_deposed = committed < self.judge.true_log(kernel).count().min(logs.tails[kernel.0 as usize].len()) as u64;
+            let had = old.iter().take_while(|it| it.1.0 <= committed && !is_deposed).count();
+            assert!(new.starts_with(&old[..had]), "a recovery changes the events that kernel {kernel} has published");
+            self.probes.reach_if(new.iter().any(|it| it.2.topic.starts_with(RETRACTED)), Probe::EventsRetracted);
         }
         self.probes.reach_if(report.redone > 0, Probe::RequestsRedone);
         self.probes.reach_if(!report.changed.is_empty(), Probe::AnswersChanged);
@@ -94,7 +106,8 @@ impl World {
             let argument = serde_cbor_2::from_slice(argument).ok()?;
             Some((Call { actor: actor.clone(), method: method.clone(), argument }, decode(result)))
         });
-        is_at_rest.then(|| Recovered { app: &self.app, kernels, returned: returned.collect() })
+        let histories = batches.into_iter().map(|it| it.into_iter().map(|(batch, _)| batch).collect()).collect();
+        (histories, is_at_rest.then(|| Recovered { app: &self.app, kernels, returned: returned.collect() }))
     }
 
     fn furthest_log(&self, kernel: KernelId) -> Vec<Surviving> {
@@ -122,16 +135,13 @@ impl Fates {
         batches: impl Iterator<Item = &'b Bytes>,
     ) -> Kernel {
         let mut kernel = logs.at_floor(id).expect("a new kernel is no trouble");
-        let mut attempts = BTreeMap::new();
+        let (mut attempts, mut feed) = (BTreeMap::new(), Vec::new());
         for batch in batches.map(|it| Batch::decode(it).expect("it is intact")) {
             let outputs = kernel.run(&batch).expect("it has run before");
-            for (position, input) in (0..).zip(batch.inputs) {
-                let request = match input {
-                    Input::Request(request) => request,
-                    Input::Redo(redo) => redo.request,
-                    _ => continue,
-                };
-                attempts.insert(Attempt { batch: outputs.batch, position }, request);
+            feed.extend(outputs.emitted.iter().map(|it| (kernel.mark().time, outputs.batch, it.decode())));
+            for (position, input) in (0..).zip(&batch.inputs) {
+                let attempt = Attempt { batch: outputs.batch, position };
+                attempts.extend(input.request().map(|request| (attempt, request.clone())));
             }
             for notice in outputs.notices {
                 match notice {
@@ -144,7 +154,16 @@ impl Fates {
                 }
             }
         }
+        self.feeds.push(feed);
         kernel
+    }
+}
+
+/// A workflow that was under way at the cut may fail in other words, which name times and places.
+fn tell_the_same(before: &Outcome, after: &Outcome) -> bool {
+    match (before.clean_failure(), after.clean_failure(), before, after) {
+        (Some(one), Some(other), ..) | (.., Outcome::Stalled(one), Outcome::Stalled(other)) => one.kind == other.kind,
+        _ => before == after,
     }
 }
 

@@ -8,7 +8,7 @@ use crate::crank::work::Work;
 use crate::messages::message::{Handle, Waiter};
 use crate::state::State;
 use crate::{
-    ActorId, Attempt, EndedEra, Fault, Finished, Notice, Outcome, RecoveryInput, Redo, RequestId,
+    ActorId, Attempt, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput, Redo, RequestId,
     Time,
 };
 
@@ -23,6 +23,8 @@ impl State {
         if !self.check_key(attempt, claim, &mut work.notices)? {
             return Ok(());
         }
+        // An earlier try may have been refused.
+        self.restores.on_trial.remove(&claim.digest);
         if let Some(outcome) = &redo.outcome {
             let actor = &redo.request.actor;
             let vat = self.apps.vat_of(actor.address());
@@ -37,7 +39,10 @@ impl State {
             return Ok(());
         }
         match self.queue_request((attempt, Some(redo.first)), claim, &redo.request, work) {
-            Ok(()) => _ = self.restores.first_batches.insert(claim.digest, admitted),
+            Ok(()) => {
+                self.restores.first_batches.insert(claim.digest, admitted);
+                self.restores.on_trial.extend(redo.is_on_trial.then_some(claim.digest));
+            }
             Err(problem) => work.notices.push(Notice::Refused(attempt, problem)),
         }
         Ok(())
@@ -92,14 +97,16 @@ impl State {
     }
 
     /// Frees the keys of the requests that this batch has withdrawn. One that was decided first stands.
-    pub fn forget_withdrawn(&mut self, notices: &mut Vec<Notice>) {
-        if self.restores.withdrawn.is_empty() {
+    pub fn forget_withdrawn(&mut self, notices: &mut Vec<Notice>, rolled_back: &[KeyDigest]) {
+        if self.restores.withdrawn.is_empty() && self.restores.on_trial.is_empty() {
             return;
         }
         notices.retain(|notice| {
-            let Notice::Finished(Finished { request, outcome, .. }) = notice else { return true };
-            let is_withdrawn = self.restores.withdrawn.remove(&request.key)
-                && matches!(outcome, Outcome::Failed(why) if why.kind == FailureKind::Cancelled);
+            let Notice::Finished(Finished { request, outcome, batch, .. }) = notice else { return true };
+            let failure = if let Outcome::Failed(why) = outcome { Some(why.kind) } else { None };
+            let is_aborted = self.restores.withdrawn.remove(&request.key) && failure == Some(FailureKind::Cancelled);
+            let is_withdrawn = *batch == self.head.batch
+                && (is_aborted || self.restores.on_trial.remove(&request.key) && (failure.is_some() || rolled_back.contains(&request.key)));
             if is_withdrawn {
                 self.keys.forget(request.key);
             }

@@ -258,7 +258,7 @@ impl Scenario {
         !is_due || Healing { up, halted: None, has_caretaker: false }.succeeds(&mut group.clone())
     }
 
-    /// Beyond a minority it may instead stay shut and say so.
+    /// Beyond a minority it may instead stay shut and say so, and must heal once it is recovered.
     fn heals(&self, mut group: Group) -> bool {
         let furthest = group.seats().max_by_key(|&seat| end_of(&group.replica(seat).saved.entries));
         let healing = Healing {
@@ -270,7 +270,22 @@ impl Scenario {
             return true;
         }
         let is_shut = |replica: &Replica| matches!(replica.rejoin.standing(), Standing::Shut(_));
-        (self.exceeds_minority || self.spares_one) && group.replicas().any(is_shut)
+        (self.exceeds_minority || self.spares_one) && group.replicas().any(is_shut) && {
+            let mut recovered = self.recover(&group);
+            let installed = recovered.replica(0).saved.entries.clone();
+            Healing { halted: None, ..healing }.succeeds(&mut recovered) && recovered.committed.starts_with(&installed)
+        }
+    }
+
+    /// The next generation, whose every replica begins with the furthest log as committed.
+    fn recover(&self, group: &Group) -> Group {
+        let logs = group.replicas().map(|it| &it.saved.entries);
+        let entries = logs.max_by_key(|it| end_of(it)).cloned().unwrap_or_default();
+        let (term, committed) = (last_of(&entries).term, entries.len());
+        let saved = replica::Saved { term, vote: None, entries, committed, disk: super::Disk::Whole };
+        let mut recovered = Group::blank(&self.plan, self.broken);
+        group.seats().for_each(|seat| recovered.act(seat, |it| it.restart(Some(saved.clone()))));
+        recovered
     }
 }
 

@@ -1,0 +1,213 @@
+//! What a recovery does with single requests that lay beyond its cut.
+
+use crank_kernel::{Batch, Command, Key, Request};
+use crank_redo::Surviving;
+use probe_actors::Step::*;
+
+use crate::cluster::{Cluster, encode};
+use crate::fate::Fate;
+use crate::network::Weather::Calm;
+use crate::recovery::Logs;
+
+fn puppets() -> (Cluster, [String; 2]) {
+    let cluster = Cluster::new(2, &["probe"], Calm, 1);
+    let names = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
+    (cluster, names)
+}
+
+/// Has kernel 1 hear from a batch of kernel 0's. Gives how many came before that.
+fn cross(cluster: &mut Cluster, [near, far]: &[String; 2]) -> usize {
+    let survive = cluster.members[0].log.len();
+    cluster.begin(near, &[Send(far.clone(), Vec::new())]);
+    survive
+}
+
+#[test]
+fn a_request_that_was_queued_before_the_cut_and_first_ran_after_it_is_redone() {
+    let (mut cluster, names) = puppets();
+    cluster.fuel = Some(0);
+    let request = cluster.request(&format!("puppet/{}", names[1]), "perform", encode(&[Add(5)]));
+    let ticket = cluster.submit(request.clone());
+    (0..4).for_each(|_| cluster.step());
+    let survive = cross(&mut cluster, &names);
+    while cluster.members[1].kernel.streams().iter().all(|it| it.received == 0) {
+        // Only kernel 0 runs anything, until kernel 1 has taken in its message.
+        cluster.fuel = Some(if cluster.members[0].log.len() == cluster.members[1].log.len() {
+            0
+        } else {
+            1 << 24
+        });
+        cluster.step();
+    }
+    cluster.fuel = None;
+    let Fate::Finished(first) = cluster.wait(ticket) else { panic!("it is refused") };
+
+    let (mut after, report) = Logs::losing(&cluster, survive).recover();
+    assert!(
+        report.redone == 1
+            && report.changed.is_empty()
+            && report.kernels[1].cut < first.request.batch
+    );
+    assert!(
+        matches!(after.send(request), Fate::Finished(it) if (it.request, &it.outcome) == (first.request, &first.outcome))
+    );
+}
+
+#[test]
+fn a_deposed_leaders_batches_do_not_pass_for_those_that_a_peer_has_heard_from() {
+    let (mut cluster, names) = puppets();
+    let survive = cross(&mut cluster, &names);
+    cluster.drain();
+    let mut logs = Logs::losing(&cluster, survive);
+    logs.tail_mut(0).resize(
+        survive + 100,
+        Surviving { batch: Batch { seed: 7, ..Batch::default() }.encode(), hash: None },
+    );
+    let report = logs.recover().1;
+    assert!(report.kernels[1].cut < report.kernels[1].batch);
+}
+
+#[test]
+fn a_recorded_answer_from_outside_is_used_again_and_any_other_call_is_withheld() {
+    let (mut cluster, [near, far]) = puppets();
+    let survive = cluster.members[1].log.len();
+    cluster.begin(&far, &[Send(near.clone(), Vec::new())]);
+    cluster.drain();
+    let post = |path| Fetch("POST".into(), format!("http://outside/{path}"), 60_000);
+    let paid = cluster.request(&format!("puppet/{near}"), "perform", encode(&[post("paid")]));
+    let ticket = cluster.submit(paid.clone());
+    cluster.drain();
+    let call = crate::fetches::open(&cluster).remove(0);
+    crate::fetches::answer(&mut cluster, &call, "receipt");
+    cluster.wait(ticket);
+    cluster.begin(&near, &[post("unanswered")]);
+    cluster.drain();
+
+    let mut logs = Logs::losing(&cluster, usize::MAX);
+    logs.tail_mut(1).truncate(survive);
+    let (mut after, report) = logs.recover();
+    assert!(
+        report.redone == 2 && report.changed.is_empty() && report.calls.is_empty(),
+        "{report:?}"
+    );
+    assert_eq!(after.send(paid).result::<Vec<String>>(), ["200 receipt"]);
+    let withheld = after
+        .incidents(0)
+        .into_iter()
+        .filter(|it| it.failure.message.contains("that was not sent"));
+    assert!(
+        withheld.map(|it| it.failure.message.contains("/unanswered")).eq([true])
+            && crate::fetches::open(&after).is_empty()
+    );
+}
+
+#[test]
+fn a_deploy_that_one_kernel_has_lost_is_finished() {
+    let mut cluster = Cluster::new(2, &[], Calm, 1);
+    cluster.command(&Command::Tick).unwrap();
+    let survive = cluster.members[0].log.len();
+    cluster.deploy(&crank_forge::app("probe")).unwrap();
+    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
+    cluster.tell(&far, &[Call(near.clone(), vec![Add(1)])]);
+    let (mut after, report) = Logs::losing(&cluster, survive).recover();
+    assert!(report.changed.is_empty(), "{report:?}");
+    after.tell(&far, &[Call(near, Vec::new())]);
+}
+
+/// Has kernel 1 go back to here, if kernel 0 loses all batches after those that this gives.
+fn lose_from_here(cluster: &mut Cluster, names: &[String; 2]) -> usize {
+    let survive = cross(cluster, names);
+    cluster.drain();
+    survive
+}
+
+#[test]
+fn every_crank_of_a_workflow_is_told_its_first_time_and_draws_the_same() {
+    let (mut cluster, names) = puppets();
+    let (survive, other) = (lose_from_here(&mut cluster, &names), cluster.id_on(1, "puppet", "q"));
+    let both = || vec![Now, Random, Random];
+    for sleep_ms in [0, 5, 3000] {
+        let script = [both(), vec![Call(other.clone(), both()), Sleep(sleep_ms)], both()].concat();
+        let ticket = cluster.begin(&names[1], &script);
+        cluster.drain();
+        cluster.pass_time(sleep_ms + 7);
+        assert_eq!(cluster.wait(ticket).result::<Vec<String>>().len(), 9);
+    }
+    let report = Logs::losing(&cluster, survive).recover().1;
+    assert!(report.redone == 3 && report.changed.is_empty(), "{report:?}");
+}
+
+/// Each takes fewer rounds than the one before, so it would overtake that if they ran side by side. The last write of the second
+/// row is made in lost batches, so that only the redo finds the conflict.
+#[test]
+fn writes_keep_their_order_although_no_answer_shows_it() {
+    let (mut cluster, [near, far]) = puppets();
+    let survive = lose_from_here(&mut cluster, &[near.clone(), far.clone()]);
+    for (owner, stem) in [(&far, "a"), (&near, "b")] {
+        for detours in (0..4).rev() {
+            let [caller, relay] = [1, 0].map(|kernel| cluster.id_on(kernel, "puppet", &format!("{stem}{detours}-")));
+            let mut script = vec![Call(relay, Vec::new()); detours];
+            script.push(Call(owner.clone(), vec![Put(1, detours.to_string())]));
+            cluster.tell(&caller, &script);
+        }
+    }
+    let (after, report) = Logs::losing(&cluster, survive).recover();
+    assert!(report.redone == 8 && report.changed.is_empty(), "{report:?}");
+    assert_eq!([&far, &near].map(|it| after.peek(it, &[Get(1)])), [["0"], ["0"]]);
+}
+
+#[test]
+fn requests_that_do_not_conflict_are_redone_in_the_same_batches() {
+    let (mut cluster, names) = puppets();
+    let survive = lose_from_here(&mut cluster, &names);
+    for number in 0..200 {
+        let id = cluster.id_on(1, "puppet", &format!("p{number}-"));
+        cluster.begin(&id, &[Add(1)]);
+        cluster.step();
+    }
+    cluster.drain();
+    let (after, report) = Logs::losing(&cluster, survive).recover();
+    let redo = after.members[1].log.iter().filter(|it| it.0.inputs.iter().any(|it| matches!(it, crank_kernel::Input::Redo(_))));
+    assert_eq!(report.redone, 200);
+    assert!(redo.count() < 20);
+}
+
+#[test]
+fn a_text_key_pays_outside_once_whether_its_batch_is_lost_or_redone() {
+    for is_lost in [true, false] {
+        let (mut cluster, [near, far]) = puppets();
+        let survive = [0, 1].map(|kernel| cluster.members[kernel].log.len());
+        cluster.begin(&far, &[Send(near.clone(), Vec::new())]);
+        cluster.drain();
+        let script = [Fetch("POST".into(), "http://outside/pay".into(), 60_000), Add(1)];
+        let request = cluster.request(&format!("puppet/{near}"), "perform", encode(&script));
+        let request = Request { key: Key::Text("invoice-7".into()), ..request };
+        let ticket = cluster.submit(request.clone());
+        cluster.drain();
+        let call = crate::fetches::open(&cluster).remove(0);
+        crate::fetches::answer(&mut cluster, &call, "paid");
+        cluster.wait(ticket);
+
+        let (mut logs, loser) = (Logs::losing(&cluster, usize::MAX), usize::from(!is_lost));
+        logs.tail_mut(loser).truncate(survive[loser]);
+        let (mut after, _) = logs.recover();
+        after.submit(request);
+        after.drain();
+        let is_withheld = after.incidents(0).iter().any(|it| it.failure.message.contains("that was not sent"));
+        assert!(crate::fetches::open(&after).is_empty());
+        assert_eq!((is_withheld, after.count(&near)), (is_lost, i64::from(!is_lost)));
+    }
+}
+
+#[test]
+fn a_request_that_lost_batches_may_have_answered_is_listed() {
+    let (mut cluster, names) = puppets();
+    let ticket = cluster.begin(&names[0], &[Sleep(10), Random]);
+    cluster.drain();
+    let survive = cluster.members[0].log.len();
+    cluster.pass_time(20);
+    let Fate::Finished(first) = cluster.wait(ticket) else { panic!("it is refused") };
+    lose_from_here(&mut cluster, &names);
+    let report = Logs::losing(&cluster, survive).recover().1;
+    assert!(report.in_doubt.iter().map(|it| it.request).eq([first.request]), "{report:?}");
+}
