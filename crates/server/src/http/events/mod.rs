@@ -16,7 +16,7 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
-use crank_kernel::{Code, Cursor, Event, KernelId, Problem, Since};
+use crank_kernel::{Code, Cursor, Event, KernelId, Problem, Since, Subject};
 use crank_node::Freshness;
 use crank_trust::Need;
 use serde::Deserialize;
@@ -111,6 +111,9 @@ async fn open(
     };
     let mut places = Places::default();
     pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
+    if since == Since::Now || request.follow == Some(false) {
+        api.await_commits(kernel, Subject::Events).await?;
+    }
     let (since, retractions) = match since {
         Since::After(given) => resume_events(&api, kernel, given).await.map(|(it, text)| (Since::After(it), text))?,
         other => (other, Bytes::new()),
