@@ -17,11 +17,31 @@ Only the last was built. The vouch was deleted first, so that transactions were 
 
 ## Decisions
 
-**A changed answer throws the whole pass away.** The sketch had a transaction commit only with its first answer, which needs a hook in the commit, and does nothing for a workflow.
-Starting the pass again with that request at the end needs no hook, and gives workflows the same promise. It costs a pass for each round of changes. Each request has three tries.
+**A changed answer throws the whole pass away, unless it has left nothing.** The sketch had a transaction commit only with its first answer, which needs a hook in the commit, and does nothing for a workflow.
+Starting the pass again with that request at the end needs no hook, and gives workflows the same promise. At first every changed answer did that, with three tries for each. A test then found revoked trades that the final books could
+have paid for, and thin funds took a pass for each round of changes. But a transaction that is refused has left nothing but its key. So the kernel now frees that key, and the same pass tries it again at the end, until no more succeed.
 
-**One request at a time.** Requests that run side by side can give the same answers in another order, and leave another state. So the order is that of the deciding batches, merged by their packets.
-This is the slow part: a trade takes several batches, on one thread.
+**Waves of requests that do not conflict.** The first redo ran one request at a time, since requests that run side by side can give the same answers in another order, and leave another state. Three ways to do better were weighed:
+
+| | Keeps the order | Cost |
+|---|---|---|
+| One wave for each set of batches that have not heard from each other | Not within a root's batch, where a local transaction overtakes one that travels | Four times as many batches as at first, each behind a barrier |
+| The root commits in the script's order | Yes | A hook in the commit, and waits that hold locks |
+| **Log which actors each request uses, and order only those that conflict** | Yes, and the redo's own log checks it | A branch for each run of a handler, and another pass if lost batches hid a conflict |
+
+Changes of amounts must not count as conflicts, or the largest firm would put a sixth of all trades in a row. They commute as long as none is refused. So an actor is ordered only once its escrow has refused something, in the first run or in any pass.
+Retrying the refused ones without any order would be wrong: a later debit can take the funds of an earlier one, whose credit the next deposit needs.
+
+**Old events are published again, and new ones muted.** Telling readers to rewind to the cut would have been simpler, but a reader that ignored it would book every redone trade twice. With an echo in the place of each batch that is given up,
+no cursor, index or client had to change. Feeds give the redo a time that is ahead of the kernel's own, which must go back for timers. Nobody knows the events of lost batches, so a reader whose cursor has passed those gets one notice for all of them as it resumes.
+
+**The echo holds the old batch.** The old batches used to lie in a folder beside the first export, which no later export had. In the history, any auditor can check an old receipt by running them. That about doubles the size of the redone stretch.
+
+**Times and seeds are recalled by name.** Each run of a handler is named by its task's lineage and progress, which a redo gives again. That serves transactions, plain methods, workflows and timers alike. A run in a lost batch has nothing to recall.
+
+**A rejected workflow is told by what it left.** Its answer is an ordinary result. Not running every request that left nothing would be wrong, since one that set a value to what it was must set it again. So it must also have met an escrow's refusal.
+Its writes are summed by a hash that is linear in each integer, so that a count which goes up and down again adds nothing, even if others change it in between. If some of its calls ran in lost batches, it is run.
+If it then answers otherwise, it keeps its first answer only where its method has given those very bytes when it was rejected, and never when it left something. That is an inference, and the alternative is to revoke it.
 
 **Open transactions are withdrawn.** Left to finish at the cut, they would run ahead of those that were decided before them, and with thin funds be rejected. So they are aborted, and their keys freed for their turn.
 
@@ -48,19 +68,16 @@ A paused process still takes connections, so `--dead` tries the port and not the
 
 Thin means ten shares and ten in cash for each firm, with trades of one to six. The books were exact in every run that was checked to its end. Nothing checks that each revoked trade truly rests on a lost one.
 
-A workflow's "rejected" is an ordinary answer, so it is run again. It may then settle, and spoil the trades after it in that pass, so that more are revoked than need be.
-
 No recovery was timed under a heavy load.
 
 ## What is left
 
-- Feeds: a redone request's events are emitted again, a revoked one's are not retracted, and a cursor beyond the cut expires.
-- The batches beyond the cut are kept, but no command checks an old receipt against them. A trace of a redone request's id does not find its new run.
-- Only a transaction is given its first time and seed. A workflow or a plain method whose answer shows either is revoked if it is redone.
-- A workflow that answered "rejected" because of another's hold may settle when it runs alone. It is then revoked, which leaves no effect but changes its answer.
-- The report gives the range of lost batches that peers heard from, but does not name the requests in them. An operator cannot add lost requests from clients' records before the redo.
-- Nothing refuses a restore while the old cluster still writes to its store.
-- The redo is serial, and the install copies all history.
+- The furthest log may end in a deposed leader's batches. If no peer has heard from the committed batches of the same numbers, nothing shows that. A reader who has had their events is then not told to take them back.
+- A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
+- An operator cannot add lost requests from clients' records before the redo.
+- A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
+- Requests that change one actor's fields, or a scarce actor's amounts, are redone one wave each.
+- The install copies all history, and every replica runs the redo again. The report and the install each work it out from the start.
 
 ## Requests that are left waiting
 

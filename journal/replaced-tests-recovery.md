@@ -23,3 +23,14 @@ Tests that a kernel stays shut keep that half. `escrow`, `quotas` and `wide_shop
 The stories `vouching`, `searches`, `forks`, `stray_vouch` and `vouched_*`; the planted bug `write-off-counts-foreign-reply`; the tests of `Reopen` in the audit's proofs and traces; the search of a history;
 the vouch's tests in `rejoin`, `progress`, `demotions`, `links`, `incidents` and `lost_disks`; and those that took one kernel back in `backlogs`, `busy_shops`, `closes`, `escrow_guards`, `fetches`, `format_5`, `pauses`, `upgrades` and `wide_shops`.
 Three of those in `fetches` showed that a call to the outside keeps its key when it runs again. `recovery` shows that for one request with a text key.
+
+## Restored
+
+| Test | Demands now |
+|---|---|
+| The simulator after a wiped majority | As before, and that no published event moves. Then the recovered history is installed on all machines. Clients send again what was lost, an operator decides on withheld calls by asking the server, and a second storm follows. The judge and every workload then check the whole new history as they check any other. That runs on Tidewater with splits, sagas, cancels, transfers, the oracle's programs and calls to the outside. If a call that set a workload up was lost, the workloads check only the books at the recovery. Answers are compared without the product's own function |
+| The rejoin model | A shut group heals once every replica is given the furthest log, and keeps that log |
+| `demotions::with_both_voters_wiped..` | After a recovery, the demoted member's call is there |
+| `lost_disks` | A returning disk with given-up batches, soon, late and without its log, never shows them. A checkpoint beyond the log is kept. A log without its checkpoint has its requests named. Batches in the store are kept, or not mixed with new ones. A shut kernel answers 503, and streams go on both ways |
+
+The old tests demanded that a returning disk halts. It is now set aside, so they demand that it catches up, and that it shows nothing given up on the way.

@@ -1,5 +1,6 @@
 //! What is to be redone, and in which order.
 
+mod order;
 mod reader;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +18,8 @@ use crate::rejections::{Left, Rejections};
 use crate::stage::Pass;
 use crate::{Error, Survivors};
 
-/// How often a request may answer otherwise before it is revoked.
-const TRIES_MAX: u32 = 3;
+/// How often a request may answer otherwise, in passes that make no progress, before it is revoked.
+const TRIES_MAX: u32 = 2;
 
 /// All that happened beyond the cut and came from outside.
 pub struct Script {
@@ -33,6 +34,8 @@ pub struct Script {
     /// The time of the last batch that survives.
     pub end: Time,
     rejections: Rejections,
+    /// The fewest requests that any pass has changed.
+    fewest_changed: usize,
 }
 
 pub struct Step {
@@ -67,7 +70,7 @@ impl Script {
         let readers = cut.runs().par_iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let end = cut.runs().iter().map(|run| run.time).max().unwrap_or_default();
         let (steps, under_way, answers, refused) = Default::default();
-        let mut script = Self { steps, under_way, answers, refused, end, rejections };
+        let mut script = Self { steps, under_way, answers, refused, end, rejections, fewest_changed: usize::MAX };
         let (mut batches, mut undecided) = (Vec::new(), Vec::new());
         for reader in readers {
             script.under_way.extend(reader.under_way);
@@ -76,13 +79,13 @@ impl Script {
             batches.push(reader.steps.into_iter());
             undecided.extend(reader.undecided);
         }
-        let mut time = Time::default();
-        for kernel in cut.causal_order() {
-            for step in batches[kernel.0 as usize].next().into_iter().flatten().flatten() {
-                time = time.max(step.time);
-                script.steps.push(Step { time, ..step });
-            }
-        }
+        let mut reached = vec![0; batches.len()];
+        let order = Vec::from_iter(cut.causal_order().into_iter().map(|kernel| {
+            let place = kernel.0 as usize;
+            reached[place] += 1;
+            (&cut.beyond(kernel)[reached[place] - 1], batches[place].next().unwrap_or_default())
+        }));
+        script.steps = order::merge(order);
         undecided.sort_by_key(|step| step.time);
         script.put_at_end(undecided);
         Ok(script)
@@ -161,16 +164,19 @@ impl Script {
 
     /// Moves to the end each request that has ended otherwise than at first, and revokes those that have had their tries.
     fn put_off_changed(&mut self, pass: &Pass) {
-        let has_changed = |step: &mut Step| match &mut step.action {
-            Action::Request(retry) if retry.has_changed_in(pass) => {
-                retry.count_try();
-                true
-            }
-            _ => false,
-        };
+        let has_changed = |step: &mut Step| step.retry().is_some_and(|it| it.has_changed_in(pass));
         let mut changed = Vec::from_iter(self.steps.extract_if(.., has_changed));
+        // As long as each pass changes fewer, those that are left may only need what the others have now given them.
+        if changed.len() >= self.fewest_changed {
+            for step in &mut changed {
+                if let Action::Request(retry) = &mut step.action {
+                    retry.count_try();
+                }
+            }
+        }
+        self.fewest_changed = self.fewest_changed.min(changed.len());
         // Two that were put off may spoil each other, so they take turns to go first.
-        if changed.iter().filter_map(Step::retry).all(|it| it.tries > 1) {
+        if changed.iter().filter_map(Step::retry).all(|it| it.tries > 0) {
             changed.reverse();
         }
         self.put_at_end(changed);

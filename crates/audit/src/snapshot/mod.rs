@@ -6,7 +6,7 @@ mod tables;
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use crank_kernel::{Batch, BatchIndex, Command, CutEnd, Hash, Input, Kernel, KernelId, Time};
+use crank_kernel::{Batch, BatchIndex, Command, CutEnd, Hash, Input, Kernel, KernelId, RecoveryInput, Time};
 use serde::{Deserialize, Serialize};
 
 pub use self::reader::SnapshotReader;
@@ -110,7 +110,12 @@ impl Auditor<'_> {
     fn time_after(&self, id: KernelId, mut last: BatchIndex) -> Result<Option<Next>, Finding> {
         let mut restored_at = None;
         while let Some(Batch { time, inputs, .. }) = self.recorded(id, last.next())? {
-            if inputs.iter().any(|it| matches!(it, Input::Command(Command::Restored { .. }))) {
+            if let [Input::Recovery(input)] = &inputs[..]
+                && let RecoveryInput::Echo { time, .. } = **input
+            {
+                return Ok(Some(Next { time, follows_restore: false }));
+            }
+            if inputs.iter().any(|it| matches!(it, Input::Recovery(_) | Input::Command(Command::Restored { .. }))) {
                 restored_at = Some(time);
             }
             if restored_at.is_none_or(|it| time > it) {

@@ -10,7 +10,7 @@ use tidewater::actors::{self, Balance};
 
 use crate::feeds::{feed, quantities};
 use crate::lost_disks::{recover, try_to_recover, wait_until_shut};
-use crate::stage::{body, crank, fresh_id, hosts, is_open, open_firm_on, post, replica, start};
+use crate::stage::{body, fresh_id, hosts, is_open, open_firm_on, post, replica, start};
 
 /// A cluster whose kernel 0 has lost its last batches, and is shut.
 struct Loss {
@@ -39,14 +39,14 @@ impl Loss {
             contract
         });
         let mut answers = vec![settle(&cluster, &contracts[0], 1)];
-        let kept = crank(&cluster, &["snapshot", "--close"])["id"].clone();
+        let kept = close(&cluster);
         let committed = replica(&cluster, 0, cluster.describe().unwrap().kernels[0].leader.unwrap());
         cluster.hash_at(2, 0, committed.unwrap().committed.unwrap()).unwrap();
         cluster.terminate(&[2]).unwrap();
 
         cluster.send(&actors::open_firm(&late, 1000, &BTreeMap::new())).unwrap();
         answers.extend((1..4).map(|it| settle(&cluster, &contracts[it], it + 1)));
-        let lost = crank(&cluster, &["snapshot", "--close"])["id"].clone();
+        let lost = close(&cluster);
         let events = feed(&cluster, &seller, &json!("0")).unwrap();
         assert_eq!(quantities(&events), [1, 2, 3, 4]);
         cluster.kill(&[1, 3]).unwrap();
@@ -74,6 +74,10 @@ impl Loss {
         (0..5).for_each(|kernel| _ = open_firm_on(&self.cluster, kernel));
         self.cluster.audit(&self.cluster.folder().join("export")).unwrap();
     }
+}
+
+fn close(cluster: &Cluster) -> Value {
+    body(&cluster.http(4, (crank_client::Method::POST, "/v1/snapshots"), &[], r#"{"close": true}"#).unwrap(), 200)["id"].clone()
 }
 
 fn settle(cluster: &Cluster, contract: &str, qty: usize) -> Value {
@@ -135,9 +139,14 @@ fn feeds_receipts_traces_and_closes_stay_true() {
     let (holds, words) = check(&revoked.1);
     assert!(!holds && words.contains("a recovery has since changed that answer"), "{words}");
 
+    let trace = |words: &[&str]| {
+        let ran = cluster.crank().args(["trace", "--json", export]).args(words).output().unwrap();
+        assert!(ran.status.success(), "{ran:?}");
+        serde_json::from_slice::<Value>(&ran.stdout).unwrap()
+    };
     for ((contract, answer), runs) in [(stands, true), (revoked, false)] {
-        let by_id = crank(&cluster, &["trace", export, answer["request"].as_str().unwrap()]);
-        let by_key = crank(&cluster, &["trace", export, "--actor", &format!("contract/{contract}"), "--key", "the-trade"]);
+        let by_id = trace(&[answer["request"].as_str().unwrap()]);
+        let by_key = trace(&["--actor", &format!("contract/{contract}"), "--key", "the-trade"]);
         assert_eq!((&by_id["request"], &by_id), (&answer["request"], &by_key));
         assert_eq!(by_id["deliveries"][0]["request"] == answer["request"], runs, "{by_id}");
         assert_eq!(by_id["outcome"]["result"] == answer["result"], runs, "{by_id}");

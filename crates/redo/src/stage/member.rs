@@ -48,14 +48,14 @@ impl Member {
         for ran in cut.beyond(id) {
             member.log_input(events::echo(ran, ends.published))?;
         }
-        // A number that a receipt or a request's id may name is never used for other work.
-        for _ in member.kernel.batch().0..ends.known.0 {
-            member.log(&Batch::default(), Bytes::new())?;
-        }
         member.log_input(RecoveryInput::EndEra(era_end.clone()))?;
         let inputs = commands.iter().cloned().map(Input::Command).collect();
         let first = Batch { inputs, ..Batch::default() };
         member.log(&first, first.encode())?;
+        // A number that a receipt or a request's id may name is never used for other work.
+        for _ in member.kernel.batch().0..ends.known.0 {
+            member.log(&Batch::default(), Bytes::new())?;
+        }
         member.kernel.handler_log();
         Ok(member)
     }
