@@ -76,6 +76,7 @@ impl World {
     fn restore(&self, machine: &Machine, kernel: KernelId, history: &[Bytes]) -> Moment {
         let (settings, sandbox) = (self.shape.settings.clone(), self.app.sandbox.clone());
         let config = ArchiveConfig { kernel, settings, sandbox, tuning: self.shape.tuning };
+        machine.stores[&kernel].folder().room = u64::MAX;
         let mut archive = Archive::new(config, machine.stores[&kernel].clone());
         let mut order = |order| archive.handle(order).expect("the disk is sound").reports;
         let loaded = order(Order::Load { at_least: BatchIndex(0) }).into_iter().find_map(|report| match report {
@@ -87,7 +88,8 @@ impl World {
             let batch = Batch::decode(bytes).expect("it has run");
             let outputs = running.run(&batch).expect("it has run");
             batches.push(Recorded { index: outputs.batch, batch: bytes.clone(), hash: outputs.hash });
-            if batch.checkpoint {
+            let size: usize = batches.iter().map(|it| it.batch.len()).sum();
+            if batch.checkpoint || size as u64 >= self.shape.limits.checkpoint_bytes {
                 order(Order::Seal { delta: running.checkpoint(), batches: std::mem::take(&mut batches) });
                 order(Order::Keep(outputs.batch));
             }
