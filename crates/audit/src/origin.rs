@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash, KernelId, Time};
 use crank_node::NodeId;
-use crank_storage::{Inventory, SharedStore};
+use crank_storage::{Inventory, SharedStore, Whereabouts};
 
 use crate::{Endorsement, Export};
 
@@ -36,6 +36,11 @@ pub trait Origin: Sync {
         kernel: KernelId,
     ) -> io::Result<(Bytes, Vec<crank_node::Entry>)> {
         Ok((self.inventory(node, kernel)?, Vec::new()))
+    }
+
+    /// Where the cluster runs, if that is known here.
+    fn whereabouts(&self) -> io::Result<Option<Whereabouts>> {
+        Ok(None)
     }
 
     /// Another way to the same cluster, for a kernel to keep, if that can be had.
@@ -75,6 +80,10 @@ impl Origin for SharedStore {
         vec![STORE]
     }
 
+    fn whereabouts(&self) -> io::Result<Option<Whereabouts>> {
+        Whereabouts::read(&self.root()).map_err(io::Error::other)
+    }
+
     fn lag_max_ms(&self) -> Option<u64> {
         Some(STORE_LAG_MAX_MS)
     }
@@ -101,6 +110,10 @@ impl Origin for Export {
 
     fn replicas(&self, _: KernelId) -> Vec<NodeId> {
         vec![STORE]
+    }
+
+    fn whereabouts(&self) -> io::Result<Option<Whereabouts>> {
+        Whereabouts::read(&*self.store).map_err(io::Error::other)
     }
 
     fn inventory(&self, _: NodeId, kernel: KernelId) -> io::Result<Bytes> {

@@ -15,6 +15,7 @@ use crank_client::Endpoint;
 use crank_client::api::{Cluster, Problem};
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_node::NodeId;
+use crank_storage::Whereabouts;
 use tokio::runtime::{Handle, Runtime};
 
 use crate::progress::showing_progress;
@@ -209,6 +210,15 @@ impl Origin for Nodes {
 
     fn kernels(&self) -> u32 {
         self.cluster.kernels.len() as u32
+    }
+
+    fn whereabouts(&self) -> io::Result<Option<Whereabouts>> {
+        let mut answer = Err(io::ErrorKind::AddrNotAvailable.into());
+        // These have just given the history, so none keeps the export waiting.
+        for node in self.replicas(KernelId(0)) {
+            answer = answer.or_else(|_| self.fetch(node, "/v1/node/whereabouts"));
+        }
+        Ok(Some(serde_json::from_slice(&answer?)?))
     }
 
     /// A replica that has halted or is behind is never served from, and that includes its history.

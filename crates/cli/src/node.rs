@@ -88,9 +88,12 @@ pub struct Options {
     /// Let operators inject faults
     #[arg(long, env = "CRANK_ALLOW_FAULTS")]
     allow_faults: bool,
-    /// Archive nothing and call no server outside, whatever the other settings say. For drills with --restore
+    /// A drill with --restore: archive nothing, call no server outside, and leave the export's cluster alone
     #[arg(long, env = "CRANK_REHEARSAL")]
     rehearsal: bool,
+    /// Set by `crank dev`: a restore leaves the export's cluster alone, but may use a store and other servers
+    #[arg(long, hide = true)]
+    drill: bool,
     #[command(flatten)]
     logging: Logging,
     #[command(flatten)]
@@ -155,6 +158,7 @@ impl Options {
             threads: self.tuning.threads(),
             archiving: crank_server::Archiving {
                 store: archiving.store.filter(|_| !self.rehearsal),
+                is_drill: self.rehearsal || self.drill,
                 ..archiving
             },
             programs: self.programs,

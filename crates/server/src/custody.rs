@@ -41,6 +41,8 @@ pub struct Archiving {
     pub signing_key: Option<PathBuf>,
     /// An export that a new cluster is to go on from.
     pub restore: Option<String>,
+    /// The restore is a drill, which neither asks nor stops the cluster that the export is from.
+    pub is_drill: bool,
     /// Sizes and paces.
     pub tuning: Tuning,
 }
@@ -126,7 +128,7 @@ fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
     Ok((shared, former))
 }
 
-fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
+pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
     let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;

@@ -90,7 +90,7 @@ impl Generations {
     pub fn seal(&self) -> Result<(), StoreError> {
         let mut is_sealed = self.is_sealed.lock().expect("nothing panics under it");
         if !*is_sealed {
-            ObjectStore::create(&self.data_dir)?.put(SEALED, Bytes::new())?;
+            seal_folder(&self.data_dir)?;
             self.inbox.announce(|| Event::Seal);
             tracing::warn!("sealed: no replica here votes or serves again in this generation");
             *is_sealed = true;
@@ -124,6 +124,11 @@ impl Generations {
     pub async fn until_decided(&self) {
         let _ = self.next.subscribe().wait_for(Option::is_some).await;
     }
+}
+
+/// Saves that no replica of this folder votes or serves again.
+pub fn seal_folder(data_dir: &Path) -> Result<(), StoreError> {
+    ObjectStore::create(data_dir)?.put(SEALED, Bytes::new())
 }
 
 /// Moves a folder on to its next generation, if one was decided. Its claim is then out of date.

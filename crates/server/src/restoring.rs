@@ -11,7 +11,7 @@ use crank_audit::{Auditor, Export, ObjectStore, Progress};
 use crank_control::{Fact, Map};
 use crank_kernel::{Hash, KernelId, Sandbox};
 use crank_node::SavedLog;
-use crank_storage::{ArchiveConfig, Folder, Store};
+use crank_storage::{ArchiveConfig, Folder, Store, Whereabouts};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use crate::cluster::control::Incarnation;
 use crate::cluster::trust::Revoked;
 use crate::custody::{Custody, claim_store};
-use crate::{Settings, StartError, snapshot_notes};
+use crate::{Settings, StartError, snapshot_notes, succession};
 
 const NOTE: &str = "origin";
 /// The hash of the report of the recovery that began this generation.
@@ -30,16 +30,20 @@ const ACCEPTED_NOTE: &str = "accepted";
 struct Origin {
     location: String,
     fingerprint: Hash,
+    /// The clusters that this one has ended. A drill has ended none.
+    #[serde(default)]
+    predecessors: Vec<Whereabouts>,
 }
 
 /// Notes in a new map the export that the cluster is to go on from, if there is one.
-pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map, StartError> {
+pub async fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map, StartError> {
     let Some(location) = settings.archiving.restore.clone() else { return Ok(map) };
     let export = open(&location, settings)?;
     let fingerprint = export.fingerprint();
     let store = ObjectStore::open(&location).map_err(StartError::storage)?;
     let snapshots = snapshot_notes::restored(&export, &store);
-    let origin = Origin { location, fingerprint };
+    let predecessors = end_predecessors(settings, &map, (&store, &location)).await?;
+    let origin = Origin { location, fingerprint, predecessors };
     let note = serde_json::to_vec(&origin).expect("it is plain data");
     // No export says which of the old cluster's tokens were revoked, least of all after it was made.
     let old_tokens = Revoked::everything(now_ms);
@@ -49,6 +53,36 @@ pub fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map
     facts.extend(claim_store(settings, &map)?);
     map.apply(map.propose(facts));
     Ok(map)
+}
+
+/// Fails if the cluster that an export is from still runs, unless this is a drill.
+async fn end_predecessors(
+    settings: &Settings,
+    map: &Map,
+    (export, location): (&dyn Store, &str),
+) -> Result<Vec<Whereabouts>, StartError> {
+    if settings.archiving.is_drill {
+        return Ok(Vec::new());
+    }
+    let Some(old) = Whereabouts::read(export).map_err(StartError::storage)? else {
+        tracing::warn!("{location} does not say where its cluster ran, so nothing stops that one");
+        return Ok(Vec::new());
+    };
+    let own = succession::whereabouts(map, settings.archiving.store.clone());
+    succession::take_over(settings, old, &own).await.map_err(|why| {
+        StartError::Settings(format!(
+            "cannot restore {location}: {why}. Stop that cluster for good, or add --rehearsal for a drill"
+        ))
+    })
+}
+
+/// The other clusters whose place this one has taken.
+pub fn predecessors(map: &Map) -> Vec<Whereabouts> {
+    origin_of(map).map(|it| it.predecessors).unwrap_or_default()
+}
+
+fn origin_of(map: &Map) -> Option<Origin> {
+    serde_json::from_slice(map.note(NOTE)?).ok()
 }
 
 /// What a recovery adds to the next generation's map. That generation claims a store of its own.
@@ -117,8 +151,8 @@ pub fn restore(
 
 /// The export that the cluster was founded on, if there is one.
 fn founding_export(settings: &Settings, map: &Map) -> Result<Option<Export>, StartError> {
-    let (origin, given) = (map.note(NOTE), settings.archiving.restore.as_ref());
-    let origin: Origin = match origin.and_then(|note| serde_json::from_slice(note).ok()) {
+    let given = settings.archiving.restore.as_ref();
+    let origin = match origin_of(map) {
         Some(origin) => origin,
         None if given.is_none() => return Ok(None),
         None => {

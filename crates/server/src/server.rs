@@ -41,7 +41,7 @@ use crate::runtimes::Runtimes;
 use crate::timeouts::server::{
     CHECKPOINT_LIMIT, FAREWELL_LIMIT, HANDOVER_LIMIT, HANDOVER_POLL, LOG_CLOSE_LIMIT,
 };
-use crate::{Settings, listen};
+use crate::{Settings, listen, succession};
 
 /// Why a server did not start. It has changed nothing that was on its disk.
 #[derive(Debug, thiserror::Error)]
@@ -127,12 +127,14 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
             "the first seed can found no cluster: no authority.key is beside its join secret"
         );
     }
+    let first_store = settings.archiving.store.clone();
     let enrol = async {
         let port = (&peer_listener, trust.as_ref());
         let (membership, folder) =
             Membership::establish(&mut settings, profile, claim, port, &mut http_socket).await?;
-        let (store, number) = (settings.archiving.store.take(), membership.map.generation().number);
-        settings.archiving.store = store.map(|first| crate::store_of(&first, number));
+        let number = membership.map.generation().number;
+        settings.archiving.store = first_store.as_ref().map(|it| crate::store_of(it, number));
+        succession::look_before_start(&settings, &membership.map).await?;
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
@@ -160,6 +162,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let charter = api.control.map().charter().clone();
     tracing::info!("node {} of {charter} serves clients at {}", api.me, rounds.profile.url);
     let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&api)));
+    tokio::spawn(succession::announce(api.control.map(), first_store));
 
     let ended = tokio::select! {
         () = stop => Ok(()),
@@ -170,6 +173,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
             return Err(StartError::Again);
         }
         why = tokio::spawn(rounds.run()) => Err(StartError::Dismissed(why.map_err(io::Error::from)?)),
+        why = succession::watch(Arc::clone(&api)) => Err(StartError::Dismissed(why)),
         successor = api.control.incarnations.successor() => Err(give_way(&api, successor).await),
     };
     tracing::info!("stopping: handing over");
@@ -254,6 +258,7 @@ fn start(
     tokio::spawn(Arc::clone(&control).keep(memo, saved_version));
     tokio::spawn(Arc::clone(&control.incarnations).announce_lost());
     tokio::spawn(Arc::clone(&control).announce_revocations());
+    tokio::spawn(Arc::clone(&control).announce_expulsions());
     tokio::spawn(keep_room(me, Arc::clone(&control), inbox.clone(), Arc::clone(&metrics)));
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
     let (indexer, writer) = Indexer::new(&settings, me, inbox.clone());

@@ -235,6 +235,18 @@ pub mod custody {
     pub const PACKING_TIME: Duration = Duration::from_secs(1);
 }
 
+/// For `succession.rs`.
+pub mod succession {
+    use super::Duration;
+
+    /// For a node that is said to be dead to take a connection, or to answer through the store. It looks there every second.
+    pub const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+    /// How long a node that starts waits to hear from its store whether its generation has ended.
+    pub const FIRST_LOOK_LIMIT: Duration = Duration::from_secs(2);
+    /// Between tries to tell an earlier generation's store that it has ended.
+    pub const ANNOUNCE_PAUSE: Duration = Duration::from_secs(5);
+}
+
 /// For `http/author.rs`.
 pub mod http_author {
     use super::Duration;

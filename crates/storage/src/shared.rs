@@ -4,6 +4,8 @@
 //! archive.json                    its format, whose it is, and the kernels' settings
 //! store-id                        what tells it from any other place, such as its empty mount point
 //! kernels/7/store-id, begun-7     the same for a kernel's folder, and the sign that it was given one
+//! whereabouts.json                where its nodes run
+//! succession.json                 whether a restore or a recovery has taken its place
 //! snapshots/ID.json               where every kernel stood at a snapshot
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
@@ -26,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
 use crate::tail::Tail;
-use crate::{Inventory, Moment, Store, StoreError, envelope, mark, reader};
+use crate::{Inventory, Moment, Store, StoreError, envelope, mark, reader, second_history};
 
 const OWNER: &str = "archive.json";
 const ID: &str = "store-id";
@@ -199,15 +201,21 @@ impl SharedStore {
         KernelFolder { shared: self.clone(), prefix: String::new() }
     }
 
-    /// All that it can give to an export.
+    /// All that it can give to an export. It fails if it holds two histories of the kernel, until one is moved away.
     pub fn inventory(&self, kernel: KernelId) -> Result<Inventory, StoreError> {
         let store = self.kernel(kernel);
         // The tail comes first: it is only written once the segments before it are.
         let tail = Tail::read(&*store, kernel)?;
-        let (spans, landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
+        let (spans, mut landmarks) = (reader::spans(&*store)?, landmark::list(&*store)?);
+        let (mut has_lost_tail, mut tail) = (tail.has_lost_part(), tail.into_segment(kernel));
+        if let Some(further) = second_history::if_further(&*store, kernel, &spans, tail.as_ref())? {
+            // Later ones may be left of the history that was moved away.
+            landmarks.retain(|&batch| spans.last().is_some_and(|span| batch <= span.last));
+            (has_lost_tail, tail) = (false, Some(further));
+        }
         Ok(Inventory {
-            has_lost_tail: tail.has_lost_part(),
-            tail: tail.into_segment(kernel).map(|tail| tail.encode()),
+            has_lost_tail,
+            tail: tail.map(|tail| tail.encode()),
             ..Inventory::of_copy(self.settings().clone(), spans, landmarks)
         })
     }

@@ -69,7 +69,8 @@ impl Tail {
         Segment::new(kernel, &mut self.before, &self.batches)
     }
 
-    fn join(&mut self, part: &Segment) -> Result<(), Damage> {
+    /// Adds a part that goes on from those before it, or ends within them.
+    pub fn join(&mut self, part: &Segment) -> Result<(), Damage> {
         let batches = part.batches()?;
         let end = part.before().after(&batches);
         if end.moment() <= self.end.moment() {

@@ -164,6 +164,10 @@ pub fn export_until(
         let words = "it has an export that it did not show at first; run the command again";
         return Err(crank_storage::StoreError::Failed(words.into()).into());
     }
+    match origin.whereabouts() {
+        Ok(whereabouts) => whereabouts.map_or(Ok(()), |it| it.write(store))?,
+        Err(error) => short.push(format!("it does not say where its cluster runs: {error}")),
+    }
     store.put(INDEX, envelope::wrap_json(&index))?;
     // The export is whole by now, and a key for backups often may not delete.
     let cleared = index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing));

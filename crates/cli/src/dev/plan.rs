@@ -134,6 +134,7 @@ impl Plan {
                 command.extend([flag.to_owned(), value]);
             }
             command.push("--auto-init".to_owned());
+            command.extend(tuning.restore.is_some().then(|| "--drill".to_owned()));
             command.extend(options.allow_faults.then(|| "--allow-faults".to_owned()));
             if self.secure {
                 let secret = super::keys::join_secret(dir, id <= ISSUERS);

@@ -12,10 +12,9 @@ use crank_client::{Endpoint, Method};
 use crank_control::Map;
 use crank_kernel::{Generation, KernelId};
 use crank_node::{Entry, NodeId};
-use crank_server::{FIRST_MAP, Holding, NodeState};
-use crank_storage::Store;
+use crank_server::{FIRST_MAP, Holding, NodeState, first_listener};
+use crank_storage::{Liveness, Store};
 use futures_util::future::join_all;
-use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
@@ -23,7 +22,7 @@ use crate::export::Nodes;
 use crate::remote::Remote;
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
-/// For a node to say where it stands, or for its port to take a connection.
+/// For a node to say where it stands.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 /// For one file to reach a node's disk.
 const UPLOAD_LIMIT: Duration = Duration::from_secs(120);
@@ -64,12 +63,9 @@ impl<'a> Members<'a> {
             let member =
                 members.map().node(node).with_context(|| format!("there is no node {node}"))?;
             if members.map().nodes().any(|it| it.0 == node) {
-                // A process that is paused answers nothing, but its port still takes connections. It would confirm requests as it woke.
                 let address = &member.profile.peer;
-                let connected = runtime
-                    .block_on(async { timeout(ANSWER_LIMIT, TcpStream::connect(address)).await });
                 ensure!(
-                    !matches!(connected, Ok(Ok(_))),
+                    runtime.block_on(first_listener([&**address].into_iter())).is_none(),
                     "node {node} is not dead: something listens at {address}; stop it for good, or leave it out of --dead"
                 );
             }
@@ -119,6 +115,25 @@ impl<'a> Members<'a> {
             bail!("node {} has yet to start in the latest generation; try again", late.node);
         }
         Ok(members)
+    }
+
+    /// Fails if the store shows that one of the dead only is cut off, or that this generation has a successor already.
+    pub fn check_store(&self, dead: &BTreeSet<NodeId>) -> Result<()> {
+        let store = self.stores().first().map(|&it| it.to_owned());
+        let dead = Vec::from_iter(dead.iter().copied());
+        match crank_server::ask_of(&crank_server::whereabouts(self.map(), store), &dead) {
+            Ok(Liveness::Alive(node)) => bail!(
+                "node {node} is not dead: it answers through the shared store; stop it for good, or leave it out of --dead"
+            ),
+            Ok(Liveness::Succeeded(next)) => bail!(
+                "these nodes were given up, and generation {} of {} has taken their place",
+                next.generation,
+                next.cluster
+            ),
+            Ok(Liveness::Silent) => {}
+            Err(error) => eprintln!("warning: cannot ask the shared store who still runs: {error}"),
+        }
+        Ok(())
     }
 
     /// The newest that any of them has.

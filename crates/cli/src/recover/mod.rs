@@ -12,7 +12,7 @@ use crank_audit::{ObjectStore, OfflineFolder, Origin, Progress, Recovery, Shared
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
-use crank_storage::Store;
+use crank_storage::{Store, Whereabouts};
 use tokio::runtime::Runtime;
 
 use self::members::Members;
@@ -63,11 +63,15 @@ impl Options {
 
     /// Without a cluster there is nothing to seal.
     fn restore(&self, destination: &str, report: Report) -> Result<()> {
-        self.with_recovery(self.find(Found::default(), None)?, |recovery, proposal, _| {
+        let found = self.find(Found::default(), None)?;
+        let whereabouts = found.whereabouts()?;
+        self.with_recovery(found, |recovery, proposal, _| {
             if !self.is_accepted(proposal, report)? {
                 return Ok(());
             }
-            warn_of_gaps(recovery.write(&create_privately(destination)?)?.short);
+            let export = create_privately(destination)?;
+            whereabouts.iter().try_for_each(|it| it.write(&export))?;
+            warn_of_gaps(recovery.write(&export)?.short);
             proposal.show(
                 report,
                 true,
@@ -88,6 +92,9 @@ impl Options {
             members.until_serving(members.map().generation())?;
             report.result(&installed, "That recovery is installed, and the cluster serves.");
             return Ok(());
+        }
+        if !self.plan {
+            members.check_store(&dead)?;
         }
         if !self.plan && !members.are_sealed() {
             ensure!(
@@ -202,6 +209,15 @@ impl Options {
 }
 
 impl Found {
+    /// Where the latest generation among the sources ran. A data folder does not say where its store is.
+    fn whereabouts(&self) -> Result<Option<Whereabouts>> {
+        let mut known = Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None)));
+        for (_, origin) in &self.origins {
+            known.extend(origin.whereabouts()?);
+        }
+        Ok(known.into_iter().max_by_key(|it| (it.generation, it.store.is_some())))
+    }
+
     fn open(&mut self, place: &str, own: Option<&Map>) -> Result<Box<dyn Origin>> {
         let Some(folder) = OfflineFolder::open(Path::new(place))? else { return copy_at(place) };
         if let Some((_, map)) = folder.memo.read::<(NodeId, Map)>()? {

@@ -43,21 +43,26 @@ fn two_of_three_go_on_after_a_power_cut_and_the_third_catches_up_if_it_does_retu
 
 #[test]
 fn a_kernel_whose_voter_has_died_while_another_member_was_demoted_says_what_ends_the_wait() {
-    let mut cluster = start(3, 1);
-    cluster.kill(&[2]).unwrap();
-    let firm = open_firm_on(&cluster, 0);
-    let is_demoted = |cluster: &Cluster| {
-        let logs = cluster.log(1).ok()? + &cluster.log(3).ok()?;
-        logs.split_once("demotes a voter")?.1.contains("ends the change").then_some(())
-    };
-    cluster.wait_for("node 2 to be demoted", is_demoted).unwrap();
-    cluster.kill(&[3]).and_then(|()| cluster.restart(&[2])).unwrap();
-    let says_so =
-        |it: &Cluster| replica(it, 0, 1)?.reason.filter(|it| it.contains("recover --dead"));
-    cluster.wait_for("node 1 to name the remedy", says_so).unwrap();
-    cluster.wipe(3).and_then(|()| cluster.restart(&[3])).unwrap();
-    cluster.wait_until_serving().unwrap();
-    assert!(is_open(&cluster, &firm));
+    for is_replaced in [false, true] {
+        let mut cluster = start(3, 1);
+        cluster.kill(&[2]).unwrap();
+        let firm = open_firm_on(&cluster, 0);
+        let is_demoted = |cluster: &Cluster| {
+            let logs = cluster.log(1).ok()? + &cluster.log(3).ok()?;
+            logs.split_once("demotes a voter")?.1.contains("ends the change").then_some(())
+        };
+        cluster.wait_for("node 2 to be demoted", is_demoted).unwrap();
+        cluster.kill(&[3]).and_then(|()| cluster.restart(&[2])).unwrap();
+        let says_so =
+            |it: &Cluster| replica(it, 0, 1)?.reason.filter(|it| it.contains("crank nodes lost"));
+        cluster.wait_for("node 1 to name the remedy", says_so).unwrap();
+        match is_replaced {
+            true => cluster.wipe(3).and_then(|()| cluster.restart(&[3])).unwrap(),
+            false => drop(crank(&cluster, &["nodes", "lost", "3"])),
+        }
+        cluster.wait_until_serving().unwrap();
+        assert!(is_open(&cluster, &firm));
+    }
 }
 
 #[test]

@@ -62,6 +62,7 @@ mod split_firms;
 mod stage;
 mod streams;
 mod stuck_feeds;
+mod successors;
 mod testing;
 mod tutorial;
 mod typescript;

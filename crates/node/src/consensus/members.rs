@@ -3,6 +3,7 @@
 //! It would rather change them itself, when an entry is applied. So it is never shown an entry that it
 //! would take for such a change, and is handed the result whenever the [`Roll`] has a new one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crank_kernel::{Batch, BatchIndex};
@@ -24,9 +25,24 @@ pub struct Tidings {
 }
 
 impl Consensus {
-    /// The last members that the log names. Every majority is of these.
+    /// The last members that the log names.
     pub fn members(&self) -> &Arc<Members> {
         self.roll.latest()
+    }
+
+    /// The same as they are [counted]. Every majority is of these.
+    pub fn counted_members(&self) -> &Arc<Members> {
+        &self.counted
+    }
+
+    /// Tells it whose disks are given up.
+    pub fn count_without(&mut self, lost: &BTreeSet<NodeId>) {
+        if self.lost != *lost {
+            self.lost.clone_from(lost);
+            if *self.counted != *counted(&self.tracked, lost) {
+                self.recount();
+            }
+        }
     }
 
     pub fn members_at(&self, index: BatchIndex) -> &Arc<Members> {
@@ -84,10 +100,15 @@ impl Consensus {
     pub(super) fn track_members(&mut self) {
         if !Arc::ptr_eq(&self.tracked, self.roll.latest()) {
             self.tracked = Arc::clone(self.roll.latest());
-            let (me, last, raft) = (self.me(), self.last().index.0, &mut self.raw.raft);
-            *raft.mut_prs() = track(&self.tracked, me, raft.prs(), last);
-            raft.post_conf_change();
+            self.recount();
         }
+    }
+
+    fn recount(&mut self) {
+        self.counted = counted(&self.tracked, &self.lost);
+        let (me, last, raft) = (self.me(), self.last().index.0, &mut self.raw.raft);
+        *raft.mut_prs() = track(&self.counted, me, raft.prs(), last);
+        raft.post_conf_change();
     }
 
     /// A follower that is to start where this log does must be told who the members are there.
@@ -101,6 +122,18 @@ impl Consensus {
             _ => return message,
         }
         RaftMessage { members: Some(Arc::clone(self.roll.base())), ..message }
+    }
+}
+
+/// A demoted member counts again while one of the last two voters is given up, since nobody could promote it.
+///
+/// Replicas need not agree on that: any two of the three seats overlap any other two. `journal/bugs/k68-forced-removal-shuts-a-kernel.md`
+/// says why a restart still hears enough witnesses, and why this is not so with five seats.
+fn counted(members: &Arc<Members>, lost: &BTreeSet<NodeId>) -> Arc<Members> {
+    let is_stuck = |half: &[NodeId]| half.len() == 2 && half.iter().any(|it| lost.contains(it));
+    match members.demoted.is_some() && members.halves().any(is_stuck) {
+        true => Arc::new(members.with_all_seats()),
+        false => Arc::clone(members),
     }
 }
 

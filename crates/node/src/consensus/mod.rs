@@ -9,7 +9,7 @@ mod roll;
 mod store;
 mod wire;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -61,8 +61,12 @@ struct Unsynced {
 pub struct Consensus {
     raw: RawNode<Store>,
     roll: Roll,
-    /// The members that raft-rs was last given.
+    /// The members that the log named when raft-rs was last told.
     tracked: Arc<Members>,
+    /// The same, as they are counted. This is what raft-rs was given.
+    counted: Arc<Members>,
+    /// The nodes whose disks an operator has given up.
+    lost: BTreeSet<NodeId>,
     /// To be written, if anything is.
     changes: Option<Changes>,
     unsynced: VecDeque<Unsynced>,
@@ -112,6 +116,8 @@ impl Consensus {
             raw,
             roll,
             tracked,
+            counted: Arc::default(),
+            lost: BTreeSet::new(),
             changes,
             unsynced,
             synced_term,

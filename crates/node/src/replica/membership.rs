@@ -44,6 +44,7 @@ impl Replica {
     /// Stops waiting for the disks that an operator has given up, and for no others.
     pub fn follow_lost_disks(&mut self, cx: &mut Context) {
         self.rejoin.count_as_blank(&cx.lost_disks);
+        self.follow_members(cx);
     }
 
     /// The placement is new to this replica.
@@ -65,10 +66,11 @@ impl Replica {
 
     /// Tells the other parts, if the log has come to name other members.
     pub(super) fn follow_members(&mut self, cx: &mut Context) {
-        if Arc::ptr_eq(&self.members, self.consensus.members()) {
+        self.consensus.count_without(&cx.lost_disks);
+        if Arc::ptr_eq(&self.members, self.consensus.counted_members()) {
             return;
         }
-        self.members = Arc::clone(self.consensus.members());
+        self.members = Arc::clone(self.consensus.counted_members());
         self.peers = self.members.all().filter(|&node| node != cx.config.me).collect();
         self.timer.seat(&self.members);
         if let Some(lead) = self.role.lead_mut() {
@@ -111,7 +113,7 @@ impl Replica {
 
     /// Takes the next step towards the wanted members, if there is one and it is safe.
     pub(super) fn change_members(&mut self, cx: &mut Context, is_tick: bool) {
-        let (Some(lead), members) = (self.role.lead(), &self.members) else { return };
+        let (Some(lead), members) = (self.role.lead(), self.consensus.members()) else { return };
         let wanted = cx.config.placement.wanted(self.id).filter(|it| it.epoch > members.epoch);
         // A voter is missed only after many heartbeats, so in between only a step that was just taken can call for another.
         let is_steady = members.demoted.is_none() && members.since < self.consensus.last().index;
@@ -126,7 +128,8 @@ impl Replica {
             return;
         }
         let since = self.consensus.last().index.next();
-        let is_back = members.demoted.is_some_and(|node| self.attendance.is_present(cx, node));
+        let is_present = |node| node == cx.config.me || self.attendance.is_present(cx, node);
+        let is_back = members.demoted.is_some_and(is_present);
         let (next, remark): (_, fn(String) -> Remark) = match wanted {
             // A leader that is on its way out leaves the last step to its successor.
             _ if members.is_joint() && !members.voters.contains(&cx.config.me) => return,
@@ -159,7 +162,7 @@ impl Replica {
     fn absentee(&self, cx: &Context, lead: &Lead) -> Option<NodeId> {
         let is_away = |&node: &NodeId| self.attendance.is_away(cx, node, lead.elected);
         let voter = self.members.voters.iter().copied().rfind(is_away)?;
-        (self.members.can_demote() && self.obstacle(cx, true).is_none()).then_some(voter)
+        (self.consensus.members().can_demote() && self.obstacle(cx, true).is_none()).then_some(voter)
     }
 
     /// False from its demotion until its promotion is complete. Until then the group cannot spare another member.
@@ -169,7 +172,7 @@ impl Replica {
 
     /// Whether this replica's log shows a member as demoted, or its promotion as not yet committed.
     pub(super) fn is_demoted(&self, node: NodeId) -> bool {
-        [&self.members, self.committed_members()].iter().any(|it| it.demoted == Some(node))
+        [self.consensus.members(), self.committed_members()].iter().any(|it| it.demoted == Some(node))
     }
 
     pub(super) fn why_leaderless(&self) -> String {
@@ -177,7 +180,11 @@ impl Replica {
         let others = name_nodes(&self.members.voters);
         format!(
             "waiting for a leader, whom {others} must elect, since node {demoted} was away; if one \
-             is gone for good, start an empty node at its address, or run `crank recover --dead N`"
+             is gone for good, {}",
+            match self.members.voters.len() {
+                2 => "run `crank nodes lost N`",
+                _ => "start an empty node at its address, or run `crank recover --dead N`",
+            }
         )
     }
 

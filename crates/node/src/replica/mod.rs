@@ -85,7 +85,7 @@ const BATCHES_A_FOLLOWERS_RUN: usize = 32;
 
 pub struct Replica {
     id: KernelId,
-    /// The last members that the log names, and those of them that are not this one.
+    /// The last members that the log names, as they are counted, and those of them that are not this one.
     members: Arc<Members>,
     peers: Vec<NodeId>,
     /// Whom the archive was last told to fetch from, and whether this replica was a member then.

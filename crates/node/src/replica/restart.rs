@@ -143,7 +143,8 @@ impl Replica {
         (self.executor.has_kernel() && has_run_all).then(|| {
             format!(
                 "build {earlier} may have released results that this build cannot check; if this \
-                 lasts, start one of the kernel's nodes on that build until the kernel serves"
+                 lasts, start one of the kernel's nodes on that build until the kernel serves. If no \
+                 build ends it, run `crank recover` with the one whose results are to stand"
             )
         })
     }

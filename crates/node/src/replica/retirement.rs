@@ -40,7 +40,7 @@ impl Replica {
     }
 
     pub fn consider_dismissal(&mut self, cx: &mut Context, asker: NodeId, boot: u64) {
-        let (Some(lead), members) = (self.role.lead(), &self.members) else { return };
+        let (Some(lead), members) = (self.role.lead(), self.consensus.members()) else { return };
         let is_coming = |wanted: &crate::Wanted| {
             wanted.epoch > members.epoch && wanted.members.contains(&asker)
         };

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId, Query, Time};
 use crank_node::archive::Recorded;
 use crank_node::{Freshness, Operation, Reply};
-use crank_storage::{Inventory, Reader, Statement};
+use crank_storage::{Inventory, Reader, Statement, Whereabouts};
 use crank_trust::Need;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -40,10 +40,17 @@ pub fn routes() -> Vec<Route> {
         Route::of_node("/v1/node/kernels/{kernel}/cuts/{batch}/{cut}", Need::Audit, endorse)
             .named("endorseCut", "This node's signature for an export that ends at a batch")
             .answers("The signature.", object(json!({"as_of": number(), "signature": text()}))),
+        Route::of_node("/v1/node/whereabouts", Need::Audit, whereabouts)
+            .named("whereabouts", "The cluster's store and peer addresses, for an export")
+            .answers("Where a restore looks for it.", object(json!({"cluster": text()}))),
         Route::of_node("/v1/node/key", Need::Watch, key)
             .named("signingKey", "The public key with which this node signs history")
             .answers("The Ed25519 key, in hex.", object(json!({"node": number(), "key": text()}))),
     ]
+}
+
+async fn whereabouts(State(api): Shared) -> Json<Whereabouts> {
+    Json(crate::whereabouts(&api.control.map(), api.settings.archiving.store.clone()))
 }
 
 async fn hash(

@@ -17,8 +17,8 @@ use crate::timeouts::peer_acquaintance::{CALL_LIMIT, CALL_PAUSE, RUMOUR_PAUSE};
 
 impl Peers {
     /// Keeps calling on the seeds that this node has no connection to, so that wiped ones join this cluster
-    /// and found no other.
-    pub async fn call_on_seeds(&self, profile: &Profile) -> ! {
+    /// and found no other. Returns only if one belongs to this cluster's successor, and says why this node must exit.
+    pub async fn call_on_seeds(&self, profile: &Profile) -> String {
         let (control, me) = (&self.desk.control, self.hello.node);
         let member = Member { cluster: self.hello.charter.id, node: me };
         let shape = self.settings.shape();
@@ -30,11 +30,20 @@ impl Peers {
             purpose: Purpose::Visit,
             clock_ms: 0,
         };
+        let (dismiss, mut dismissals) = tokio::sync::mpsc::channel(1);
         let call = async |seed: &str| {
             let knocked =
                 knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours, |_| false);
-            if let Ok(Reception::Refused(why)) = within(CALL_LIMIT, knocked).await {
-                tracing::warn!("the seed {seed} turns this node away: {why}");
+            match within(CALL_LIMIT, knocked).await {
+                Ok(Reception::Refused(why)) => {
+                    tracing::warn!("the seed {seed} turns this node away: {why}");
+                }
+                Ok(Reception::Succeeded(successor)) => {
+                    if let Some(why) = crate::succession::give_way(control, &successor).await {
+                        let _ = dismiss.try_send(why);
+                    }
+                }
+                _ => {}
             }
         };
         let call_on = async |seed| {
@@ -55,8 +64,14 @@ impl Peers {
         };
         let others = self.settings.seeds.iter().filter(|seed| **seed != profile.peer);
         let calls: Vec<_> = others.map(String::as_str).map(call_on).collect();
-        futures_util::future::join_all(calls).await;
-        std::future::pending().await
+        let keep_calling = async {
+            futures_util::future::join_all(calls).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            never = keep_calling => never,
+            Some(why) = dismissals.recv() => why,
+        }
     }
 
     /// What this node says of itself to a peer.

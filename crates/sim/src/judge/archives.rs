@@ -97,7 +97,7 @@ impl Docket {
         self.ledger
             .named()
             .iter()
-            .filter(move |it| Some(it.since) >= since && ledger::is_quorum(it, holds))
+            .filter(move |it| Some(it.since) >= since && ledger::is_quorum(&self.ledger.counted(it), holds))
     }
 
     fn has(&self, node: NodeId, batch: BatchIndex) -> bool {

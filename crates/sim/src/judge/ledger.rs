@@ -50,6 +50,8 @@ pub(crate) struct Ledger {
     frontier: BatchIndex,
     pinned: Vec<Proposal>,
     rivals: bool,
+    /// The nodes whose disks an operator has given up.
+    lost: BTreeSet<NodeId>,
 }
 
 impl Ledger {
@@ -64,7 +66,23 @@ impl Ledger {
             frontier,
             pinned,
             rivals,
+            lost: BTreeSet::new(),
         }
+    }
+
+    pub fn give_up(&mut self, node: NodeId) {
+        self.lost.insert(node);
+    }
+
+    /// Two voters of whom one is given up may count the demoted member as the third.
+    pub fn counted(&self, members: &Members) -> Members {
+        let mut counted = members.clone();
+        for half in [&mut counted.voters, &mut counted.outgoing] {
+            if half.len() == 2 && half.iter().any(|it| self.lost.contains(it)) {
+                half.extend(members.demoted);
+            }
+        }
+        counted
     }
 
     /// Notes an entry that is being written to a log that holds `saved`. If nobody has written it before,
@@ -201,7 +219,7 @@ impl Ledger {
             let holds = |node| terms.get(&node) == Some(&position.term);
             let members = &self.proposals[position].members;
             let has_left = members.is_joint() && self.left.contains(&members.since);
-            is_quorum(members, holds) || (has_left && is_majority(&members.voters, holds))
+            is_quorum(members, holds) || (!self.lost.is_empty() && is_quorum(&self.counted(members), holds)) || (has_left && is_majority(&members.voters, holds))
         })
     }
 }

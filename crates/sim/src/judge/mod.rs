@@ -233,7 +233,7 @@ impl Judge {
             self.note_news(now, &input);
             match input {
                 Input::Request(_) | Input::Command(_) | Input::Directive(_) => assert!(
-                    self.contact.may_have_majority(node, members),
+                    self.contact.may_have_majority(node, &self.dockets[&kernel].ledger.counted(members)),
                     "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
                      from a majority"
                 ),
@@ -342,6 +342,11 @@ impl Judge {
         };
         self.clients.reflected(now, ticket, (kernel, batch), probes);
         self.docket(kernel).claim(batch, Claim { at: now, by: node, statement });
+    }
+
+    /// An operator has given up a node's disk.
+    pub fn give_up(&mut self, node: NodeId) {
+        self.dockets.values_mut().for_each(|docket| docket.ledger.give_up(node));
     }
 
     /// Checks what a machine's replicas say of themselves.

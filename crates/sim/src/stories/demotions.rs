@@ -89,24 +89,52 @@ fn once_a_member_that_was_away_says_that_it_serves_the_group_can_spare_another()
 }
 
 /// The removal was decided while all three served, and took effect only after the demotion.
-fn a_voter_is_removed_during_a_demotion() -> Stage {
-    let mut stage = Stage::after_an_absence(&tidewater(), true);
-    stage.world.stop(NODES[1], Death::Killed);
-    stage.world.place(KERNEL, [1, 3, 4].map(NodeId).to_vec());
-    for node in [1, 3, 4].map(NodeId) {
-        stage.world.inform(node);
+#[test]
+fn a_kernel_goes_on_by_itself_though_a_voter_is_removed_during_a_demotion() {
+    let app = tidewater();
+    for [stays, removed] in [[NODES[0], NODES[1]], [NODES[1], NODES[0]]] {
+        let mut stage = Stage::after_an_absence(&app, true);
+        stage.world.stop(removed, Death::Killed);
+        let members = vec![stays, AWAY, NodeId(4)];
+        stage.world.place(KERNEL, members.clone());
+        members.iter().for_each(|&node| stage.world.inform(node));
+        stage.wait(ms(5_000));
+        assert_eq!(stage.world.leader(KERNEL), None);
+        members.iter().for_each(|&node| stage.world.post(node, Event::DiskLost(removed)));
+        stage.wait(ms(60_000));
+        assert_eq!(stage.world.status(stays, KERNEL).unwrap().members.voters, members);
+        stage.assert_has_the_call();
+        stage.world.audit();
     }
-    stage.wait(ms(5_000));
-    stage
 }
 
-/// See `journal/bugs/k68-forced-removal-shuts-a-kernel.md`.
+/// One of the two that are left loses power, and perhaps its disk, and the voter that was given up returns.
 #[test]
-#[should_panic(expected = "the kernel waits")]
-fn a_kernel_goes_on_by_itself_though_a_voter_is_removed_during_a_demotion() {
-    let mut stage = a_voter_is_removed_during_a_demotion();
-    stage.wait(ms(60_000));
-    assert!(stage.world.leader(KERNEL).is_some(), "the kernel waits");
+fn a_second_fault_while_a_demoted_member_counts_for_a_lost_voter_costs_only_time() {
+    let app = tidewater();
+    let (lost, left) = (NODES[0], [NODES[1], AWAY]);
+    for (step, victim) in (0..16).flat_map(|step| left.map(|it| (step, it))) {
+        let mut stage = Stage::after_an_absence(&app, true);
+        stage.world.stop(lost, Death::PowerLoss);
+        stage.wait(ms(5_000));
+        left.iter().for_each(|&node| stage.world.post(node, Event::DiskLost(lost)));
+        let is_elected = (0..50_000).any(|_| {
+            stage.wait(ms(1) / 4);
+            stage.world.leader(KERNEL).is_some()
+        });
+        assert!(is_elected, "{}", stage.status());
+        stage.wait(ms(step));
+        stage.world.stop(victim, Death::PowerLoss);
+        if step % 2 == 1 {
+            stage.world.swap_disk(victim, Disk::default());
+        }
+        left.iter().for_each(|&node| stage.world.post(node, Event::PeerSuperseded(lost)));
+        [lost, victim].into_iter().for_each(|node| stage.world.start(node));
+        stage.wait(ms(15_000));
+        assert_eq!(stage.status().matches("Serving").count(), 3, "{}", stage.status());
+        stage.assert_has_the_call();
+        stage.world.audit();
+    }
 }
 
 #[test]

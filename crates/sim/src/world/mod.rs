@@ -257,6 +257,9 @@ impl World {
 
     /// Puts an event in a node's inbox. It is lost if the node is down.
     pub(crate) fn post(&mut self, node: NodeId, event: Event) {
+        if let Event::DiskLost(lost) = event {
+            self.judge.give_up(lost);
+        }
         let Some(process) = &mut self.machine(node).process else { return };
         process.inbox.push_back(event);
         self.wake_soon(node);

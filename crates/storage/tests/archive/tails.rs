@@ -237,6 +237,27 @@ fn another_history_replaces_nothing_and_is_written_beside_the_first() {
 }
 
 #[test]
+fn a_store_with_two_histories_gives_neither_until_one_is_moved_away() {
+    for (moved, until) in [("tail", 2), ("tail", 4), ("beside", 4)] {
+        let mut tails = Tails::new();
+        tails.turn(0, true, &SCRIPT[..3]);
+        let other = diverging(1, &SCRIPT[..until]);
+        for _ in 0..2 * ROUNDS_A_TURN {
+            let _ = tails.uploaders[1].round(true, || other.clone());
+        }
+        let refusal = tails.shared.inventory(KERNEL).map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("two histories"), "{refusal}");
+
+        let folder = tails.shared.kernel(KERNEL);
+        let files = if moved == "tail" { vec![moved.into()] } else { folder.list(moved).unwrap() };
+        files.iter().for_each(|name| folder.delete(name).unwrap());
+        let tail = tails.shared.inventory(KERNEL).unwrap().tail.unwrap();
+        let batches = Segment::decode(KERNEL, &tail).unwrap().batches().unwrap();
+        assert_eq!((batches.len(), batches == other), if moved == "tail" { (until, true) } else { (3, false) });
+    }
+}
+
+#[test]
 fn no_segment_is_put_over_the_tail_of_another_history() {
     let mut depot = Depot::new(2);
     let other = diverging(1, &SCRIPT[..3]);

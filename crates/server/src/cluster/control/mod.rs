@@ -13,6 +13,7 @@ pub mod issuers;
 mod rounds;
 pub mod vacancies;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub use self::incarnations::{Incarnation, Incarnations, Latest};
 pub use self::rounds::{Rounds, sightings};
 use crate::generations::Generations;
 use crate::http::Author;
+use crate::peer::is_removed;
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::control::{SAVE_AGAIN_PAUSE, SAVE_PATIENCE};
 
@@ -121,6 +123,21 @@ impl Control {
         while let Ok(map) = maps.wait_for(|map| map.last_revocation() > told).await {
             told = map.last_revocation();
             self.inbox.announce(|| Event::Revoked(told.0));
+        }
+    }
+
+    /// A node that was removed while it still had seats never answers again, so its disk is given up.
+    pub async fn announce_expulsions(self: Arc<Self>) {
+        let (mut maps, mut told) = (self.watch_kept(), BTreeSet::new());
+        loop {
+            let map = Arc::clone(&maps.borrow_and_update());
+            let holders = map.groups().flat_map(|(_, group)| group.holders());
+            for node in holders.filter(|&node| is_removed(&map, node) && told.insert(node)) {
+                self.inbox.announce(|| Event::DiskLost(node));
+            }
+            if maps.changed().await.is_err() {
+                return;
+            }
         }
     }
 

@@ -8,7 +8,7 @@
 //! A node whose address is in the map is welcomed from the member's own copy, so a lost disk can be
 //! replaced while the control plane is down. Only a new node needs the map to be amended.
 
-use crank_control::{Map, Profile};
+use crank_control::{Charter, Map, Profile};
 use crank_kernel::Code;
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ use crate::cluster::control::{Control, Incarnation, Unamended};
 use crate::cluster::trust::{self, Trust};
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, PeerError, Socket, connect, is_removed, within};
+use crate::restoring::predecessors;
 use crate::timeouts::join_identify::MAP_PATIENCE;
 use crate::timeouts::join_knock::PATIENCE;
 
@@ -77,6 +78,8 @@ pub enum Reception {
     Refused(String),
     /// The first seed founds the cluster, as it was asked to.
     Founding,
+    /// The caller's cluster was restored as the one of this name.
+    Succeeded(String),
 }
 
 /// The newcomer's side. A node that lacks the authority's key can welcome it only if `is_vouched` says so.
@@ -96,7 +99,7 @@ pub async fn at(
     // Whoever else answers may be a node that was removed.
     let is_doubtful = trust.is_some() && !stream.is_issuers();
     match reception {
-        Reception::Noted(_) if is_doubtful => Ok(Reception::Again),
+        Reception::Noted(_) | Reception::Succeeded(_) if is_doubtful => Ok(Reception::Again),
         Reception::Welcome(..) if is_doubtful && !is_vouched(&stream) => Ok(Reception::Later(
             "it has shown neither the authority's key nor the current join secret".to_owned(),
         )),
@@ -115,6 +118,12 @@ pub async fn receive(control: &Control, knock: &Knock) -> Reception {
     let Knock { shape, profile, member, purpose, .. } = knock;
     let mut map = control.map();
     let charter = map.charter();
+    if let Some(Member { cluster, .. }) = member {
+        let theirs = Charter { name: shape.name.clone(), id: *cluster, ..charter.clone() };
+        if predecessors(&map).iter().any(|it| it.cluster == theirs.to_string()) {
+            return Reception::Succeeded(charter.to_string());
+        }
+    }
     if (&shape.name, &shape.kernel.for_cluster(&charter.kernel)) != (&charter.name, &charter.kernel)
     {
         let theirs =

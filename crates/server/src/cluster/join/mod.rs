@@ -95,7 +95,7 @@ async fn join(
         tokio::select! {
             never = &mut hosting => match never {},
             never = &mut answering => match never {},
-            (map, now_ms) = &mut founding => return Ok((NodeId(1), note_origin(settings, map, now_ms)?, false)),
+            (map, now_ms) = &mut founding => return Ok((NodeId(1), note_origin(settings, map, now_ms).await?, false)),
             address = lobby.caller(callers) => {
                 callers += 1;
                 if !seeds.contains(&address) {
@@ -108,7 +108,7 @@ async fn join(
                     Ok(Reception::Welcome(node, map, is_known)) => return Ok((node, *map, is_known)),
                     Ok(Reception::Again | Reception::Noted(_) | Reception::Founding) => ("it has no cluster yet".to_owned(), false, Duration::ZERO),
                     Ok(Reception::Later(why)) => (why, false, longer),
-                    Ok(Reception::Refused(why)) | Err(PeerError::Stranger(why)) => (why, true, longer),
+                    Ok(Reception::Refused(why) | Reception::Succeeded(why)) | Err(PeerError::Stranger(why)) => (why, true, longer),
                     Err(error) => (error.to_string(), false, longer),
                 };
                 heard.insert(address.clone(), (said, is_refusal));

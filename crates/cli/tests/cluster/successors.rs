@@ -1,0 +1,142 @@
+//! No cluster serves beside the one that it follows.
+
+use std::fs;
+use std::path::Path;
+
+use crank_audit::ObjectStore;
+use crank_harness::Cluster;
+use crank_storage::Whereabouts;
+use tempfile::TempDir;
+
+use crate::archive::{passes, path};
+use crate::lost_disks::recover;
+use crate::stage::{is_open, open_firm_on, replica, setup};
+
+/// A cluster of one node with a store, a firm on it, and an export.
+struct Original {
+    cluster: Cluster,
+    store: TempDir,
+    firm: String,
+    export: String,
+}
+
+impl Original {
+    fn start() -> Self {
+        let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let flags = ["--archive", store.path().to_str().unwrap()];
+        let mut cluster = setup(1, 1).shape(1, 1, 1).flags(flags).start().unwrap();
+        let (firm, export) = (open_firm_on(&cluster, 0), path(&cluster, "export"));
+        passes(&cluster, &["history", "export", &export]);
+        until_in_store(&mut cluster, store.path(), Whereabouts::FILE, "peers");
+        Self { cluster, store, firm, export }
+    }
+
+    /// As if its node could not be reached from where the restore runs.
+    fn hide_address(&self) {
+        let export = ObjectStore::open(&self.export).unwrap();
+        let known = Whereabouts::read(&export).unwrap().unwrap();
+        Whereabouts { peers: Vec::new(), ..known }.write(&export).unwrap();
+    }
+
+    fn assert_is_dismissed(&mut self) {
+        self.cluster.wait_until_ended(1).unwrap();
+        assert!(self.cluster.log(1).unwrap().contains("this cluster was restored as"));
+    }
+}
+
+fn until_in_store(cluster: &mut Cluster, store: &Path, file: &str, words: &str) {
+    let has_them = |_: &Cluster| fs::read_to_string(store.join(file)).ok()?.find(words);
+    cluster.wait_for(file, has_them).unwrap();
+}
+
+/// Starts a node on other ports as an operator would, and not as `crank dev` does.
+fn begin_restore(export: &str, is_refused: bool) -> Cluster {
+    let mut new = setup(1, 1).shape(1, 1, 1).without_app().start().unwrap();
+    new.kill(&[1]).and_then(|()| new.wipe(1)).unwrap();
+    new.set_flag(1, "--restore", export).and_then(|()| new.restart(&[1])).unwrap();
+    match is_refused {
+        true => new.wait_until_ended(1).unwrap(),
+        false => drop(new.wait_until_serving().unwrap()),
+    }
+    new
+}
+
+fn assert_is_refused(export: &str, words: &str) {
+    let log = begin_restore(export, true).log(1).unwrap();
+    assert!(log.contains("is not dead") && log.contains(words), "{log}");
+}
+
+#[test]
+fn a_restore_is_refused_while_the_old_cluster_runs_and_does_not_stop_that() {
+    let mut old = Original::start();
+    old.cluster.pause(&[1]).unwrap();
+    assert_is_refused(&old.export, "something listens");
+    old.cluster.resume(&[1]).unwrap();
+    old.hide_address();
+    assert_is_refused(&old.export, "answers through its store");
+    old.cluster.kill(&[1]).and_then(|()| old.cluster.restart(&[1])).unwrap();
+    assert!(is_open(&old.cluster, &old.firm));
+}
+
+#[test]
+fn an_old_cluster_that_comes_back_stops_and_a_second_restore_finds_the_first() {
+    let mut old = Original::start();
+    old.cluster.kill(&[1]).unwrap();
+    let new = begin_restore(&old.export, false);
+    assert!(is_open(&new, &old.firm));
+    old.cluster.restart(&[1]).unwrap();
+    old.assert_is_dismissed();
+    assert_is_refused(&old.export, "something listens");
+}
+
+#[test]
+fn an_old_cluster_stops_once_a_store_that_was_away_during_the_restore_is_back() {
+    let mut old = Original::start();
+    let (store, away) = (old.store.path().to_owned(), old.cluster.folder().join("away"));
+    old.hide_address();
+    fs::rename(&store, &away).unwrap();
+    let _new = begin_restore(&old.export, false);
+    old.cluster.expect_to_end(&[1]);
+    fs::rename(&away, &store).unwrap();
+    old.assert_is_dismissed();
+}
+
+#[test]
+fn an_old_node_without_a_store_stops_when_it_calls_on_a_seed_of_the_restored_cluster() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    let (export, aside) = (path(&cluster, "export"), cluster.folder().join("old-3"));
+    passes(&cluster, &["history", "export", &export]);
+    cluster.kill(&[1, 2, 3]).unwrap();
+    fs::rename(&cluster.node(3).data_dir, &aside).unwrap();
+    for node in [1, 2] {
+        cluster.wipe(node).unwrap();
+    }
+    (1..=3).for_each(|node| cluster.set_flag(node, "--restore", &export).unwrap());
+    cluster.restart(&[1, 2, 3]).and_then(|()| cluster.wait_until_serving()).unwrap();
+
+    cluster.kill(&[3]).and_then(|()| cluster.wipe(3)).unwrap();
+    fs::rename(&aside, &cluster.node(3).data_dir).unwrap();
+    cluster.remove_flag(3, "--restore").and_then(|()| cluster.restart(&[3])).unwrap();
+    cluster.wait_until_ended(3).unwrap();
+    assert!(cluster.log(3).unwrap().contains("this cluster was restored as"));
+}
+
+#[test]
+fn nodes_that_were_named_as_dead_seal_themselves_by_the_store_alone() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let flags = ["--archive", store.path().to_str().unwrap()];
+    let mut cluster = setup(3, 1).flags(flags).start().unwrap();
+    until_in_store(&mut cluster, store.path(), Whereabouts::FILE, "peers");
+    cluster.kill(&[2, 3]).unwrap();
+    recover(&mut cluster, &["--dead", "2,3"]);
+    until_in_store(&mut cluster, store.path(), "succession.json", "ended");
+
+    cluster.kill(&[1]).and_then(|()| cluster.restart(&[2, 3])).unwrap();
+    for node in [2, 3] {
+        let is_sealed = |it: &Cluster| replica(it, 0, node)?.reason?.find("sealed");
+        cluster.wait_for("the node to be sealed", is_sealed).unwrap();
+    }
+    let again = cluster.crank().args(["recover", "--dead", "1"]).output().unwrap();
+    let said = String::from_utf8_lossy(&again.stderr);
+    assert!(!again.status.success() && said.contains("has taken their place"), "{said}");
+}

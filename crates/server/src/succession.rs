@@ -1,0 +1,196 @@
+//! Keeps a cluster from serving beside the one that it follows.
+//!
+//! A restore, and a recovery that names dead nodes, first make sure that those neither listen at their addresses nor
+//! answer through [their store](Succession). The successor then says in that store that the old generation has ended.
+//! A node that comes back seals itself once it reads that, or hears it from a seed. A drill does none of this.
+
+use std::sync::Arc;
+
+use crank_control::Map;
+use crank_node::NodeId;
+use crank_storage::{Liveness, ObjectStore, SharedStore, StoreError, Succession, Whereabouts};
+use futures_util::future::join_all;
+use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::control::Control;
+use crate::http::ApiState;
+use crate::timeouts::custody::ROUND;
+use crate::timeouts::succession::{ANNOUNCE_PAUSE, ANSWER_LIMIT, FIRST_LOOK_LIMIT};
+use crate::{Settings, StartError, custody, generations, restoring};
+
+/// The most successors that a restore follows from its export's cluster.
+const SUCCESSORS_MAX: usize = 64;
+
+/// Where the generation of this map runs.
+pub fn whereabouts(map: &Map, store: Option<String>) -> Whereabouts {
+    Whereabouts {
+        cluster: map.charter().to_string(),
+        generation: map.generation().number,
+        store,
+        peers: map.nodes().map(|(_, member)| member.profile.peer.clone()).collect(),
+    }
+}
+
+/// The first of these addresses at which something listens. A paused process does, and would confirm requests as it woke.
+pub async fn first_listener<'a>(addresses: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let listens = async |address| {
+        let connected = timeout(ANSWER_LIMIT, TcpStream::connect(address)).await;
+        matches!(connected, Ok(Ok(_))).then_some(address)
+    };
+    join_all(addresses.map(listens)).await.into_iter().flatten().next()
+}
+
+/// Asks through a generation's store whether any of these nodes runs. It blocks.
+pub fn ask_of(old: &Whereabouts, nodes: &[NodeId]) -> Result<Liveness, StoreError> {
+    let Some(file) = succession_of(old)? else { return Ok(Liveness::Silent) };
+    match nodes {
+        [] => Ok(file.successor()?.map_or(Liveness::Silent, Liveness::Succeeded)),
+        nodes => file.ask(Some(nodes.to_vec()), ANSWER_LIMIT),
+    }
+}
+
+/// Ends the cluster that an export is from, and every one that has followed it since. Fails if one of them runs.
+/// Gives them all.
+pub async fn take_over(
+    settings: &Settings,
+    first: Whereabouts,
+    own: &Whereabouts,
+) -> Result<Vec<Whereabouts>, String> {
+    let (mut old, mut chain) = (first, Vec::<Whereabouts>::new());
+    while chain.len() < SUCCESSORS_MAX {
+        let others = old.peers.iter().filter(|it| !own.peers.contains(it));
+        if let Some(address) = first_listener(others.map(|it| settings.dial(it))).await {
+            return Err(format!(
+                "{} is not dead: something listens at {address}. If that is none of its nodes, \
+                 delete {} from the export",
+                old.cluster,
+                Whereabouts::FILE
+            ));
+        }
+        let (asked, successor) = (old.clone(), own.clone());
+        let found = spawn_blocking(move || end_if_dead(&asked, &successor));
+        chain.push(old.clone());
+        match found.await.expect("it does not panic") {
+            Ok(Liveness::Alive(node)) => {
+                return Err(format!(
+                    "{} is not dead: its node {node} answers through its store",
+                    old.cluster
+                ));
+            }
+            Ok(Liveness::Succeeded(next)) if !chain.contains(&next) => {
+                old = next;
+                continue;
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!(
+                "cannot ask the store of {} whether that cluster is dead, and will tell it of \
+                 this one once it can: {error}",
+                old.cluster
+            ),
+        }
+        // The last may have no store, through which a further restore would find this cluster.
+        if let [.., before, last] = &chain[..] {
+            let (before, last, own) = (before.clone(), last.clone(), own.clone());
+            let pass_on = move || succession_of(&before)?.map(|it| it.pass_on(&last, &own)).transpose();
+            let _ = spawn_blocking(pass_on).await;
+        }
+        return Ok(chain);
+    }
+    Err(format!("it has had over {SUCCESSORS_MAX} successors; restore a later export"))
+}
+
+fn end_if_dead(old: &Whereabouts, successor: &Whereabouts) -> Result<Liveness, StoreError> {
+    let Some(file) = succession_of(old)? else { return Ok(Liveness::Silent) };
+    match file.ask(None, ANSWER_LIMIT)? {
+        Liveness::Silent => file.end_if_silent(successor),
+        other => Ok(other),
+    }
+}
+
+/// Nothing if the generation had no store. Fails if its store is not at its place.
+fn succession_of(old: &Whereabouts) -> Result<Option<Succession>, StoreError> {
+    let Some(place) = &old.store else { return Ok(None) };
+    let shared = SharedStore::open(ObjectStore::on_demand(place.clone())?)?;
+    match shared.cluster() == old.cluster {
+        true => Ok(Some(Succession::at(shared))),
+        false => Err(StoreError::Failed(format!("{place} is the store of {}", shared.cluster()))),
+    }
+}
+
+/// Tells the stores of all earlier generations that they have ended, however long that takes.
+pub async fn announce(map: Arc<Map>, first_store: Option<String>) {
+    let store_of = |number| first_store.as_deref().map(|it| crate::store_of(it, number));
+    let own = whereabouts(&map, store_of(map.generation().number));
+    let earlier = (0..own.generation)
+        .map(|generation| Whereabouts { generation, store: store_of(generation), ..own.clone() });
+    let mut untold = Vec::from_iter(restoring::predecessors(&map).into_iter().chain(earlier));
+    while !untold.is_empty() {
+        let own = own.clone();
+        let tell = move |old: &_| succession_of(old)?.map_or(Ok(()), |it| it.end(&own));
+        let round = spawn_blocking(move || {
+            untold.retain(|old| tell(old).is_err());
+            untold
+        });
+        let Ok(left) = round.await else { return };
+        untold = left;
+        sleep(ANNOUNCE_PAUSE).await;
+    }
+}
+
+/// Seals a folder before its replicas start, if the store says that their generation has ended.
+pub async fn look_before_start(settings: &Settings, map: &Map) -> Result<(), StartError> {
+    let Some(shared) = custody::shared_store(settings, map)? else { return Ok(()) };
+    let look = spawn_blocking(move || Succession::at(shared).successor());
+    // A node must start while its store is down.
+    let Ok(Ok(Ok(Some(successor)))) = timeout(FIRST_LOOK_LIMIT, look).await else { return Ok(()) };
+    generations::seal_folder(&settings.data_dir).map_err(StartError::storage)?;
+    dismissal(map, &successor.cluster).map_or(Ok(()), |why| Err(StartError::Dismissed(why)))
+}
+
+/// Answers questions in the store, and keeps the cluster's whereabouts there. Returns only if this node must exit, and says why.
+pub async fn watch(api: Arc<ApiState>) -> String {
+    let Some(shared) = api.custody.store() else { return std::future::pending().await };
+    let mut written = None;
+    loop {
+        let (map, me, shared) = (api.control.map(), api.me, shared.clone());
+        // A few nodes are enough, and those of the first kernel archive anyway.
+        let writes = map.group(crank_kernel::KernelId(0)).is_some_and(|it| it.holds(me));
+        let own = writes.then(|| whereabouts(&map, api.settings.archiving.store.clone()));
+        // The uploaders report a store that fails.
+        let round = spawn_blocking(move || {
+            if own != written && own.iter().all(|it| it.write(&shared.root()).is_ok()) {
+                written = own;
+            }
+            (Succession::at(shared).attend(me), written)
+        });
+        let Ok((attended, now_written)) = round.await else { return std::future::pending().await };
+        written = now_written;
+        if let Ok(Some(successor)) = attended
+            && let Some(why) = give_way(&api.control, &successor.cluster).await
+        {
+            return why;
+        }
+        sleep(ROUND).await;
+    }
+}
+
+/// Seals this node, since another generation has taken the place of its own. Says why it must exit, if it must.
+pub async fn give_way(control: &Arc<Control>, successor: &str) -> Option<String> {
+    let sealing = Arc::clone(control);
+    if let Ok(Err(error)) = spawn_blocking(move || sealing.generations().seal()).await {
+        return Some(format!("this generation has ended, and the disk does not save that: {error}"));
+    }
+    dismissal(&control.map(), successor)
+}
+
+/// After a recovery the cluster is the same, and the node waits to hear from one of its peers.
+fn dismissal(map: &Map, successor: &str) -> Option<String> {
+    (map.charter().to_string() != successor).then(|| {
+        format!(
+            "this cluster was restored as {successor}, and must not serve beside that. This \
+             node's data is intact, and `crank recover --from` can read it"
+        )
+    })
+}
