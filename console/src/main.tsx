@@ -94,10 +94,7 @@ function Page({ place }: { place: string[] }) {
   if (page === "requests" && first) return <RequestPage subject={first} />;
   if (page === "nodes" && isNumber && isLive) return <NodePage id={+first} />;
   if (page === "actors" && isLive) return <ActorsPage type={first} />;
-  if (page === "keys" && third && isLive) return <KeyPage place={place.slice(1)} />;
-  if (page === "keys" && third) {
-    return <Empty>Only a running cluster finds a key. Here, open its actor or its request.</Empty>;
-  }
+  if (page === "keys" && third) return <KeyPage place={place.slice(1)} />;
   if (page === "tasks" && isLive) return <TasksPage />;
   if (page === "logs" && isLive) return <LogsPage of={first} />;
   if (page === "incidents" && isLive) return <IncidentsPage />;

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { app, CALM, Cluster, launch, panel, search, shows, visit } from "./stage.js";
+import { app, CALM, Cluster, launch, panel, search, shows, until, visit } from "./stage.js";
 
 const [browser, cluster] = await Promise.all([
   launch(),
@@ -50,5 +50,67 @@ test("a trade on one kernel shows its calls, and whose rows it changed", async (
     assert.match(await trace(page, contract), new RegExp(`Called.*${buyer} make.*${seller} make`));
     await shows(page.locator(".crank tr"), `${buyer} escrow["cash"].owned2000750`);
     await shows(page.locator(".crank tr"), `${seller} escrow["shares/ACME"].owned7020`);
+  });
+});
+
+test("a split firm's history goes on through its branches, and can be entered at a time", async () => {
+  await cluster.call("firm/wide", "open", { cash: 9000, holdings: {} });
+  await cluster.call("firm/other", "open", { cash: 0, holdings: { ACME: 900 } });
+  await cluster.call("firm/wide", "split", null);
+  const settle = async (number) => {
+    const contract = `contract/wide${number}`;
+    await cluster.call(contract, "open", { buyer: "wide", seller: "other", symbol: "ACME" });
+    await cluster.call(contract, "settle", { qty: 100 + number, price: 1 });
+  };
+  for (let number = 1; number <= 3; number++) await settle(number);
+  const between = Date.now();
+  for (let number = 4; number <= 6; number++) await settle(number);
+
+  await visit(browser, `${cluster.url(1)}/#/actors/firm/wide`, async (page) => {
+    const changes = page.getByRole("listbox", { name: "Changes" }).getByRole("option");
+    const trade = (number) => new RegExp(`\\b10${number}\\b`);
+    await shows(panel(page, "Split"), /With its branches it owns.*cash: 8379/);
+    for (let number = 1; number <= 6; number++) await shows(changes, trade(number));
+    await shows(changes, /^20\d\d-\d\d-\d\d .*branch \d/);
+
+    const time = new Date(between).toISOString().replace("Z", "");
+    await page.getByLabel("Time (UTC)").evaluate((input, time) => (input.value = time), time);
+    await page.getByRole("button", { name: "Go there" }).click();
+    await until("the earlier page", () => page.url().endsWith(String(between)));
+    await changes
+      .filter({ hasText: trade(6) })
+      .first()
+      .waitFor({ state: "detached" });
+    await shows(changes, trade(3));
+    assert.equal(await changes.filter({ hasText: trade(4) }).count(), 0);
+    await page.getByRole("button", { name: "Forward" }).click();
+    await shows(changes, trade(6));
+  });
+});
+
+test("a paused firm is on the overview, and a trade with it is told so", async () => {
+  await cluster.call("firm/still", "open", { cash: 50, holdings: {} });
+  await cluster.call("firm/busy", "open", { cash: 0, holdings: { ACME: 5 } });
+  await cluster.call("contract/still", "open", { buyer: "still", seller: "busy", symbol: "ACME" });
+  await cluster.crank(["vat", "pause", "firm/still", "--note", "default declared"]);
+  await visit(browser, cluster.url(1), async (page) => {
+    await shows(panel(page, "Health"), /1 vat paused.*Paused: firm/);
+    await search(page, "contract/still");
+    await page.getByLabel("Method").selectOption("settle");
+    await page.getByLabel("qty").fill("1");
+    await page.getByLabel("price").fill("1");
+    await page.keyboard.press("Enter");
+    await shows(page.locator("main"), /is paused/);
+  });
+  await cluster.crank(["vat", "resume", "firm/still"]);
+});
+
+test("a trade is found by its key in an export", async () => {
+  await cluster.crank(["call", "firm/keyed", "open", '{"cash": 7}', "--key", "PO 3 of 7"]);
+  await visit(browser, await cluster.openExport(), async (page) => {
+    await search(page, "firm/keyed key PO 3 of 7");
+    await shows(page.getByRole("listbox", { name: "Deliveries" }), "firm/keyed open");
+    await search(page, "firm/keyed key never");
+    await shows(page.locator("main"), /no request to firm\/keyed has the key/);
   });
 });

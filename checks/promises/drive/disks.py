@@ -246,7 +246,18 @@ def leave_a_disk_out(stage):
     kept = open_firm()
     cluster.start(left_out)
     process = cluster.processes[left_out]
-    stage.wait("lost-disks", "the node that was named as dead stops", lambda: process.poll() is not None)
+    answers = []
+
+    def has_stopped():
+        """Its disk has the firm that was given up, so it must show that neither as current nor as of its own batch."""
+        reads = [f"/v1/actors/{forgotten}/balance{query}" for query in (f"?min_batch={since}", "")]
+        answers.extend(client.exchange(left_out, "GET", read)["status"] for read in reads)
+        call = json.dumps({"cash": 1, "holdings": {}})
+        answers.append(client.exchange(left_out, "POST", f"/v1/actors/{kept}/open", call, {"Idempotency-Key": fresh_key()})["status"])
+        return process.poll() is not None
+
+    stage.wait("lost-disks", "the node that was named as dead stops", has_stopped)
+    observe("lost-disks", "until then it shows and confirms nothing of the old past", {"confirmed": 0}, {"confirmed": answers.count(200)})
     del cluster.processes[left_out]
     cluster.ids.remove(left_out)
     for node in others:

@@ -230,6 +230,7 @@ export interface Page {
   after: number;
   until: number;
   end: number;
+  branches: string[];
   deliveries: Delivery[];
 }
 

@@ -2,7 +2,7 @@
 
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useRef } from "preact/hooks";
-import type { Incident, Overview, Rates } from "../api/answers";
+import type { Incident, Overview, Rates, Standing } from "../api/answers";
 import { get } from "../api/client";
 import { askEach, type Query, useQuery } from "../api/query";
 import { useMay } from "../session";
@@ -13,7 +13,7 @@ const PAUSE_MS = 1000;
 const PATIENCE_MS = 8000;
 export const CHART_MS = 180_000;
 const NEWS_MAX = 50;
-/** Incidents take two reads of each kernel, so a large cluster is asked less often. */
+/** Incidents take three reads of each kernel, so a large cluster is asked less often. */
 const INCIDENT_PAUSE_MS = { least: 5000, forEachKernel: 250 };
 /** The server lists no more at once. */
 export const INCIDENTS_MAX = 100;
@@ -27,6 +27,7 @@ export interface Watched {
 export interface Incidents {
   stalled: Incident[];
   letters: Incident[];
+  paused: { kernel: number; vat: string }[];
   /** Kernels that could not be asked. */
   silent: number[];
   /** Whether some kernel may have more. */
@@ -81,10 +82,13 @@ async function gather(cluster: Cluster, signal: AbortSignal): Promise<Incidents>
   const { answers, silent } = await askKernels(cluster, async (kernel) => {
     const list = (name: string) =>
       get<Record<string, Incident[]>>(`/v1/kernels/${kernel}/${name}`, signal);
-    return [(await list("stalled")).stalled, (await list("dead-letters")).dead_letters];
+    const lists = [(await list("stalled")).stalled, (await list("dead-letters")).dead_letters];
+    const { paused } = await get<Standing>(`/v1/kernels/${kernel}/standing`, signal);
+    return { lists, paused: paused.map(({ vat }) => ({ kernel, vat })) };
   });
   const all = (place: number) =>
-    answers.flatMap((lists) => lists[place]).sort((a, b) => a.time_ms - b.time_ms);
-  const isCut = answers.flat().some((list) => list.length >= INCIDENTS_MAX);
-  return { stalled: all(0), letters: all(1), silent, isCut };
+    answers.flatMap((it) => it.lists[place]).sort((a, b) => a.time_ms - b.time_ms);
+  const isCut = answers.flatMap((it) => it.lists).some((list) => list.length >= INCIDENTS_MAX);
+  const paused = answers.flatMap((it) => it.paused).sort((a, b) => a.kernel - b.kernel);
+  return { stalled: all(0), letters: all(1), paused, silent, isCut };
 }

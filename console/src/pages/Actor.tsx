@@ -20,7 +20,7 @@ export interface Address {
   id: string;
 }
 
-/** `at` is a delivery in its past, at which to begin. */
+/** `at` is where to begin in its past: a delivery, a time as `@MS`, or both. */
 export function ActorPage({ type, id, at }: Address & { at?: string }) {
   const isLive = !useExport();
   const state = path`/v1/state/${type}/${id}?most=${ROWS}`;
@@ -59,10 +59,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
         )}
       </Heading>
       {portrait.data?.branches[0] && (
-        <Panel
-          title="Split"
-          aside="This page shows the home. Each branch has its own state and history"
-        >
+        <Panel title="Split" aside="State shows the home’s part, and History that of every part">
           <Branches names={portrait.data.branches} />
           <Totals type={type} id={id} batch={portrait.data.batch} />
         </Panel>

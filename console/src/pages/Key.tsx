@@ -5,12 +5,13 @@ import { get, path, type Problem } from "../api/client";
 import { useQuery } from "../api/query";
 import { Empty, Facts, Heading, Loaded } from "../parts/Panel";
 import { to } from "../places";
-import { useMay } from "../session";
+import { useExport, useMay } from "../session";
 import { plain, spell } from "../words";
 import { RequestPage } from "./Request";
 
-/** Without `principal`, the key is one of the token's own. */
+/** Without `principal`, the key is one of the token's own, or in an export anybody's. */
 export function KeyPage({ place: [type, id, key, principal] }: { place: string[] }) {
+  const isLive = !useExport();
   const keys = path`/v1/keys/${type}/${id}/`;
   const where = keys + path`${key}` + (principal ? path`?principal=${principal}` : "");
   const lookUp = async (key: string, where: string, signal: AbortSignal) => {
@@ -44,14 +45,14 @@ export function KeyPage({ place: [type, id, key, principal] }: { place: string[]
             <Facts
               of={{
                 Actor: <a href={to.actor(`${type}/${id}`)}>{plain(`${type}/${id}`)}</a>,
-                Outcome: <code>{outcome}</code>,
+                ...(isLive && { Outcome: <code>{outcome}</code> }),
                 Request: <code>{request}</code>,
               }}
             />
           </div>
         )}
       </Loaded>
-      {found.problem?.status === 404 && !principal && (
+      {found.problem?.status === 404 && isLive && !principal && (
         <Empty>
           Only your own keys were searched. For another’s, add its principal, as in{" "}
           <code>{plain(`${type}/${id} key ${key}`)} of firm/ada</code>.

@@ -4,8 +4,11 @@ import type { Cluster } from "../cluster/health";
 import { useIncidents, useWatched, type Watched } from "../cluster/watch";
 import { Chart } from "../parts/Chart";
 import { Empty, Loaded, Needs, Panel } from "../parts/Panel";
-import { clock, count, plural, wait } from "../words";
+import { to } from "../places";
+import { clock, count, plain, plural, wait } from "../words";
 import { Cards, fitsMatrix, Legend, Matrix, NodeGrid } from "./Placement";
+
+const PAUSES_NAMED = 3;
 
 export function OverviewPage() {
   const watched = useWatched();
@@ -74,7 +77,7 @@ function Wall({ cluster, samples, news }: Watched) {
 
 function Verdict({ cluster }: { cluster: Cluster }) {
   const { groups, nodes } = cluster;
-  const stalled = useIncidents().data?.stalled.length ?? 0;
+  const { stalled = [], paused = [] } = useIncidents().data ?? {};
   const having = (...conditions: string[]) =>
     groups.filter((kernel) => conditions.includes(kernel.condition));
   const replicas = groups.flatMap((kernel) => kernel.replicas);
@@ -88,7 +91,8 @@ function Verdict({ cluster }: { cluster: Cluster }) {
     [having("stuck").length, "bad", (it) => `${plural(it, "kernel")} stuck`],
     [having("leaderless").length, "warn", (it) => `${plural(it, "kernel")} electing`],
     [down, "warn", (it) => `${plural(it, "node")} down`],
-    [stalled, "warn", (it) => `${plural(it, "task")} stalled`],
+    [stalled.length, "warn", (it) => `${plural(it, "task")} stalled`],
+    [paused.length, "warn", (it) => `${plural(it, "vat")} paused`],
     [having("weak").length, "warn", () => "Catching up"],
     [marked("behind"), "warn", (it) => `${plural(it, "replica")} behind`],
     [1, "good", () => "All is well"],
@@ -106,7 +110,18 @@ function Verdict({ cluster }: { cluster: Cluster }) {
     <section class={`panel tile verdict tone-${tone}`} aria-label="Health">
       <h2>Health</h2>
       <p class="figure">{say(number)}</p>
-      <p class="quiet">{cluster.outage && "Too many nodes are down for replicas to be moved."}</p>
+      <p class="quiet">
+        {cluster.outage && "Too many nodes are down for replicas to be moved. "}
+        {paused[0] && "Paused: "}
+        {paused.slice(0, PAUSES_NAMED).map(({ kernel, vat }) => (
+          <>
+            <a class="name" href={to.kernel(kernel)}>
+              {plain(vat)}
+            </a>{" "}
+          </>
+        ))}
+        {paused[PAUSES_NAMED] && `and ${count(paused.length - PAUSES_NAMED)} more`}
+      </p>
       <div class="shares">
         {shares.map(([what, some, all]) => (
           <p>

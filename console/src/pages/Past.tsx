@@ -4,9 +4,9 @@
 // has been fetched, or a look at the actor's maps, takes another replay.
 
 import { useState } from "preact/hooks";
-import type { Delivery, Page, Snapshot } from "../api/answers";
-import { get, path, type Problem } from "../api/client";
-import { useGet } from "../api/query";
+import type { Delivery, Snapshot } from "../api/answers";
+import type { Problem } from "../api/client";
+import { useGet, useQuery } from "../api/query";
 import { Branches } from "../parts/Branches";
 import { gist } from "../parts/changes";
 import { Crank, Stepper } from "../parts/Delivery";
@@ -15,55 +15,70 @@ import { Line, Value } from "../parts/Value";
 import { to } from "../places";
 import { count, moment, plain } from "../words";
 import type { Address } from "./Actor";
+import { historyOf, positionOf, Timeline } from "./timeline";
 
-const PAGE = 25;
-const KEPT_MAX = 2000;
 const ROWS = 200;
 
-export function Past({ type, id, at }: Address & { at?: string }) {
-  const actor = path`/v1/history/actors/${type}/${id}`;
-  const until = at ? path`&until=${at.split(".")[1]}` : "";
-  const first = useGet<Page>(`${actor}/changes?limit=${PAGE}&latest=true${until}`);
+export function Past({ type, id, at = "" }: Address & { at?: string }) {
+  const name = `${type}/${id}`;
+  const [delivery, time] = at.split("@");
+  const load = (signal: AbortSignal) => Timeline.open(name, { delivery, time }, signal);
+  const first = useQuery(`${name} ${at}`, load);
   return (
-    <Loaded query={first} doing="Replaying its kernel">
-      {(page) =>
-        page.deliveries[0] ? (
-          <Steps name={`${type}/${id}`} actor={actor} first={page} at={at} key={page.until} />
-        ) : (
-          <Empty>
-            Nothing changed it up to batch {count(page.until)}.{" "}
-            {at ? (
-              <a href={to.actor(`${type}/${id}`)}>See its latest changes</a>
-            ) : (
-              <button onClick={first.again}>Look again</button>
-            )}
-          </Empty>
-        )
-      }
-    </Loaded>
+    <>
+      <Jump name={name} />
+      <Loaded query={first} doing="Replaying its kernel">
+        {(timeline) =>
+          timeline.deliveries[0] ? (
+            <Steps first={timeline} at={delivery} key={timeline.until} />
+          ) : (
+            <Empty>
+              Nothing changed it up to batch {count(timeline.until)}.{" "}
+              {at ? (
+                <a href={to.actor(name)}>See its latest changes</a>
+              ) : (
+                <button onClick={first.again}>Look again</button>
+              )}
+            </Empty>
+          )
+        }
+      </Loaded>
+    </>
   );
 }
 
-function Steps(props: { name: string; actor: string; first: Page; at?: string }) {
-  const { name, actor, first, at } = props;
-  const [page, setPage] = useState(first);
+function Jump({ name }: { name: string }) {
+  const go = (event: SubmitEvent) => {
+    event.preventDefault();
+    const time = (event.target as HTMLFormElement).querySelector("input")!;
+    location.hash = to.actor(name, `@${time.valueAsNumber}`);
+  };
+  return (
+    <form class="buttons padded" onSubmit={go}>
+      <label>
+        Time (UTC) <input type="datetime-local" step="0.001" required />
+      </label>
+      <button>Go there</button>
+    </form>
+  );
+}
+
+function Steps({ first, at }: { first: Timeline; at: string }) {
+  const [timeline, setTimeline] = useState(first);
   const [chosen, choose] = useState(() => lastBy(first.deliveries, at));
   const [state, setState] = useState<"still" | "fetching" | "no more" | Problem>("still");
-  const place = page.deliveries.indexOf(chosen);
+  const { name, deliveries } = timeline;
+  const place = deliveries.indexOf(chosen);
 
   const fetchMore = async (by: -1 | 1) => {
     if (state === "fetching") return;
-    if (by < 0 && page.after === 0) return setState("no more");
     setState("fetching");
     try {
-      const bounds = by < 0 ? `latest=true&until=${page.after}` : `after=${page.until}`;
-      const more = await get<Page>(`${actor}/changes?limit=${PAGE}&${bounds}`);
-      const next = more.deliveries.at(by < 0 ? -1 : 0);
-      const [early, late] = by < 0 ? [more, page] : [page, more];
-      const deliveries = [...early.deliveries, ...late.deliveries];
-      const isFull = next && deliveries.length > KEPT_MAX;
-      setPage(isFull ? more : { ...late, after: early.after, deliveries });
-      if (next) choose(next);
+      const more = await timeline.extend(by);
+      const edge = more.deliveries.findIndex((it) => it.id === deliveries.at(by < 0 ? 0 : -1)!.id);
+      const next = more.deliveries[edge + by];
+      setTimeline(more.around(next ?? chosen));
+      choose(next ?? more.deliveries.find((it) => it.id === chosen.id)!);
       setState(next ? "still" : "no more");
     } catch (problem) {
       setState(problem as Problem);
@@ -74,9 +89,11 @@ function Steps(props: { name: string; actor: string; first: Page; at?: string })
     if (state !== "fetching") setState("still");
   };
   /** Makes the browser's Back button return to the chosen delivery. */
-  const keepPlace = () => history.replaceState(null, "", to.actor(name, chosen.id));
+  const keepPlace = () =>
+    history.replaceState(null, "", to.actor(name, `${chosen.id}@${chosen.time_ms}`));
   const step = (by: -1 | 1) =>
-    page.deliveries[place + by] ? pick(page.deliveries[place + by]) : fetchMore(by);
+    deliveries[place + by] ? pick(deliveries[place + by]) : fetchMore(by);
+  const part = timeline.partOf(chosen);
   return (
     <div class="past">
       <div>
@@ -91,16 +108,19 @@ function Steps(props: { name: string; actor: string; first: Page; at?: string })
         {typeof state === "object" && <Trouble problem={state} />}
         <Stepper
           label="Changes"
-          deliveries={page.deliveries}
+          deliveries={deliveries}
           chosen={chosen}
           choose={pick}
           beyond={fetchMore}
         >
           {(it) => (
             <div class="step">
-              <time class="quiet">{moment(it.time_ms).slice(11)}</time>
+              <time class="quiet">{moment(it.time_ms)}</time>
               <b class="name">{plain(it.handler?.method ?? "")}</b>
-              <span class="gist">{gist(it)}</span>
+              <span class="gist">
+                {timeline.partOf(it) !== name && `branch ${it.kernel}: `}
+                {gist(it)}
+              </span>
             </div>
           )}
         </Stepper>
@@ -113,21 +133,26 @@ function Steps(props: { name: string; actor: string; first: Page; at?: string })
           </a>
         </h3>
         <Crank of={chosen} />
-        <h3 class="padded">State after it</h3>
-        <div class="padded">
-          <Value of={chosen.state.after} />
-        </div>
-        <Maps actor={actor} batch={chosen.batch} />
+        {part === name && (
+          <>
+            <h3 class="padded">State after it</h3>
+            <div class="padded">
+              <Value of={chosen.state.after} />
+            </div>
+          </>
+        )}
+        <Maps actor={historyOf(part)} batch={chosen.batch} />
       </section>
     </div>
   );
 }
 
 /** The last that is no later than a delivery, which need not itself have changed anything. */
-function lastBy(deliveries: Delivery[], at?: string): Delivery {
-  const [, batch, position] = at?.split(".").map(Number) ?? [0, Infinity, 0];
-  const isBy = (it: Delivery) => it.batch < batch || Number(it.id.split(".")[2]) <= position;
-  return deliveries.findLast(isBy) ?? deliveries[0];
+function lastBy(deliveries: Delivery[], at: string): Delivery {
+  const [kernel, batch, position] = at.split(".").map(Number);
+  const isBy = (it: Delivery) =>
+    it.kernel === kernel && (it.batch - batch || positionOf(it) - position) <= 0;
+  return (at && deliveries.findLast(isBy)) || deliveries.at(-1)!;
 }
 
 function Maps({ actor, batch }: { actor: string; batch: number }) {

@@ -81,6 +81,12 @@ impl Auditor<'_> {
         Err(self.absent(format!("batch {batch} of kernel {kernel} {words}")))
     }
 
+    /// A kernel's last batch that is no later than a time. At the earliest it is that of an upgrade, or 0.
+    pub(crate) fn batch_at(&self, kernel: KernelId, time: Time) -> Result<BatchIndex, Finding> {
+        let outline = self.history.outline(kernel)?;
+        Prefix { history: self.history, kernel, end: outline.end(), outline }.last_batch_by(time)
+    }
+
     fn prefixes(&self) -> Result<Vec<Prefix<'_>>, Finding> {
         let whole = |kernel| {
             let outline = self.history.outline(kernel)?;

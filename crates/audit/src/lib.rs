@@ -92,4 +92,4 @@ pub use view::{
     AlarmView, CallView, Change, DeliveryView, EventView, FetchView, Json, LogView, MessageView,
     OutcomeView, SentView, WriteView,
 };
-pub use what_if::{ConductView, Difference, TimerView, WhatIf};
+pub use what_if::{AmountView, ConductView, Difference, TimerView, WhatIf};

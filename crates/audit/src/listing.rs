@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use crank_kernel::{ActorId, BatchIndex, Delivery, Glimpse, KernelId, Observer};
+use crank_abi::{branch_id, parse_branch_id};
+use crank_kernel::{ActorId, BatchIndex, Delivery, Glimpse, KernelId, Observer, Time};
 use serde::Serialize;
 
 use crate::legend::Legend;
@@ -17,6 +18,8 @@ use crate::{AuditError, Auditor, DeliveryView, Finding, Period};
 pub struct Paging {
     /// The batches to look in.
     pub period: Period,
+    /// No batch that is later than this, either.
+    pub until_time: Option<Time>,
     /// A page ends with the batch that brings it to this many, so that no batch is ever split.
     pub limit: usize,
     /// The last deliveries of the period, instead of the first.
@@ -34,6 +37,8 @@ pub struct Page {
     pub until: BatchIndex,
     /// The kernel's last batch.
     pub end: BatchIndex,
+    /// If the actor had split by then: its branches, each of which has changes of its own.
+    pub branches: Vec<String>,
     /// Oldest first.
     pub deliveries: Vec<DeliveryView>,
 }
@@ -44,6 +49,13 @@ struct Sieve<'a> {
     paging: Paging,
     changing: Option<&'a ActorId>,
     kept: VecDeque<Delivery>,
+}
+
+/// What one stint has kept, and how things stood at its end.
+struct Sifted {
+    kept: VecDeque<Delivery>,
+    legend: Legend,
+    has_split: bool,
 }
 
 impl Auditor<'_> {
@@ -59,16 +71,24 @@ impl Auditor<'_> {
     }
 
     fn page(&self, kernel: KernelId, empty: Sieve<'_>) -> Result<Page, AuditError> {
-        let Paging { mut period, latest, .. } = empty.paging;
+        let Paging { mut period, until_time, latest, .. } = empty.paging;
         let outline = self.outline_holding(kernel, BatchIndex(0))?;
         if let Some(until) = period.until.filter(|it| (BatchIndex(1)..=outline.seam).contains(it)) {
             return Err(AuditError::Earlier(kernel, until));
+        }
+        if let Some(time) = until_time {
+            let batch = self.batch_at(kernel, time)?;
+            if batch == outline.seam && batch > BatchIndex(0) {
+                let words = format!("that time is before the upgrade; ask for batches up to {batch}");
+                return Err(self.absent(words));
+            }
+            period.until = Some(period.until.map_or(batch, |until| until.min(batch)));
         }
         let end = outline.end();
         period.after = period.after.max(outline.seam);
         let legs = self.legs(kernel, period)?;
         let (mut all, mut left, mut wave) = (empty.clone(), &legs[..], 1);
-        let mut legend = None;
+        let (mut legend, mut has_split) = (None, false);
         while !left.is_empty() && !all.is_full() {
             let count = left.len().min(wave);
             let part =
@@ -80,7 +100,8 @@ impl Auditor<'_> {
             };
             all.extend(before);
             for sifted in self.sweep(part.expect("so many are left"), |it| self.sift(it, &empty)) {
-                let (kept, newest) = sifted?;
+                let Sifted { kept, legend: newest, has_split: has_split_by_then } = sifted?;
+                has_split |= has_split_by_then;
                 all.extend(kept);
                 legend = legend.filter(|_| latest && wave > 1).or(Some(newest));
             }
@@ -96,14 +117,18 @@ impl Auditor<'_> {
         };
         let legend = legend.unwrap_or_default();
         let deliveries = all.kept.into_iter().map(|it| DeliveryView::of(it, &legend)).collect();
-        Ok(Page { kernel, after, until, end, deliveries })
+        let branches = empty.changing.filter(|_| has_split).into_iter().flat_map(|actor| {
+            let branch = |it: KernelId| ActorId::new(&actor.actor_type, branch_id(&actor.id, it.0));
+            self.kernels(None).into_iter().map(move |it| branch(it).to_string())
+        });
+        Ok(Page { kernel, after, until, end, branches: branches.collect(), deliveries })
     }
 
     fn sift(
         &self,
         stint: &mut Stint<'_>,
         empty: &Sieve<'_>,
-    ) -> Result<(VecDeque<Delivery>, Legend), Finding> {
+    ) -> Result<Sifted, Finding> {
         let mut cursor = self.cursor(stint.start.kernel, stint.start.from)?;
         let mut sieve = empty.clone();
         for leg in stint {
@@ -111,7 +136,10 @@ impl Auditor<'_> {
                 cursor.step(Some(&mut sieve))?;
             }
         }
-        Ok((sieve.kept, Legend::of(&cursor.kernel)))
+        let home = empty.changing.filter(|it| parse_branch_id(&it.id).is_none());
+        let escrow = home.map(|it| cursor.kernel.holdings(it)).transpose();
+        let has_split = escrow.map_err(|it| cursor.fault(it))?.flatten().is_some_and(|it| it.has_split());
+        Ok(Sifted { kept: sieve.kept, legend: Legend::of(&cursor.kernel), has_split })
     }
 }
 

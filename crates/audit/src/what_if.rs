@@ -2,7 +2,7 @@
 //!
 //! The kernel's [`Candidate`] explains how one delivery is tried. Here they all are, leg by leg.
 
-use crank_kernel::{Candidate, Conduct, Delivery, Ending, KernelId, Time, Trial};
+use crank_kernel::{ActorId, Candidate, Conduct, Delivery, Ending, KernelId, Time, Trial};
 use serde::Serialize;
 
 use crate::legend::Legend;
@@ -19,8 +19,8 @@ pub struct WhatIf {
     pub same: u64,
     /// In how many it did something else.
     pub different: u64,
-    /// How many it could not play, because they went on with a task that began before the period, or
-    /// in which it had differed already.
+    /// How many it could not play, because they went on with a task that began before the period or in which it
+    /// had differed already, or because only one of the two modules has the method as a transaction.
     pub skipped: u64,
     /// The earliest that differ.
     pub differences: Vec<Difference>,
@@ -42,6 +42,7 @@ pub struct Difference {
 #[allow(missing_docs, reason = "as in `Conduct`")]
 pub struct ConductView {
     pub writes: Vec<WriteView>,
+    pub amounts: Vec<AmountView>,
     pub sends: Vec<SentView>,
     pub alarms: Vec<AlarmView>,
     pub cancelled: Vec<TimerView>,
@@ -58,6 +59,15 @@ pub struct ConductView {
     pub outcome: Option<OutcomeView>,
     pub forward: Option<CallView>,
     pub waits: bool,
+}
+
+/// What a transaction adds to an asset of an escrow, if it commits.
+#[derive(Debug, Clone, Serialize)]
+#[allow(missing_docs, reason = "the usual meanings")]
+pub struct AmountView {
+    pub actor: String,
+    pub asset: String,
+    pub change: i64,
 }
 
 /// A timer that was cancelled.
@@ -146,8 +156,10 @@ impl Difference {
         let Trial::Differs { recorded, candidate } = delivery.trial.take()? else { return None };
         let actor = delivery.handler.as_ref().map(|handler| &handler.actor);
         let timer = |&(due_ms, number): &(Time, u64)| TimerView { due_ms, number };
+        let amount = |(actor, asset, change): &(ActorId, String, i64)| AmountView { actor: actor.to_string(), asset: asset.clone(), change: *change };
         let view = |conduct: &Conduct| ConductView {
             writes: conduct.writes.iter().map(|it| WriteView::of(it, actor, legend)).collect(),
+            amounts: conduct.amounts.iter().map(amount).collect(),
             sends: conduct.sends.iter().map(Into::into).collect(),
             alarms: conduct.alarms.iter().map(Into::into).collect(),
             cancelled: conduct.cancelled.iter().map(timer).collect(),

@@ -54,7 +54,8 @@ pub(crate) struct Refusal {
     pub purse: String,
     /// The change, together with those that its transaction had made to this purse before.
     pub total: i128,
-    pub is_overflow: bool,
+    /// The change alone.
+    pub change: i128,
 }
 
 enum Stop {
@@ -239,8 +240,7 @@ impl<'a> Run<'a> {
             let why = reason(change);
             if change != 0 && was_refused(why, purse) {
                 let total = self.model.purses[purse] - self.before.purses[purse] + change;
-                let (path, is_overflow) = (path.into(), change > 0);
-                self.refusals.push(Refusal { path, purse: purse.into(), total, is_overflow });
+                self.refusals.push(Refusal { path: path.into(), purse: purse.into(), total, change });
                 return Some((why, purse));
             }
         }

@@ -2,13 +2,16 @@
 //!
 //! While a transaction runs, its purse has at least what had been confirmed when it began, less all that the transactions
 //! beside it could take or hold. A refusal of less than that is untrue. The same holds for overflows, from above.
+//!
+//! A step that was itself refused can have held funds only in an earlier attempt, and so before its own refusal. The last of some
+//! refusals is therefore explained by none of the others, and no two can excuse each other.
 
 use std::collections::BTreeMap;
 
 use oracle_actors::{Job, Op, Program};
 
 use crate::model::{Model, Refusal, net};
-use crate::search::Placed;
+use crate::search::{Placed, Transaction};
 use crate::{Span, Violation};
 
 /// A transaction that may have held funds, whether or not it has committed.
@@ -56,31 +59,54 @@ pub(crate) fn check(
         attempts
             .extend(message.iter().map(|(cell, job)| Attempt::new(cell, job, transaction.span)));
     }
-    for Placed { transaction, refusals, .. } in order {
-        let Span { began, ended, .. } = transaction.span;
-        for Refusal { path, purse, total, is_overflow } in refusals {
-            let (mut confirmed, mut before) = (start.purses()[purse], start.purses()[purse]);
-            for placed in order {
-                let after = placed.model.purses()[purse];
-                if placed.transaction.span.ended < began {
-                    confirmed += after - before;
-                }
-                before = after;
-            }
-            let is_beside = |it: &&Attempt| {
-                it.path != transaction.path && it.span.ended >= began && it.span.began <= ended
-            };
-            let reaches = attempts.iter().filter(is_beside).filter_map(|it| it.reach.get(purse));
-            let others: i128 = reaches.map(|it| if *is_overflow { it.1 } else { it.0 }).sum();
-            let worst = confirmed + others + total;
-            if if *is_overflow { worst <= i64::MAX.into() } else { worst >= 0 } {
-                let detail = format!(
-                    "{path} was refused a change of {total} in all, though {purse} had {confirmed} when it began, \
-                     and others could change or hold no more than {others}"
-                );
-                return Err(Violation { rule: "a refusal is untrue", detail });
-            }
+    let refused = order.iter().flat_map(|it| it.refusals.iter().map(|refusal| (it.transaction, refusal)));
+    let mut unexplained = Vec::from_iter(refused);
+    loop {
+        let untruth = |&it: &Refused<'_>| untruth(it, (start, order), &attempts, &unexplained);
+        let untruths = Vec::from_iter(unexplained.iter().map(untruth));
+        if untruths.iter().all(Option::is_some) {
+            let detail = untruths.into_iter().flatten().next();
+            return detail.map_or(Ok(()), |detail| Err(Violation { rule: "a refusal is untrue", detail }));
         }
+        let mut untruths = untruths.into_iter();
+        unexplained.retain(|_| untruths.next().flatten().is_some());
     }
-    Ok(())
+}
+
+type Refused<'a> = (&'a Transaction, &'a Refusal);
+
+/// Why a refusal cannot have been true, if the steps that are `idle` held nothing at that moment.
+fn untruth(
+    (transaction, Refusal { path, purse, total, change }): Refused<'_>,
+    (start, order): (&Model, &[Placed<'_>]),
+    attempts: &[Attempt],
+    idle: &[Refused<'_>],
+) -> Option<String> {
+    let (Span { began, ended, .. }, is_overflow) = (transaction.span, *change > 0);
+    let (mut confirmed, mut before) = (start.purses()[purse], start.purses()[purse]);
+    for placed in order {
+        let after = placed.model.purses()[purse];
+        if placed.transaction.span.ended < began {
+            confirmed += after - before;
+        }
+        before = after;
+    }
+    let is_beside = |it: &&Attempt| {
+        it.path != transaction.path && it.span.ended >= began && it.span.began <= ended
+    };
+    let reach = |attempt: &Attempt| {
+        let (debits, credits) = attempt.reach.get(purse)?;
+        let own = idle.iter().filter(|it| it.0.path == attempt.path && it.1.purse == *purse);
+        let unheld: i128 = own.map(|it| it.1.change).filter(|it| (*it > 0) == is_overflow).sum();
+        Some(if is_overflow { credits } else { debits } - unheld)
+    };
+    let others: i128 = attempts.iter().filter(is_beside).filter_map(reach).sum();
+    let worst = confirmed + others + total;
+    let is_untrue = if is_overflow { worst <= i64::MAX.into() } else { worst >= 0 };
+    is_untrue.then(|| {
+        format!(
+            "{path} was refused a change of {total} in all, though {purse} had {confirmed} when it began, \
+             and others could change or hold no more than {others}"
+        )
+    })
 }

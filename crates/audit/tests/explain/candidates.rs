@@ -50,24 +50,55 @@ fn a_fix_differs_only_where_the_fault_struck_even_in_tasks_that_outlast_a_leg() 
     assert!(part.different == 0 && part.skipped > 0 && part.same < alone.same / 2, "{part:?}");
 }
 
-#[test]
-fn the_same_code_in_another_module_makes_the_same_transactions_across_kernels() {
-    let mut cluster = Cluster::new(3, &["tidewater"], Weather::Calm, 1);
+/// Trades between two firms with thin funds, from contracts on all kernels, many at a time.
+fn transactions(weather: Weather, seed: u64) -> Record {
+    let mut cluster = Cluster::new(3, &["tidewater"], weather, seed);
     for firm in ["firm/a", "firm/b"] {
-        cluster.call(firm, "open", &json!({"cash": 100_000, "holdings": {"ACME": 1000}})).bytes();
+        cluster.call(firm, "open", &json!({"cash": 300, "holdings": {"ACME": 1000}})).bytes();
     }
     for number in 0..10 {
-        let contract = format!("contract/x{number}-c");
-        cluster
-            .call(&contract, "open", &json!({"buyer": "a", "seller": "b", "symbol": "ACME"}))
-            .bytes();
-        cluster.call(&contract, "settle", &json!({"qty": 2, "price": 10})).bytes();
+        let (buyer, seller) = if number % 3 == 0 { ("b", "a") } else { ("a", "b") };
+        let terms = json!({"buyer": buyer, "seller": seller, "symbol": "ACME"});
+        cluster.call(&format!("contract/x{number}-c"), "open", &terms).bytes();
+    }
+    for trade in 0..100 {
+        let contract = format!("contract/x{}-c", trade % 10);
+        cluster.start(&contract, "settle", &json!({"qty": 2, "price": 10}));
+        if trade == 50 {
+            cluster.start("firm/a", "split", &json!(null));
+        }
+        (0..trade % 4).for_each(|_| cluster.step());
     }
     cluster.drain();
-    assert!(cluster.members.iter().any(|it| it.kernel.streams().iter().any(|it| it.sent >= 10)));
+    Record::of(&cluster)
+}
+
+#[test]
+fn the_same_code_in_another_module_plays_every_part_of_every_transaction_alike() {
     let with_a_custom_section = [&crank_forge::app("tidewater")[..], b"\0\x06\x01nabcd"].concat();
     let candidate = Candidate::load(&SANDBOX, &with_a_custom_section).unwrap();
-    let tried =
-        Record::of(&cluster).auditor(1).what_if(&candidate, None, Period::default(), 3).unwrap();
-    assert_eq!((tried.different, tried.skipped, tried.same), (0, 0, 22), "{tried:?}");
+    for (weather, seed) in [(Weather::Calm, 1), (Weather::Stormy, 2), (Weather::Stormy, 3)] {
+        let record = transactions(weather, seed);
+        let tried = record.auditor(1).what_if(&candidate, None, Period::default(), 3).unwrap();
+        assert_eq!((tried.different, tried.skipped), (0, 0), "{tried:?}");
+        // There are 113 requests, and most trades have a part on another kernel.
+        assert!(tried.same > 170, "{tried:?}");
+    }
+}
+
+#[test]
+fn a_difference_is_found_where_only_a_part_of_a_transaction_runs() {
+    let mut module = crank_forge::app("tidewater").to_vec();
+    let (words, other) = (b" is short of ", b" is SHORT of ");
+    let place = module.windows(words.len()).position(|it| it == words).unwrap();
+    module[place..][..other.len()].copy_from_slice(other);
+    let candidate = Candidate::load(&SANDBOX, &module).unwrap();
+    let record = transactions(Weather::Calm, 1);
+    let tried = record.auditor(1).what_if(&candidate, None, Period::default(), 1000).unwrap();
+    let differences = serde_json::to_value(&tried.differences).unwrap();
+    let is_in_a_part = |it: &serde_json::Value| {
+        let reply = &it["candidate"]["outcome"]["result"];
+        reply.as_str().is_some_and(|it| it.contains("SHORT"))
+    };
+    assert!(differences.as_array().unwrap().iter().any(is_in_a_part), "{differences}");
 }

@@ -166,7 +166,7 @@ fn the_keys_of_a_retired_map_and_of_a_candidates_new_one_are_read() {
     cluster.deploy(&variant(b'q')).unwrap();
     cluster.drain();
     let (record, purse) = (Record::of(&cluster), actor("purse/p"));
-    let paging = Paging { period: Period::default(), limit: 9, latest: false };
+    let paging = Paging { period: Period::default(), until_time: None, limit: 9, latest: false };
     let changes = serde_json::to_string(&record.auditor(1).changes(&purse, paging).unwrap());
     let state = serde_json::to_string(&record.auditor(1).state(&purse, None, 9).unwrap());
     let [tried, untried] = [&cluster, &booked("note")].map(|it| differences(it, b'q').concat());

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use crank_audit::{Auditor, Json, Page, Paging, Part, Row, Snapshot};
-use crank_kernel::{ActorId, BatchIndex, KernelId};
+use crank_kernel::{ActorId, BatchIndex, KernelId, Time};
 
 use super::source::{Batches, Source};
 use super::words;
@@ -49,6 +49,9 @@ pub struct Deliveries {
 struct Pages {
     #[command(flatten)]
     batches: Batches,
+    /// Only batches up to this time, in milliseconds since 1970
+    #[arg(long, value_name = "MS")]
+    until_ms: Option<u64>,
     /// Stop with the batch that makes it this many
     #[arg(long, value_name = "N", default_value_t = 100)]
     limit: usize,
@@ -107,7 +110,8 @@ impl Deliveries {
 
 impl Pages {
     fn paging(&self) -> Paging {
-        Paging { period: self.batches.period(), limit: self.limit, latest: self.latest }
+        let until_time = self.until_ms.map(Time);
+        Paging { period: self.batches.period(), until_time, limit: self.limit, latest: self.latest }
     }
 
     /// An argument and then these flags, for the old program.
@@ -130,7 +134,7 @@ impl Pages {
         report.result(page, self.list(page));
     }
 
-    fn list(&self, Page { kernel, after, until, end, deliveries }: &Page) -> String {
+    fn list(&self, Page { kernel, after, until, end, branches, deliveries }: &Page) -> String {
         let mut text: String = deliveries.iter().map(|it| words::delivery(it) + "\n").collect();
         let (count, first, period) = (deliveries.len(), after.next(), self.batches.period());
         text += &format!("{count} in batches {first} to {until} of kernel {kernel}.");
@@ -138,6 +142,9 @@ impl Pages {
             text += &format!(" For earlier ones: --latest --until {after}");
         } else if *until < period.until.unwrap_or(*end).min(*end) {
             text += &format!(" For later ones: --after {until}");
+        }
+        if let [first, .., last] = &branches[..] {
+            text += &format!("\nIt has split, so {first} to {last} have changes of their own.");
         }
         text
     }

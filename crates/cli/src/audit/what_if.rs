@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
-use crank_audit::{ConductView, Difference, TimerView, WhatIf};
+use crank_audit::{AmountView, ConductView, Difference, TimerView, WhatIf};
 use crank_kernel::{Candidate, KernelId};
 
 use super::source::{Batches, Source, warn_of_earlier};
@@ -28,7 +28,7 @@ pub struct Options {
     // Gains an exit status that a script can test. Turn it on for a change that should make no
     // difference. No gain was measured, no reason for the default is recorded, and there is no
     // journal entry.
-    /// Fail if there is any difference, as a change that should make none would want
+    /// Fail if any delivery differs or could not be tried, as a change that should make none would want
     #[arg(long)]
     check: bool,
 }
@@ -44,7 +44,7 @@ impl Options {
             let (kernel, period) = (self.kernel.map(KernelId), self.batches.period());
             anyhow::Ok(auditor.what_if(&candidate, kernel, period, self.limit)?)
         })??;
-        if tried.same + tried.different == 0 {
+        if tried.same + tried.different + tried.skipped == 0 {
             bail!(
                 "nothing was tried: no handler of the module's actor types began in these batches"
             );
@@ -52,6 +52,9 @@ impl Options {
         report.result(&tried, comparison(&tried));
         if self.check && tried.different > 0 {
             bail!(CheckFailed(format!("{} deliveries differ", tried.different)));
+        }
+        if tried.skipped > 0 && (self.check || tried.same + tried.different == 0) {
+            bail!(CheckFailed(format!("{} deliveries could not be tried", tried.skipped)));
         }
         Ok(())
     }
@@ -71,7 +74,8 @@ fn comparison(WhatIf { same, different, skipped, differences }: &WhatIf) -> Stri
         &format!("The candidate differs in {different} deliveries, and does the same in {same}.");
     if *skipped > 0 {
         text +=
-            &format!(" It skipped {skipped}, of tasks that it had not begun or had differed in.");
+            &format!(" It skipped {skipped}: of tasks that it had not begun or had differed in, or of methods \
+             that are transactions in only one of the modules.");
     }
     text
 }
@@ -88,6 +92,9 @@ fn contrast(sides: [Vec<String>; 2]) -> [Vec<String>; 2] {
 
 fn conduct(conduct: &ConductView) -> Vec<String> {
     let mut lines: Vec<_> = conduct.writes.iter().flat_map(words::write).collect();
+    for AmountView { actor, asset, change } in &conduct.amounts {
+        lines.push(format!("changes {actor} escrow[{asset:?}] by {change:+}"));
+    }
     lines.extend(conduct.sends.iter().map(words::sent));
     lines.extend(conduct.alarms.iter().map(words::alarm));
     for TimerView { due_ms, number } in &conduct.cancelled {

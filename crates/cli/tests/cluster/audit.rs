@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use crate::stage::{Trading, start};
+use crate::stage::{Trading, setup, start, with_workflow};
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -13,6 +13,18 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
         paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect();
     files.sort();
     files
+}
+
+#[test]
+fn a_replay_counts_every_delivery_of_a_workflow() {
+    let mut cluster = with_workflow(setup(3, 3)).start().unwrap();
+    let trading = Trading::begin(&mut cluster);
+    trading.goes_on(&mut cluster);
+    let report = trading.finish();
+    let kernels = cluster.audit(&cluster.folder().join("export")).unwrap();
+    let deliveries: u64 = kernels.iter().map(|kernel| kernel.deliveries).sum();
+    // A trade takes five deliveries, or three if a firm trades with itself, as about one in twenty does.
+    assert!(10 * deliveries >= 48 * report.settled, "{deliveries} deliveries for {report}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::path::Path;
 use crank_client::api::{Outcome, ReplicaState};
 use crank_harness::Cluster;
 
+use crate::old_disks::{back_up, put_back};
 use crate::stage::{Trading, body, post, problem, replica, setup, start};
 
 const OLD: &str = env!("CARGO_BIN_EXE_crank");
@@ -91,6 +92,46 @@ fn a_build_with_other_results_takes_over_only_after_a_clean_stop() {
     assert!(replays(Path::new(OLD), &["--until", &seam]));
     assert!(replays(&new, &["--quick", "--from", &seam]));
     assert!(!replays(&new, &["--quick", "--from", "0"]));
+}
+
+#[test]
+fn old_disks_that_have_run_both_builds_go_on_after_a_recovery_with_every_released_result() {
+    let mut cluster = setup(3, 1).flags(crate::stage::CALM).start().unwrap();
+    let new = cluster.folder().join("crank-new");
+    write_new_build(&new);
+    let open = |cluster: &Cluster, cash: u32| {
+        let terms = format!(r#"{{"cash": {cash}}}"#);
+        post(cluster, 3, "firm/a/open", &[("idempotency-key", "a")], &terms)
+    };
+    body(&open(&cluster, 1), 200);
+    back_up(&mut cluster, &[1, 2]);
+    cluster.terminate(&cluster.all()).unwrap();
+    start_all(&mut cluster, &new);
+    cluster.wait_until_serving().unwrap();
+    assert!(problem(&open(&cluster, 2), 409, Outcome::Refused).detail.contains(NEW_ANSWER));
+    let receipt = body(&post(&cluster, 3, "firm/b/open", &[], r#"{"cash": 1}"#), 200);
+    let batch = receipt["batch"].as_u64().unwrap();
+    cluster.hash_at(3, 0, batch).unwrap();
+
+    cluster.kill(&cluster.all()).unwrap();
+    put_back(&mut cluster, &[1, 2]);
+    cluster.kill(&[1, 2]).unwrap();
+    for program in [Path::new(OLD), &new] {
+        cluster.kill(&cluster.running()).unwrap();
+        start_all(&mut cluster, program);
+        let is_stuck = |cluster: &Cluster| {
+            let replicas = Vec::from_iter((1..=3).filter_map(|node| replica(cluster, 0, node)));
+            let has_run_all = |node: usize| replicas.get(node)?.reason.as_ref()?.find("build");
+            has_run_all(0).and(has_run_all(1))
+        };
+        cluster.wait_for("the old disks to doubt their results", is_stuck).unwrap();
+    }
+    cluster.set_command(&new);
+    assert_eq!(crate::lost_disks::recover(&mut cluster, &[])["changed"], serde_json::json!([]));
+    for node in cluster.all() {
+        assert_eq!(cluster.hash_at(node, 0, batch).unwrap(), receipt["hash"]);
+    }
+    assert!(crate::stage::is_open(&cluster, "b"));
 }
 
 /// No request of this load gets the answer in which the builds differ.

@@ -26,6 +26,8 @@ wrong=$(books 'select count(*) from suspects')
 [ $(books 'select count(*) from deliveries where (request is null) != (idempotency_key is null)') = 0 ]
 crank what-if $WORK/history target/apps/tidewater-five.wasm --json | grep "\"different\":$wrong,"
 crank what-if $WORK/history target/apps/tidewater-faulty.wasm --check
+# Its trade is a transaction, so it cannot play the workflow's deliveries.
+if crank what-if $WORK/history target/apps/tidewater.wasm --check; then exit 1; fi
 
 # The query's balances are those that the cluster serves, for a firm that the fault did not touch.
 firm=$(books "select firm from balances where asset != 'cash' and firm not in (

@@ -124,6 +124,22 @@ fn every_node_moves_in_turn_and_the_folders_that_are_left_behind_are_barred() {
 }
 
 #[test]
+fn of_two_copies_of_one_disk_the_one_that_slept_through_a_move_stops() {
+    let mut cluster = start(3, 1);
+    let (firm, address) = (open_firm_on(&cluster, 0), elsewhere(&cluster.node(3).peer));
+    cluster.pause(&[3]).unwrap();
+    let copy = copy_of(&cluster, 3);
+    crank(&cluster, &["nodes", "move", "3", &address]);
+    let moved = cluster.add_node(&[("--data-dir", &copy), ("--advertise", &address)]).unwrap();
+    let is_ready = |it: &Cluster| it.get(moved, "/readyz").ok().filter(|it| it.status == 200);
+    cluster.wait_for("the copy to be heard", is_ready).unwrap();
+    cluster.expect_to_end(&[3]);
+    cluster.resume(&[3]).and_then(|()| cluster.wait_until_ended(3)).unwrap();
+    assert!(cluster.log(3).unwrap().contains(ELSEWHERE));
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
 fn a_lone_node_stops_when_it_is_moved_and_the_folder_that_is_left_behind_does_not_serve() {
     let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
     let (firm, address) = (open_firm_on(&cluster, 0), elsewhere(&cluster.node(1).peer));

@@ -46,12 +46,15 @@ impl Candidate {
         self.images.len()
     }
 
-    pub(crate) fn take_image(&mut self, task: InVat<TaskId>) -> Option<Image> {
-        self.images.remove(&task)
+    pub(crate) fn image(&self, task: InVat<TaskId>) -> Option<Image> {
+        self.images.get(&task).cloned()
     }
 
-    pub(crate) fn keep_image(&mut self, task: InVat<TaskId>, image: Image) {
-        self.images.insert(task, image);
+    pub(crate) fn set_image(&mut self, task: InVat<TaskId>, image: Option<Image>) {
+        match image {
+            Some(image) => self.images.insert(task, image),
+            None => self.images.remove(&task),
+        };
     }
 
     pub(crate) fn plays(&self, actor: Address<'_>) -> bool {

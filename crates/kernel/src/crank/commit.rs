@@ -74,7 +74,7 @@ impl Crank<'_> {
             Some(_) => {
                 cold_path();
                 self.note_root(name)?;
-                self.rehearse(task, actor, name, cause)?
+                self.rehearse(task, (program, actor), name, cause)?
             }
             None => None,
         };

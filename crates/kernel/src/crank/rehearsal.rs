@@ -8,7 +8,8 @@
 //! Each difference therefore stands alone. It is what the candidate would have done there, had
 //! everything before gone as it really did.
 //!
-//! A transaction is played in the crank that ends it, with the replies that other kernels gave. So only its root's kernel tries the candidate.
+//! A transaction's root is played in the crank that ends it, with the replies that other kernels gave. Each other part is played in
+//! every crank in which it replies or calls on. The candidate takes no lock, and what it reserves of an amount is free again at once.
 
 use bytes::Bytes;
 use crank_abi::{Address, Ask, Cause, Envelope, Failure, FailureKind, Manifest, MethodKind};
@@ -17,25 +18,27 @@ use crank_sandbox::{Image, Paused};
 use crate::actors::ActorName;
 use crate::api::id::InVat;
 use crate::apps::Program;
+use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::decode;
 use crate::crank::Crank;
 use crate::crank::lens::Lens;
 use crate::crank::writer::Writer;
-use crate::messages::message::{Start, Waiter};
-use crate::messages::txn::Setback;
+use crate::messages::message::{Body, Start, Waiter};
+use crate::messages::txn::{Setback, TxnMessage};
 use crate::tasks::format_6::bare_result;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{Phase, Task, open_start};
 use crate::txn::record::Wait;
 use crate::txn::scope::Interrupt;
-use crate::{Alarm, Event, Fault, Invocation, Sent, Time, Write};
+use crate::txn::tape::Entry;
+use crate::{ActorId, Alarm, Event, Fault, Invocation, Sent, Time, Write};
 
 /// What a candidate made of one delivery.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Trial {
     /// It did the same, fuel and log lines aside.
     Same,
-    /// It could not go on with this task, which it had not begun or had played differently.
+    /// It could not play this step: it had not begun the task, had played it differently, or has another kind of method.
     Skipped,
     /// It did something else.
     Differs {
@@ -51,6 +54,8 @@ pub enum Trial {
 pub struct Conduct {
     /// What it changed in all: the root value first, then the rows in order.
     pub writes: Vec<Write>,
+    /// What it adds to the assets that it holds until its transaction commits.
+    pub amounts: Vec<(ActorId, String, i64)>,
     /// Its calls and one-way messages.
     pub sends: Vec<Sent>,
     /// The alarms that it set.
@@ -89,10 +94,16 @@ pub enum Ending {
 }
 
 /// The candidate's run of the crank under way.
+#[derive(Default)]
 pub(crate) struct Rehearsal {
-    conduct: Conduct,
+    /// Nothing if it could not play.
+    conduct: Option<Conduct>,
     image: Option<Image>,
+    /// What a part has left its kernel with, as its tape has it.
+    left_with: Option<Stored>,
 }
+
+const OTHER_CALLS: &str = "it does not make the same calls to other kernels, so its end is not known";
 
 impl Crank<'_> {
     /// Lets the candidate, if there is one, run a task's next step. Leaves no mark on the kernel.
@@ -100,58 +111,88 @@ impl Crank<'_> {
     pub fn rehearse(
         &mut self,
         task: &Task,
-        actor: Address<'_>,
+        (deployed, actor): (&Program, Address<'_>),
         name: &ActorName,
         cause: &Cause<'_>,
     ) -> Result<Option<Box<Rehearsal>>, Fault> {
-        let Some(candidate) = self.state.candidate.as_mut().filter(|it| it.plays(actor)) else {
-            return Ok(None);
-        };
-        let (program, image) = (&*candidate.program().clone(), candidate.take_image(task.name()));
-        let scope = &self.work.scope;
+        let is_atomic = self.work.scope.run.is_atomic;
+        // Another app's transaction may call the candidate's actors.
+        let candidate = self.state.candidate.as_ref().filter(|it| it.plays(actor) || is_atomic);
+        let Some(candidate) = candidate else { return Ok(None) };
+        let (own, plays_root) = (candidate.program().clone(), candidate.plays(actor));
+        let (program, image) = (if plays_root { &*own } else { deployed }, candidate.image(task.name()));
         let is_new = matches!(task.phase, Phase::New) && !candidate.is_retiring();
-        // Locks and holds could not be taken back. And a method that becomes a transaction, or ceases to be one, has other cranks.
-        let can_play = !scope.record.takes_locks
-            && kind_of(program, open_start(&task.start)?.envelope).is_none_or(|it| {
-                matches!(it, MethodKind::Transaction { .. }) == scope.run.is_atomic
-            });
+        // A method that becomes a transaction, or ceases to be one, has other cranks.
+        let can_play = kind_of(program, open_start(&task.start)?.envelope)
+            .is_none_or(|it| matches!(it, MethodKind::Transaction { .. }) == is_atomic);
         if image.is_none() && !is_new || !can_play {
-            self.observe(|trace| trace.trial = Some(Trial::Skipped));
+            return Ok(plays_root.then(Box::default));
+        }
+        self.taking_back(|crank| {
+            crank.work.scope.run.has_tried_candidate = plays_root;
+            let refusal = match task.phase {
+                Phase::New if plays_root => crank.refusal(program, &open_start(&task.start)?),
+                _ => None,
+            };
+            let writer = Writer { crank, task, program, actor, name };
+            let end = match refusal {
+                Some(failure) => Err(failure),
+                None => writer.run_as_root(cause, image.map(Paused::from))?,
+            };
+            let end = match crank.work.scope.run.interrupt {
+                None => end,
+                Some(Interrupt::Setback(Setback::Diverged) | Interrupt::Wait(Wait::Replies { .. })) => {
+                    Err(Failure::new(FailureKind::Error, OTHER_CALLS))
+                }
+                Some(_) => return Ok(Rehearsal::default()),
+            };
+            let conduct = Some(crank.conduct(task, &end)?);
+            let image = end.ok().flatten().map(Paused::into_image);
+            Ok(Rehearsal { conduct, image, left_with: None })
+        })
+    }
+
+    /// The same for the part of a transaction that is about to run.
+    #[cold]
+    pub(super) fn rehearse_part(&mut self) -> Result<Option<Box<Rehearsal>>, Fault> {
+        if self.state.candidate.as_ref().is_none_or(|it| it.is_retiring()) {
             return Ok(None);
         }
+        self.taking_back(|crank| {
+            let failure = crank.serve_all().into_failure()?;
+            let failure = match &crank.work.scope.run.interrupt {
+                Some(Interrupt::Wait(Wait::Decision | Wait::Replies { .. })) => {
+                    return crank.conduct_of_part();
+                }
+                None => failure,
+                Some(Interrupt::Setback(Setback::Failed(failure))) => failure.clone(),
+                Some(Interrupt::Setback(Setback::Diverged)) => {
+                    Failure::new(FailureKind::Error, OTHER_CALLS)
+                }
+                Some(_) => return Ok(Rehearsal::default()),
+            };
+            let conduct = Conduct { ending: Some(Ending::Failed(failure)), ..Conduct::default() };
+            Ok(Rehearsal { conduct: Some(conduct), ..Rehearsal::default() })
+        })
+    }
+
+    /// Takes back all that a run does. Gives nothing if none of its handlers was the candidate's.
+    fn taking_back(
+        &mut self,
+        run: impl FnOnce(&mut Self) -> Result<Rehearsal, Fault>,
+    ) -> Result<Option<Box<Rehearsal>>, Fault> {
         // With the same next number, its timers and timeouts get the names that the real ones will.
-        let before = (self.trace.take(), self.fuel, self.state.head.clone());
-        let refusal = match task.phase {
-            Phase::New => self.refusal(program, &open_start(&task.start)?),
-            _ => None,
-        };
+        let before = (self.trace.take(), self.fuel, self.vat, self.state.head.clone());
         let (clock, scope) = (self.state.txns.clock(), &mut self.work.scope);
-        let (record, run) = (scope.record.clone(), scope.run.fresh_copy());
+        let (record, fresh) = (scope.record.clone(), scope.run.fresh_copy());
         scope.run.is_rehearsal = true;
-        let writer = Writer { crank: self, task, program, actor, name };
-        let end = match refusal {
-            Some(failure) => Err(failure),
-            None => writer.run_as_root(cause, image.map(Paused::from))?,
-        };
-        let (interrupt, mut end) = (self.work.scope.run.interrupt.take(), end);
-        let calls_otherwise = matches!(
-            interrupt,
-            Some(Interrupt::Setback(Setback::Diverged) | Interrupt::Wait(Wait::Replies { .. }))
-        );
-        if calls_otherwise {
-            let words = "it does not make the same calls to other kernels, so its end is not known";
-            end = Err(Failure::new(FailureKind::Error, words));
-        }
-        let conduct = self.conduct(task, &end)?;
+        let rehearsal = run(self)?;
+        let has_played = self.work.scope.run.has_tried_candidate;
         self.roll_back();
-        (self.trace, self.fuel, *self.state.head) = before;
-        (self.work.scope.record, self.work.scope.run, self.vat) = (record, run, name.vat());
+        (self.trace, self.fuel, self.vat, *self.state.head) = before;
+        (self.work.scope.record, self.work.scope.run) = (record, fresh);
         self.state.txns.set_clock(clock);
-        if interrupt.is_some() && !calls_otherwise {
-            self.observe(|trace| trace.trial = Some(Trial::Skipped));
-            return Ok(None);
-        }
-        Ok(Some(Box::new(Rehearsal { conduct, image: end.ok().flatten().map(Paused::into_image) })))
+        Ok(has_played.then(|| rehearsal.into()))
     }
 
     /// Sets the real run, whose effects are still provisional, beside the rehearsal.
@@ -159,14 +200,32 @@ impl Crank<'_> {
     pub fn compare(
         &mut self,
         task: &Task,
-        Rehearsal { conduct, image }: Rehearsal,
+        Rehearsal { conduct, image, .. }: Rehearsal,
         end: &Result<Option<Paused>, Failure>,
     ) -> Result<(), Fault> {
-        let trial = Trial::of(self.conduct(task, end)?, conduct);
-        if let (Trial::Same, Some(image), Some(it)) = (&trial, image, &mut self.state.candidate) {
-            it.keep_image(task.name(), image);
+        let recorded = self.conduct(task, end)?;
+        let trial = conduct.map_or(Trial::Skipped, |conduct| Trial::of(recorded, conduct));
+        if let Some(candidate) = &mut self.state.candidate {
+            candidate.set_image(task.name(), image.filter(|_| trial == Trial::Same));
         }
         self.observe(|trace| trace.trial = Some(trial));
+        Ok(())
+    }
+
+    /// The same for a part that has just replied, or called on.
+    #[cold]
+    pub(super) fn compare_part(&mut self, rehearsal: Rehearsal) -> Result<(), Fault> {
+        let real = self.conduct_of_part()?;
+        let bytes = |it: &Rehearsal| it.left_with.as_ref().map(|it| it.read().cloned()).transpose();
+        let leaves_alike = bytes(&real)? == bytes(&rehearsal)?;
+        let trial = real.conduct.zip(rehearsal.conduct).map(|(recorded, mut candidate)| {
+            // An ending shows only the last of several replies or calls.
+            if recorded == candidate && !leaves_alike {
+                candidate.ending = Some(Ending::Failed(Failure::new(FailureKind::Error, OTHER_CALLS)));
+            }
+            Trial::of(recorded, candidate)
+        });
+        self.observe(|trace| trace.trial = Some(trial.unwrap_or(Trial::Skipped)));
         Ok(())
     }
 
@@ -204,20 +263,39 @@ impl Crank<'_> {
         self.state.apps.check_access(caller, app, to, method).err()
     }
 
-    fn conduct(
-        &self,
-        task: &Task,
-        end: &Result<Option<Paused>, Failure>,
-    ) -> Result<Conduct, Fault> {
+    /// What the run of a part has done, as control leaves it.
+    fn conduct_of_part(&self) -> Result<Rehearsal, Fault> {
+        let scope = &self.work.scope;
+        let opened = scope.run.outgoing.last().map(|message| message.open()).transpose()?;
+        let message = opened.and_then(|letter| match letter.body {
+            Body::Txn(_, bytes) => TxnMessage::read(bytes),
+            _ => None,
+        });
+        let ending = match message {
+            Some(TxnMessage::Replies(mut it)) => it.replies.pop().map(|reply| {
+                reply.map_or_else(Ending::Failed, |it| Ending::Returned(Bytes::copy_from_slice(it.result)))
+            }),
+            Some(TxnMessage::Calls(it)) => it.calls.last().map(|it| Ending::Forwarded(it.envelope.into())),
+            _ => None,
+        };
+        let left_with = match scope.record.tape.get(scope.run.cursor.saturating_sub(1)) {
+            Some(Entry::Left(bytes)) => Some(bytes.clone()),
+            _ => None,
+        };
+        Ok(Rehearsal { conduct: Some(Conduct { ending, ..self.changes()? }), image: None, left_with })
+    }
+
+    /// What the run has done that would outlast it.
+    fn changes(&self) -> Result<Conduct, Fault> {
         let (mut conduct, effects) = (Conduct::default(), &self.work.effects);
-        match end {
-            Ok(image) => conduct.waits = image.is_some(),
-            Err(failure) => {
-                return Ok(Conduct { ending: Some(Ending::Failed(failure.clone())), ..conduct });
-            }
-        }
         let writes = self.state.actors.written().filter_map(|it| Write::of(&it).transpose());
         conduct.writes = Write::net(writes.collect::<Result<Vec<_>, _>>()?);
+        let scope = &self.work.scope;
+        for (actor, asset, hold) in scope.record.holds.iter() {
+            let change = Some(scope.run.sums.of(hold)).filter(|&it| it != 0);
+            let actor = actor.address().map(|it| ActorId::new(it.actor_type, it.id));
+            conduct.amounts.extend(actor.zip(change).map(|(actor, it)| (actor, asset.into(), it)));
+        }
         for message in &effects.messages {
             conduct.sends.push(Sent::of(message, self.state.mail.slots)?);
         }
@@ -229,6 +307,22 @@ impl Crank<'_> {
         }
         conduct.cancelled.sort_unstable();
         conduct.fetches.extend(effects.fetches.iter().map(|(fetch, _)| fetch.request.clone()));
+        conduct.events = effects.events.decode_all();
+        Ok(conduct)
+    }
+
+    fn conduct(
+        &self,
+        task: &Task,
+        end: &Result<Option<Paused>, Failure>,
+    ) -> Result<Conduct, Fault> {
+        let (mut conduct, effects) = match end {
+            Ok(image) => (Conduct { waits: image.is_some(), ..self.changes()? }, &self.work.effects),
+            Err(failure) => {
+                let ending = Some(Ending::Failed(failure.clone()));
+                return Ok(Conduct { ending, ..Conduct::default() });
+            }
+        };
         for undo in effects.undos.list() {
             conduct.undos.push(undo.envelope()?.into());
         }
@@ -244,7 +338,6 @@ impl Crank<'_> {
         let may_fail_later =
             goes_on || task.handle.is_some_and(|it| matches!(it.waiter, Waiter::Task(..)));
         Ok(Conduct {
-            events: effects.events.decode_all(),
             no_return: effects.undos.is_final(),
             lacks_undo: effects.undos.is_marked() && may_fail_later,
             undoes_by_hand: effects.undos.is_undone_by_hand() && conduct.waits,

@@ -11,6 +11,7 @@ use crate::{ActorId, Fault, Kernel};
 #[derive(Debug, Clone, Default)]
 pub struct Holdings {
     split: Split,
+    has_split: bool,
     part: Part,
 }
 
@@ -18,6 +19,11 @@ impl Holdings {
     /// How many branches the actor has, if this is the actor itself. They are on the kernels below that number.
     pub fn branches(&self) -> u32 {
         self.split.branches
+    }
+
+    /// Whether the actor has branches, or has had any.
+    pub fn has_split(&self) -> bool {
+        self.has_split
     }
 
     /// What the actor owns together with those branches, amounts on their way from one part to another included.
@@ -41,7 +47,8 @@ impl Kernel {
         let (state, address) = (&self.state, part.address());
         let read = || {
             let mut books = Books::open(state, address, u64::MAX)?;
-            Ok(Holdings { split: books.status().split(), part: books.owned(None)? })
+            let (split, has_split) = (books.status().split(), books.status().has_split());
+            Ok(Holdings { split, has_split, part: books.owned(None)? })
         };
         state.has_escrow(address).then(read).transpose().map_err(|halt: Halt| {
             halt.into_failure().map_or_else(|fault| fault, |why| Fault::Damaged(why.message))

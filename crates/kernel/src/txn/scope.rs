@@ -36,6 +36,8 @@ pub(crate) struct RunState {
     pub has_rolled_back: bool,
     /// Whether a [candidate](crate::Candidate) plays its own actors, and all is taken back afterwards.
     pub is_rehearsal: bool,
+    /// Whether any handler of that rehearsal has been the candidate's.
+    pub has_tried_candidate: bool,
 
     pub frame: Frame,
     /// The actors of the handlers that wait around it, and whether each has been called back.

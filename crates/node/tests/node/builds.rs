@@ -337,8 +337,17 @@ fn backups_from_before_an_upgrade_do_not_outvote_what_was_released_after_it() {
         assert_all_say(&group, &NODES[..2], ReplicaState::CatchingUp, &OTHER_RULES.to_string());
         start(&mut group, &NODES, OTHER_RULES);
         released.watch(&mut group, 20_000);
-        released.check(&group);
+        assert_waits_for_a_recovery(&group);
     }
+}
+
+/// Only an operator knows which build served last. `builds` among the tests of real clusters goes on from here.
+#[track_caller]
+pub fn assert_waits_for_a_recovery(group: &Group) {
+    let statuses = NODES.map(|node| group.status(node));
+    let names_it = |reason: &String| reason.contains("crank recover");
+    assert!(statuses.iter().all(|it| it.state != ReplicaState::Serving), "{statuses:#?}");
+    assert!(statuses.iter().any(|it| it.reason.as_ref().is_some_and(names_it)), "{statuses:#?}");
 }
 
 #[test]

@@ -83,6 +83,12 @@ fn only_a_hold_beside_it_explains_a_refusal() {
 }
 
 #[test]
+fn two_refusals_do_not_excuse_each_other() {
+    let both = [(0, 5, "p", "try add -1", "r0.0=short"), (0, 5, "p", "try add -1", "r1.0=short")];
+    assert_eq!(judge(&both), Err("a refusal is untrue"));
+}
+
+#[test]
 fn funds_are_spent_once() {
     assert_eq!(
         judge(&[(0, 5, "p", "add -1", "r0.0=done"), (0, 5, "p", "add -1", "r1.0=done")]),

@@ -40,6 +40,7 @@ pub struct Bounds {
     pub batch: Option<u64>,
     pub after: Option<u64>,
     pub until: Option<u64>,
+    pub until_ms: Option<u64>,
     #[serde(default)]
     pub latest: bool,
 }
@@ -61,10 +62,10 @@ pub fn routes() -> Vec<Route> {
     let paged = |route: Route| {
         let page = json!({
             "kernel": number(), "after": number(), "until": number(), "end": number(),
-            "deliveries": deliveries,
+            "branches": list_of(text()), "deliveries": deliveries,
         });
         let route =
-            ["after", "until", "limit"].iter().fold(route, |it, name| it.query(name, number()));
+            ["after", "until", "until_ms", "limit"].iter().fold(route, |it, name| it.query(name, number()));
         let meaning = "All of them in the batches after `after` up to `until`, oldest first.";
         route.query("latest", flag.clone()).answers(meaning, object(page))
     };
@@ -145,6 +146,7 @@ impl Bounds {
 
     fn page(&self) -> Vec<String> {
         let mut flags = self.flags(&["limit", "after", "until"]);
+        flags.extend(self.until_ms.map(|ms| format!("--until-ms={ms}")));
         flags.extend(self.latest.then(|| "--latest".to_owned()));
         flags
     }

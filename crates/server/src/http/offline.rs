@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, Request, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
 use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
@@ -15,12 +15,12 @@ use axum::{Json, Router};
 use crank_audit::{
     AuditError, Auditor, Budget, Export, History, Paging, Period, Progress, Subject,
 };
-use crank_kernel::{ActorId, BatchIndex, KernelId, Sandbox};
+use crank_kernel::{ActorId, BatchIndex, KernelId, Sandbox, Time};
 use crank_trust::Need;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -63,6 +63,7 @@ impl Offline {
             .merge(question("/v1/history/actors/{type}/{id}", get(state)))
             .merge(question("/v1/history/actors/{type}/{id}/changes", get(changes)))
             .merge(question("/v1/history/kernels/{kernel}/deliveries", get(deliveries)))
+            .merge(question("/v1/keys/{type}/{id}/{key}", get(request_with_key)))
             .fallback(async || ApiError::not_found("only a cluster has that; this is an export"))
             .layer(map_request(admit))
             .with_state(Turns(Arc::new(Mutex::new(self))));
@@ -112,6 +113,26 @@ async fn trace(
     turns.ask(move |auditor| auditor.trace(subject, limit)).await
 }
 
+#[derive(Deserialize)]
+struct Sender {
+    principal: Option<String>,
+}
+
+/// Unlike a node, it gives only the request. Its trace has the outcome.
+async fn request_with_key(
+    State(turns): State<Turns>,
+    call: Result<Path<(String, String, String)>, PathRejection>,
+    sender: Result<Query<Sender>, QueryRejection>,
+) -> Answered {
+    let (Path((actor_type, id, key)), principal) = (call?, sender?.0.principal);
+    let (actor, key) = (ActorId { actor_type, id }, key.as_str().into());
+    let find = move |auditor: Auditor<'_>| {
+        let request = auditor.request_with_key(&actor, &key, principal.as_deref())?;
+        Ok(json!({"request": request.to_string()}))
+    };
+    turns.ask(find).await
+}
+
 async fn state(State(turns): State<Turns>, actor: Actor, bounds: Given) -> Answered {
     let (Path((actor_type, id)), Bounds { batch, limit, .. }) = (actor?, bounds?.0);
     let (actor, limit) = (ActorId { actor_type, id }, limit.unwrap_or(USUAL_LIMIT) as usize);
@@ -132,9 +153,9 @@ async fn deliveries(
     turns.ask(move |auditor| auditor.deliveries(kernel, paging)).await
 }
 
-fn paging(Bounds { limit, after, until, latest, .. }: Bounds) -> Paging {
+fn paging(Bounds { limit, after, until, until_ms, latest, .. }: Bounds) -> Paging {
     let period = Period { after: BatchIndex(after.unwrap_or(0)), until: until.map(BatchIndex) };
-    Paging { period, limit: limit.unwrap_or(USUAL_PAGE) as usize, latest }
+    Paging { period, until_time: until_ms.map(Time), limit: limit.unwrap_or(USUAL_PAGE) as usize, latest }
 }
 
 impl Turns {

@@ -51,39 +51,50 @@ impl Books {
         self.sum(self.legs.iter())
     }
 
-    /// Checks that the firm refused only what it may have been unable to afford as a whole, counting every trade
-    /// that was open meanwhile against it. It must also have been able to afford whatever settled.
+    /// Checks that the firm could afford whatever settled, and refused only what it may have been unable to afford as a whole.
+    ///
+    /// A trade that this firm refused may have held its leg here in an earlier attempt, but no longer did at its own refusal.
+    /// So the last of some refusals is explained by none of the others, and no two can excuse each other.
     pub fn check_verdicts(&self) {
+        let (firm, places) = (&self.firm, 0..self.legs.len());
+        let is_refused = |&place: &usize| matches!(self.legs[place].verdict, Verdict::Refused(_));
+        let mut unexplained = BTreeSet::from_iter(places.filter(is_refused));
         for (place, leg) in self.legs.iter().enumerate() {
-            let has_ended = |other: &&Leg| other.times.ended < leg.times.began;
-            let before = self.sum(self.legs.iter().filter(has_ended));
-            let others = self.legs.iter().enumerate().filter(|(at, _)| *at != place);
-            // Even a trade that this firm refused may have held its leg here, in an earlier attempt.
-            let open = others
-                .map(|(_, other)| other)
-                .filter(|other| !has_ended(other) && other.times.began <= leg.times.ended);
-            for asset in [CASH, SHARES] {
-                let (after, firm) = (before[asset] + leg.needs[asset], &self.firm);
-                let changes = |other: &Leg| match other.verdict {
-                    // A hold only ever stands in the way, so it explains no trade that settled.
-                    Verdict::Refused(_) if leg.verdict == Verdict::Settled => 0,
-                    _ => other.needs[asset],
-                };
-                let (least, most) = range(after, open.clone().map(changes));
-                let (may_lack, may_have) = match leg.needs[asset] < 0 {
-                    true => (least < 0, most >= 0),
-                    false => (most > i64::MAX.into(), least <= i64::MAX.into()),
-                };
-                assert!(
-                    may_lack || leg.verdict != Verdict::Refused(asset),
-                    "firm/{firm} rejects a trade that would have left it {least} to {most}: {leg:?}"
-                );
-                assert!(
-                    may_have || leg.verdict != Verdict::Settled,
-                    "firm/{firm} settles a trade that leaves it {least} to {most}: {leg:?}"
-                );
+            for asset in [CASH, SHARES].into_iter().filter(|_| leg.verdict == Verdict::Settled) {
+                let (least, most) = self.range_after(place, asset, &unexplained);
+                let may_have = if leg.needs[asset] < 0 { most >= 0 } else { least <= i64::MAX.into() };
+                assert!(may_have, "firm/{firm} settles a trade that leaves it {least} to {most}: {leg:?}");
             }
         }
+        while let Some(&first) = unexplained.first() {
+            let (before, leg) = (unexplained.clone(), &self.legs[first]);
+            unexplained.retain(|&place| !self.may_lack(place, &before));
+            assert!(
+                unexplained.len() < before.len(),
+                "firm/{firm} rejects a trade that it could afford, as it does {} more: {leg:?}",
+                before.len() - 1
+            );
+        }
+    }
+
+    /// Whether a refusal can have been true, if these legs held nothing at that moment.
+    fn may_lack(&self, place: usize, idle: &BTreeSet<usize>) -> bool {
+        let leg = &self.legs[place];
+        let Verdict::Refused(asset) = leg.verdict else { return true };
+        let (least, most) = self.range_after(place, asset, idle);
+        if leg.needs[asset] < 0 { least < 0 } else { most > i64::MAX.into() }
+    }
+
+    /// What a leg can have left of an asset, with or without each trade that was open meanwhile and is not idle.
+    fn range_after(&self, place: usize, asset: usize, idle: &BTreeSet<usize>) -> (i128, i128) {
+        let leg = &self.legs[place];
+        let has_ended = |other: &&Leg| other.times.ended < leg.times.began;
+        let before = self.sum(self.legs.iter().filter(has_ended));
+        let others = self.legs.iter().enumerate().filter(|(at, _)| *at != place && !idle.contains(at));
+        let open = others
+            .map(|(_, other)| other)
+            .filter(|other| !has_ended(other) && other.times.began <= leg.times.ended);
+        range(before[asset] + leg.needs[asset], open.map(|other| other.needs[asset]))
     }
 
     /// Checks that a read shows every trade that was confirmed before it was sent, none that began after it was
@@ -126,4 +137,13 @@ fn add(left: Amounts, right: Amounts) -> Amounts {
 /// The least and the most that some of the changes can make of an amount.
 fn range(amount: i128, changes: impl Iterator<Item = i128>) -> (i128, i128) {
     changes.fold((amount, amount), |(least, most), it| (least + it.min(0), most + it.max(0)))
+}
+
+#[test]
+#[should_panic(expected = "rejects a trade that it could afford")]
+fn two_wrong_refusals_do_not_excuse_each_other() {
+    let (began, ended) = (Duration::ZERO, Duration::from_secs(1));
+    let times = Times { began, ended, crank: Default::default(), confirmed: None };
+    let leg = || Leg { needs: [-60, 1], made: [0, 0], verdict: Verdict::Refused(CASH), times };
+    Books { firm: "a".into(), opening: [100, 0], legs: vec![leg(), leg()] }.check_verdicts();
 }

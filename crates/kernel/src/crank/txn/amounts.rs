@@ -386,7 +386,9 @@ impl Writer<'_, '_> {
         let scope = &mut self.crank.work.scope;
         for (&(asset, change), (_, sum)) in changes.iter().zip(sums) {
             let hold = scope.record.holds.of(self.name, asset);
-            hold.reach(sum);
+            if !scope.run.is_rehearsal {
+                hold.reach(sum);
+            }
             scope.run.sums.add(*hold, change);
         }
         Ok(Tried::Ruled(Ruling::Done))

@@ -352,18 +352,19 @@ impl Crank<'_> {
                     .ok_or_else(|| unknown_type(to.actor_type))
             }
             _ => self.state.route(&start, &mut self.fuel).and_then(|target| {
-                let role = match target.kind {
+                let run = &mut self.work.scope.run;
+                let understudy = self.state.candidate.as_ref().filter(|it| run.is_rehearsal && it.plays(to));
+                run.has_tried_candidate |= understudy.is_some();
+                // If it lacks the method, its guest says so.
+                let kind = understudy.and_then(|it| kind_of(it.program(), call.envelope));
+                let program = understudy.map_or(target.program, |it| it.program());
+                let role = match kind.unwrap_or(target.kind) {
                     MethodKind::Transaction { .. } => Role::Atomic,
-                    MethodKind::View if !target.program.is_old => Role::View,
-                    MethodKind::Update if !target.program.is_old => Role::Plain,
+                    MethodKind::View if !program.is_old => Role::View,
+                    MethodKind::Update if !program.is_old => Role::Plain,
                     _ => return Err(not_a_transaction(to, method)),
                 };
-                let understudy = self.state.candidate.as_ref().filter(|it| {
-                    self.work.scope.run.is_rehearsal
-                        && it.plays(to)
-                        && kind_of(it.program(), call.envelope) == Some(target.kind)
-                });
-                Ok((understudy.map_or(target.program, |it| it.program()).clone(), role, target.vat))
+                Ok((program.clone(), role, target.vat))
             }),
         };
         // The caller's kernel did not know the type as this one does.

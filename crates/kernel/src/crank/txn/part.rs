@@ -16,11 +16,13 @@ impl Crank<'_> {
         self.work.account = self.work.scope.record.terms.origin.account;
         loop {
             self.work.scope.run.is_atomic = true;
+            let rehearsal = if self.trace.is_some() { self.rehearse_part()? } else { None };
             let failure = self.serve_all().into_failure()?;
             let interrupt = self.work.scope.run.interrupt.take();
             let interrupt = match interrupt.unwrap_or(Interrupt::Setback(Setback::Failed(failure)))
             {
                 Interrupt::Wait(wait @ (Wait::Decision | Wait::Replies { .. })) => {
+                    rehearsal.map_or(Ok(()), |it| self.compare_part(*it))?;
                     match self.save_changes()? {
                         Ok(()) => Interrupt::Wait(wait),
                         Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
@@ -43,7 +45,7 @@ impl Crank<'_> {
     }
 
     /// It ends only by leaving, or by being interrupted otherwise.
-    fn serve_all(&mut self) -> Halt {
+    pub fn serve_all(&mut self) -> Halt {
         loop {
             match self
                 .next_arrival()

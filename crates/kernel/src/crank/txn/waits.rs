@@ -61,7 +61,7 @@ impl Crank<'_> {
     #[inline(never)]
     pub(super) fn take_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
         let record = &mut self.work.scope.record;
-        if !record.takes_locks {
+        if !record.takes_locks || self.work.scope.run.is_rehearsal {
             return self.pass_lock(lock, mode, vat);
         }
         self.fuel += LOCK_FUEL;

@@ -90,7 +90,10 @@ impl Crank<'_> {
         let (journal, effects) =
             (self.state.actors.set_journal_aside(), mem::take(&mut self.work.effects));
         let result = work(self)?;
-        self.commit_effects()?;
+        match self.work.scope.run.is_rehearsal {
+            true => self.roll_back(),
+            false => self.commit_effects()?,
+        }
         self.state.actors.restore_journal(journal);
         self.work.effects = effects;
         Ok(result)
