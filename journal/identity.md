@@ -42,7 +42,7 @@ The first guess was that this ends every wait. It does not if a voter dies while
 | Raft needs only the other half, and the gate holds the results back | Refused it: a batch was committed on one disk |
 | Only the election does, and the winner gives the demoted member its vote back in one step | Refused it: that change neither follows a committed one nor passes through a joint step |
 
-The second looks safe, since all those majorities overlap. But the model of rejoining assumes both rules that it breaks, so it was taken out. That wait, which is K68's, still takes an empty node or a recovery.
+The second looks safe, since all those majorities overlap. But the model of rejoining assumes both rules that it breaks, so it was taken out. [A third rule](bugs/k68-forced-removal-shuts-a-kernel.md) breaks neither.
 
 The order is reversible. A vacancy has promised nothing, so a node that returns is an ordinary restart.
 
@@ -61,9 +61,17 @@ The cost is up to 1.25 parts a second for each busy kernel, at about three reque
 
 A hard link is free, but `cp` over the installed program would change it too, and that is how a crashed node is often upgraded. So a node copies. The nodes of `crank dev` share one link, outside their data folders.
 
+## What no design can reach
+
+**A majority that is cloned together with its addresses, on another network, serves.** It has the disks and messages of a majority that was cut off, which must serve.
+
+If both reach the store, whichever comes second to a kernel writes to `beside/`. An export used to read the other history in silence. Now nothing is read from such a kernel until an operator has moved one history away, and then either can be read.
+
+If a live kernel has had no batch since the cloning, and all its replicas restart, it takes the clone's batches for proof that its own disks are old, and shuts. It has the disks and the store of a kernel whose disks were all rolled back, which must shut.
+
+**Old disks that have run two builds with different results can wait for good.** Each may have voted with either build, on a later copy of its disk, so a vote for either result could change a released one. Only the operator knows which build served last.
+`crank recover`, run with that build, ends the wait, and the replicas' reasons say so.
+
 ## What is left
 
-- A majority that is cloned together with its addresses, on another network, serves. If it reaches the store first, the live cluster's history goes to `beside/`, which no export reads.
-  If a live kernel has had no batch since the cloning, and all its replicas restart, it takes the clone's batches for proof that its own disks are old, and shuts.
 - A new leader reads the tail's slots one by one before it writes, which takes seconds at a far bucket. If only the leader cannot reach the store, a follower steps in after 15 to 30 s. The metric shows both.
-- `--give-up-results-of` also freed replicas that had run two builds with different results on old copies of their disks. Those now wait, and change no answer.

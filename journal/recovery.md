@@ -31,7 +31,7 @@ This is the slow part: a trade takes several batches, on one thread.
 The price is that the whole history is copied: to the machine that runs the command, to each replica, and to the new generation's store.
 
 **Every node is sealed or named.** The sketch asked only that the sealed replicas overlap every majority. But all nodes need the new history anyway, and this rule needs no knowledge of any group's latest members.
-A paused process still takes connections, so `--dead` tries the port and not the API.
+A paused process still takes connections, so `--dead` tries the port and not the API. It also [asks through the store](bugs/k6-old-cluster-runs-on.md).
 
 **The hash covers the whole new history,** so that of a plan holds only while nothing runs. A hash of the report's lists alone would not notice a source that went missing between the review and the install.
 
@@ -59,7 +59,6 @@ No recovery was timed under a heavy load.
 - Only a transaction is given its first time and seed. A workflow or a plain method whose answer shows either is revoked if it is redone.
 - A workflow that answered "rejected" because of another's hold may settle when it runs alone. It is then revoked, which leaves no effect but changes its answer.
 - The report gives the range of lost batches that peers heard from, but does not name the requests in them. An operator cannot add lost requests from clients' records before the redo.
-- Nothing refuses a restore while the old cluster still writes to its store.
 - The redo is serial, and the install copies all history.
 
 ## Requests that are left waiting

@@ -29,12 +29,9 @@ Two models that wrote none of the changes read this list and the others of forma
 |---|---|
 | The simulator, the rejoin model and `demotions` | Faults, new trades or healing after a recovery |
 | `lost_disks` | A returning disk with batches that were given up, a checkpoint beyond the surviving log, a log without its checkpoint, and given-up batches in the store |
-| `leave_a_disk_out` | What the returning node would serve before it stops |
-| The simulator's refusals | Two overlapping wrong refusals can excuse each other. It should demand evidence of a hold |
-| The oracle's refusals | They are bounded by what every overlapping program could take |
+| The simulator's refusals | An earlier attempt of a refused trade may explain a refusal, with no evidence that it held anything. [No two excuse each other](replaced-tests-identity.md#checks-that-were-made-strict-again) any more |
+| The oracle's refusals | They are bounded by what overlapping programs could take, not by what they held |
 | Chaos's kernels of a read | One distant contract lets a whole firm's read name any kernel. One such read is unexplained |
 | `closes`, with transactions | Each firm's restored cash is only bounded |
-| `builds`, `halts` | Their checks of hashes can pass while nobody serves |
-| `members::of_two_copies_of_one_disk..`, `old_successors` | Deleted. `moves` refuses such copies, but the code for old successors has no test |
+| `old_successors` | Deleted. The code for old successors has no test |
 | `cancels::such_a_handler..` | The final balance |
-| `audit` | That a trade has about five deliveries |

@@ -525,14 +525,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k118-lost-cancel](k118-lost-cancel.md): A forced recovery could lose a confirmed cancel.
 - [k119-admitted-request-lacks-room](k119-admitted-request-lacks-room.md): K119: an admitted request can fail for lack of room. **No bug.**
 - [k12-mount-below-the-store](k12-mount-below-the-store.md): History was left to the mount point of a mount below the store's root.
-- [k120-late-time-looks-like-a-fast-clock](k120-late-time-looks-like-a-fast-clock.md): `now` is late, and then jumps. **Open.**
+- [k120-late-time-looks-like-a-fast-clock](k120-late-time-looks-like-a-fast-clock.md): `now` is late, and then jumps. **An assumption.**
 - [k121-request-arrives-after-its-undo](k121-request-arrives-after-its-undo.md): K121: another server gets a request after its undo. **Fixed in part.**
 - [k122-change-without-undo-stalls](k122-change-without-undo-stalls.md): A change with no undo leaves a failed request `stalled`. **No bug.**
 - [k123-repeat-gets-429](k123-repeat-gets-429.md): K123: a repeat of a saved call gets 429. **No bug.**
 - [k124-most-disks-are-lost](k124-most-disks-are-lost.md): Confirmed writes are gone when most of a kernel's disks are lost. **No bug.**
 - [k125-untouched-request-is-listed](k125-untouched-request-is-listed.md): A forced recovery lists requests though nothing was lost. **No bug.**
 - [k126-old-majority-goes-on](k126-old-majority-goes-on.md): A kernel goes on without confirmed batches, in silence, although the shared store and another kernel both know of them.
-- [k128-disk-changes-under-a-node](k128-disk-changes-under-a-node.md): A disk that changed under a running node went unnoticed. **Fixed in part.**
+- [k128-disk-changes-under-a-node](k128-disk-changes-under-a-node.md): A disk that changed under a running node went unnoticed. **The rest is an assumption.**
 - [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
 - [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
 - [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new.
@@ -552,7 +552,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Fixed in part.**
 - [k30-large-loss-is-listed-in-bulk](k30-large-loss-is-listed-in-bulk.md): After a large loss, half trades were not listed one by one. **Fixed in part.**
 - [k32-freeze-that-no-clock-shows](k32-freeze-that-no-clock-shows.md): A trade that waited through a freeze which no clock showed could settle twice (K32).
-- [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **Fixed in part.**
+- [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **The rest is an assumption.**
 - [k34-damage-joins-a-given-up-past](k34-damage-joins-a-given-up-past.md): A damaged replica gave the hashes of a past that was given up, or replayed it.
 - [k35-old-clients-after-upgrade](k35-old-clients-after-upgrade.md): An upgrade changed what quoted keys and a 202 meant to old clients (K35).
 - [k36-nested-error-keeps-writes](k36-nested-error-keeps-writes.md): A Rust method returns an `Err` inside a tuple, a list or a struct.
@@ -561,10 +561,10 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k39-messages-fill-memory](k39-messages-fill-memory.md): Requests that sent much at a reply filled a node's memory.
 - [k4-overlapping-method-loses-update](k4-overlapping-method-loses-update.md): An overlapping method that reads, waits and writes loses an update. **No bug.**
 - [k40-one-token-stops-all-growth](k40-one-token-stops-all-growth.md): One token stored rows until the node was short of memory for everybody.
-- [k41-no-check-for-advisories](k41-no-check-for-advisories.md): No dependency has been checked for advisories (K41). **Open.**
+- [k41-no-check-for-advisories](k41-no-check-for-advisories.md): No dependency has been checked for advisories (K41). **Fixed in part.**
 - [k42-a-node-can-act-as-anybody](k42-a-node-can-act-as-anybody.md): Whoever has a node, a data folder or the join secret can act as any principal (K42). **Open.**
 - [k43-old-map-has-no-bound](k43-old-map-has-no-bound.md): A node that could not learn of a revocation or a removal went on without it for ever (K43).
-- [k44-removed-machine-poses-as-its-host](k44-removed-machine-poses-as-its-host.md): A removed machine can pose as its old host to clients until its certificate expires (K44). **Open.**
+- [k44-removed-machine-poses-as-its-host](k44-removed-machine-poses-as-its-host.md): A removed machine can pose as its old host to clients until its certificate expires (K44). **An assumption.**
 - [k45-one-crank-holds-its-kernel](k45-one-crank-holds-its-kernel.md): One call, within its fuel, held its whole kernel for many seconds. **Fixed in part.**
 - [k46-old-repeats-hold-a-kernel](k46-old-repeats-hold-a-kernel.md): Repeats and look-ups of old keys could hold up a kernel (K46).
 - [k47-slow-server-shuts-out-others](k47-slow-server-shuts-out-others.md): One slow server had the calls to all others refused (K47).
@@ -582,14 +582,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines, and has not been tried there since (K59). **Open.**
 - [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one.
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
-- [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **Fixed in part.**
+- [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **The rest is an assumption.**
 - [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
 - [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): While one kernel is dead, all feeds wait. **Fixed in part.**
 - [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another.
 - [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
 - [k66-slow-links-make-no-token](k66-slow-links-make-no-token.md): With 0.33 s of delay each way, a cluster never became ready and made no token.
 - [k67-hemmed-in-leader-returns](k67-hemmed-in-leader-returns.md): A leader that was hemmed in got the lead back every 24 s.
-- [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then. **Open.**
+- [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then.
 - [k69-node-halts-again](k69-node-halts-again.md): A node halted again after `--give-up-results-of` or a repair.
 - [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody.
 - [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**

@@ -1,6 +1,6 @@
 # `now` is late, and then jumps
 
-**Open.** This is K120, which an independent check of [an earlier fix](no-time-for-good.md) found. No fix keeps both promises that bear on it.
+**No fix exists, so this is among [the assumptions](../../docs/guide/guarantees.md#what-is-assumed).** This is K120, which an independent check of [an earlier fix](no-time-for-good.md) found. No fix keeps both promises that bear on it.
 
 One replica of three is dead. Another slept for a minute, and neither of its clocks shows that. The third restarted meanwhile, and so has only its wall clock.
 

@@ -1,6 +1,6 @@
 # A disk that changed under a running node went unnoticed
 
-**Fixed in part.** This is K128, which a review found by reading.
+**Fixed as far as it can be. The rest is among [the assumptions](../../docs/guide/guarantees.md#what-is-assumed).** This is K128, which a review found by reading.
 
 ## How it showed
 
@@ -22,6 +22,8 @@ A leader and its follower can show that, since each echoes the last reading of t
 
 A process that is rolled back together with its disk has the very state of one that was paused. If the snapshot is under two seconds old, or the hypervisor moves the steady clock on, it also hears the same, and a paused one must then go on.
 So does a follower whose wall clock is put right before it hears the other follower, and a leader whose only living follower was cut off from it ever since the snapshot.
+The proof takes two runs. In one, the leader commits a batch with the first follower, and dies, and that follower is rolled back to before the batch. In the other there is no such batch, and the follower is only paused.
+Both survivors have the same states and get the same messages. They must elect a leader in the second run, since only a minority has failed, and so they lose the batch in the first.
 Only a hypervisor could tell it. Likewise, a device that is rolled back under a mounted file system is hidden by the system's cache.
 
 ## Test

@@ -1,6 +1,6 @@
 # A leader that was suspended and then restarted committed batches with a late time
 
-**Fixed in part.** This is K33, which a review found by reading.
+**Fixed wherever a clock shows the sleep. That one does is among [the assumptions](../../docs/guide/guarantees.md#what-is-assumed).** This is K33, which a review found by reading.
 
 ## How it showed
 
@@ -19,6 +19,8 @@ It no longer cuts that batch. When the wall clock leaps ahead of the steady one,
 If neither of its clocks shows the sleep, the leader cannot tell the moment after it from the moment before. After the restart nobody can tell that batch from one that was confirmed before the sleep, with a follower whose disk is now an old copy.
 Only a round trip before every batch would prevent it, and that would double the latency of every hop.
 A follower that has not restarted does know that it never had the batch. To use that, the shorter log would have to win the election, which was not tried.
+
+Neither would end the wrong answer. [K120](k120-late-time-looks-like-a-fast-clock.md) proves that the same sleep makes batches late even after a round trip, as soon as the follower has restarted. So the assumption is needed in any design.
 
 ## Test
 

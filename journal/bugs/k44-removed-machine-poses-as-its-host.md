@@ -1,6 +1,6 @@
 # A removed machine can pose as its old host to clients until its certificate expires (K44)
 
-**Open.** An independent check of the documents listed it. No fix in the cluster is possible.
+**No fix exists, so this is among [the assumptions](../../docs/guide/guarantees.md#what-is-assumed).** An independent check of the documents listed it. No fix in the cluster is possible.
 
 A client knows the authority's certificate and an address. If that address leads to the removed machine, the client speaks to nobody else, and sees the same bytes as before the removal.
 So nothing that the cluster does can reach it. Only the certificate's expiry can, which `--certificate-lifetime` sets.

@@ -1,3 +1,4 @@
 # Two flipped bits stopped a kernel with two voters
 
-**Fixed in part.** This is K61. A batch that is damaged in memory [no longer reaches the disk](two-flips-stop-two-voters.md), so no group waits for it, however many bits have flipped and however large it is. That file says what is left.
+**Fixed as far as it can be.** This is K61. A batch that is damaged in memory [no longer reaches the disk](two-flips-stop-two-voters.md), so no group waits for it, however many bits have flipped and however large it is. That file proves that what is left must wait: the same two disks can hold a confirmed batch whose other copy was rolled back.
+It gives no wrong answer, and is among [the assumptions](../../docs/guide/guarantees.md#what-is-assumed).
