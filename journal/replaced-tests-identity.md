@@ -23,10 +23,11 @@ Deleted with their mechanisms: `residences.rs`, the tests of the roll call, of m
 |---|---|---|
 | `demotions::a_kernel_goes_on_by_itself_*` | A leader, and was expected to fail | The nodes are told that the removed disk is given up, as the server now does. Then the move ends, with the confirmed call and a clean audit |
 | The simulator's judge of commits | A majority of the voters | The same. If one of two voters was given up, the demoted member may be the second disk |
-| `builds::backups_from_before_an_upgrade_*`, `halts::whoever_leads_*` | No released hash changes | Also that nobody serves, and that a replica names the recovery. On real nodes, `builds::old_disks_that_have_run_both_builds_*` then recovers, and serves with the released hash |
+| `builds::backups_from_before_an_upgrade_*`, `halts::whoever_leads_*` | No released hash changes | Also that all serve with every released batch, or else that a replica names the recovery. On real nodes, `builds::old_disks_that_have_run_both_builds_*` then recovers, and serves with the released hash |
 | `members::of_two_copies_of_one_disk_*` | Deleted | `moves::of_two_copies_of_one_disk_*`: the original stops when it wakes after a move |
 | `audit` | More than one delivery a trade | Also 4.8 for the workflow, as at first |
 | `leave_a_disk_out` | The node that was named as dead stops | Until then it answers no read and no call with 200 |
 | The simulator's refusals | Any open trade may explain one | No two refusals may explain each other, directly or in a ring. It still does not look at the holds themselves |
 | The oracle's refusals | Any step of an overlapping program may explain one | The same rule for refused steps |
 | `restores`, `fences` of old | Deleted | `successors`: a restore is refused beside a live cluster, and stops one that comes back |
+| `tails::another_history_replaces_nothing_*` | The store gives the first history | The same, once the second is moved away. Until then it gives neither |

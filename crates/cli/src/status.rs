@@ -107,7 +107,7 @@ impl fmt::Display for Tables<'_> {
                 Some(node) => writeln!(out, "the control plane is kernel {id}, led by node {node}"),
                 None => writeln!(
                     out,
-                    "the control plane is down: kernel {id} has no leader. Requests are served, but \
+                    "the control plane is down: kernel {id} has no leader. Requests do not need it, but \
                      nothing heals, joins or moves"
                 ),
             }?;

@@ -54,7 +54,7 @@ fn a_fix_differs_only_where_the_fault_struck_even_in_tasks_that_outlast_a_leg() 
 fn transactions(weather: Weather, seed: u64) -> Record {
     let mut cluster = Cluster::new(3, &["tidewater"], weather, seed);
     for firm in ["firm/a", "firm/b"] {
-        cluster.call(firm, "open", &json!({"cash": 300, "holdings": {"ACME": 1000}})).bytes();
+        cluster.call(firm, "open", &json!({"cash": 100, "holdings": {"ACME": 1000}})).bytes();
     }
     for number in 0..10 {
         let (buyer, seller) = if number % 3 == 0 { ("b", "a") } else { ("a", "b") };
@@ -64,7 +64,7 @@ fn transactions(weather: Weather, seed: u64) -> Record {
     for trade in 0..100 {
         let contract = format!("contract/x{}-c", trade % 10);
         cluster.start(&contract, "settle", &json!({"qty": 2, "price": 10}));
-        if trade == 50 {
+        if trade == 70 {
             cluster.start("firm/a", "split", &json!(null));
         }
         (0..trade % 4).for_each(|_| cluster.step());

@@ -82,8 +82,9 @@ fn a_restore_is_refused_while_the_old_cluster_runs_and_does_not_stop_that() {
 fn an_old_cluster_that_comes_back_stops_and_a_second_restore_finds_the_first() {
     let mut old = Original::start();
     old.cluster.kill(&[1]).unwrap();
-    let new = begin_restore(&old.export, false);
-    assert!(is_open(&new, &old.firm));
+    let mut new = begin_restore(&old.export, false);
+    let balance = format!("/v1/actors/firm/{}/balance", old.firm);
+    new.wait_for("the firm", |it| it.get(1, &balance).ok().filter(|it| it.status == 200)).unwrap();
     old.cluster.restart(&[1]).unwrap();
     old.assert_is_dismissed();
     assert_is_refused(&old.export, "something listens");

@@ -181,9 +181,9 @@ impl Replica {
         format!(
             "waiting for a leader, whom {others} must elect, since node {demoted} was away; if one \
              is gone for good, {}",
-            match self.members.voters.len() {
-                2 => "run `crank nodes lost N`",
-                _ => "start an empty node at its address, or run `crank recover --dead N`",
+            match self.members.halves().any(|half| half.len() == 2) {
+                true => "run `crank nodes lost N`",
+                false => "start an empty node at its address, or run `crank recover --dead N`",
             }
         )
     }

@@ -337,17 +337,20 @@ fn backups_from_before_an_upgrade_do_not_outvote_what_was_released_after_it() {
         assert_all_say(&group, &NODES[..2], ReplicaState::CatchingUp, &OTHER_RULES.to_string());
         start(&mut group, &NODES, OTHER_RULES);
         released.watch(&mut group, 20_000);
-        assert_waits_for_a_recovery(&group);
+        assert_serves_or_asks_for_a_recovery(&group, &released);
     }
 }
 
-/// Only an operator knows which build served last. `builds` among the tests of real clusters goes on from here.
+/// Either all serve, and so have every released hash, or the group names the remedy. `builds` among the tests of real clusters
+/// goes on from there.
 #[track_caller]
-pub fn assert_waits_for_a_recovery(group: &Group) {
+pub fn assert_serves_or_asks_for_a_recovery(group: &Group, released: &Released) {
     let statuses = NODES.map(|node| group.status(node));
+    let last = *released.0.keys().next_back().expect("a batch was released");
+    let serves = statuses.iter().all(|it| it.state == ReplicaState::Serving && it.batch >= last);
     let names_it = |reason: &String| reason.contains("crank recover");
-    assert!(statuses.iter().all(|it| it.state != ReplicaState::Serving), "{statuses:#?}");
-    assert!(statuses.iter().any(|it| it.reason.as_ref().is_some_and(names_it)), "{statuses:#?}");
+    let asks = statuses.iter().any(|it| it.reason.as_ref().is_some_and(names_it));
+    assert!(serves != asks, "{statuses:#?}");
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn whoever_leads_an_old_disk_and_a_laggard_change_nothing() {
         }
         start(&mut group, &NODES, OLD);
         released.watch(&mut group, 20_000);
-        crate::builds::assert_waits_for_a_recovery(&group);
+        crate::builds::assert_serves_or_asks_for_a_recovery(&group, &released);
     }
 }
 

@@ -228,11 +228,13 @@ fn another_history_replaces_nothing_and_is_written_beside_the_first() {
         let mut round = || tails.uploaders[1].round(true, || other.clone());
         assert!((0..ROUNDS_A_TURN).any(|_| round().is_err()));
         assert!(matches!(round(), Err(UploaderError::RivalTail)));
-        assert_eq!(stored(&tails.shared), SCRIPT[..3]);
         let folder = tails.shared.kernel(KERNEL);
-        let beside = folder.get(&folder.list("beside").unwrap()[0]).unwrap().unwrap();
+        let [name] = &folder.list("beside").unwrap()[..] else { panic!("it has one part") };
+        let beside = folder.get(name).unwrap().unwrap();
         assert_eq!(Segment::decode(KERNEL, &beside).unwrap().batches().unwrap(), other);
         assert_eq!(tails.shared.reach(KERNEL).unwrap(), Default::default());
+        folder.delete(name).unwrap();
+        assert_eq!(stored(&tails.shared), SCRIPT[..3]);
     }
 }
 
