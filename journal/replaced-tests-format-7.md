@@ -32,6 +32,5 @@ Two models that wrote none of the changes read this list and the others of forma
 | The simulator's refusals | An earlier attempt of a refused trade may explain a refusal, with no evidence that it held anything. [No two excuse each other](replaced-tests-identity.md#checks-that-were-made-strict-again) any more |
 | The oracle's refusals | They are bounded by what overlapping programs could take, not by what they held |
 | Chaos's kernels of a read | One distant contract lets a whole firm's read name any kernel. One such read is unexplained |
-| `closes`, with transactions | Each firm's restored cash is only bounded |
 | `old_successors` | Deleted. The code for old successors has no test |
 | `cancels::such_a_handler..` | The final balance |
