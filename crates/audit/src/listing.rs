@@ -79,7 +79,8 @@ impl Auditor<'_> {
         if let Some(time) = until_time {
             let batch = self.batch_at(kernel, time)?;
             if batch == outline.seam && batch > BatchIndex(0) {
-                let words = format!("that time is before the upgrade; ask for batches up to {batch}");
+                let words =
+                    format!("that time is before the upgrade; ask for batches up to {batch}");
                 return Err(self.absent(words));
             }
             period.until = Some(period.until.map_or(batch, |until| until.min(batch)));
@@ -124,11 +125,7 @@ impl Auditor<'_> {
         Ok(Page { kernel, after, until, end, branches: branches.collect(), deliveries })
     }
 
-    fn sift(
-        &self,
-        stint: &mut Stint<'_>,
-        empty: &Sieve<'_>,
-    ) -> Result<Sifted, Finding> {
+    fn sift(&self, stint: &mut Stint<'_>, empty: &Sieve<'_>) -> Result<Sifted, Finding> {
         let mut cursor = self.cursor(stint.start.kernel, stint.start.from)?;
         let mut sieve = empty.clone();
         for leg in stint {
@@ -138,7 +135,8 @@ impl Auditor<'_> {
         }
         let home = empty.changing.filter(|it| parse_branch_id(&it.id).is_none());
         let escrow = home.map(|it| cursor.kernel.holdings(it)).transpose();
-        let has_split = escrow.map_err(|it| cursor.fault(it))?.flatten().is_some_and(|it| it.has_split());
+        let has_split =
+            escrow.map_err(|it| cursor.fault(it))?.flatten().is_some_and(|it| it.has_split());
         Ok(Sifted { kept: sieve.kept, legend: Legend::of(&cursor.kernel), has_split })
     }
 }

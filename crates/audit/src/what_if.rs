@@ -156,7 +156,11 @@ impl Difference {
         let Trial::Differs { recorded, candidate } = delivery.trial.take()? else { return None };
         let actor = delivery.handler.as_ref().map(|handler| &handler.actor);
         let timer = |&(due_ms, number): &(Time, u64)| TimerView { due_ms, number };
-        let amount = |(actor, asset, change): &(ActorId, String, i64)| AmountView { actor: actor.to_string(), asset: asset.clone(), change: *change };
+        let amount = |(actor, asset, change): &(ActorId, String, i64)| AmountView {
+            actor: actor.to_string(),
+            asset: asset.clone(),
+            change: *change,
+        };
         let view = |conduct: &Conduct| ConductView {
             writes: conduct.writes.iter().map(|it| WriteView::of(it, actor, legend)).collect(),
             amounts: conduct.amounts.iter().map(amount).collect(),

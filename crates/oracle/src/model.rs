@@ -240,7 +240,12 @@ impl<'a> Run<'a> {
             let why = reason(change);
             if change != 0 && was_refused(why, purse) {
                 let total = self.model.purses[purse] - self.before.purses[purse] + change;
-                self.refusals.push(Refusal { path: path.into(), purse: purse.into(), total, change });
+                self.refusals.push(Refusal {
+                    path: path.into(),
+                    purse: purse.into(),
+                    total,
+                    change,
+                });
                 return Some((why, purse));
             }
         }

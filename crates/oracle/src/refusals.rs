@@ -59,14 +59,16 @@ pub(crate) fn check(
         attempts
             .extend(message.iter().map(|(cell, job)| Attempt::new(cell, job, transaction.span)));
     }
-    let refused = order.iter().flat_map(|it| it.refusals.iter().map(|refusal| (it.transaction, refusal)));
+    let refused =
+        order.iter().flat_map(|it| it.refusals.iter().map(|refusal| (it.transaction, refusal)));
     let mut unexplained = Vec::from_iter(refused);
     loop {
         let untruth = |&it: &Refused<'_>| untruth(it, (start, order), &attempts, &unexplained);
         let untruths = Vec::from_iter(unexplained.iter().map(untruth));
         if untruths.iter().all(Option::is_some) {
             let detail = untruths.into_iter().flatten().next();
-            return detail.map_or(Ok(()), |detail| Err(Violation { rule: "a refusal is untrue", detail }));
+            return detail
+                .map_or(Ok(()), |detail| Err(Violation { rule: "a refusal is untrue", detail }));
         }
         let mut untruths = untruths.into_iter();
         unexplained.retain(|_| untruths.next().flatten().is_some());

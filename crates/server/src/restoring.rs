@@ -36,7 +36,11 @@ struct Origin {
 }
 
 /// Notes in a new map the export that the cluster is to go on from, if there is one.
-pub async fn note_origin(settings: &Settings, mut map: Map, now_ms: u64) -> Result<Map, StartError> {
+pub async fn note_origin(
+    settings: &Settings,
+    mut map: Map,
+    now_ms: u64,
+) -> Result<Map, StartError> {
     let Some(location) = settings.archiving.restore.clone() else { return Ok(map) };
     let export = open(&location, settings)?;
     let fingerprint = export.fingerprint();

@@ -93,7 +93,8 @@ pub async fn take_over(
         // The last may have no store, through which a further restore would find this cluster.
         if let [.., before, last] = &chain[..] {
             let (before, last, own) = (before.clone(), last.clone(), own.clone());
-            let pass_on = move || succession_of(&before)?.map(|it| it.pass_on(&last, &own)).transpose();
+            let pass_on =
+                move || succession_of(&before)?.map(|it| it.pass_on(&last, &own)).transpose();
             let _ = spawn_blocking(pass_on).await;
         }
         return Ok(chain);
@@ -123,8 +124,11 @@ fn succession_of(old: &Whereabouts) -> Result<Option<Succession>, StoreError> {
 pub async fn announce(map: Arc<Map>, first_store: Option<String>) {
     let store_of = |number| first_store.as_deref().map(|it| crate::store_of(it, number));
     let own = whereabouts(&map, store_of(map.generation().number));
-    let earlier = (0..own.generation)
-        .map(|generation| Whereabouts { generation, store: store_of(generation), ..own.clone() });
+    let earlier = (0..own.generation).map(|generation| Whereabouts {
+        generation,
+        store: store_of(generation),
+        ..own.clone()
+    });
     let mut untold = Vec::from_iter(restoring::predecessors(&map).into_iter().chain(earlier));
     while !untold.is_empty() {
         let own = own.clone();
@@ -180,7 +184,9 @@ pub async fn watch(api: Arc<ApiState>) -> String {
 pub async fn give_way(control: &Arc<Control>, successor: &str) -> Option<String> {
     let sealing = Arc::clone(control);
     if let Ok(Err(error)) = spawn_blocking(move || sealing.generations().seal()).await {
-        return Some(format!("this generation has ended, and the disk does not save that: {error}"));
+        return Some(format!(
+            "this generation has ended, and the disk does not save that: {error}"
+        ));
     }
     dismissal(&control.map(), successor)
 }

@@ -63,6 +63,6 @@ pub use space::Space;
 pub use stamp::Stamp;
 pub use store::{MemoryStore, ObjectStore, Store, StoreError, UNREADABLE};
 pub use succession::{Liveness, Succession};
-pub use whereabouts::Whereabouts;
 pub use summary::{Moment, Summary};
 pub use uploader::{TailSender, Uploader, UploaderError};
+pub use whereabouts::Whereabouts;

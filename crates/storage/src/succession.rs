@@ -61,9 +61,7 @@ impl Succession {
 
     /// The same for a node that runs, which also answers a question that is put to it.
     pub fn attend(&self, me: NodeId) -> Result<Option<Whereabouts>, StoreError> {
-        let is_for_me = |entry: Option<&Entry>| {
-            matches!(entry, Some(Entry::Asked(nodes)) if nodes.as_ref().is_none_or(|it| it.contains(&me)))
-        };
+        let is_for_me = |entry: Option<&Entry>| matches!(entry, Some(Entry::Asked(nodes)) if nodes.as_ref().is_none_or(|it| it.contains(&me)));
         let entry = self.read()?;
         if !is_for_me(entry.as_ref()) {
             return Ok(entry.and_then(Entry::into_successor));
@@ -154,7 +152,8 @@ mod tests {
     use crate::MemoryStore;
 
     fn succession() -> Succession {
-        let settings = crank_kernel::Settings { kernels: 1, key_window_ms: 1, quotas: Default::default() };
+        let settings =
+            crank_kernel::Settings { kernels: 1, key_window_ms: 1, quotas: Default::default() };
         let shared = SharedStore::new(Arc::new(MemoryStore::default()), "old".into(), settings);
         shared.claim().unwrap();
         Succession::at(shared)

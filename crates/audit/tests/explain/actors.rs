@@ -18,7 +18,8 @@ fn changes(delivery: &Delivery, name: &str) -> bool {
 fn read(latest: bool, limit: usize, page: impl Fn(Paging) -> Page) -> Vec<DeliveryId> {
     let (mut period, mut pages) = (Period::default(), Vec::new());
     loop {
-        let Page { after, until, end, deliveries, .. } = page(Paging { period, until_time: None, limit, latest });
+        let Page { after, until, end, deliveries, .. } =
+            page(Paging { period, until_time: None, limit, latest });
         let ids: Vec<_> = deliveries.iter().map(|it| it.id).collect();
         let edge = if latest { ids.first() } else { ids.last() }.map(|it| it.batch);
         assert!(

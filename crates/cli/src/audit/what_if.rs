@@ -73,9 +73,10 @@ fn comparison(WhatIf { same, different, skipped, differences }: &WhatIf) -> Stri
     text +=
         &format!("The candidate differs in {different} deliveries, and does the same in {same}.");
     if *skipped > 0 {
-        text +=
-            &format!(" It skipped {skipped}: of tasks that it had not begun or had differed in, or of methods \
-             that are transactions in only one of the modules.");
+        text += &format!(
+            " It skipped {skipped}: of tasks that it had not begun or had differed in, or of methods \
+             that are transactions in only one of the modules."
+        );
     }
     text
 }

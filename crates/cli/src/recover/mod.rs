@@ -211,7 +211,8 @@ impl Options {
 impl Found {
     /// Where the latest generation among the sources ran. A data folder does not say where its store is.
     fn whereabouts(&self) -> Result<Option<Whereabouts>> {
-        let mut known = Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None)));
+        let mut known =
+            Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None)));
         for (_, origin) in &self.origins {
             known.extend(origin.whereabouts()?);
         }

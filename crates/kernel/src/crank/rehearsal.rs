@@ -103,7 +103,8 @@ pub(crate) struct Rehearsal {
     left_with: Option<Stored>,
 }
 
-const OTHER_CALLS: &str = "it does not make the same calls to other kernels, so its end is not known";
+const OTHER_CALLS: &str =
+    "it does not make the same calls to other kernels, so its end is not known";
 
 impl Crank<'_> {
     /// Lets the candidate, if there is one, run a task's next step. Leaves no mark on the kernel.
@@ -120,7 +121,8 @@ impl Crank<'_> {
         let candidate = self.state.candidate.as_ref().filter(|it| it.plays(actor) || is_atomic);
         let Some(candidate) = candidate else { return Ok(None) };
         let (own, plays_root) = (candidate.program().clone(), candidate.plays(actor));
-        let (program, image) = (if plays_root { &*own } else { deployed }, candidate.image(task.name()));
+        let (program, image) =
+            (if plays_root { &*own } else { deployed }, candidate.image(task.name()));
         let is_new = matches!(task.phase, Phase::New) && !candidate.is_retiring();
         // A method that becomes a transaction, or ceases to be one, has other cranks.
         let can_play = kind_of(program, open_start(&task.start)?.envelope)
@@ -141,9 +143,9 @@ impl Crank<'_> {
             };
             let end = match crank.work.scope.run.interrupt {
                 None => end,
-                Some(Interrupt::Setback(Setback::Diverged) | Interrupt::Wait(Wait::Replies { .. })) => {
-                    Err(Failure::new(FailureKind::Error, OTHER_CALLS))
-                }
+                Some(
+                    Interrupt::Setback(Setback::Diverged) | Interrupt::Wait(Wait::Replies { .. }),
+                ) => Err(Failure::new(FailureKind::Error, OTHER_CALLS)),
                 Some(_) => return Ok(Rehearsal::default()),
             };
             let conduct = Some(crank.conduct(task, &end)?);
@@ -221,7 +223,8 @@ impl Crank<'_> {
         let trial = real.conduct.zip(rehearsal.conduct).map(|(recorded, mut candidate)| {
             // An ending shows only the last of several replies or calls.
             if recorded == candidate && !leaves_alike {
-                candidate.ending = Some(Ending::Failed(Failure::new(FailureKind::Error, OTHER_CALLS)));
+                candidate.ending =
+                    Some(Ending::Failed(Failure::new(FailureKind::Error, OTHER_CALLS)));
             }
             Trial::of(recorded, candidate)
         });
@@ -273,16 +276,24 @@ impl Crank<'_> {
         });
         let ending = match message {
             Some(TxnMessage::Replies(mut it)) => it.replies.pop().map(|reply| {
-                reply.map_or_else(Ending::Failed, |it| Ending::Returned(Bytes::copy_from_slice(it.result)))
+                reply.map_or_else(Ending::Failed, |it| {
+                    Ending::Returned(Bytes::copy_from_slice(it.result))
+                })
             }),
-            Some(TxnMessage::Calls(it)) => it.calls.last().map(|it| Ending::Forwarded(it.envelope.into())),
+            Some(TxnMessage::Calls(it)) => {
+                it.calls.last().map(|it| Ending::Forwarded(it.envelope.into()))
+            }
             _ => None,
         };
         let left_with = match scope.record.tape.get(scope.run.cursor.saturating_sub(1)) {
             Some(Entry::Left(bytes)) => Some(bytes.clone()),
             _ => None,
         };
-        Ok(Rehearsal { conduct: Some(Conduct { ending, ..self.changes()? }), image: None, left_with })
+        Ok(Rehearsal {
+            conduct: Some(Conduct { ending, ..self.changes()? }),
+            image: None,
+            left_with,
+        })
     }
 
     /// What the run has done that would outlast it.
@@ -317,7 +328,9 @@ impl Crank<'_> {
         end: &Result<Option<Paused>, Failure>,
     ) -> Result<Conduct, Fault> {
         let (mut conduct, effects) = match end {
-            Ok(image) => (Conduct { waits: image.is_some(), ..self.changes()? }, &self.work.effects),
+            Ok(image) => {
+                (Conduct { waits: image.is_some(), ..self.changes()? }, &self.work.effects)
+            }
             Err(failure) => {
                 let ending = Some(Ending::Failed(failure.clone()));
                 return Ok(Conduct { ending, ..Conduct::default() });

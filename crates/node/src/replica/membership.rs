@@ -162,7 +162,8 @@ impl Replica {
     fn absentee(&self, cx: &Context, lead: &Lead) -> Option<NodeId> {
         let is_away = |&node: &NodeId| self.attendance.is_away(cx, node, lead.elected);
         let voter = self.members.voters.iter().copied().rfind(is_away)?;
-        (self.consensus.members().can_demote() && self.obstacle(cx, true).is_none()).then_some(voter)
+        (self.consensus.members().can_demote() && self.obstacle(cx, true).is_none())
+            .then_some(voter)
     }
 
     /// False from its demotion until its promotion is complete. Until then the group cannot spare another member.
@@ -172,7 +173,9 @@ impl Replica {
 
     /// Whether this replica's log shows a member as demoted, or its promotion as not yet committed.
     pub(super) fn is_demoted(&self, node: NodeId) -> bool {
-        [self.consensus.members(), self.committed_members()].iter().any(|it| it.demoted == Some(node))
+        [self.consensus.members(), self.committed_members()]
+            .iter()
+            .any(|it| it.demoted == Some(node))
     }
 
     pub(super) fn why_leaderless(&self) -> String {

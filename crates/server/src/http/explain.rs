@@ -64,8 +64,9 @@ pub fn routes() -> Vec<Route> {
             "kernel": number(), "after": number(), "until": number(), "end": number(),
             "branches": list_of(text()), "deliveries": deliveries,
         });
-        let route =
-            ["after", "until", "until_ms", "limit"].iter().fold(route, |it, name| it.query(name, number()));
+        let route = ["after", "until", "until_ms", "limit"]
+            .iter()
+            .fold(route, |it, name| it.query(name, number()));
         let meaning = "All of them in the batches after `after` up to `until`, oldest first.";
         route.query("latest", flag.clone()).answers(meaning, object(page))
     };

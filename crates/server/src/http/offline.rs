@@ -155,7 +155,12 @@ async fn deliveries(
 
 fn paging(Bounds { limit, after, until, until_ms, latest, .. }: Bounds) -> Paging {
     let period = Period { after: BatchIndex(after.unwrap_or(0)), until: until.map(BatchIndex) };
-    Paging { period, until_time: until_ms.map(Time), limit: limit.unwrap_or(USUAL_PAGE) as usize, latest }
+    Paging {
+        period,
+        until_time: until_ms.map(Time),
+        limit: limit.unwrap_or(USUAL_PAGE) as usize,
+        latest,
+    }
 }
 
 impl Turns {

@@ -94,10 +94,9 @@ impl Docket {
         let pinned = self.ledger.pinned().get((batch.0 as usize).saturating_sub(1));
         let since = pinned.map(|proposal| proposal.members.since);
         let holds = move |node| self.has(node, batch);
-        self.ledger
-            .named()
-            .iter()
-            .filter(move |it| Some(it.since) >= since && ledger::is_quorum(&self.ledger.counted(it), holds))
+        self.ledger.named().iter().filter(move |it| {
+            Some(it.since) >= since && ledger::is_quorum(&self.ledger.counted(it), holds)
+        })
     }
 
     fn has(&self, node: NodeId, batch: BatchIndex) -> bool {

@@ -219,7 +219,9 @@ impl Ledger {
             let holds = |node| terms.get(&node) == Some(&position.term);
             let members = &self.proposals[position].members;
             let has_left = members.is_joint() && self.left.contains(&members.since);
-            is_quorum(members, holds) || (!self.lost.is_empty() && is_quorum(&self.counted(members), holds)) || (has_left && is_majority(&members.voters, holds))
+            is_quorum(members, holds)
+                || (!self.lost.is_empty() && is_quorum(&self.counted(members), holds))
+                || (has_left && is_majority(&members.voters, holds))
         })
     }
 }

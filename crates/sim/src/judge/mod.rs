@@ -233,7 +233,8 @@ impl Judge {
             self.note_news(now, &input);
             match input {
                 Input::Request(_) | Input::Command(_) | Input::Directive(_) => assert!(
-                    self.contact.may_have_majority(node, &self.dockets[&kernel].ledger.counted(members)),
+                    self.contact
+                        .may_have_majority(node, &self.dockets[&kernel].ledger.counted(members)),
                     "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
                      from a majority"
                 ),

@@ -62,8 +62,12 @@ impl Books {
         for (place, leg) in self.legs.iter().enumerate() {
             for asset in [CASH, SHARES].into_iter().filter(|_| leg.verdict == Verdict::Settled) {
                 let (least, most) = self.range_after(place, asset, &unexplained);
-                let may_have = if leg.needs[asset] < 0 { most >= 0 } else { least <= i64::MAX.into() };
-                assert!(may_have, "firm/{firm} settles a trade that leaves it {least} to {most}: {leg:?}");
+                let may_have =
+                    if leg.needs[asset] < 0 { most >= 0 } else { least <= i64::MAX.into() };
+                assert!(
+                    may_have,
+                    "firm/{firm} settles a trade that leaves it {least} to {most}: {leg:?}"
+                );
             }
         }
         while let Some(&first) = unexplained.first() {
@@ -90,7 +94,8 @@ impl Books {
         let leg = &self.legs[place];
         let has_ended = |other: &&Leg| other.times.ended < leg.times.began;
         let before = self.sum(self.legs.iter().filter(has_ended));
-        let others = self.legs.iter().enumerate().filter(|(at, _)| *at != place && !idle.contains(at));
+        let others =
+            self.legs.iter().enumerate().filter(|(at, _)| *at != place && !idle.contains(at));
         let open = others
             .map(|(_, other)| other)
             .filter(|other| !has_ended(other) && other.times.began <= leg.times.ended);

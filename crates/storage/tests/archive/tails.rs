@@ -255,7 +255,10 @@ fn a_store_with_two_histories_gives_neither_until_one_is_moved_away() {
         files.iter().for_each(|name| folder.delete(name).unwrap());
         let tail = tails.shared.inventory(KERNEL).unwrap().tail.unwrap();
         let batches = Segment::decode(KERNEL, &tail).unwrap().batches().unwrap();
-        assert_eq!((batches.len(), batches == other), if moved == "tail" { (until, true) } else { (3, false) });
+        assert_eq!(
+            (batches.len(), batches == other),
+            if moved == "tail" { (until, true) } else { (3, false) }
+        );
     }
 }
 

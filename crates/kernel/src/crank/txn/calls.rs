@@ -353,7 +353,8 @@ impl Crank<'_> {
             }
             _ => self.state.route(&start, &mut self.fuel).and_then(|target| {
                 let run = &mut self.work.scope.run;
-                let understudy = self.state.candidate.as_ref().filter(|it| run.is_rehearsal && it.plays(to));
+                let understudy =
+                    self.state.candidate.as_ref().filter(|it| run.is_rehearsal && it.plays(to));
                 run.has_tried_candidate |= understudy.is_some();
                 // If it lacks the method, its guest says so.
                 let kind = understudy.and_then(|it| kind_of(it.program(), call.envelope));

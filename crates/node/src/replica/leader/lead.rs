@@ -355,7 +355,8 @@ impl Replica {
                 cx.beat.fuel(&limits, &lead.backlog, inputs.iter().map(messages_in).sum(), now);
             let seed = cx.random.next_u64();
             let is_first = !std::mem::replace(&mut lead.has_named_members, true);
-            let members = (checkpoint || is_first).then(|| Members::clone(self.consensus.members()));
+            let members =
+                (checkpoint || is_first).then(|| Members::clone(self.consensus.members()));
             let batch = Batch { members, time, fuel, seed, checkpoint, memory, inputs };
             assert_eq!(self.consensus.propose(batch.encode()), last.next());
             (lead.last_cut, lead.stirred) = (now, now);
