@@ -82,6 +82,11 @@ test("a split firm's page says so, and leads to its branches and back", async ()
     assert.equal(await panel(page, "Split").count(), 0);
     await cluster.call("firm/wide", "split", null);
     await page.reload();
+    const changes = page.getByRole("listbox", { name: "Changes" }).getByRole("option");
+    await changes
+      .filter({ hasNotText: /branch \d: / })
+      .last()
+      .click();
     await page.getByRole("button", { name: "Show its maps" }).click();
     await shows(panel(page, "Chosen delivery"), /With its branches it owned.*cash: 8000/);
     assert.equal(await panel(page, "Split").getByRole("link").count(), 4);

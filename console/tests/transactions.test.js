@@ -68,7 +68,7 @@ test("a split firm's history goes on through its branches, and can be entered at
 
   await visit(browser, `${cluster.url(1)}/#/actors/firm/wide`, async (page) => {
     const changes = page.getByRole("listbox", { name: "Changes" }).getByRole("option");
-    const trade = (number) => new RegExp(`\\b10${number}\\b`);
+    const trade = (number) => new RegExp(`(?<![.\\d])10${number}\\b`);
     await shows(panel(page, "Split"), /With its branches it owns.*cash: 8379/);
     for (let number = 1; number <= 6; number++) await shows(changes, trade(number));
     await shows(changes, /^20\d\d-\d\d-\d\d .*branch \d/);

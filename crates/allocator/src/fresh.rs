@@ -4,17 +4,21 @@
 //! 2 MiB. In a virtual machine that was seen to take 5 ms, which is longer than any batch or checkpoint. The heap
 //! grows upwards, so when a block comes from a huge page for the first time, another thread maps the next ones.
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How many huge pages are mapped ahead of each place where the heap grows.
 const AHEAD: usize = 2;
 /// A small process is left alone until it has used this many. It grows slowly, and the memory would show.
 const FIRST_PAGES: usize = 128;
+/// A thread is left alone until it has grown the heap for so long. Each new one begins somewhere else, and mimalloc never
+/// gives back what it has not used. So the threads that compile one module would leave 16 MiB behind.
+const THREAD_AGE_MIN: Duration = Duration::from_secs(10);
 /// mimalloc gives back what has been free for a while only as it frees more, which an idle process never does.
 const COLLECT_PAUSE: Duration = Duration::from_secs(1);
 /// The smallest of mimalloc's own pages.
@@ -26,6 +30,11 @@ static USED_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Huge pages whose followers are still to be mapped, or zero. If the thread is behind, one is overwritten.
 static WANTED: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; _];
 static MAPPER: OnceLock<Thread> = OnceLock::new();
+
+thread_local! {
+    /// When this thread first had a block from a fresh huge page.
+    static FIRST_GROWTH: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 /// Starts the thread that does both. Without it the allocator works all the same.
 pub fn start_memory_thread() -> std::io::Result<()> {
@@ -60,7 +69,10 @@ pub(crate) fn note(block: *mut u8) -> *mut u8 {
 fn note_first_use(page: usize) {
     USED[page % USED.len()].store(true, Relaxed);
     let count = USED_COUNT.fetch_add(1, Relaxed);
-    if let Some(mapper) = MAPPER.get().filter(|_| count >= FIRST_PAGES) {
+    let since = FIRST_GROWTH.get().unwrap_or_else(Instant::now);
+    FIRST_GROWTH.set(Some(since));
+    let is_lasting = count >= FIRST_PAGES && since.elapsed() >= THREAD_AGE_MIN;
+    if let Some(mapper) = MAPPER.get().filter(|_| is_lasting) {
         WANTED[count % WANTED.len()].store(page, Release);
         mapper.unpark();
     }

@@ -292,7 +292,7 @@ fn a_wiped_seed_takes_its_map_only_from_a_holder_of_the_key_or_the_current_secre
     cluster.wait_for("the seed to join", |cluster| cluster.get(1, "/healthz").ok()).unwrap();
 }
 
-/// This is the known issue K44, so the test is expected to fail.
+/// The guarantees assume that this cannot happen, so the test is expected to fail. See `journal/bugs/k44-removed-machine-poses-as-its-host.md`.
 #[test]
 #[should_panic(expected = "a client has sent its token to a removed machine")]
 fn a_client_does_not_speak_to_a_removed_machine() {
