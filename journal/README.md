@@ -118,6 +118,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Feeds and look-ups](feeds-and-look-ups.md): an index without a replay, and one cursor for all kernels.
 - [Checking closes and feeds](checking-closes-and-feeds.md): what an independent check recorded under faults, and its three bugs.
 - [The world outside](the-world-outside.md): cursors that outlive leaders, and calls with one answer.
+- [Whose events](whose-events.md): a destroyed actor's guard, and a name that is used again.
+- [Handing an index over](handing-an-index-over.md): to a peer, and across an upgrade. [Replaced tests](replaced-tests-closes-and-feeds.md).
 - [What a close checks](what-a-close-checks.md): amounts in fields, and reads beside open transactions.
 - [Closing the day](closing-the-day.md): a cut that packets carry, and knowing that no trade is open.
 - [The peak on small machines](the-peak-on-small-machines.md): rehearsals on 40 machines, and what sets their p99.

@@ -9,5 +9,5 @@ The machinery is [that of format 5](upgrading-a-cluster.md): the old program run
 
 The recorded stories of format 5 went with their import. The adapter for its modules now has one test, on real nodes, through both upgrades.
 
-Feeds, look-ups and closes do not reach back across the seam. The index is built by running batches, which only the old program can do. It could hand over its own index instead.
+The index is built by running batches, which only the old program can do. So it [hands over its own](handing-an-index-over.md).
 Format 7 has no room yet for sites, forks or idle actors.

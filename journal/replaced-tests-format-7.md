@@ -32,7 +32,6 @@ Two models that wrote none of the changes read this list and the others of forma
 | `leave_a_disk_out` | What the returning node would serve before it stops |
 | The simulator's refusals | Two overlapping wrong refusals can excuse each other. It should demand evidence of a hold |
 | The oracle's refusals | They are bounded by what every overlapping program could take |
-| Chaos's kernels of a read | One distant contract lets a whole firm's read name any kernel. One such read is unexplained |
 | `builds`, `halts` | Their checks of hashes can pass while nobody serves |
 | `members::of_two_copies_of_one_disk..`, `old_successors` | Deleted. `moves` refuses such copies, but the code for old successors has no test |
 | `cancels::such_a_handler..` | The final balance |

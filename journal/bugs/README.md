@@ -584,7 +584,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
 - [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **Fixed in part.**
 - [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
-- [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): While one kernel is dead, all feeds wait. **Fixed in part.**
+- [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): While one kernel is dead, all feeds wait. **No bug.**
 - [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another.
 - [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
 - [k66-slow-links-make-no-token](k66-slow-links-make-no-token.md): With 0.33 s of delay each way, a cluster never became ready and made no token.
@@ -598,7 +598,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
 - [k74-hot-actor-slows-neighbours](k74-hot-actor-slows-neighbours.md): K74: a hot actor slows its neighbours. **No bug.**
 - [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Open.**
-- [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed in part.**
+- [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed.**
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
 - [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
 - [k79-running-calls-count-as-ok](k79-running-calls-count-as-ok.md): Calls that were stuck counted as `ok` in the metrics.
@@ -718,8 +718,8 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
-- [rebuilt-index-exhausts-memory](rebuilt-index-exhausts-memory.md): A node that rebuilds its index can run short of memory. **Open.**
-- [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed in part.**
+- [rebuilt-index-exhausts-memory](rebuilt-index-exhausts-memory.md): A node that rebuilds its index can run short of memory. **Fixed.**
+- [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
 - [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
@@ -757,7 +757,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
 - [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
 - [returned-row-is-still-copied](returned-row-is-still-copied.md): An old task copied a row that new code had returned, and the copy lacked its new fields.
-- [reused-id-reads-old-feed](reused-id-reads-old-feed.md): Whoever reuses an id reads its predecessor's feed. **Open.**
+- [reused-id-reads-old-feed](reused-id-reads-old-feed.md): Whoever reuses an id reads its predecessor's feed. **Fixed.**
 - [rewritten-close-fails-its-check](rewritten-close-fails-its-check.md): The close that a cluster was restored to fails `--check --keys`, if that cluster writes it out again.
 - [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 - [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.

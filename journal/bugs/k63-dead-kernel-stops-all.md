@@ -1,6 +1,6 @@
 # While one kernel is dead, all feeds wait
 
-**Fixed in part.** An independent check of feeds and closes found it (K63). What did not need the dead kernel now goes on. Feeds need it, as long as they keep their promises.
+**No bug.** An independent check of feeds and closes found it (K63). What did not need the dead kernel now goes on. Feeds need it, as long as they keep their promises, so that is now a stated assumption.
 
 ## Refusals that outlived their kernel
 
@@ -31,4 +31,4 @@ If they give out a later event, then in one run two readers have different order
 The only way out is that no event counts until its recipient's kernel has it. N118 would then hold back every call's answer for that hop, and a call would fail to end because a recipient's kernel is dead.
 It would also void every stored cursor, and send a third of all trades to the largest firm's home, [which splitting exists to prevent](../feeds-and-look-ups.md#where-the-outcomes-come-from). It was not built.
 
-`a_feed_goes_on_beside_a_dead_kernel` and [the reproduction](../../checks/known-bugs/tests/feeds/k63-dead-kernel-stops-all.py) are expected to fail.
+Even then, the feeds of the dead kernel's own actors would stop. `a_feed_does_not_claim_to_be_whole_beside_a_dead_kernel` requires the 503.

@@ -1,6 +1,6 @@
 # After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state
 
-**Fixed in part.** An independent check of [follower-misses-last-events](follower-misses-last-events.md) found it.
+**Fixed,** by [the last option](../whose-events.md) in the table. The first fix, which is described here, is deleted. An independent check of [follower-misses-last-events](follower-misses-last-events.md) found it.
 
 - **The cause.** Consents end with their connection. The next one asked the guard only at the actor's next event, when it saw a default state and refused.
 - **The fix.** A stream that follows from a cursor first asks the latest 256 actors that it would have heard among the 10,000 events before that. So it has their consents again, given to this connection by the actors themselves.

@@ -11,6 +11,11 @@ const MEMORY_PER_RECORD_BYTE: u64 = 4;
 /// A segment, compressed and not, and what changes while it runs.
 const MEMORY_PER_CURSOR: u64 = 64 << 20;
 
+/// About how much memory it takes to run a kernel from this checkpoint.
+pub fn bytes_to_replay(manifest: &crank_storage::checkpoint::Manifest) -> u64 {
+    manifest.bytes().saturating_mul(MEMORY_PER_RECORD_BYTE).saturating_add(MEMORY_PER_CURSOR)
+}
+
 /// Answers questions about a history by running it again.
 ///
 /// Nothing is taken on trust on the way: each checkpoint that is restored must match its root, and each
@@ -101,8 +106,7 @@ impl<'a> Auditor<'a> {
     /// How many of those may be held at once.
     pub(crate) fn kernels_that_fit(&self, kernel: KernelId, checkpoint: BatchIndex) -> usize {
         let manifest = (checkpoint.0 > 0).then(|| self.history.manifest(kernel, checkpoint).ok());
-        let bytes = manifest.flatten().map_or(0, |manifest| manifest.bytes());
-        let each = bytes.saturating_mul(MEMORY_PER_RECORD_BYTE).saturating_add(MEMORY_PER_CURSOR);
+        let each = manifest.flatten().as_ref().map_or(MEMORY_PER_CURSOR, bytes_to_replay);
         ((self.budget.memory_bytes / each) as usize).max(1)
     }
 }

@@ -1,10 +1,12 @@
 //! The `crank` of the earlier format, which does all work in that format.
 
-use std::path::PathBuf;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
 use crank_storage::format6::FORMAT;
+use serde_json::Value;
 
 use crate::report::Usage;
 
@@ -46,6 +48,26 @@ impl OldFlag {
 }
 
 impl OldProgram {
+    /// The files of a snapshot's folder that do not follow from an export in its format.
+    pub fn check_snapshot(
+        &self,
+        folder: &Path,
+        export: &Path,
+        flags: &[OsString],
+    ) -> Result<Vec<PathBuf>> {
+        let mut command = self.command();
+        command.args(["snapshot", "--check", "--json"]).arg(folder).arg("--history").arg(export);
+        let output = command.args(flags).output().context("cannot run the old program")?;
+        let mut report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        match serde_json::from_value::<Vec<PathBuf>>(report["differing"].take()) {
+            Ok(differing) if differing.is_empty() == output.status.success() => Ok(differing),
+            _ => bail!(
+                "{}",
+                String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ")
+            ),
+        }
+    }
+
     /// A command that takes none of its flags from the environment.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.0);

@@ -7,12 +7,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use crank_audit::{Export, ObjectStore, Signed, SnapshotCut, SnapshotRows};
 use crank_client::{Method, Snapshot};
+use crank_kernel::KernelId;
+use crank_storage::{Store, envelope, format6};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::audit::{Against, Machine};
+use crate::audit::{Against, Earlier, Machine};
 use crate::export::{Nodes, create_privately, location};
 use crate::lists::date;
+use crate::old_program::OldFlag;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
 use crate::report::{CheckFailed, Report};
@@ -47,6 +50,8 @@ pub struct Options {
     history: Option<String>,
     #[command(flatten)]
     against: Against,
+    #[command(flatten)]
+    old: OldFlag,
     #[command(flatten)]
     machine: Machine,
     #[command(flatten)]
@@ -147,13 +152,8 @@ impl Options {
     }
 
     fn check(&self, place: &str, report: Report) -> Result<()> {
-        let (folder, scratch) = (&self.destination, tempfile::tempdir()?);
-        let snapshot = read(&folder.join(DESCRIPTION))?;
-        let (export, ends) = self.proven_export(place)?;
-        let check = |it: crank_audit::Auditor<'_>| {
-            it.check_snapshot(&snapshot, &ends, folder, scratch.path())
-        };
-        let differing = self.machine.ask(&export, "checking", check)??;
+        let snapshot = read(&self.destination.join(DESCRIPTION))?;
+        let differing = self.differing_files(&snapshot, place)?;
         let json = json!({"ok": differing.is_empty(), "id": snapshot.id, "differing": differing});
         let signed = if self.against.has_keys() {
             "a majority has signed"
@@ -170,6 +170,26 @@ impl Options {
             }
         }
         Ok(())
+    }
+
+    /// A snapshot from before an upgrade is checked by the program of its time, whichever format its history has now.
+    fn differing_files(&self, snapshot: &SnapshotCut, place: &str) -> Result<Vec<PathBuf>> {
+        let (folder, first) = (&self.destination, KernelId(0));
+        if is_in_earlier_format(place) {
+            return self.old.find()?.check_snapshot(folder, place.as_ref(), &self.against.flags());
+        }
+        let (export, ends) = self.proven_export(place)?;
+        if snapshot.batch(first) < export.seam(first) {
+            let old = self.old.find()?;
+            let earlier =
+                self.machine.ask(&export, "unpacking", |it| Earlier::unpack(old, it))??;
+            return earlier.check_snapshot(folder);
+        }
+        let scratch = tempfile::tempdir()?;
+        let check = |it: crank_audit::Auditor<'_>| {
+            it.check_snapshot(snapshot, &ends, folder, scratch.path())
+        };
+        Ok(self.machine.ask(&export, "checking", check)??)
     }
 
     /// The history, once it has been held to any keys and receipts that were given, and its ends as those keys have signed them.
@@ -277,6 +297,14 @@ pub fn carry_over(
 pub fn id(text: &str) -> Result<String, &'static str> {
     let is_id = !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || it == '-');
     is_id.then(|| text.into()).ok_or("that is no snapshot's id; `crank snapshots` lists them")
+}
+
+fn is_in_earlier_format(place: &str) -> bool {
+    let index = || {
+        let file = ObjectStore::open(place).ok()?.get("index.json").ok()??;
+        envelope::unwrap_json::<Value>(&file).ok()
+    };
+    index().is_some_and(|index| index["format"] == format6::FORMAT)
 }
 
 fn read(file: &Path) -> Result<SnapshotCut> {

@@ -3,6 +3,8 @@
 use crank_kernel::{BatchIndex, Mark};
 use serde::{Deserialize, Serialize};
 
+use crate::Edges;
+
 /// The batches from one mark to a later one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
@@ -19,7 +21,7 @@ pub struct Coverage {
     spans: Vec<Span>,
     /// Events up to here are no longer kept.
     expired: Option<Mark>,
-    /// No replay by this program can reach the batches up to here.
+    /// The batches up to here are of a format that had no index.
     origin: BatchIndex,
     /// How many lists of pointers each bucket has. A key is called unused only if all of them were read.
     pointer_lists: Vec<u32>,
@@ -64,6 +66,22 @@ impl Coverage {
             (before, span.after.batch)
         });
         gaps.filter(|(before, last)| before < last)
+    }
+
+    /// The edges of the latest gap.
+    pub fn edges(&self) -> Option<Edges> {
+        let (_, last) = self.gaps().next()?;
+        let place = self.spans.iter().position(|it| it.after.batch == last)?;
+        let after = self.spans[..place].last().map(|it| it.until);
+        Some(Edges { after, until: self.spans[place].after })
+    }
+
+    /// Whether these batches are the end of a gap, or all of it.
+    pub fn has_room_for(&self, span: &Span) -> bool {
+        self.spans.iter().position(|it| it.after == span.until).is_some_and(|place| {
+            let before = self.spans[..place].last();
+            before.is_none_or(|it| it.until.batch < span.after.batch || it.until == span.after)
+        })
     }
 
     pub fn holding(&self, batch: BatchIndex) -> Option<&Span> {

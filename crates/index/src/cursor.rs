@@ -53,6 +53,14 @@ impl Place {
         Self { time, kernel: KernelId(0), batch: BatchIndex(0), position: 0 }
     }
 
+    /// The first after it.
+    pub fn next(self) -> Self {
+        match self.position.checked_add(1) {
+            Some(position) => Self { position, ..self },
+            None => Self { batch: self.batch.next(), position: 0, ..self },
+        }
+    }
+
     /// Whether a client gave it as a time, and not as `0` or as a cursor that it was sent.
     pub(crate) fn is_chosen_time(self) -> bool {
         self != Self::START && self == Self::before(self.time)

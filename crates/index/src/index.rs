@@ -13,10 +13,11 @@ use crank_node::sizes::INDEX_RUN_BYTES;
 use parking_lot::Mutex;
 
 use crate::coverage::Coverage;
+use crate::layout::VERSION;
 use crate::recent::Recent;
 use crate::store::{Earlier, Store};
 use crate::view::View;
-use crate::{Audience, KeyState, Page, Place, StoreError, Unanswered};
+use crate::{Audience, Edges, Entry, KeyState, Page, Place, StoreError, Stretch, Unanswered};
 
 /// A full disk poisons the store once. Damage that only a compaction meets does so again and again.
 const POISONINGS_MAX: u32 = 3;
@@ -80,6 +81,16 @@ impl Index {
         self.read((request.kernel, request.batch), Place::START, |view| view.handler(request))
     }
 
+    /// The first [end](crank_kernel::Event::is_end) of an actor of this name that is not before a place, with its data for a record.
+    pub fn next_end(
+        &self,
+        (kernel, at_least): (KernelId, BatchIndex),
+        actor: &ActorId,
+        from: Place,
+    ) -> Result<Option<Entry>, Unanswered> {
+        self.read((kernel, at_least), from, |view| view.next_end(actor, from))
+    }
+
     /// A kernel's next events for an audience, up to about so many bytes, once it has the given batch.
     pub fn page(
         &self,
@@ -98,6 +109,22 @@ impl Index {
         batch: BatchIndex,
     ) -> Result<Option<BranchBooks>, Unanswered> {
         self.read((kernel, batch.next()), Place::START, |view| view.branch_books(batch).map(Ok))
+    }
+
+    /// About so many bytes from the end of another index's gap. If they are still in memory, it has the next
+    /// [`write`](Self::write) take them, and says that it is behind.
+    pub fn stretch(
+        &self,
+        kernel: KernelId,
+        edges: Edges,
+        bytes: usize,
+    ) -> Result<Stretch, Unanswered> {
+        let read = |view: View| view.stretch(edges, bytes);
+        let stretch = self.read((kernel, edges.until.batch), Place::START, read);
+        if matches!(stretch, Err(Unanswered::Behind)) {
+            self.recent.get(kernel.0 as usize).into_iter().for_each(|it| it.lock().hurry());
+        }
+        stretch
     }
 
     fn read<T>(
@@ -150,7 +177,7 @@ impl Index {
         if self.opened().is_none()
             && (self.folder.exists() || self.recent.iter().any(|it| it.lock().is_due()))
         {
-            let store = Store::open(&self.folder)?;
+            let store = Store::open(&self.folder, VERSION)?;
             *self.store.lock() = Some(Arc::new(store));
         }
         let Some(store) = self.opened() else { return Ok(()) };
@@ -231,6 +258,16 @@ impl Index {
         Ok(snapshot.coverage().gaps().map(|(after, until)| Gap { after, until }).collect())
     }
 
+    /// Those of the latest gap.
+    pub fn edges(&self, kernel: KernelId) -> Result<Option<Edges>, StoreError> {
+        self.opened().map_or(Ok(None), |store| Ok(store.snapshot(kernel)?.coverage().edges()))
+    }
+
+    /// Writes what fits into a gap from its end, and says whether anything did.
+    pub fn adopt(&self, kernel: KernelId, stretch: Stretch) -> Result<bool, StoreError> {
+        self.opened().map_or(Ok(false), |store| store.adopt(kernel, stretch))
+    }
+
     /// Writes consecutive excerpts that a replay has made.
     pub fn fill(
         &self,
@@ -251,11 +288,6 @@ impl Index {
             }
         }
         Ok(())
-    }
-
-    /// Notes that a kernel's batches up to this one are in an earlier format, and so are no gap.
-    pub fn set_origin(&self, kernel: KernelId, origin: BatchIndex) -> Result<(), StoreError> {
-        self.opened().map_or(Ok(()), |store| store.amend(kernel, |it| it.set_origin(origin)))
     }
 
     /// Notes up to which batch a kernel's history here cannot be replayed, or with 0 that all of it can.

@@ -15,7 +15,9 @@ use crank_kernel::{BatchIndex, KernelId, Time};
 use crank_node::excerpt::Tag;
 
 /// Raise it with any change to keys, values or records. An index of another layout is built anew.
-pub const VERSION: [u8; 2] = [crank_kernel::FORMAT, 3];
+pub const VERSION: [u8; 2] = [crank_kernel::FORMAT, 4];
+/// That of format 6, whose keys, values and records are read as today's. Histories keep its runs since their upgrade.
+pub const EARLIER_VERSION: [u8; 2] = [6, 3];
 pub const VERSION_KEY: &str = "version";
 
 /// The keys of one generation of one kernel.
@@ -50,6 +52,10 @@ impl Keys {
         self.key(b'R', &[&run.0.to_be_bytes(), &number.to_be_bytes()])
     }
 
+    pub fn request_pages(self, run: BatchIndex) -> Range<Vec<u8>> {
+        self.request_page(run, 0)..self.request_page(run.next(), 0)
+    }
+
     pub fn pointers(self, bucket: u8, run: BatchIndex) -> Vec<u8> {
         self.key(b'P', &[&[bucket], &run.0.to_be_bytes()])
     }
@@ -58,6 +64,11 @@ impl Keys {
         self.pointers(bucket, BatchIndex(0))..self.pointers(bucket, BatchIndex(u64::MAX))
     }
 
+    pub fn bucket_from(self, bucket: u8, run: BatchIndex) -> Range<Vec<u8>> {
+        self.pointers(bucket, run)..self.bucket(bucket).end
+    }
+
+    /// Also gives the batch of the branches' books.
     pub fn run_of_pointers(key: &[u8]) -> Option<BatchIndex> {
         Some(BatchIndex(u64::from_be_bytes(*key.last_chunk()?)))
     }

@@ -52,6 +52,11 @@ impl Recent {
         self.is_urgent || self.unwritten_bytes >= INDEX_RUN_BYTES
     }
 
+    /// Makes a write due, if there is anything to write.
+    pub fn hurry(&mut self) {
+        self.is_urgent |= self.written < self.excerpts.len();
+    }
+
     /// Those that end after a place, and the last in any case.
     pub fn since(&self, kernel: KernelId, place: Place) -> Vec<Arc<Excerpt>> {
         let first = self.excerpts.partition_point(|it| Place::at(kernel, it.until()) <= place);

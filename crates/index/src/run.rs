@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, BranchBooks, Hash, KernelId, Time};
+use crank_kernel::{BatchIndex, BranchBooks, Hash, KernelId, KeyDigest, Mark, Time};
 use crank_node::LONGEST_HOLD;
 use crank_node::excerpt::{Excerpt, Record, Tag};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use serde_bytes::Bytes as Raw;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::coverage::Span;
+use crate::layout::Keys;
+use crate::store::Snapshot;
 use crate::{Audience, Entry, Place, StoreError};
 
 /// Before compression. A page takes no further record once it is this large.
@@ -34,6 +36,7 @@ pub type RequestRow<'a> = (BatchIndex, Hash, &'a Raw);
 type EventRow<'a> = ([u8; 4], Time, BatchIndex, u32, &'a Raw);
 
 /// A run that is ready to be written.
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Run {
     pub span: Span,
     pub request_pages: Vec<Vec<u8>>,
@@ -59,14 +62,71 @@ impl Run {
     pub fn pack(excerpts: &[Arc<Excerpt>]) -> Result<Self, StoreError> {
         let span =
             Span { after: *excerpts[0].after(), until: *excerpts[excerpts.len() - 1].until() };
-        let (request_pages, pointers, event_pages, branch_books) = Default::default();
-        let mut run = Self { span, request_pages, pointers, event_pages, branch_books };
-        let mut packer =
-            Packer { compressor: Compressor::new(COMPRESSION_LEVEL)?, open: Vec::new() };
-        run.pack_requests(excerpts, &mut packer)?;
-        run.pack_events(excerpts, &mut packer)?;
+        let (mut run, mut packer) = (Self::empty(span), Packer::new()?);
+        let requests = excerpts.iter().flat_map(|excerpt| {
+            let Mark { batch, hash, .. } = *excerpt.until();
+            excerpt.requests().map(move |it| (it.tag, (batch, hash, Raw::new(it.bytes))))
+        });
+        run.pack_requests(requests, &mut packer)?;
+
+        let events = excerpts.iter().flat_map(|it| it.events().map(|record| (it.until(), record)));
+        let events: Vec<_> = events.collect();
+        let rank =
+            |(number, (_, record)): (u64, &(_, Record<'_>))| u64::from(record.tag.0) << 32 | number;
+        let mut order: Vec<u64> = (0..).zip(&events).map(rank).collect();
+        order.sort_unstable();
+        let events = order.into_iter().map(|rank| {
+            let (mark, Record { tag, position, bytes }) = events[rank as u32 as usize];
+            (tag.0.to_be_bytes(), mark.time, mark.batch, position, Raw::new(bytes))
+        });
+        run.pack_events(events, &mut packer)?;
         run.pack_branch_books(excerpts, &mut packer)?;
         Ok(run)
+    }
+
+    /// All or a part of the run that ends with a batch on a disk.
+    pub fn read(disk: &Snapshot, end: BatchIndex, part: Span) -> Result<Self, StoreError> {
+        let (mut run, mut packer) = (Self::empty(part), Packer::new()?);
+        let (keys, mut unpacker) = (disk.keys(), Unpacker::new()?);
+        let is_wanted = |batch| part.after.batch < batch && batch <= part.until.batch;
+        let mut unpack = |pages| {
+            let pages = disk.range(pages).map(|page| unpacker.unpack(&page.value()?));
+            pages.collect::<Result<Vec<_>, StoreError>>().map(|pages| pages.concat())
+        };
+
+        let bytes = unpack(keys.request_pages(end))?;
+        let mut requests = Vec::new();
+        for row in rows::<RequestRow<'_>>(&bytes) {
+            let row = row?;
+            let key =
+                row.2.first_chunk().ok_or_else(|| StoreError::damaged("a record is short"))?;
+            requests.extend(is_wanted(row.0).then_some((Tag::of_key(KeyDigest(*key)), row)));
+        }
+        run.pack_requests(requests.into_iter(), &mut packer)?;
+
+        let bytes = unpack(keys.event_pages_from(end, Tag(0)))?;
+        let events = rows::<EventRow<'_>>(&bytes).collect::<Result<Vec<_>, _>>()?;
+        run.pack_events(events.into_iter().filter(|row| is_wanted(row.2)), &mut packer)?;
+
+        let books = keys.branch_books(part.after.batch)..keys.branch_books(part.until.batch);
+        for entry in disk.range(books) {
+            let (key, page) = entry.into_inner()?;
+            run.branch_books.push((Keys::run_of_pointers(&key).unwrap_or_default(), page.to_vec()));
+        }
+        Ok(run)
+    }
+
+    /// About how large it is.
+    pub fn bytes(&self) -> usize {
+        let pages = self.request_pages.iter().chain(self.pointers.iter().map(|it| &it.1));
+        let pages = pages.chain(self.event_pages.iter().map(|it| &it.1));
+        let pages = pages.chain(self.branch_books.iter().map(|it| &it.1));
+        size_of::<Self>() + pages.map(Vec::len).sum::<usize>()
+    }
+
+    fn empty(span: Span) -> Self {
+        let (request_pages, pointers, event_pages, branch_books) = Default::default();
+        Self { span, request_pages, pointers, event_pages, branch_books }
     }
 
     fn pack_branch_books(
@@ -86,21 +146,17 @@ impl Run {
         Ok(())
     }
 
-    fn pack_requests(
+    fn pack_requests<'a>(
         &mut self,
-        excerpts: &[Arc<Excerpt>],
+        rows: impl Iterator<Item = (Tag, RequestRow<'a>)>,
         packer: &mut Packer,
     ) -> Result<(), StoreError> {
         let mut pointers = Vec::new();
-        for excerpt in excerpts {
-            for record in excerpt.requests() {
-                let page =
-                    u16::try_from(self.request_pages.len()).expect("fuel bounds a batch's results");
-                pointers.push(u64::from(record.tag.0) << u16::BITS | u64::from(page));
-                let row: RequestRow<'_> =
-                    (excerpt.until().batch, excerpt.until().hash, Raw::new(record.bytes));
-                self.request_pages.extend(packer.add(&row)?);
-            }
+        for (tag, row) in rows {
+            let page =
+                u16::try_from(self.request_pages.len()).expect("fuel bounds a batch's results");
+            pointers.push(u64::from(tag.0) << u16::BITS | u64::from(page));
+            self.request_pages.extend(packer.add(&row)?);
         }
         self.request_pages.extend(packer.close()?);
         pointers.sort_unstable();
@@ -114,24 +170,16 @@ impl Run {
         Ok(())
     }
 
-    fn pack_events(
+    /// The rows are in the order of their tags.
+    fn pack_events<'a>(
         &mut self,
-        excerpts: &[Arc<Excerpt>],
+        rows: impl Iterator<Item = EventRow<'a>>,
         packer: &mut Packer,
     ) -> Result<(), StoreError> {
-        let events = excerpts.iter().flat_map(|it| it.events().map(|record| (it.until(), record)));
-        let events: Vec<_> = events.collect();
-        let rank =
-            |(number, (_, record)): (u64, &(_, Record<'_>))| u64::from(record.tag.0) << 32 | number;
-        let mut order: Vec<u64> = (0..).zip(&events).map(rank).collect();
-        order.sort_unstable();
         let mut last = Tag(0);
-        for rank in order {
-            let (mark, Record { tag, position, bytes }) = events[rank as u32 as usize];
-            let row: EventRow<'_> =
-                (tag.0.to_be_bytes(), mark.time, mark.batch, position, Raw::new(bytes));
-            self.event_pages.extend(packer.add(&row)?.map(|page| (tag, page)));
-            last = tag;
+        for row in rows {
+            last = Tag(u32::from_be_bytes(row.0));
+            self.event_pages.extend(packer.add(&row)?.map(|page| (last, page)));
         }
         self.event_pages.extend(packer.close()?.map(|page| (last, page)));
         Ok(())
@@ -151,6 +199,10 @@ pub fn pages_of(tag: Tag, list: &[u8]) -> impl Iterator<Item = u16> {
 }
 
 impl Packer {
+    fn new() -> Result<Self, StoreError> {
+        Ok(Self { compressor: Compressor::new(COMPRESSION_LEVEL)?, open: Vec::new() })
+    }
+
     /// Returns a page if the row has filled it.
     fn add(&mut self, row: &impl Serialize) -> Result<Option<Vec<u8>>, StoreError> {
         self.open = postcard::to_extend(row, std::mem::take(&mut self.open))?;

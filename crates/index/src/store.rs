@@ -16,8 +16,9 @@ use fjall::{
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
+use crate::Stretch;
 use crate::coverage::{Coverage, Span};
-use crate::layout::{Keys, VERSION, VERSION_KEY, coverage_key};
+use crate::layout::{Keys, VERSION_KEY, coverage_key};
 use crate::run::Run;
 
 const CACHE_BYTES: u64 = 16 << 20;
@@ -65,7 +66,7 @@ pub enum Earlier {
 }
 
 impl Store {
-    pub fn open(folder: &Path) -> Result<Self, StoreError> {
+    pub fn open(folder: &Path, version: [u8; 2]) -> Result<Self, StoreError> {
         let database = Database::builder(folder)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -83,8 +84,8 @@ impl Store {
         };
         let keyspace = database.keyspace("index", options)?;
         match keyspace.get(VERSION_KEY)? {
-            None if keyspace.is_empty()? => keyspace.insert(VERSION_KEY, VERSION)?,
-            Some(version) if *version == VERSION => {}
+            None if keyspace.is_empty()? => keyspace.insert(VERSION_KEY, version)?,
+            Some(written) if *written == version => {}
             _ => return Err(StoreError::damaged("another release has written it")),
         }
         Ok(Self { database, keyspace, writing: Mutex::default() })
@@ -120,6 +121,28 @@ impl Store {
                 snapshot.add(Run::pack(run)?, batch)?;
             }
             Ok(if is_of_other_past { Earlier::Dropped } else { Earlier::Kept })
+        })
+    }
+
+    /// Writes those of a stretch's runs that fit into a gap from its end. Says whether there were any.
+    pub fn adopt(&self, kernel: KernelId, stretch: Stretch) -> Result<bool, StoreError> {
+        self.change(kernel, |snapshot, batch| {
+            let mut has_any = false;
+            for run in stretch.runs {
+                let coverage = &mut snapshot.coverage;
+                if !coverage.has_room_for(&run.span) {
+                    continue;
+                }
+                let has_expired =
+                    stretch.expired.is_some_and(|it| run.span.until.batch <= it.batch);
+                if has_expired && !coverage.has_expired(&run.span) {
+                    coverage.expire(run.span.until);
+                }
+                coverage.set_origin(stretch.origin.max(coverage.origin()));
+                snapshot.add(run, batch)?;
+                has_any = true;
+            }
+            Ok(has_any)
         })
     }
 
@@ -221,7 +244,14 @@ impl Snapshot {
 
     /// The spans of the runs that end at a time or later, in order.
     pub fn spans_from(&self, time: Time) -> impl Iterator<Item = Result<Span, StoreError>> + use<> {
-        self.range(self.keys().spans_from(time)).map(|it| Ok(postcard::from_bytes(&it.value()?)?))
+        self.spans(self.keys().spans_from(time))
+    }
+
+    pub fn spans(
+        &self,
+        keys: Range<Vec<u8>>,
+    ) -> impl DoubleEndedIterator<Item = Result<Span, StoreError>> + use<> {
+        self.range(keys).map(|it| Ok(postcard::from_bytes(&it.value()?)?))
     }
 
     fn add(&mut self, run: Run, batch: &mut OwnedWriteBatch) -> Result<(), StoreError> {

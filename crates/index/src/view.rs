@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crank_kernel::{
     ActorId, BatchIndex, BranchBooks, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time,
 };
-use crank_node::excerpt::{Excerpt, Tag, decode_handler, decode_request};
+use crank_node::excerpt::{Excerpt, Tag, decode_end, decode_handler, decode_request, key_of_ends};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::Span;
@@ -15,7 +15,7 @@ use crate::layout::Keys;
 use crate::page::PageBuilder;
 use crate::run::{RequestRow, Unpacker, bucket_of, pages_of};
 use crate::store::Snapshot;
-use crate::{Audience, Entry, Page, Place, StoreError, rfc3339};
+use crate::{Audience, Edges, Entry, Page, Place, StoreError, Stretch, rfc3339};
 
 /// Bounds the time that a page takes when few events are for its audience.
 const RUNS_A_PAGE: usize = 32;
@@ -40,7 +40,7 @@ pub enum Unanswered {
     /// It lacks batches up to this time.
     #[error("some batches before {} are not indexed yet", rfc3339(*.0))]
     Gap(Time),
-    /// The history up to this time is in an earlier format.
+    /// The history up to this time is in a format that had no index.
     #[error("the batches before the upgrade of {} are not indexed", rfc3339(*.0))]
     EarlierFormat(Time),
     /// It no longer keeps the events up to this place.
@@ -61,6 +61,8 @@ pub(crate) struct View {
     disk: Option<Snapshot>,
     /// It has every batch after this.
     start: Mark,
+    /// Whether the disk's last span is of the same past as the recent excerpts.
+    is_disk_current: bool,
 }
 
 type Answered<T> = Result<Result<T, Unanswered>, StoreError>;
@@ -75,7 +77,8 @@ impl View {
         };
         let span = disk.as_ref().and_then(|disk| disk.coverage().last_span()).filter(joins);
         let start = span.map(|span| span.after).filter(|start| start.batch < first.batch);
-        Self { kernel, start: start.unwrap_or(first), recent, disk }
+        let is_disk_current = span.is_some();
+        Self { kernel, start: start.unwrap_or(first), is_disk_current, recent, disk }
     }
 
     /// It has every batch after this place.
@@ -104,6 +107,44 @@ impl View {
         Ok(if is_in_gap { Err(Unanswered::Gap(self.start.time)) } else { Ok(found) })
     }
 
+    pub fn next_end(&self, actor: &ActorId, from: Place) -> Answered<Option<Entry>> {
+        if from < self.start() && !self.starts_at_origin() {
+            return Ok(Err(Unanswered::Gap(self.start.time)));
+        }
+        let (key, kernel) = (key_of_ends(actor), self.kernel);
+        let tag = Tag::of_key(key);
+        let end_in = |batch, record: &[u8]| {
+            let (time, position, data) = decode_end(record, key)?;
+            let place = Place { time, kernel, batch, position };
+            (place >= from).then(|| Entry { place, record: Bytes::copy_from_slice(data) })
+        };
+        if let Some(disk) = self.runs()
+            && let Some(first) = disk.spans_from(from.time).next().transpose()?
+        {
+            let (keys, mut unpacker, mut found) = (disk.keys(), Unpacker::new()?, None);
+            let first = first.until.batch.max(self.start.batch.next());
+            for entry in disk.range(keys.bucket_from(bucket_of(tag), first)) {
+                let (name, list) = entry.into_inner()?;
+                let run = Keys::run_of_pointers(&name).unwrap_or_default();
+                // Pages and rows come newest first, so the one that is met last is the first.
+                for number in pages_of(tag, &list) {
+                    let page = disk.require(keys.request_page(run, number))?;
+                    unpacker.last_request(&page, |(batch, _, record)| {
+                        found = end_in(batch, record).or(found.take());
+                        None::<()>
+                    })?;
+                }
+                if found.is_some() {
+                    return Ok(Ok(found));
+                }
+            }
+        }
+        Ok(Ok(self.recent.iter().find_map(|excerpt| {
+            let mut records = excerpt.requests().filter(|record| record.tag == tag);
+            records.find_map(|record| end_in(excerpt.until().batch, record.bytes))
+        })))
+    }
+
     /// Shows the records that may be a key's, newest first, until one gives an answer.
     fn search<T>(
         &self,
@@ -129,6 +170,18 @@ impl View {
         };
         let page = disk.get(disk.keys().branch_books(batch))?;
         page.map(|page| Unpacker::new()?.branch_books(&page)).transpose()
+    }
+
+    pub fn stretch(&self, edges: Edges, bytes: usize) -> Answered<Stretch> {
+        let disk = self.disk.as_ref().filter(|_| self.is_disk_current);
+        let written = disk.and_then(|it| it.coverage().last_span()).map(|it| it.until.batch);
+        match disk {
+            _ if edges.until.batch <= self.start.batch => Ok(Err(Unanswered::Gap(self.start.time))),
+            Some(disk) if written >= Some(edges.until.batch) => {
+                Stretch::read(disk, edges, bytes).map(Ok)
+            }
+            _ => Ok(Err(Unanswered::Behind)),
+        }
     }
 
     pub fn page(&self, after: Place, audience: &Audience, room_bytes: usize) -> Answered<Page> {

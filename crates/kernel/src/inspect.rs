@@ -137,6 +137,14 @@ impl Kernel {
         candidate.retire(|task| self.state.tasks.get(task).is_some())
     }
 
+    /// Adds to the answer of a [`Query::Combine`] which kernels it rests on, if the actor is whole. Others may have been read in vain.
+    pub fn name_roots(&self, actor: &ActorId, answer: Answer) -> Result<Answer, Fault> {
+        Ok(match (answer, self.state.roots_at_whole(actor.address())?) {
+            (Answer::View(result), Some(roots)) => Answer::ViewOfWhole(result, roots),
+            (answer, _) => answer,
+        })
+    }
+
     /// Answers from the state after the last batch.
     pub fn query(&self, query: &Query) -> Result<Answer, Fault> {
         self.query_counting(query, &mut 0)
@@ -168,6 +176,9 @@ impl Kernel {
             Query::Combine { principal, actor, view, argument, branches } => {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
                 state.combine(principal, envelope, branches, fuel)?
+            }
+            Query::LastGuard { principal, actor, last_state } => {
+                state.last_guard(principal, (actor.address(), last_state), fuel)?
             }
             Query::Roots(subject) => Answer::Roots(state.roots_of(subject)),
             Query::LastCommit(peer) => Answer::LastCommit(state.txns.decisions.last_for(*peer)),

@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use crank_abi::Address;
 use crank_kernel::{
-    ActorId, Admissions, BatchIndex, BranchBooks, Event, KeyDigest, Mark, Notice, Outcome, Outputs,
-    RequestId,
+    ActorId, Admissions, BatchIndex, BranchBooks, Event, Hash, KeyDigest, Mark, Notice, Outcome,
+    Outputs, RequestId, Time,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Room enough for most records of requests, and for the name of a request in an event's.
@@ -24,7 +24,7 @@ pub struct Excerpt {
     until: Mark,
     is_checkpoint: bool,
     bytes: Vec<u8>,
-    /// First one for each record of a request, and then one for each feed that an event is in.
+    /// First one for each record of a request or of [an end](key_of_ends), and then one for each feed that an event is in.
     slots: Vec<Slot>,
     requests: usize,
     branch_books: Option<Box<BranchBooks>>,
@@ -38,7 +38,7 @@ struct Slot {
 }
 
 /// A short hash by which records are found. Different keys or actors may share one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tag(pub u32);
 
 /// A request's state or an event, still encoded.
@@ -93,6 +93,13 @@ impl Excerpt {
         }
         for decision in decisions {
             excerpt.add_request(decision.request, Some(&decision.outcome), true, &[]);
+        }
+        for (position, end) in (0_u32..).zip(emitted.iter()).filter(|(_, event)| event.is_end()) {
+            let Event { recipients, data, .. } = end.decode();
+            let key = key_of_ends(&recipients[0]);
+            let bytes = excerpt.encode(&key.0, &(until.time, position, data));
+            excerpt.slots.push(Slot { tag: Tag::of_key(key), position, bytes });
+            excerpt.requests += 1;
         }
         for (position, event) in (0..).zip(events) {
             let bytes = excerpt.encode(event.bytes(), &event.origin());
@@ -198,6 +205,17 @@ pub fn decode_request(record: &[u8]) -> Option<(KeyDigest, BatchIndex, Option<Ou
 pub fn decode_handler(record: &[u8]) -> Option<(ActorId, String)> {
     type State = ([u8; size_of::<KeyDigest>()], BatchIndex, Option<Outcome>, bool);
     Admissions::decode(postcard::take_from_bytes::<State>(record).ok()?.1)
+}
+
+/// The key under which the [ends](Event::is_end) of all actors of a name are kept. Unlike events, those are found at once, and for good.
+pub fn key_of_ends(actor: &ActorId) -> KeyDigest {
+    let name = postcard::to_extend(&("ends", actor), Vec::new()).expect("a name encodes");
+    KeyDigest(*Hash::of(&name).0.first_chunk().expect("a hash is longer"))
+}
+
+/// An end's time, its position in its batch and its data, if a record is of one with this key.
+pub fn decode_end(record: &[u8], key: KeyDigest) -> Option<(Time, u32, &[u8])> {
+    postcard::from_bytes(record.strip_prefix(&key.0)?).ok()
 }
 
 /// The event in a record.

@@ -29,6 +29,7 @@ fn rests_on_a_token(operation: &Operation) -> bool {
             Query::View { .. }
                 | Query::Branch { .. }
                 | Query::Combine { .. }
+                | Query::LastGuard { .. }
                 | Query::Request(..)
                 | Query::Handler(..)
                 | Query::Actor(..)

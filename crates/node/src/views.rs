@@ -80,7 +80,10 @@ pub fn answer(kernel: &Kernel, queries: Vec<Query>) -> Result<Answers, Fault> {
                 let mut spent = 0;
                 let answer = kernel.query_counting(query, &mut spent)?;
                 (turn.fuel, fuel) = (turn.fuel + spent, fuel + spent);
-                Some(answer)
+                Some(match query {
+                    Query::Combine { actor, .. } => kernel.name_roots(actor, answer)?,
+                    _ => answer,
+                })
             }
             _ => None,
         });

@@ -256,12 +256,7 @@ fn start(
     tokio::spawn(Arc::clone(&control).announce_revocations());
     tokio::spawn(keep_room(me, Arc::clone(&control), inbox.clone(), Arc::clone(&metrics)));
     let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
-    let (indexer, writer) = Indexer::new(&settings, me, inbox.clone());
-    writer.start(
-        Arc::clone(&control),
-        Arc::clone(&metrics),
-        (histories.clone(), sandbox.clone()),
-    )?;
+    let (indexer, writer) = Indexer::new(&settings, me, inbox.clone(), histories.clone());
     let desk = Desk {
         indexer: Arc::clone(&indexer),
         me,
@@ -280,6 +275,8 @@ fn start(
     trust.iter().for_each(|trust| trust.follow(me, &control, &settings));
     let port = (peer_listener, greetings, trust.clone());
     let peers = Peers::start(&settings, port, desk, Arc::clone(&metrics));
+    let indexes = Replicas::new(me, Arc::clone(&control), Arc::clone(&peers));
+    writer.start(Arc::clone(&control), Arc::clone(&metrics), (indexes, sandbox.clone()))?;
 
     let hands = Arc::new(Hands {
         log: log.clone(),

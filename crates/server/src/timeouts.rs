@@ -353,6 +353,8 @@ pub mod indexer {
     pub const EXPIRY_PAUSE: Duration = Duration::from_secs(5);
     /// After the index's disk has failed.
     pub const FAILURE_PAUSE: Duration = Duration::from_secs(2);
+    /// How long a peer is given to write the runs that are wanted of it.
+    pub const PEER_WRITE_PAUSE: Duration = Duration::from_millis(100);
     /// The longest between two tries at a gap whose history cannot be had.
     pub const BACKFILL_PAUSE_MAX: Duration = Duration::from_secs(30);
 

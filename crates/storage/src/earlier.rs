@@ -27,6 +27,8 @@ pub struct Earlier {
     pub checkpoint: Option<EarlierCheckpoint>,
     /// If the old history ends with that checkpoint: the converted kernel's chain hash, which stands for the old chain and for the converted state.
     pub seam: Option<Hash>,
+    /// The runs of the old index that end in it. Feeds and look-ups need them, and only the earlier program can compute them.
+    pub index: Bytes,
 }
 
 /// The files of a checkpoint in the earlier format.

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub const VERSION: u16 = crank_kernel::FORMAT as u16;
 
 /// Four letters that say what a file holds.
-pub(crate) type Kind = [u8; 4];
+pub type Kind = [u8; 4];
 
 /// Bytes are not what was written.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -57,7 +57,7 @@ impl Damage {
 }
 
 /// Encodes a value and wraps it.
-pub(crate) fn wrap(kind: Kind, value: &impl Serialize) -> Bytes {
+pub fn wrap(kind: Kind, value: &impl Serialize) -> Bytes {
     wrap_padded(kind, value, 0)
 }
 
@@ -76,7 +76,7 @@ pub(crate) fn wrap_padded(kind: Kind, value: &impl Serialize, padding_bytes: usi
 }
 
 /// The reverse of [`wrap`].
-pub(crate) fn unwrap<'a, T: Deserialize<'a>>(kind: Kind, bytes: &'a [u8]) -> Result<T, Damage> {
+pub fn unwrap<'a, T: Deserialize<'a>>(kind: Kind, bytes: &'a [u8]) -> Result<T, Damage> {
     unwrap_version(kind, VERSION, bytes)
 }
 

@@ -140,6 +140,12 @@ impl Segment {
         Ok(Self { kernel, span, before, digest, packed, earlier, attestation: None })
     }
 
+    /// The same with [these runs](Earlier::index), if it is from before an upgrade.
+    pub fn with_index(mut self, runs: Bytes) -> Self {
+        self.earlier.iter_mut().for_each(|earlier| earlier.index = runs.clone());
+        self
+    }
+
     /// What it holds, if it is from before an upgrade.
     pub fn earlier(&self) -> Result<&Earlier, Damage> {
         self.earlier.as_deref().ok_or(Damage::new("it is not from before an upgrade"))

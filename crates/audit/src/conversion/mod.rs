@@ -8,9 +8,9 @@ mod old_kernel;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use crank_kernel::{ConvertError, Fault, Hash, KernelId, Obstacle, Sandbox, Seam, Time};
+use crank_kernel::{ConvertError, Fault, Hash, KernelId, Mark, Obstacle, Sandbox, Seam, Time};
 use crank_storage::checkpoint::{PieceId, landmark};
-use crank_storage::segment::{self, Segment};
+use crank_storage::segment::{self, Segment, Span};
 use crank_storage::{Damage, Store, envelope, first_checkpoint, format6};
 use rayon::prelude::*;
 
@@ -55,16 +55,25 @@ pub struct Blockers {
 }
 
 /// A kernel whose checkpoint and last segment are written.
-struct Begun {
+pub struct Begun {
     listing: Listing,
     pieces: BTreeSet<PieceId>,
+    seam: Mark,
+    last: Span,
+}
+
+impl Begun {
+    /// Where the converted kernel stands.
+    pub fn seam(&self) -> Mark {
+        self.seam
+    }
 }
 
 type Result<T> = std::result::Result<T, ConversionError>;
 
 impl Conversion<'_> {
     /// Converts the checkpoints of all kernels, of which the control kernel is the last. They must be a consistent cut.
-    pub fn run(&self, kernels: &[OldKernel<'_>]) -> Result<()> {
+    pub fn begin_all(&self, kernels: &[OldKernel<'_>]) -> Result<Vec<Begun>> {
         let (mut begun, mut blockers) = (Vec::new(), Blockers::default());
         for result in kernels.par_iter().map(|old| self.begin(old)).collect::<Vec<_>>() {
             match result {
@@ -78,7 +87,19 @@ impl Conversion<'_> {
         if begun.len() < kernels.len() {
             return Err(ConversionError::Blocked(blockers));
         }
-        let listings = (kernels, begun).into_par_iter().map(|(old, begun)| self.finish(old, begun));
+        Ok(begun)
+    }
+
+    /// Writes their histories. `index_of` makes what gives each of a kernel's segments [its runs](crank_storage::Earlier::index), the last first.
+    pub fn finish_all<F: FnMut(Span) -> std::result::Result<Bytes, Damage>>(
+        &self,
+        kernels: &[OldKernel<'_>],
+        begun: Vec<Begun>,
+        index_of: impl Fn(KernelId) -> F + Sync,
+    ) -> Result<()> {
+        let finish =
+            |(old, begun): (&OldKernel<'_>, _)| self.finish(old, begun, index_of(old.id()));
+        let listings = (kernels, begun).into_par_iter().map(finish);
         let mut listings = listings.collect::<Result<Vec<_>>>()?;
         let index = Index {
             format: envelope::VERSION,
@@ -120,11 +141,24 @@ impl Conversion<'_> {
         self.put(&mut listing, landmark::name(batch), manifest.encode())?;
         let segment = segment.attested(manifest.checkpoint.root, Vec::new());
         self.put(&mut listing, segment.span().name(), segment.encode())?;
-        Ok(Begun { listing, pieces })
+        Ok(Begun { listing, pieces, seam: converted.kernel.mark(), last: segment.span() })
     }
 
-    fn finish(&self, old: &OldKernel<'_>, begun: Begun) -> Result<Listing> {
-        let Begun { mut listing, mut pieces } = begun;
+    fn finish(
+        &self,
+        old: &OldKernel<'_>,
+        Begun { mut listing, mut pieces, last, .. }: Begun,
+        mut index: impl FnMut(Span) -> std::result::Result<Bytes, Damage>,
+    ) -> Result<Listing> {
+        let mut put = |listing: &mut Listing, segment: Segment| {
+            let span = segment.span();
+            let segment = index(span).map(|runs| segment.with_index(runs));
+            self.put(listing, span.name(), segment.map_err(damaged(old.id()))?.encode())
+        };
+        // It holds a whole checkpoint, so it was not kept in memory.
+        let file = self.store.get(&listing.path(&last.name())).map_err(ExportError::from)?;
+        let last = Segment::decode_as(old.id(), last, &file.unwrap_or_default());
+        put(&mut listing, last.map_err(damaged(old.id()))?)?;
         for earlier in old.history().skip(1) {
             let mut earlier = match earlier {
                 Err(ExportError::Missing(..)) if self.accepts_gaps => {
@@ -138,7 +172,7 @@ impl Conversion<'_> {
                 earlier.checkpoint = old.checkpoint_at(&earlier.after, &mut pieces)?;
             }
             let segment = Segment::wrapping(old.id(), earlier).map_err(damaged(old.id()))?;
-            self.put(&mut listing, segment.span().name(), segment.encode())?;
+            put(&mut listing, segment)?;
         }
         remove_unlisted(self.store, &listing)?;
         Ok(listing)

@@ -103,7 +103,7 @@ impl<'a> OldKernel<'a> {
             let end = Some(std::mem::take(&mut after)).filter(|it| it.batch > BatchIndex(0))?;
             Some(self.segment(&end).map(|(segment, before)| {
                 after = before;
-                Earlier { segment, after: end, checkpoint: None, seam: None }
+                Earlier { segment, after: end, checkpoint: None, seam: None, index: Bytes::new() }
             }))
         })
     }

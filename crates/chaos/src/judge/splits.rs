@@ -26,7 +26,7 @@ pub fn check_calls(story: &Story, verdict: &mut Verdict) {
     }
 }
 
-/// A read is combined if the firm is split, and shows all that was known before it.
+/// A read names all kernels if the firm is split. If it is whole, it names none, or its home and roots of its trades. It shows all that was known before it.
 pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
     for (&actor, reads) in &story.reads {
         let has_split = changes(story, actor).next().is_some();
@@ -41,7 +41,14 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
             let from = if read.is_fresh() { attempt.sent } else { Moment(i64::MIN) };
             let names_all = match is_split(changes(story, actor), from, attempt.ended) {
                 Some(true) => named.len() == kernels,
-                Some(false) => named.is_empty() || has_distant_contract(story, actor, home),
+                Some(false) => {
+                    let others = named
+                        .iter()
+                        .filter(|it| home.is_none_or(|home| home.kernel as usize != **it));
+                    let others = BTreeSet::from_iter(others.copied());
+                    others.is_empty() == named.is_empty()
+                        && others.is_subset(&roots(story, actor, read))
+                }
                 None => true,
             };
             verdict.demand(Check::Combined, is_well_formed && names_all, || {
@@ -59,12 +66,14 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
     }
 }
 
-/// Whether transactions that begin on another kernel can be open at a firm. A read of it then asks their roots, or all kernels if it must try again.
-fn has_distant_contract(story: &Story, firm: Actor, home: Option<Position>) -> bool {
-    let is_its_contract = |call: &&Call| matches!(call.request.actor, Actor::Contract(it) if market::parties(it).contains(&firm));
-    let attempts = story.calls.iter().filter(is_its_contract).flat_map(|call| &call.attempts);
-    let mut roots = attempts.filter_map(|it| it.reply.position());
-    home.is_some_and(|home| roots.any(|(kernel, _)| kernel != home.kernel))
+/// The kernels at which a trade of a firm had begun when a read ended. No client can tell when a part hears of its end.
+fn roots(story: &Story, firm: Actor, read: &Read) -> BTreeSet<usize> {
+    let offers = story.offers().filter(|(call, contract, _)| {
+        market::parties(*contract).contains(&firm) && call.attempts[0].sent <= read.attempt.ended
+    });
+    let contracts = BTreeSet::from_iter(offers.map(|(call, ..)| call.request.actor));
+    let attempts = story.attempts.iter().filter(|it| contracts.contains(&it.request.actor));
+    attempts.filter_map(|it| Some(it.reply.position()?.0 as usize)).collect()
 }
 
 /// Trades that need no kernel that is down end before it is back.

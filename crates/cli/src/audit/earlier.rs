@@ -1,7 +1,7 @@
 //! Puts questions about the history from before an upgrade to the program of its format.
 
 use std::ffi::OsStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -93,6 +93,11 @@ impl Earlier {
             bail!("the old program could not check its part ({}): {}", output.status, said.trim());
         }
         Ok(verdict)
+    }
+
+    /// The files of a snapshot's folder that do not follow from it.
+    pub fn check_snapshot(&self, folder: &Path) -> Result<Vec<PathBuf>> {
+        self.program.check_snapshot(folder, &self.export(), &self.budget.clone().map(Into::into))
     }
 
     /// What a command prints.

@@ -17,7 +17,7 @@ mod words;
 
 use anyhow::Result;
 
-pub use self::earlier::Unpack;
+pub use self::earlier::{Earlier, Unpack};
 pub use self::tables::Parquet;
 use crate::report::Report;
 pub use proof::{Against, Keys, Verify};

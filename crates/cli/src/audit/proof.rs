@@ -139,6 +139,13 @@ impl Verify {
 }
 
 impl Against {
+    /// As another program is given them.
+    pub fn flags(&self) -> Vec<std::ffi::OsString> {
+        let keys = self.keys.iter().map(|file| ["--keys".into(), file.into()]);
+        let receipts = self.receipts.iter().map(|file| ["--receipts".into(), file.into()]);
+        keys.chain(receipts).flatten().collect()
+    }
+
     pub fn has_keys(&self) -> bool {
         self.keys.is_some()
     }

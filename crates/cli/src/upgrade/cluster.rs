@@ -12,6 +12,7 @@ use crank_kernel::{Answer, NodeId, Optimize, Query};
 use crank_storage::Store;
 
 use super::exchange::{Attempt, Converted, Exchange, Phase, Registration, Roster, Seat};
+use super::handover::Handover;
 use super::old_cluster::OldCluster;
 use super::waiting::{Poll, Watchdog, wait};
 use super::{ConversionFlags, Job, report_success};
@@ -86,7 +87,8 @@ fn attempt(
     let urls = roster.nodes.iter().map(|(&node, seat)| (node, seat.listeners.url.as_str()));
     let urls = urls.filter(|&(node, _)| roster.runs(node));
     let since = registrations.values().map(|it| it.time).min().expect("a cluster has a node");
-    OldCluster::new(urls, admin, since, watchdog)?.convert(job, exchange.store())?;
+    let handover = Handover::new(exchange.store(), id);
+    OldCluster::new(urls, admin, since, watchdog)?.convert(job, exchange.store(), &handover)?;
     check_replicas(&roster, &exchange.export()?)?;
     let fingerprints =
         registrations.values().filter_map(|it| Some((it.node, it.disk.as_ref()?.fingerprint)));

@@ -3,6 +3,7 @@
 //! ```text
 //! upgrade.json            the attempt and its phase, written by the cluster's step
 //! attempts/ID/NODE        each node's registration for that attempt
+//! indexes/ID/             the old indexes, [on their way](super::handover) into the export
 //! index.json, kernels/    the converted export
 //! ```
 //!

@@ -3,16 +3,18 @@
 //! An export need not end at a checkpoint, and may be under earlier rules. So the old program first restores it on one node.
 
 use std::path::Path;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use crank_audit::ObjectStore;
-use crank_kernel::{Hash, NodeId, Settings};
+use crank_kernel::{Hash, KernelId, NodeId, Settings};
 use crank_storage::format6::FORMAT;
 use crank_storage::{Store, envelope};
 use serde::Deserialize;
 
 use super::Job;
 use super::destination::Destination;
+use super::handover::{Donor, Handover};
 use super::old_cluster::{OldCluster, now};
 use super::old_node::{OldNode, Ports};
 use crate::old_program::OldProgram;
@@ -55,7 +57,15 @@ fn convert(
     // As a rehearsal, it leaves the store alone from which the export may have been taken.
     command.args(["--auto-init", "--rehearsal", "--seeds", &listeners.peer, "--restore", source]);
     let node = OldNode::start(&mut command, data.with_extension("log"))?;
-    let (urls, watchdog) = ([(NodeId(1), listeners.url.as_str())], || node.check());
+    let scratch = destination.scratch().display().to_string();
+    let scratch = ObjectStore::open(&scratch)?;
+    let handover = Handover::new(&scratch, rand::random());
+    let donor = Mutex::new(Donor::new(NodeId(1), &data, (0..settings.kernels).map(KernelId)));
+    let watchdog = || {
+        node.check()?;
+        donor.lock().expect("nothing panics under this lock").serve(&handover)
+    };
+    let urls = [(NodeId(1), listeners.url.as_str())];
     let cluster = OldCluster::new(urls.into_iter(), &Default::default(), since, &watchdog)?;
-    cluster.convert(job, &ObjectStore::open(destination.path())?)
+    cluster.convert(job, &ObjectStore::open(destination.path())?, &handover)
 }

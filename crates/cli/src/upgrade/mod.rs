@@ -23,6 +23,7 @@ mod cluster;
 mod destination;
 mod exchange;
 mod export;
+mod handover;
 mod local;
 mod node;
 mod old_cluster;

@@ -10,6 +10,7 @@ use crank_server::OldFolder;
 
 use super::destination::Destination;
 use super::exchange::{Converted, Disk, Exchange, Phase, Registration, Roster};
+use super::handover::{Donor, Handover};
 use super::old_cluster::now;
 use super::old_node::{OldNode, Ports, copy_data_folder};
 use super::report_success;
@@ -125,7 +126,7 @@ impl Participant<'_> {
         exchange: &Exchange,
         watchdog: Watchdog<'_>,
     ) -> Result<Option<Converted>> {
-        let (mut registered, mut running) = (None, None::<OldNode>);
+        let (mut registered, mut running) = (None, None::<(OldNode, Donor)>);
         let waiting = |why: &str| Ok(Poll::Waiting(if self.is_verbose { why } else { "" }.into()));
         wait(Duration::MAX, watchdog, || {
             let attempt = exchange.attempt()?;
@@ -138,8 +139,11 @@ impl Participant<'_> {
                     (running, registered) = (None, Some(id));
                     exchange.register(id, &self.registration())?;
                 }
-                Some((_, true, Phase::Running(roster))) => match &running {
-                    Some(node) => node.check()?,
+                Some((id, true, Phase::Running(roster))) => match &mut running {
+                    Some((node, donor)) => {
+                        node.check()?;
+                        donor.serve(&Handover::new(exchange.store(), id))?;
+                    }
                     None if roster.runs(self.node) => running = Some(self.start(&roster)?),
                     None => {}
                 },
@@ -161,7 +165,7 @@ impl Participant<'_> {
 
     /// Starts the old program on a fresh copy. It says of itself what the node always has, so the map stays as it
     /// is. But every address that it knows leads to another copy, and never to a real node.
-    fn start(&self, Roster { map, nodes }: &Roster) -> Result<OldNode> {
+    fn start(&self, Roster { map, nodes }: &Roster) -> Result<(OldNode, Donor)> {
         let node = self.node;
         let Some((seat, member)) = nodes.get(&node).zip(map.node(node)) else {
             bail!("node {node} was removed from the cluster, so it needs no upgrade");
@@ -192,7 +196,8 @@ impl Participant<'_> {
             Some(file) => command.arg("--join-secret").arg(file),
             None => command.arg("--insecure"),
         };
-        OldNode::start(&mut command, data.with_extension("log"))
+        let donor = Donor::new(node, &data, map.held_by(node));
+        Ok((OldNode::start(&mut command, data.with_extension("log"))?, donor))
     }
 }
 

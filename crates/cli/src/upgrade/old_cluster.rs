@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use crank_audit::{Blockers, Conversion, ConversionError, ExportError, ObjectStore, OldKernel};
+use crank_audit::{
+    Begun, Blockers, Conversion, ConversionError, ExportError, ObjectStore, OldKernel,
+};
 use crank_client::api::{Cluster, Kernel, ReplicaState};
 use crank_client::{CredentialFlags, Endpoint, Method};
 use crank_kernel::{BatchIndex, KernelId, LAST_RULES_OF_FORMAT_6, NodeId, Optimize, Time};
@@ -16,6 +18,7 @@ use rayon::prelude::*;
 use tokio::runtime::Runtime;
 
 use super::Job;
+use super::handover::Handover;
 use super::waiting::{Poll, Watchdog, wait};
 use crate::export::Nodes;
 
@@ -49,7 +52,7 @@ impl<'a> OldCluster<'a> {
     }
 
     /// Writes the converted export to a store.
-    pub fn convert(&self, job: &Job, store: &dyn Store) -> Result<()> {
+    pub fn convert(&self, job: &Job, store: &dyn Store, handover: &Handover<'_>) -> Result<()> {
         let open = |at: &String| ObjectStore::open(at).with_context(|| format!("cannot read {at}"));
         let old_store = job.old_archive.as_ref().map(open).transpose()?;
         let (sandbox, isolated_since) =
@@ -71,7 +74,17 @@ impl<'a> OldCluster<'a> {
                 kernels.par_iter_mut().try_for_each(|kernel| kernel.add_store(old_store))?;
             }
             eprintln!("Converting {} kernels.", kernels.len() - 1);
-            let blockers = match conversion.run(&kernels) {
+            let converted = match conversion.begin_all(&kernels) {
+                Ok(begun) => {
+                    let seams = begun[..begun.len() - 1].iter().map(Begun::seam).collect();
+                    let receipts = handover.collect(seams, job, self.watchdog)?;
+                    let runs =
+                        |id: KernelId| handover.runs(id, receipts.get(id.0 as usize).copied());
+                    conversion.finish_all(&kernels, begun, runs)
+                }
+                Err(error) => Err(error),
+            };
+            let blockers = match converted {
                 Ok(()) => return Ok(()),
                 Err(ConversionError::Blocked(blockers)) => blockers,
                 Err(error @ ConversionError::Export(ExportError::Missing(..))) => {

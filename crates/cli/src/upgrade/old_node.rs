@@ -129,3 +129,24 @@ pub fn copy_data_folder(from: &Path, to: &Path) -> Result<()> {
     }
     Ok(())
 }
+
+/// Copies the index of a running node into a folder, and returns its place. That is as the index would be after a crash, or unreadable.
+pub fn copy_live_index(data: &Path, to: &Path) -> io::Result<PathBuf> {
+    let index = data.join("index");
+    // Journals come before the tables into which they are flushed, so that the copy has no hole.
+    let files_first =
+        |entry: &walkdir::DirEntry| (entry.file_type().is_dir(), entry.path().to_owned());
+    for entry in walkdir::WalkDir::new(&index).sort_by_key(files_first) {
+        let entry = entry?;
+        let (original, copy) =
+            (entry.path(), to.join(entry.path().strip_prefix(data).map_err(io::Error::other)?));
+        let is_immutable =
+            original.parent().is_some_and(|it| it.ends_with("tables") || it.ends_with("blobs"));
+        if entry.file_type().is_dir() {
+            fs::create_dir(&copy)?;
+        } else if !is_immutable || fs::hard_link(original, &copy).is_err() {
+            fs::copy(original, &copy)?;
+        }
+    }
+    Ok(to.join("index"))
+}

@@ -126,6 +126,36 @@ fn trades_are_heard_through_failovers_and_found_after_every_index_was_lost() {
     assert_eq!(rows.stdout, b"7|[\"firm/ada\",\"firm/bob\"]\n", "{rows:?}");
 }
 
+/// A replay would need memory for a second copy of the kernel. Here it is impossible, since no node has the history.
+#[test]
+fn an_index_is_copied_from_a_peer_without_a_replay() {
+    let mut cluster =
+        setup(3, 2).flags(["--checkpoint-bytes", "2000"]).flags(CALM).start().unwrap();
+    let market = Market::open(&cluster);
+    let answers = Vec::from_iter((1..=60).map(|qty| market.trade(&cluster, qty)));
+    let heard = feed(&cluster, "ada", &json!("0")).unwrap();
+    let is_whole = |node| {
+        move |cluster: &Cluster| {
+            let page = cluster.get(node, "/metrics").ok()?.body;
+            str::from_utf8(&page).ok()?.contains("crank_index_missing_batches 0").then_some(())
+        }
+    };
+    cluster.wait_until_serving().and_then(|_| cluster.terminate(&cluster.all())).unwrap();
+    for node in cluster.all() {
+        let files = cluster.node(node).data_dir.join("kernels/0/history").read_dir().unwrap();
+        fs::remove_file(files.map(|it| it.unwrap().path()).min().unwrap()).unwrap();
+    }
+    // Nodes 2 and 3 index kernel 0.
+    fs::remove_dir_all(cluster.node(2).data_dir.join("index")).unwrap();
+    cluster.restart(&cluster.all()).and_then(|()| cluster.wait_until_serving()).unwrap();
+    let has_index = |it: &Cluster| it.node(2).data_dir.join("index").exists().then_some(());
+    cluster.wait_for("an index", has_index).unwrap();
+    cluster.wait_for("the copy", is_whole(2)).unwrap();
+    cluster.kill(&[3]).unwrap();
+    (1..).zip(&answers).for_each(|(qty, it)| assert_eq!(market.look_up(&cluster, qty), *it));
+    assert_eq!(feed(&cluster, "ada", &json!("0")).unwrap(), heard);
+}
+
 #[test]
 fn a_restore_keeps_the_cursors_and_keys_from_before_its_cut_and_no_others() {
     let mut old = setup(1, 2).shape(1, 2, 1).start().unwrap();

@@ -5,11 +5,12 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
 use crank_client::api::Outcome::Refused;
+use crank_harness::Cluster;
 use serde_json::json;
 
 use crate::absences::wait_until_forgotten;
 use crate::events::{perform, puppets};
-use crate::stage::{body, post, problem, setup};
+use crate::stage::{CALM, body, post, problem, setup};
 
 #[test]
 fn a_key_in_quotes_is_the_same_in_a_header_a_batch_and_a_look_up() {
@@ -108,7 +109,7 @@ fn an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good()
     assert_eq!((&again["batch"], again.get("hash")), (&saved["batch"], None));
 
     _ = fs::remove_file(segment);
-    let is_gone = |cluster: &crank_harness::Cluster| {
+    let is_gone = |cluster: &Cluster| {
         (cluster.get(1, "/v1/keys/drill/d/k").ok()?.status == 410).then_some(())
     };
     cluster.wait_for("the look-up to be given up", is_gone).unwrap();
@@ -116,4 +117,35 @@ fn an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good()
         |after| cluster.get(1, &format!("/v1/feeds/firm/a?follow=false{after}")).unwrap().status;
     assert_eq!([feed("&after=0"), feed("")], [410, 200]);
     body(&post(&cluster, 1, "drill/d/nap", &[("idempotency-key", "new")], r#"{"ms": 1}"#), 200);
+}
+
+/// A replica that lacks history which a peer has is only about to fetch it.
+#[test]
+fn no_key_runs_again_while_any_replica_may_have_the_history_that_the_indexes_lack() {
+    let flags =
+        ["--key-window-ms", "4000", "--checkpoint-bytes", "2000", "--request-timeout-ms", "4000"];
+    let mut cluster = setup(3, 1).flags(flags).flags(CALM).start().unwrap();
+    let call =
+        |cluster: &_| post(cluster, 2, "drill/d/nap", &[("idempotency-key", "k")], r#"{"ms": 1}"#);
+    let first = body(&call(&cluster), 200);
+    wait_until_forgotten(&mut cluster, &first);
+    cluster.wait_until_serving().and_then(|_| cluster.terminate(&cluster.all())).unwrap();
+    for node in [2, 3] {
+        let folder = cluster.node(node).data_dir.clone();
+        fs::remove_dir_all(folder.join("index")).unwrap();
+        let files = fs::read_dir(folder.join("kernels/0/history")).unwrap().map(Result::unwrap);
+        let begins_by = |it: &fs::DirEntry| {
+            it.file_name().to_str().unwrap()[..16].parse().ok() <= first["batch"].as_u64()
+        };
+        fs::remove_file(files.filter(begins_by).map(|it| it.path()).max().unwrap()).unwrap();
+    }
+    cluster.restart(&[2, 3]).unwrap();
+    let serves = |it: &Cluster| {
+        (post(it, 2, "drill/e/nap", &[], r#"{"ms": 1}"#).status == 200).then_some(())
+    };
+    cluster.wait_for("two nodes to serve", serves).unwrap();
+    (0..2).for_each(|_| assert_eq!(problem(&call(&cluster), 503, Refused).code, "unavailable"));
+    cluster.restart(&[1]).unwrap();
+    let repeat = cluster.wait_for("the index", |it| Some(call(it)).filter(|it| it.status != 503));
+    assert_eq!(problem(&repeat.unwrap(), 409, Refused).code, "key_expired");
 }

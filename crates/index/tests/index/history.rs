@@ -72,6 +72,15 @@ impl History {
         self.add(Outputs::default(), mark, false);
     }
 
+    /// Runs a batch that destroys these actors, each with a last state of one byte.
+    pub fn destroy(&mut self, actors: &[(ActorId, u8)]) {
+        let (mark, mut outputs) = (self.next_mark(self.mark.time), Outputs::default());
+        for (actor, state) in actors {
+            outputs.emitted.add_end(0, actor.address(), &[*state]);
+        }
+        self.add(outputs, mark, false);
+    }
+
     /// Runs a batch that takes a cut, so many milliseconds after the last.
     pub fn cut(&mut self, after_ms: u64) -> BranchBooks {
         let books = BranchBooks::empty(self.mark.batch, self.mark.hash);

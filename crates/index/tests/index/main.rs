@@ -6,9 +6,10 @@ use std::fs;
 use std::sync::Arc;
 
 use crank_index::{
-    Audience, Cursor, Forked, Gap, Index, KeyState, Merge, Place, StoreError, Unanswered,
+    Audience, Cursor, Edges, Forked, Gap, Index, KeyState, Merge, Place, StoreError, Stretch,
+    Unanswered,
 };
-use crank_kernel::{ActorId, BatchIndex, Era, KernelId, KeyDigest, Time};
+use crank_kernel::{ActorId, BatchIndex, Era, KernelId, KeyDigest, Mark, Time};
 use crank_node::excerpt::{Excerpt, decode_event};
 use history::{History, firm};
 use tempfile::TempDir;
@@ -273,4 +274,70 @@ fn the_branches_books_of_each_snapshot_are_kept_but_not_those_of_a_closes_first_
     history.run(400, 100);
     feed(&index, KERNEL, &history.excerpts[4..]);
     assert_eq!(kept(&index), [true, false, false, true]);
+}
+
+#[test]
+fn a_gap_is_copied_from_an_index_whose_runs_end_elsewhere() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    history.run(130, 1000);
+    let books = history.cut(1000);
+    history.run(169, 40);
+    let (peer, index) = (index_in(&folder, 1), Index::new(folder.path().join("other"), 1));
+    feed(&peer, KERNEL, &history.excerpts);
+    for kept in [&history.excerpts[3..50], &history.excerpts[290..]] {
+        feed(&index, KERNEL, &kept[..1]);
+        index.fill(KERNEL, kept.iter().cloned()).unwrap();
+        feed(&index, KERNEL, &kept[1..]);
+    }
+    let edges = index.edges(KERNEL).unwrap().unwrap();
+    assert_eq!(peer.stretch(KERNEL, edges, 1).unwrap_err(), Unanswered::Behind);
+    peer.write().unwrap();
+    let of_another_past = Edges { until: Mark { era: Era(1), ..edges.until }, ..edges };
+    assert_eq!(peer.stretch(KERNEL, of_another_past, 1).unwrap().start(), None);
+
+    while let Some(edges) = index.edges(KERNEL).unwrap() {
+        let stretch = peer.stretch(KERNEL, edges, 1).unwrap();
+        assert!(index.adopt(KERNEL, Stretch::decode(&stretch.encode()).unwrap()).unwrap());
+        assert!(!index.adopt(KERNEL, stretch).unwrap());
+    }
+    assert_whole(&index, &history);
+    assert_eq!(index.branch_books(KERNEL, books.end().0), Ok(Some(books)));
+}
+
+#[test]
+fn a_copy_does_not_take_expired_events_for_none() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    history.run(281, 40);
+    let (peer, index) = (index_in(&folder, 1), Index::new(folder.path().join("other"), 1));
+    feed(&peer, KERNEL, &history.excerpts);
+    peer.expire(KERNEL, history.excerpts[140].until().time).unwrap();
+    feed(&index, KERNEL, &history.excerpts[280..]);
+    let stretch = peer.stretch(KERNEL, index.edges(KERNEL).unwrap().unwrap(), usize::MAX);
+    index.adopt(KERNEL, stretch.unwrap()).unwrap();
+    let page = index.page((KERNEL, ANY), Place::START, &Audience::of(&[firm(0)]), 4096);
+    assert!(
+        matches!(page, Err(Unanswered::Expired(it)) if it.batch == BatchIndex(120)),
+        "{page:?}"
+    );
+}
+
+#[test]
+fn the_ends_of_a_name_are_found_in_order_and_outlast_its_events() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    for life in 0..9 {
+        history.run(20, 45);
+        history.destroy(&[(firm(1), 0), (firm(0), 2 * life), (firm(0), 2 * life + 1)]);
+    }
+    let (index, with_gap) = (index_in(&folder, 1), Index::new(folder.path().join("other"), 1));
+    feed(&index, KERNEL, &history.excerpts);
+    index.expire(KERNEL, Time(u64::MAX)).unwrap();
+    let (mut from, mut states) = (Place::START, Vec::new());
+    while let Some(end) = index.next_end((KERNEL, ANY), &firm(0), from).unwrap() {
+        from = end.place.next();
+        states.extend(end.record);
+    }
+    assert_eq!(states, Vec::from_iter(0..18));
+    feed(&with_gap, KERNEL, &history.excerpts[100..]);
+    let next = with_gap.next_end((KERNEL, ANY), &firm(0), Place::START);
+    assert!(matches!(next, Err(Unanswered::Gap(_))), "{next:?}");
 }

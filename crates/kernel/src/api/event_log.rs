@@ -9,6 +9,9 @@ use serde_bytes::Bytes;
 use crate::collections::encoding::{append, decode, take};
 use crate::{Event, RequestId};
 
+/// The emitter of an [end](crate::crank::last_state). No actor has an empty type.
+pub(crate) const ENDS: Address<'static> = Address { actor_type: "", id: "" };
+
 /// Events, in the order in which they were emitted.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct EventLog {
@@ -44,6 +47,22 @@ impl EventLog {
         append(&mut self.bytes, &(emitter, topic, Bytes::new(data), recipients));
         let (length, is_addressed) = (self.bytes.len() - start, !recipients.is_empty());
         self.entries.push(Entry { length, is_addressed, crank, request: None });
+    }
+
+    /// Adds the [end](Event::is_end) of an actor.
+    pub fn add_end(&mut self, crank: u64, actor: Address<'_>, last_state: &[u8]) {
+        self.add(crank, ENDS, ("", last_state), &[actor]);
+    }
+
+    /// Moves the last event before an end that it follows. What a handler emits after its `destroy` is still its own actor's.
+    pub(crate) fn keep_end_last(&mut self) {
+        if let [.., end, last] = &mut self.entries[..] {
+            let start = self.bytes.len() - end.length - last.length;
+            if (EncodedEvent { bytes: &self.bytes[start..], entry: end }).is_end() {
+                self.bytes[start..].rotate_left(end.length);
+                std::mem::swap(end, last);
+            }
+        }
     }
 
     /// Adds one that another log has encoded.
@@ -84,13 +103,19 @@ impl EventLog {
         self.bytes.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
+    /// Those that actors have emitted themselves.
     pub(crate) fn decode_all(&self) -> Vec<Event> {
-        self.iter().map(EncodedEvent::decode).collect()
+        self.iter().filter(|it| !it.is_end()).map(EncodedEvent::decode).collect()
     }
 
     /// Those that are for their kernel's feed.
     pub(crate) fn decode_unaddressed(&self) -> Vec<Event> {
         self.iter().filter(|it| !it.entry.is_addressed).map(EncodedEvent::decode).collect()
+    }
+
+    /// The place of each of those among all.
+    pub(crate) fn unaddressed_positions(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.entries).filter(|(_, it)| !it.is_addressed).map(|(position, _)| position)
     }
 
     /// Moves another's events to its end. Both keep their room.
@@ -119,6 +144,11 @@ impl<'a> EncodedEvent<'a> {
 
     pub(crate) fn is_addressed(self) -> bool {
         self.entry.is_addressed
+    }
+
+    /// The same as [`Event::is_end`]. An empty text is one zero.
+    pub fn is_end(self) -> bool {
+        self.bytes.starts_with(&[0, 0])
     }
 
     /// Its [crank](Event::crank) and its [request](Event::request).

@@ -150,6 +150,11 @@ pub struct Event {
 }
 
 impl Event {
+    /// Whether it is the kernel's own note that its recipient was destroyed. No client is shown one.
+    pub fn is_end(&self) -> bool {
+        self.actor.address() == crate::api::event_log::ENDS
+    }
+
     /// The actors whose feeds it is in.
     pub fn feeds(&self) -> &[ActorId] {
         if self.recipients.is_empty() {

@@ -167,6 +167,9 @@ fn check_names(manifest: Manifest) -> Result<Manifest, String> {
     check_distinct("app", [&manifest.name])?;
     check_distinct("type", manifest.types.iter().map(|actor_type| &actor_type.name))?;
     for actor_type in &manifest.types {
+        if actor_type.name.is_empty() {
+            return Err("a type must have a name".into());
+        }
         check_distinct("method", actor_type.methods.iter().map(|method| &method.name))?;
         check_distinct("map", actor_type.maps.iter().map(|map| &map.name))?;
         check_migrations(actor_type)?;

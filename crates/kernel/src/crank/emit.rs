@@ -23,6 +23,9 @@ pub(crate) fn emit(
     effects.undos.note_event();
     let emitter = Address { id: home_id(emitter.id), ..emitter };
     effects.events.add(delivery.position, emitter, (topic, data), recipients);
+    if effects.life.has_destroyed() {
+        effects.events.keep_end_last();
+    }
     Ok(BYTE_FUEL * (recipients.len().saturating_sub(1) * data.len()) as u64)
 }
 

@@ -53,6 +53,7 @@ impl Reader<'_> {
         converted: &mut u64,
     ) -> Result<u64, Halt> {
         let overlay = overlay_of(self.branches);
+        overlay.map_or(Ok(()), |it| it.check(&ask))?;
         match (ask, &self.lens) {
             (Ask::Get { map, key }, Some(lens)) => {
                 lens.get_over(overlay, (map, key), answer, converted)

@@ -14,6 +14,7 @@ use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::apps::Program;
 use crate::collections::encoding::{append, encode};
 use crate::crank::emit::{check_app, emit, names_fuel, recipients};
+use crate::crank::last_state::LastState;
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::check_new_map;
 use crate::crank::parts::branches::refuse_branch;
@@ -345,7 +346,9 @@ impl<'a> Writer<'a, '_> {
         for map in maps.into_iter().filter(|map| !is_escrows(map)) {
             check_new_map(self.lens(), map, converted)?;
         }
-        Ok(self.remove_all()?)
+        let events = (&mut self.crank.work.effects.events, self.crank.id.position);
+        let end_fuel = LastState::emit(self.crank.state, (self.actor, self.name), events)?;
+        Ok(end_fuel + self.remove_all()?)
     }
 
     /// Removes the actor's root value, rows and timers, and returns the fuel for that.

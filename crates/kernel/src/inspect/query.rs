@@ -121,6 +121,15 @@ pub enum Query {
     Roots(Subject),
     /// Which was the last `Commit` for that kernel, unless it has acknowledged all?
     LastCommit(KernelId),
+    /// Run the [guard](crate::FEED_GUARD) of an actor that was destroyed. The answer is that of a view.
+    LastGuard {
+        /// Who asks.
+        principal: String,
+        /// The actor.
+        actor: ActorId,
+        /// The data of its [end](crate::Event::is_end).
+        last_state: Bytes,
+    },
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -193,6 +202,8 @@ pub enum Answer {
     Roots(BTreeSet<KernelId>),
     /// Its number in its stream.
     LastCommit(Option<u64>),
+    /// The result of a whole actor's view, and [the roots](crate::Kernel::name_roots) of the transactions that have voted there.
+    ViewOfWhole(Result<Bytes, Failure>, BTreeSet<KernelId>),
 }
 
 /// What has become of a request.

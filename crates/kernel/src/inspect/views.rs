@@ -8,6 +8,7 @@ use crate::admission::keys::Owner;
 use crate::api::rules::SPLIT_VIEW_FUEL;
 use crate::apps::Target;
 use crate::crank::admit::door::{check_sizes, finished};
+use crate::crank::last_state::LastState;
 use crate::crank::lens::Lens;
 use crate::crank::parts::books::Books;
 use crate::crank::parts::branches::{BranchRead, BranchResults, Branches, EVERYTHING, NOTHING};
@@ -15,7 +16,7 @@ use crate::crank::parts::totals::OWNED;
 use crate::guest::check_size;
 use crate::state::State;
 use crate::{
-    Answer, Code, Fault, KeyDigest, NAME_BYTES_MAX, Problem, RequestId, RequestState,
+    Answer, Code, FEED_GUARD, Fault, KeyDigest, NAME_BYTES_MAX, Problem, RequestId, RequestState,
     VALUE_BYTES_MAX,
 };
 
@@ -47,6 +48,35 @@ impl State {
         }
         let answer = self.run_view(&target, caller, envelope, &branches, fuel)?;
         Ok(branches.into_wanted().map_or(answer, Answer::NeedsBranches))
+    }
+
+    /// Runs the guard of a destroyed actor for a client, in the state that its end holds.
+    pub fn last_guard(
+        &self,
+        principal: &str,
+        (to, last_state): (Address<'_>, &[u8]),
+        fuel: &mut u64,
+    ) -> Result<Answer, Fault> {
+        let (caller, method) = (Caller::Client(principal), FEED_GUARD);
+        let target = match self.resolve_public(caller, to, method, MethodKind::View) {
+            Ok(target) => target,
+            Err(problem) => return Ok(Answer::Refused(problem)),
+        };
+        let Some(overlay) = LastState::overlay(last_state) else {
+            return Ok(Answer::Refused(Problem::new(
+                Code::Unavailable,
+                "its last state is damaged",
+            )));
+        };
+        let mut branches = Branches::new(None);
+        branches.overlay = overlay;
+        self.run_view(
+            &target,
+            caller,
+            Envelope { to, method, argument: EVERYTHING },
+            &branches,
+            fuel,
+        )
     }
 
     /// Runs a view between two batches.

@@ -9,14 +9,13 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::fault::decode_own;
 use crate::api::id::ParseError;
 use crate::api::rules::{FEED_BYTES_MAX, FEED_ENTRY_BYTES};
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::stored::Stored;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::encode;
+use crate::collections::encoding::{decode, encode, take};
 use crate::{BatchIndex, Code, Era, Event, Fault, Problem, Time};
 
 /// A page takes no further event once it is this large. The kernel waits while one is copied.
@@ -52,6 +51,8 @@ pub struct Published {
     pub batch: BatchIndex,
     /// That batch's time.
     pub time: Time,
+    /// How many events of any kind that batch had emitted before it.
+    pub position: u32,
     /// What was said.
     pub event: Event,
 }
@@ -90,15 +91,20 @@ impl Feed {
         Ok(Self { events: Table::restore(Section::Feed, saved)?, extent })
     }
 
-    pub fn publish(&mut self, events: &[Event], (era, batch, time): (Era, BatchIndex, Time)) {
+    pub fn publish<'a>(
+        &mut self,
+        events: impl Iterator<Item = (u32, &'a Event)>,
+        (era, batch, time): (Era, BatchIndex, Time),
+    ) {
         let era = self.shifted(era);
         let (extent, mut scratch) = (&mut *self.extent, Vec::new());
-        for Event { actor, topic, data, .. } in events {
+        for (position, Event { actor, topic, data, .. }) in events {
             extent.last += 1;
             if extent.eras.last().is_none_or(|first| first.era != era) {
                 extent.eras.push(Cursor { number: extent.last, era });
             }
-            let stored = Stored::new(encode(&mut scratch, &(batch, time, actor, topic, data)));
+            let stored =
+                Stored::new(encode(&mut scratch, &(batch, time, actor, topic, data, position)));
             extent.weight += weight(&stored);
             self.events.insert(extent.last, stored);
         }
@@ -131,10 +137,14 @@ impl Feed {
         }
         let (mut events, mut bytes) = (Vec::new(), 0);
         for (&number, stored) in self.events.range(after.number + 1..) {
-            let (batch, time, actor, topic, data) = decode_own(stored.read()?)?;
+            let damaged = || Fault::Damaged("an event cannot be read".into());
+            let ((batch, time, actor, topic, data), rest) =
+                take(stored.read()?).ok_or_else(damaged)?;
+            // Format 6 kept none, and had no ends to compare it with.
+            let position = decode(rest).unwrap_or(0);
             let event =
                 Event { actor, topic, data, recipients: Vec::new(), crank: 0, request: None };
-            events.push(Published { cursor: self.cursor(number), batch, time, event });
+            events.push(Published { cursor: self.cursor(number), batch, time, position, event });
             bytes += weight(stored);
             if bytes >= PAGE_BYTES_MAX {
                 break;
@@ -218,7 +228,7 @@ mod tests {
         let (actor, data) = (ActorId::new("type", "id"), vec![0; bytes].into());
         let (topic, recipients) = ("topic".into(), Vec::new());
         let events = vec![Event { actor, topic, data, recipients, crank: 0, request: None }; count];
-        feed.publish(&events, (Era(era), BatchIndex(1), Time(1)));
+        feed.publish((0..).zip(&events), (Era(era), BatchIndex(1), Time(1)));
     }
 
     fn read(feed: &Feed, era: u32, after: &str) -> Result<Vec<String>, Code> {

@@ -1,6 +1,7 @@
 //! One attempt at a combined read: the branches, then the home, and then the proof that the branches stood still.
 
 use bytes::Bytes;
+use crank_abi::Failure;
 use crank_kernel::{Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem};
 
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
@@ -135,16 +136,19 @@ impl Pass {
             }
             (Step::Combine, Reply::Read(Answer::NeedsBranches(read), _)) => Progress::Again(read),
             // Another try has answered, which may have seen what the fences have let go since.
-            (Step::Combine, Reply::Read(Answer::View(_), batch)) if self.settled != Some(batch) => {
+            (Step::Combine, Reply::Read(Answer::View(_) | Answer::ViewOfWhole(..), batch))
+                if self.settled != Some(batch) =>
+            {
                 Progress::Again(self.read.clone())
             }
             (Step::Combine, Reply::Read(Answer::View(result), batch)) => {
-                let mut branches = self.batches.clone().unwrap_or_default();
-                if let Some(own) = branches.get_mut(self.home.0 as usize) {
-                    *own = batch;
-                }
-                self.unproven = Some(Combined { result, batch, branches: branches.into() });
-                self.end_if_proven().unwrap_or(Progress::Answered)
+                self.take_result(result, batch, self.batches.clone().unwrap_or_default())
+            }
+            (Step::Combine, Reply::Read(Answer::ViewOfWhole(result, roots), batch)) => {
+                let read = self.batches.iter().flatten().filter(|_| !roots.is_empty());
+                let batch_of =
+                    |(id, &at)| if roots.contains(&KernelId(id)) { at } else { BatchIndex(0) };
+                self.take_result(result, batch, (0..).zip(read).map(batch_of).collect())
             }
             (Step::Lift, Reply::Read(Answer::Pong, _)) => {
                 self.missing -= 1;
@@ -153,6 +157,20 @@ impl Pass {
             (Step::Lift, _) => Progress::Again(self.read.clone()),
             (_, reply) => Progress::End(self.refusal(reply)),
         }
+    }
+
+    /// The home has answered at a batch. Of the other kernels' batches, 0 stands for one on which the result does not rest.
+    fn take_result(
+        &mut self,
+        result: Result<Bytes, Failure>,
+        batch: BatchIndex,
+        mut branches: Vec<BatchIndex>,
+    ) -> Progress {
+        if let Some(own) = branches.get_mut(self.home.0 as usize) {
+            *own = batch;
+        }
+        self.unproven = Some(Combined { result, batch, branches: branches.into() });
+        self.end_if_proven().unwrap_or(Progress::Answered)
     }
 
     /// Gives up its fences, for them to be lifted.

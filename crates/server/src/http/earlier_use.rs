@@ -108,7 +108,7 @@ impl EarlierUse {
                 Err(Problem::new(Code::KeyExpired, detail))
             }
             // These batches will never be indexed, so to wait for them would end all calls with such keys.
-            Ok(_) | Err(Untold::EarlierFormat(_) | Untold::Lost(_)) => Ok(false),
+            Ok(_) | Err(Untold::EarlierFormat(_) | Untold::Lost(..)) => Ok(false),
             Err(Untold::Late(why)) => {
                 let detail =
                     format!("no index of kernel {kernel} says whether this key was used: {why}");

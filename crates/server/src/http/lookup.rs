@@ -5,7 +5,7 @@ use axum::extract::{self, Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use crank_index::{KeyState, Unanswered};
+use crank_index::{KeyState, Place, Unanswered};
 use crank_kernel::{
     ActorId, BatchIndex, Code, Finished, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query,
     Request, RequestId, RequestState,
@@ -33,10 +33,10 @@ pub const INDEXES_MAX: usize = 4;
 
 /// Why no index has said what became of a key, with the words of the last.
 pub enum Untold {
-    /// None has it, but its call may be from before an upgrade.
+    /// None has it, but its call may be from before the upgrade to format 6.
     EarlierFormat(String),
-    /// All have been asked, and each lacks batches that its history lacks too.
-    Lost(String),
+    /// All have been asked, and each lacks batches up to this place that no history has.
+    Lost(String, Place),
     Late(String),
 }
 
@@ -82,11 +82,12 @@ async fn look_up(
     let mut request = Request { principal, key: given.key.clone(), actor, method, argument };
     let (latest, mut state) = (api.latest_batch(kernel).await?, Ok(KeyState::Unused));
     for key in given.quoted.into_iter().chain([given.key]) {
-        if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_) | Untold::Lost(_))) {
+        if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_) | Untold::Lost(..)))
+        {
             request.key = key;
             state = find(&api, (kernel, latest), (&request.principal, request.digest()), deadline)
                 .await;
-            if matches!(state, Err(Untold::EarlierFormat(_) | Untold::Lost(_))) {
+            if matches!(state, Err(Untold::EarlierFormat(_) | Untold::Lost(..))) {
                 let kept = api.kept_answer(kernel, &request, deadline).await?;
                 state = kept.map_or(state, |it| Ok(KeyState::Finished(it)));
             }
@@ -119,13 +120,26 @@ async fn look_up(
     Ok(answer.into_response())
 }
 
-/// Asks the kernel's indexes in turn.
+/// What had become of a key by a batch, or a later one.
 pub async fn find(
     api: &ApiState,
     (kernel, at_least): (KernelId, BatchIndex),
     (principal, key): (&str, KeyDigest),
     deadline: Instant,
 ) -> Result<KeyState, Untold> {
+    let state = |answer| if let Answer::Key(state) = answer { Some(state) } else { None };
+    let question = Question::Key { kernel, at_least, key };
+    ask_indexes(api, (kernel, principal), question, state, deadline).await
+}
+
+/// Puts a question to the kernel's indexes in turn.
+pub async fn ask_indexes<T>(
+    api: &ApiState,
+    (kernel, principal): (KernelId, &str),
+    question: Question,
+    read: fn(Answer) -> Option<Result<T, Unanswered>>,
+    deadline: Instant,
+) -> Result<T, Untold> {
     let mut why = "no index has answered in time".to_owned();
     let mut lacking = Vec::new();
     for turn in 0.. {
@@ -136,20 +150,22 @@ pub async fn find(
                 sleep(RETRY_PAUSE * (turn as u32).saturating_sub(1)).await;
             }
             let (_turn, node) = (ASKING.take(principal).await, api.indexes.choose(kernel, turn));
-            let answer = api.indexes.ask(node, Question::Key { kernel, at_least, key }, turn).await;
-            answer.map(|it| (node, it))
+            let answer = api.indexes.ask(node, question.clone(), turn).await;
+            answer.map(|it| (node, read(it)))
         };
         match timeout_at(deadline, ask).await {
-            Ok(Ok((_, Answer::Key(Ok(state))))) => return Ok(state),
-            Ok(Ok((node, Answer::Key(Err(unanswered))))) => {
+            Ok(Ok((_, Some(Ok(state))))) => return Ok(state),
+            Ok(Ok((node, Some(Err(unanswered))))) => {
                 why = unanswered.to_string();
                 match unanswered {
                     Unanswered::EarlierFormat(_) => return Err(Untold::EarlierFormat(why)),
-                    Unanswered::Lost(_) => lacking = [lacked, vec![node]].concat(),
+                    Unanswered::Lost(until) => {
+                        lacking = [lacked, vec![node]].concat();
+                        if lacking.len() >= INDEXES_MAX && api.indexes.are_most(kernel, &lacking) {
+                            return Err(Untold::Lost(why, until));
+                        }
+                    }
                     _ => {}
-                }
-                if lacking.len() >= INDEXES_MAX && api.indexes.are_most(kernel, &lacking) {
-                    return Err(Untold::Lost(why));
                 }
             }
             Ok(Err(silence)) => why = silence,
@@ -160,7 +176,7 @@ pub async fn find(
 }
 
 impl Untold {
-    fn into_error(self, kernel: KernelId) -> ApiError {
+    pub fn into_error(self, kernel: KernelId) -> ApiError {
         match self {
             Self::EarlierFormat(why) => {
                 let detail = format!(
@@ -169,7 +185,7 @@ impl Untold {
                 );
                 ApiError::refused(StatusCode::GONE, "not_indexed", detail)
             }
-            Self::Lost(why) => {
+            Self::Lost(why, _) => {
                 let detail = format!("{why}, and no later one has this key");
                 ApiError::refused(StatusCode::GONE, "not_indexed", detail)
             }

@@ -8,7 +8,6 @@ mod body;
 mod cancel;
 mod cluster;
 mod connections;
-mod consents;
 mod console;
 mod directives;
 mod earlier_use;

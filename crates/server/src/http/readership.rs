@@ -1,24 +1,26 @@
 //! An actor's view `authorize_feed` decides who reads its events, whether in its feed or in its kernel's stream.
+//!
+//! A name may pass from one actor to the next. Each has the events of that name up to [its end](crank_kernel::Event::is_end), and one that
+//! was destroyed is asked in the state that it had then.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use crank_kernel::{
-    ActorFilter, ActorId, Answer, App, BatchIndex, Code, FEED_GUARD, IdPattern, KernelId, Problem,
-    Query,
-};
+use crank_index::{Entry, Place};
+use crank_kernel::{ActorId, Answer, App, Code, FEED_GUARD, Problem, Query};
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::Need;
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use serde_json::Value;
 use tokio::time::Instant;
 
 use super::answer::interpret;
-use super::consents::{Consents, Presence};
 use super::error::ApiError;
 use super::guard::STREAM_PLACES;
+use super::lookup::{Untold, ask_indexes};
 use super::{ApiState, Pass};
+use crate::indexer::{self, Question};
 
 const CBOR_NULL: &[u8] = &[0xf6];
 /// `null` and `undefined`.
@@ -26,17 +28,25 @@ const CBOR_NOTHING: [&[u8]; 2] = [CBOR_NULL, &[0xf7]];
 const CBOR_TRUE: &[u8] = &[0xf5];
 /// A stream holds places for so many reads.
 const READS_AT_ONCE: usize = STREAM_PLACES as usize;
+/// So many predecessors are asked whether a client may open a feed. The owner of a later one gives a later `after`.
+const PREDECESSORS_MAX: usize = 100;
 
-/// What actors have said about the client of one stream. A verdict holds only for the events that were emitted before it was
-/// asked for. But an actor that has been destroyed cannot be asked again, so its last consent stands.
+/// What actors have said about the client of one stream. They are asked about their events in order.
 #[derive(Default)]
 pub struct Readership {
     unguarded_types: HashSet<String>,
-    verdicts: HashMap<ActorId, Result<bool, ApiError>>,
-    consents: Consents,
-    is_of_one_actor: bool,
+    verdicts: HashMap<ActorId, Verdict>,
 }
 
+/// What one actor has said.
+#[derive(Clone)]
+pub struct Verdict {
+    /// Its end, if it had been destroyed when it was asked.
+    end: Option<Place>,
+    leave: Result<Leave, ApiError>,
+}
+
+#[derive(Clone, Copy)]
 enum Leave {
     Given,
     /// The actor's type has no such view.
@@ -44,185 +54,202 @@ enum Leave {
 }
 
 impl Readership {
-    /// The refusal of an actor that is gone may be due only to that. A stream of that one actor ends there with an error.
-    /// A wider one cannot, or every stranger's actor would end it.
-    pub fn new(is_of_one_actor: bool) -> Self {
-        Self { is_of_one_actor, ..Self::default() }
+    /// Fails unless some actor that has had this name since a place lets the client in.
+    pub async fn require(
+        api: &ApiState,
+        pass: &Pass,
+        actor: &ActorId,
+        mut from: Place,
+    ) -> Result<(), ApiError> {
+        let Err(refusal) = ask(api, pass, actor, None).await else { return Ok(()) };
+        for _ in 0..if is_trouble(&refusal) { 0 } else { PREDECESSORS_MAX } {
+            let Some(verdict) = Verdict::of_next_end(api, pass, actor, from).await? else { break };
+            match verdict {
+                Verdict { leave: Ok(_), .. } => return Ok(()),
+                Verdict { end, .. } => from = end.map_or(Place::END, Place::next),
+            }
+        }
+        Err(refusal)
     }
 
-    /// Fails if the actor has the view, and that fails or does not let the client in.
-    pub async fn require(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<(), ApiError> {
-        Self::ask(api, pass, actor).await.map(drop).map_err(|error| match error.status() {
-            StatusCode::FORBIDDEN => error,
-            _ => error.about(&format!("`{FEED_GUARD}` of {actor}")),
-        })
-    }
-
-    /// Asks these actors anew for a stream of `kernel`. Fails if one of them cannot answer now.
-    pub async fn learn(
+    /// Forgets all verdicts, and asks these actors side by side, each about the event at its place.
+    pub async fn renew(
         &mut self,
         api: &ApiState,
         pass: &Pass,
-        kernel: KernelId,
-        mut actors: BTreeSet<&ActorId>,
+        mut actors: BTreeMap<&ActorId, Place>,
     ) -> Result<(), ApiError> {
-        (self.unguarded_types, self.verdicts) = Default::default();
-        loop {
-            actors.retain(|it| {
-                !self.unguarded_types.contains(&it.actor_type) && !self.verdicts.contains_key(it)
-            });
-            if actors.is_empty() {
-                return Ok(());
+        *self = Self::default();
+        while !actors.is_empty() {
+            let asks = actors.iter().take(READS_AT_ONCE);
+            let asks = Vec::from_iter(asks.map(|(actor, at)| Verdict::on(api, pass, actor, *at)));
+            for verdict in try_join_all(asks).await? {
+                let (actor, _) = actors.pop_first().expect("it was asked");
+                self.note(actor, verdict);
             }
-            let asks = Vec::from_iter(
-                actors.iter().take(READS_AT_ONCE).map(|it| self.ask_again(api, pass, kernel, it)),
-            );
-            let answers = join_all(asks).await;
-            for (&actor, answer) in actors.iter().zip(answers) {
-                let (leave, presence) = answer?;
-                if matches!(leave, Ok(Leave::NotNeeded)) {
-                    self.unguarded_types.insert(actor.actor_type.clone());
-                }
-                if let Some(presence) = presence {
-                    self.note(actor, matches!(leave, Ok(Leave::Given)), presence);
-                }
-                let verdict = match (verdict_of(actor, leave)?, presence) {
-                    (Ok(false), Some(Presence::AbsentAt(_))) if self.is_of_one_actor => {
-                        Err(gone(actor))
-                    }
-                    (verdict, _) => verdict,
-                };
-                self.verdicts.insert(actor.clone(), verdict);
-            }
+            actors.retain(|it, _| !self.unguarded_types.contains(&it.actor_type));
         }
+        Ok(())
     }
 
-    /// Only a change is noted. A second refusal would erase the end that the first has given to a consent.
-    fn note(&mut self, actor: &ActorId, is_given: bool, presence: Presence) {
-        if is_given != self.consents.stands(actor) {
-            self.consents.note(actor, is_given, presence);
-        }
-    }
-
-    /// If the answer begins or ends a consent, or may end the stream, it also finds out whether the actor is there.
-    async fn ask_again(
-        &self,
+    /// The verdict on an event. That of an actor which was not destroyed stands until [`renew`](Self::renew), so it holds only
+    /// for the events before the next end.
+    pub async fn verdict(
+        &mut self,
         api: &ApiState,
         pass: &Pass,
-        kernel: KernelId,
-        actor: &ActorId,
-    ) -> Result<(Result<Leave, ApiError>, Option<Presence>), ApiError> {
-        let leave = Self::ask(api, pass, actor).await;
-        let may_end = self.is_of_one_actor && leave.is_err();
-        if !may_end && matches!(leave, Ok(Leave::Given)) == self.consents.stands(actor) {
-            return Ok((leave, None));
+        (actor, place): (&ActorId, Place),
+    ) -> Result<Verdict, ApiError> {
+        if self.unguarded_types.contains(&actor.actor_type) {
+            return Ok(Verdict { end: None, leave: Ok(Leave::NotNeeded) });
         }
-        Ok((leave, Some(presence(api, pass, kernel, actor).await?)))
+        if let Some(known) =
+            self.verdicts.get(actor).filter(|it| it.end.is_none_or(|end| place <= end))
+        {
+            return Ok(known.clone());
+        }
+        let verdict = Verdict::on(api, pass, actor, place).await?;
+        self.note(actor, verdict.clone());
+        Ok(verdict)
     }
 
-    /// Whether an actor is known to let the client read its event of a batch. Fails if its guard has said neither yes nor no.
-    pub fn admits(&self, actor: &ActorId, batch: BatchIndex) -> Result<bool, ApiError> {
-        if self.consents.covers(actor, batch) {
-            return Ok(true);
+    fn note(&mut self, actor: &ActorId, verdict: Verdict) {
+        if matches!(verdict.leave, Ok(Leave::NotNeeded)) {
+            self.unguarded_types.insert(actor.actor_type.clone());
         }
-        let is_unguarded = self.unguarded_types.contains(&actor.actor_type);
-        self.verdicts.get(actor).cloned().unwrap_or(Ok(is_unguarded))
-    }
-
-    async fn ask(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<Leave, ApiError> {
-        // An auditor has every event in the history anyway.
-        if pass.meets(Need::Audit).is_ok() {
-            return Ok(Leave::NotNeeded);
-        }
-        let view = Query::View {
-            principal: pass.principal().to_owned(),
-            actor: actor.clone(),
-            view: FEED_GUARD.to_owned(),
-            argument: Bytes::from_static(CBOR_NULL),
-        };
-        let read = Operation::Read(view, Freshness::Linearizable);
-        // A split actor emits on other kernels than its own.
-        let (kernel, asked) = (api.kernel_of_named(actor).await?, Instant::now());
-        let reply = api.inbox.perform(kernel, read, api.settings.request_timeout).await;
-        let says_true = match &reply {
-            Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
-                if problem.code == Code::UnknownMethod =>
-            {
-                return Ok(Leave::NotNeeded);
-            }
-            // A rollback has removed the type.
-            Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
-                if problem.code == Code::UnknownType =>
-            {
-                api.catalog.refresh(asked).await?;
-                if is_unguarded(&api.catalog.known().apps, &actor.actor_type) {
-                    return Ok(Leave::NotNeeded);
-                }
-                Some(false)
-            }
-            Reply::Read(Answer::View(Ok(result)), _)
-            | Reply::Combined(Combined { result: Ok(result), .. }) => {
-                (!CBOR_NOTHING.contains(&&**result)).then_some(result == CBOR_TRUE)
-            }
-            _ => Some(false),
-        };
-        interpret(kernel, reply)?;
-        let is_given = match says_true {
-            Some(says_true) => says_true,
-            None => {
-                api.catalog.refresh(asked).await?;
-                returns_nothing(&api.catalog.known().apps, &actor.actor_type)
-            }
-        };
-        let detail = || format!("{actor} does not let this principal read its feed");
-        is_given
-            .then_some(Leave::Given)
-            .ok_or_else(|| Problem::new(Code::Forbidden, detail()).into())
+        self.verdicts.insert(actor.clone(), verdict);
     }
 }
 
-async fn presence(
+impl Verdict {
+    /// Whether the client may read the event. Fails if the guard has said neither yes nor no.
+    pub fn admits(self) -> Result<bool, ApiError> {
+        match self.leave {
+            Err(refusal) if refusal.status() == StatusCode::FORBIDDEN => Ok(false),
+            leave => leave.map(|_| true),
+        }
+    }
+
+    /// The same, but it also fails if the actor that has the name now refuses.
+    pub fn admits_to_feed(self) -> Result<bool, ApiError> {
+        if self.end.is_some() { self.admits() } else { self.leave.map(|_| true) }
+    }
+
+    /// That of the actor whose event has this place. It fails only for a trouble that would meet the other actors too.
+    async fn on(
+        api: &ApiState,
+        pass: &Pass,
+        actor: &ActorId,
+        place: Place,
+    ) -> Result<Self, ApiError> {
+        let present = Self::new(None, ask(api, pass, actor, None).await)?;
+        if matches!(present.leave, Ok(Leave::NotNeeded)) {
+            return Ok(present);
+        }
+        // This comes second, so that it finds any end before that answer.
+        Ok(Self::of_next_end(api, pass, actor, place).await?.unwrap_or(present))
+    }
+
+    async fn of_next_end(
+        api: &ApiState,
+        pass: &Pass,
+        actor: &ActorId,
+        from: Place,
+    ) -> Result<Option<Self>, ApiError> {
+        let deadline = Instant::now() + api.settings.request_timeout;
+        let kernel = api.kernel_of_named(actor).await?;
+        let at_least = api.latest_batch(kernel).await?;
+        let question = Question::NextEnd { kernel, at_least, actor: actor.clone(), from };
+        let end = |it| if let indexer::Answer::NextEnd(end) = it { Some(end) } else { None };
+        match ask_indexes(api, (kernel, pass.principal()), question, end, deadline).await {
+            Ok(None) => Ok(None),
+            Ok(Some(Entry { place, record })) => {
+                Self::new(Some(place), ask(api, pass, actor, Some(record)).await).map(Some)
+            }
+            Err(Untold::Lost(why, until)) => {
+                let detail = format!("{why}, so nobody knows whose events {actor} had until then");
+                let leave = Err(Problem::new(Code::CursorExpired, detail).into());
+                Ok(Some(Self { end: Some(until), leave }))
+            }
+            Err(untold) => Err(untold.into_error(kernel)),
+        }
+    }
+
+    fn new(end: Option<Place>, leave: Result<Leave, ApiError>) -> Result<Self, ApiError> {
+        match leave {
+            Err(error) if is_trouble(&error) => Err(error),
+            leave => Ok(Self { end, leave }),
+        }
+    }
+}
+
+/// Whether it would meet the other actors too.
+fn is_trouble(error: &ApiError) -> bool {
+    error.will_pass() && !error.needs_an_operator()
+}
+
+/// Asks the actor that has the name now, or else one that has left this state.
+async fn ask(
     api: &ApiState,
     pass: &Pass,
-    kernel: KernelId,
     actor: &ActorId,
-) -> Result<Presence, ApiError> {
-    let filter = ActorFilter {
-        principal: pass.principal().to_owned(),
-        actor_type: actor.actor_type.clone(),
-        prefix: String::new(),
-        visible: vec![IdPattern::Exactly(actor.id.clone())],
-        after: None,
-        most: 1,
+    last_state: Option<Bytes>,
+) -> Result<Leave, ApiError> {
+    // An auditor has every event in the history anyway.
+    if pass.meets(Need::Audit).is_ok() {
+        return Ok(Leave::NotNeeded);
+    }
+    let (principal, named) = (pass.principal().to_owned(), actor.clone());
+    let query = match last_state {
+        Some(last_state) => Query::LastGuard { principal, actor: named, last_state },
+        None => {
+            let (view, argument) = (FEED_GUARD.to_owned(), Bytes::from_static(CBOR_NULL));
+            Query::View { principal, actor: named, view, argument }
+        }
     };
-    let look_on = |kernel| api.ask(kernel, Query::Actors(Box::new(filter.clone())));
-    let home = api.kernel_of_named(actor).await?;
-    let (answer, batch) = look_on(home).await?;
-    if answer != Answer::Actors(Vec::new()) {
-        return Ok(Presence::Stored);
-    }
-    // A split actor emits on other kernels than its own, and each counts its own batches.
-    Ok(Presence::AbsentAt(if home == kernel { batch } else { look_on(kernel).await?.1 }))
+    read_guard(api, actor, query).await.map_err(|error| match error.status() {
+        StatusCode::FORBIDDEN => error,
+        _ => error.about(&format!("`{FEED_GUARD}` of {actor}")),
+    })
 }
 
-fn gone(actor: &ActorId) -> ApiError {
-    let detail = format!(
-        "{actor} is destroyed or has stored nothing, and without its state `{FEED_GUARD}` refuses"
-    );
-    Problem::new(Code::Forbidden, detail).into()
-}
-
-/// What an actor's events get. It fails only for a trouble that would meet the other actors too.
-fn verdict_of(
-    actor: &ActorId,
-    leave: Result<Leave, ApiError>,
-) -> Result<Result<bool, ApiError>, ApiError> {
-    match leave {
-        Ok(_) => Ok(Ok(true)),
-        Err(refusal) if refusal.status() == StatusCode::FORBIDDEN => Ok(Ok(false)),
-        Err(trouble) if trouble.will_pass() && !trouble.needs_an_operator() => Err(trouble),
-        Err(failure) => Ok(Err(failure.about(&format!("`{FEED_GUARD}` of {actor}")))),
-    }
+async fn read_guard(api: &ApiState, actor: &ActorId, query: Query) -> Result<Leave, ApiError> {
+    let read = Operation::Read(query, Freshness::Linearizable);
+    // A split actor emits on other kernels than its own.
+    let (kernel, asked) = (api.kernel_of_named(actor).await?, Instant::now());
+    let reply = api.inbox.perform(kernel, read, api.settings.request_timeout).await;
+    let says_true = match &reply {
+        Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
+            if problem.code == Code::UnknownMethod =>
+        {
+            return Ok(Leave::NotNeeded);
+        }
+        // A rollback has removed the type.
+        Reply::Refused(problem) | Reply::Read(Answer::Refused(problem), _)
+            if problem.code == Code::UnknownType =>
+        {
+            api.catalog.refresh(asked).await?;
+            if is_unguarded(&api.catalog.known().apps, &actor.actor_type) {
+                return Ok(Leave::NotNeeded);
+            }
+            Some(false)
+        }
+        Reply::Read(Answer::View(Ok(result)), _)
+        | Reply::Combined(Combined { result: Ok(result), .. }) => {
+            (!CBOR_NOTHING.contains(&&**result)).then_some(result == CBOR_TRUE)
+        }
+        _ => Some(false),
+    };
+    interpret(kernel, reply)?;
+    let is_given = match says_true {
+        Some(says_true) => says_true,
+        None => {
+            api.catalog.refresh(asked).await?;
+            returns_nothing(&api.catalog.known().apps, &actor.actor_type)
+        }
+    };
+    let detail = || format!("{actor} does not let this principal read its feed");
+    is_given.then_some(Leave::Given).ok_or_else(|| Problem::new(Code::Forbidden, detail()).into())
 }
 
 /// Whether some release has a type, and none gives it a guard.
@@ -244,20 +271,10 @@ fn returns_nothing(apps: &[App], actor_type: &str) -> bool {
 
 #[test]
 fn a_failed_migration_holds_up_only_its_own_actors_events() {
-    let verdict = |code| verdict_of(&ActorId::new("t", "i"), Err(Problem::new(code, "").into()));
+    let verdict =
+        |code| Verdict::new(None, Err(Problem::new(code, "").into())).map(Verdict::admits);
     assert!(matches!(
         [Code::MigrationFailed, Code::Unavailable].map(verdict),
         [Ok(Err(_)), Err(_)]
     ));
-}
-
-#[test]
-fn a_destroyed_actors_consent_covers_every_page_of_its_last_events() {
-    let (mut readership, actor) = (Readership::new(true), ActorId::new("t", "i"));
-    readership.note(&actor, true, Presence::Stored);
-    for asked_at in [7, 9, 11] {
-        readership.note(&actor, false, Presence::AbsentAt(BatchIndex(asked_at)));
-        let admits = |batch| matches!(readership.admits(&actor, BatchIndex(batch)), Ok(true));
-        assert_eq!([6, 8].map(admits), [true, false]);
-    }
 }

@@ -1,7 +1,9 @@
-//! Fills the index's gaps by replaying this node's own history.
+//! Fills the index's gaps.
 //!
 //! A gap is what a replica did not run itself, because it loaded a peer's checkpoint, or what a damaged index has lost.
-//! One kernel is replayed at a time, and the latest batches come first, since readers want those most.
+//! It is copied from a peer's index if one has it. Otherwise it comes from this node's own history: by a replay, which needs
+//! memory for a second copy of the kernel, or from the runs that an upgrade has put beside the earlier format's batches.
+//! One kernel is filled at a time, and the latest batches come first, since readers want those most.
 
 use std::io;
 use std::sync::Arc;
@@ -9,24 +11,27 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 
 use bytes::Bytes;
-use crank_audit::{Auditor, Budget, Finding, History, Live, Origin, Progress};
-use crank_index::Gap;
+use crank_audit::{Auditor, Budget, Finding, Live, Origin, Progress, bytes_to_replay};
+use crank_index::{Gap, Index, StoreError, Stretch, Unanswered};
 use crank_kernel::{BatchIndex, KernelId, Memory, Sandbox};
 use crank_node::NodeId;
+use crank_storage::segment::Segment;
 use crank_storage::{Inventory, Reader};
 use tokio::runtime::Handle;
 
-use super::Indexer;
+use super::{Answer, Indexer, Question, Replicas};
 use crate::cluster::control::Control;
 use crate::metrics::Metrics;
-use crate::runtime::archives::Histories;
-use crate::timeouts::indexer::{BACKFILL_PAUSE_MAX, IDLE_PAUSE};
+use crate::timeouts::indexer::{ANSWER_LIMITS, BACKFILL_PAUSE_MAX, IDLE_PAUSE, PEER_WRITE_PAUSE};
+
+/// How often a peer is asked that has yet to write what is wanted.
+const ASKS_OF_A_PEER: usize = 3;
 
 pub struct Backfill {
     indexer: Arc<Indexer>,
     control: Arc<Control>,
     metrics: Arc<Metrics>,
-    histories: Histories,
+    peers: Replicas,
     sandbox: Sandbox,
     runtime: Handle,
 }
@@ -42,10 +47,10 @@ impl Backfill {
     pub fn new(
         indexer: Arc<Indexer>,
         (control, metrics): (Arc<Control>, Arc<Metrics>),
-        histories: Histories,
+        peers: Replicas,
         sandbox: Sandbox,
     ) -> Self {
-        Self { indexer, control, metrics, histories, sandbox, runtime: Handle::current() }
+        Self { indexer, control, metrics, peers, sandbox, runtime: Handle::current() }
     }
 
     pub fn run(self) {
@@ -56,7 +61,7 @@ impl Backfill {
         let mut pause = IDLE_PAUSE;
         loop {
             let (mut has_filled, mut obstacle) = (false, None);
-            for (kernel, gap) in self.latest_gaps().into_iter().take_while(|_| self.has_room()) {
+            for (kernel, gap) in self.latest_gaps().into_iter().take_while(|_| self.has_disk()) {
                 match self.fill_some(kernel, gap) {
                     Ok(has_any) => has_filled |= has_any,
                     Err(finding) => obstacle = Some(finding),
@@ -92,40 +97,136 @@ impl Backfill {
 
     /// Says whether it has added anything.
     fn fill_some(&self, kernel: KernelId, gap: Gap) -> Result<bool, Finding> {
-        let Some(reader) = self.histories.get(kernel) else { return Ok(false) };
-        let stock = reader.take_stock(Vec::new()).ok();
-        let lost = stock.map(|it| last_beyond_replay(&it, gap.until)).unwrap_or_default();
-        self.indexer.attempt(|index| {
-            index.set_lost(kernel, lost);
-            Ok(())
-        });
-        if lost == gap.until {
-            return Err(Finding::in_index(
-                kernel,
-                lost,
-                "the history lacks batches that lead to it",
-            ));
+        if self.copy_from_a_peer(kernel) {
+            return Ok(true);
         }
+        let Some(reader) = self.indexer.histories.get(kernel) else { return Ok(false) };
+        let obstacle = |why: &str| Finding::in_index(kernel, gap.until, why);
+        let stock = reader.take_stock(Vec::new()).map_err(|it| obstacle(&it.to_string()))?;
+        let seam = stock.manifest.as_ref().map(|it| it.summary.seam).unwrap_or_default();
+        let missing = last_missing(&stock, gap.until);
+        let lost = match missing {
+            Some(missing) if gap.until > seam => last_beyond_replay(&stock, missing, gap.until),
+            Some(missing) if missing >= gap.until => gap.until,
+            _ => BatchIndex(0),
+        };
+        // Readers are told that batches are lost, and text keys then go unchecked. So it must not be said while they are being fetched.
+        let is_for_good = lost > BatchIndex(0) && self.do_all_lack(kernel, gap.until, missing);
+        self.indexer.index.set_lost(kernel, if is_for_good { lost } else { BatchIndex(0) });
+        if lost == gap.until {
+            return Err(obstacle("the history lacks batches that lead to it"));
+        }
+        if gap.until <= seam {
+            return self.copy_from_before_upgrade(kernel, (&reader, &stock), gap.until);
+        }
+        let (level, usage) = *self.metrics.memory.lock();
+        let needed = stock.manifest.as_ref().map_or(0, bytes_to_replay);
+        if level != Memory::Enough || needed > usage.room_until(Memory::Short) {
+            let mib = needed >> 20;
+            return Err(obstacle(&format!(
+                "no peer has it, and a replay needs {mib} MiB of spare memory"
+            )));
+        }
+        self.replay(kernel, reader, Gap { after: gap.after.max(lost).max(seam), ..gap })
+    }
+
+    fn copy_from_a_peer(&self, kernel: KernelId) -> bool {
+        let Some(edges) = self.attempt(|index| index.edges(kernel)) else { return false };
+        self.other_holders(kernel).into_iter().any(|node| {
+            for _ in 0..ASKS_OF_A_PEER {
+                match self.ask(node, Question::Stretch(kernel, edges)) {
+                    Some(Answer::Stretch(Ok(stretch))) => {
+                        return self.attempt(|index| index.adopt(kernel, stretch));
+                    }
+                    Some(Answer::Stretch(Err(Unanswered::Behind))) => sleep(PEER_WRITE_PAUSE),
+                    _ => break,
+                }
+            }
+            false
+        })
+    }
+
+    /// Each run lies in the segment in which it ends.
+    fn copy_from_before_upgrade(
+        &self,
+        kernel: KernelId,
+        (reader, stock): (&Reader, &Inventory),
+        mut until: BatchIndex,
+    ) -> Result<bool, Finding> {
+        let mut has_any = false;
+        while let Some(&span) =
+            stock.spans.iter().chain(&stock.spares).find(|it| it.contains(until))
+            && self.has_disk()
+        {
+            let finding = |why: String| Finding::in_index(kernel, until, &why);
+            let file = reader.file(&span.name()).map_err(|it| finding(it.to_string()))?;
+            let segment = Segment::decode_as(kernel, span, &file.unwrap_or_default());
+            let runs = segment.and_then(|it| Ok(it.earlier()?.index.clone()));
+            let stretch = Stretch::decode(&runs.map_err(|it| finding(it.0))?).unwrap_or_default();
+            let Some(start) = stretch.start() else {
+                self.indexer.index.set_lost(kernel, until);
+                return Err(finding("the index had a gap at the upgrade".into()));
+            };
+            if !self.attempt(|index| index.adopt(kernel, stretch)) {
+                break;
+            }
+            (has_any, until) = (true, start.batch);
+            if self.attempt(|index| index.gaps(kernel)).is_empty() {
+                break;
+            }
+        }
+        Ok(has_any)
+    }
+
+    fn replay(&self, kernel: KernelId, reader: Reader, gap: Gap) -> Result<bool, Finding> {
         let (own, mut filled) = (OwnHistory { backfill: self, kernel, reader }, Ok(false));
         let (history, progress) = (Live::open(&own)?, Progress::default());
-        let seam = history.outline(kernel)?.seam;
-        if gap.after < seam {
-            self.indexer.attempt(|index| index.set_origin(kernel, seam));
-        }
         let budget = Budget { jobs: std::num::NonZeroUsize::MIN, ..Budget::default() };
         let auditor = Auditor { budget, ..Auditor::new(&history, &self.sandbox, &progress) };
         self.indexer.attempt(|index| {
-            let excerpts =
-                auditor.excerpts(kernel, gap.after.max(lost), gap.until).map_while(|excerpt| {
-                    filled = excerpt.as_ref().map(|_| true).map_err(Finding::clone);
-                    // Only the next count may say that nothing is left.
-                    let missing = &self.metrics.unindexed_batches;
-                    missing.store(missing.load(Relaxed).saturating_sub(1).max(1), Relaxed);
-                    excerpt.ok().filter(|_| self.has_room() && self.is_wanted(kernel))
-                });
+            let excerpts = auditor.excerpts(kernel, gap.after, gap.until).map_while(|excerpt| {
+                filled = excerpt.as_ref().map(|_| true).map_err(Finding::clone);
+                // Only the next count may say that nothing is left.
+                let missing = &self.metrics.unindexed_batches;
+                missing.store(missing.load(Relaxed).saturating_sub(1).max(1), Relaxed);
+                excerpt.ok().filter(|_| self.has_room() && self.is_wanted(kernel))
+            });
             index.fill(kernel, excerpts.map(Arc::new))
         });
         filled
+    }
+
+    /// Whether every other replica's history has the same last gap.
+    fn do_all_lack(
+        &self,
+        kernel: KernelId,
+        until: BatchIndex,
+        missing: Option<BatchIndex>,
+    ) -> bool {
+        self.other_holders(kernel).into_iter().all(|node| {
+            let answer = self.ask(node, Question::Missing(kernel, until));
+            matches!(answer, Some(Answer::Missing(theirs)) if theirs == missing)
+        })
+    }
+
+    fn other_holders(&self, kernel: KernelId) -> Vec<NodeId> {
+        let map = self.control.map();
+        let holders = map.group(kernel).into_iter().flat_map(|group| group.holders());
+        // The first is the preferred leader, which seldom has an index.
+        let mut others = Vec::from_iter(holders.filter(|node| *node != self.indexer.me));
+        others.reverse();
+        others
+    }
+
+    fn ask(&self, node: NodeId, question: Question) -> Option<Answer> {
+        self.runtime.block_on(self.peers.ask(node, question, ANSWER_LIMITS.len())).ok()
+    }
+
+    /// Gives the default after a failure.
+    fn attempt<T: Default>(&self, work: impl FnOnce(&Index) -> Result<T, StoreError>) -> T {
+        let mut result = T::default();
+        self.indexer.attempt(|index| work(index).map(|it| result = it));
+        result
     }
 
     fn is_wanted(&self, kernel: KernelId) -> bool {
@@ -136,30 +237,41 @@ impl Backfill {
 
     /// A replay holds a second copy of its kernel.
     fn has_room(&self) -> bool {
-        self.metrics.memory.lock().0 == Memory::Enough && !self.metrics.disk_short.load(Relaxed)
+        self.metrics.memory.lock().0 == Memory::Enough && self.has_disk()
+    }
+
+    fn has_disk(&self) -> bool {
+        !self.metrics.disk_short.load(Relaxed)
     }
 }
 
-/// The last batch up to `until` that is in no segment, or that follows such a one with no checkpoint between. It is 0 if there is none.
-fn last_beyond_replay(stock: &Inventory, until: BatchIndex) -> BatchIndex {
+/// The end of the last gap among the segments that lead to a batch, within that batch's format.
+pub fn last_missing(stock: &Inventory, until: BatchIndex) -> Option<BatchIndex> {
     // What a silent store has is not lost.
     let (Some(manifest), None) = (&stock.manifest, &stock.store_error) else {
-        return BatchIndex(0);
+        return None;
     };
     let kept = manifest.checkpoint.batch;
     let spans = stock.spans.iter().chain(&stock.spares).map(|it| (it.first, it.last));
     let mut spans = Vec::from_iter(spans.chain([(kept.next(), BatchIndex(u64::MAX))]));
     spans.sort_unstable();
-    let (mut reached, mut missing) = (manifest.summary.seam, None);
+    let seam = Some(manifest.summary.seam).filter(|seam| *seam < until);
+    let (mut reached, mut missing) = (seam.unwrap_or_default(), None);
     for (first, last) in spans {
         if reached < until && reached.next() < first {
             missing = Some(BatchIndex(first.0 - 1));
         }
         reached = reached.max(last);
     }
+    missing
+}
+
+/// The last batch up to `until` that follows a missing one with no checkpoint between.
+fn last_beyond_replay(stock: &Inventory, missing: BatchIndex, until: BatchIndex) -> BatchIndex {
+    let kept = stock.manifest.as_ref().map(|it| it.checkpoint.batch);
     // A checkpoint is trusted only together with the segment that it ends.
-    let entries = stock.landmarks.iter().copied().chain([kept]);
-    missing.map_or(BatchIndex(0), |last| entries.filter(|&it| it > last).fold(until, Ord::min))
+    let entries = stock.landmarks.iter().copied().chain(kept);
+    entries.filter(|&it| it > missing).fold(until, Ord::min)
 }
 
 impl Origin for OwnHistory<'_> {

@@ -1,7 +1,7 @@
 //! This node's [index](crank_index), the threads that keep it, and the way to other nodes' indexes.
 //!
 //! The driver adds each excerpt to memory. One thread writes what is due, and another, at a lower priority, fills
-//! gaps by replay (`backfill`). Neither can stop the node: an index that fails is deleted and built again.
+//! gaps (`backfill`). Neither can stop the node: an index that fails is deleted and built again.
 
 mod backfill;
 mod questions;
@@ -36,6 +36,7 @@ pub struct Indexer {
     index: Index,
     me: NodeId,
     inbox: Inbox,
+    histories: Histories,
     /// For each kernel, whether it is being hurried for a reader.
     is_hurried: Vec<AtomicBool>,
     bell: SyncSender<()>,
@@ -49,11 +50,16 @@ pub struct Writer {
 }
 
 impl Indexer {
-    pub fn new(settings: &Settings, me: NodeId, inbox: Inbox) -> (Arc<Self>, Writer) {
+    pub fn new(
+        settings: &Settings,
+        me: NodeId,
+        inbox: Inbox,
+        histories: Histories,
+    ) -> (Arc<Self>, Writer) {
         let (kernels, (ring, bell)) = (settings.kernel.kernels, sync_channel(1));
         let index = Index::new(settings.data_dir.join("index"), kernels);
         let is_hurried = (0..kernels).map(|_| AtomicBool::new(false)).collect();
-        let indexer = Arc::new(Self { index, me, inbox, is_hurried, bell: ring });
+        let indexer = Arc::new(Self { index, me, inbox, histories, is_hurried, bell: ring });
         (Arc::clone(&indexer), Writer { indexer, bell, feed_retention: settings.feed_retention })
     }
 
@@ -83,10 +89,10 @@ impl Writer {
         self,
         control: Arc<Control>,
         metrics: Arc<Metrics>,
-        (histories, sandbox): (Histories, Sandbox),
+        (peers, sandbox): (Replicas, Sandbox),
     ) -> io::Result<()> {
         let node = (Arc::clone(&control), Arc::clone(&metrics));
-        let backfill = Backfill::new(Arc::clone(&self.indexer), node, histories, sandbox);
+        let backfill = Backfill::new(Arc::clone(&self.indexer), node, peers, sandbox);
         thread::Builder::new().name("index-backfill".to_owned()).spawn(|| backfill.run())?;
         thread::Builder::new()
             .name("index".to_owned())

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crank_index::{Audience, Entry, Index, KeyState, Page, Place, StoreError, Unanswered};
+use crank_index::{
+    Audience, Edges, Entry, Index, KeyState, Page, Place, StoreError, Stretch, Unanswered,
+};
 use crank_kernel::{
     ActorId, BatchIndex, BranchBooks, Command, KernelId, KeyDigest, Query, RequestId,
 };
@@ -13,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::Indexer;
+use super::backfill::last_missing;
 use crate::crash::catch_panic;
 use crate::timeouts::indexer::{CATCH_UP_LIMIT, CATCH_UP_PAUSE, HURRY_LIMIT, QUIET_AFTER};
 
@@ -22,6 +25,8 @@ static QUESTIONS: Semaphore = Semaphore::const_new(128);
 static READS: Semaphore = Semaphore::const_new(8);
 /// An answer takes no further page once it is this large.
 const ANSWER_BYTES: usize = 16 << 20;
+/// How much of its runs an index gives to another at once.
+const STRETCH_BYTES: usize = 2 << 20;
 
 /// For one node's index. It answers only from a kernel that has reached `at_least`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -44,6 +49,17 @@ pub enum Question {
         batch: BatchIndex,
         actor: ActorId,
     },
+    /// The first end of an actor that is not before a place.
+    NextEnd {
+        kernel: KernelId,
+        at_least: BatchIndex,
+        actor: ActorId,
+        from: Place,
+    },
+    /// Runs for the asker's gap.
+    Stretch(KernelId, Edges),
+    /// The [last batch](last_missing) that this node's history lacks, of those that lead to this one.
+    Missing(KernelId, BatchIndex),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -60,6 +76,9 @@ pub enum Answer {
     Pages(Vec<Result<Page, Unanswered>>),
     Busy,
     Branch(Option<BranchBooks>),
+    NextEnd(Result<Option<Entry>, Unanswered>),
+    Stretch(Result<Stretch, Unanswered>),
+    Missing(Option<BatchIndex>),
 }
 
 impl Indexer {
@@ -77,6 +96,23 @@ impl Indexer {
                     Answer::Branch(books.map(|books| books.only(&actor)))
                 };
                 self.read(read).await
+            }
+            Question::NextEnd { kernel, at_least, actor, from } => {
+                self.catch_up(vec![(kernel, at_least)], Place::START).await;
+                self.read(move |it| Answer::NextEnd(it.next_end((kernel, at_least), &actor, from)))
+                    .await
+            }
+            Question::Stretch(kernel, edges) => {
+                let read =
+                    move |it: &Index| Answer::Stretch(it.stretch(kernel, edges, STRETCH_BYTES));
+                let answer = self.read(read).await;
+                let _ = self.bell.try_send(());
+                answer
+            }
+            Question::Missing(kernel, until) => {
+                let history = self.histories.get(kernel);
+                let missing = move || last_missing(&history?.take_stock(Vec::new()).ok()?, until);
+                self.read(|_| Answer::Missing(missing())).await
             }
             Question::Pages { pages, audience, page_bytes, awaited } => {
                 self.catch_up(pages.iter().map(|it| (it.kernel, it.at_least)).collect(), awaited)

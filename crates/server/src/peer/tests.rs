@@ -181,7 +181,8 @@ impl Member {
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
             let routes = Arc::default();
-            let (indexer, _) = crate::indexer::Indexer::new(&settings, me, inbox.clone());
+            let (indexer, _) =
+                crate::indexer::Indexer::new(&settings, me, inbox.clone(), Default::default());
             let desk = Desk {
                 proofs: Default::default(),
                 me,

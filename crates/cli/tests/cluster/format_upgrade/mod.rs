@@ -180,8 +180,7 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     let look_up = |new: &Cluster| {
         new.get(1, "/v1/keys/contract/c1/unused").ok().filter(|response| response.status < 500)
     };
-    // The index begins at the seam, so it cannot say that a key was never used.
-    body(&new.wait_for("the index to be whole", look_up).unwrap(), 410);
+    body(&new.wait_for("the index to be whole", look_up).unwrap(), 404);
     let export = audit(&mut new, &market);
     fails(new.crank().arg("replay").arg(&export), "--old PROGRAM");
     for answer in [&old_answer, &market.last_answer()] {

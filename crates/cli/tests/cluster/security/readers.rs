@@ -91,9 +91,14 @@ fn follow_topics(cluster: &Cluster) -> impl Iterator<Item = Value> + use<> {
 }
 
 fn follow_topics_after(cluster: &Cluster, cursor: &str) -> impl Iterator<Item = Value> + use<> {
+    follow(cluster, &format!("/v1/events?kernel=0&after={cursor}"))
+}
+
+/// An error has null for a topic.
+fn follow(cluster: &Cluster, path: &str) -> impl Iterator<Item = Value> + use<> {
     let eve = Token::new(cluster, "--principal eve --scope */*/*");
     let mut stream = connect(cluster, 1);
-    let head = format!("GET /v1/events?kernel=0&after={cursor} HTTP/1.1\r\nhost: node");
+    let head = format!("GET {path} HTTP/1.1\r\nhost: node");
     write!(stream, "{head}\r\nauthorization: Bearer {}\r\n\r\n", eve.text).unwrap();
     let lines = BufReader::new(stream).lines().map_while(Result::ok);
     lines.flat_map(|line| frames(line.as_bytes())).map(|it| it["topic"].clone())
@@ -142,31 +147,67 @@ fn a_resumed_stream_hears_the_end_of_those_actors_that_let_it_in() {
     }
 }
 
-#[test]
-fn a_stream_of_one_actor_ends_with_an_error_if_that_is_gone_and_refuses() {
-    let cluster = start_diaries(1);
-    let eve = Token::new(&cluster, "--principal eve --scope */*/*");
-    let read = || {
-        let path = "/v1/events?kernel=0&follow=false&type=room&id=r";
-        String::from_utf8_lossy(&eve.get(&cluster, 1, path).body).into_owned()
-    };
-    cluster.send(&Request::call("room", "r", "announce").args(&false).unwrap()).unwrap();
-    assert!(!read().contains("data:"), "an actor that is there decides for itself");
-    cluster.send(&Request::call("room", "r", "close")).unwrap();
-    let stream = read();
-    assert!(stream.contains("room/r is destroyed") && !stream.contains("topic"), "{stream}");
+/// What a principal hears of `locker/x` in its feed, and in its kernel's stream.
+fn heard_of_locker(cluster: &Cluster, principal: &str) -> [Vec<String>; 2] {
+    let token = Token::new(cluster, &format!("--principal {principal} --scope locker/*/*"));
+    ["feeds/locker/x?", "events?kernel=0&"].map(|path| {
+        let response = token.get(cluster, 1, &format!("/v1/{path}follow=false"));
+        let word = |it: &Value| format!("{} {}", it["topic"], it["data"]).replace('"', "");
+        let word =
+            |it: &Value| if it["topic"].is_null() { it["status"].to_string() } else { word(it) };
+        let refusal = (response.status != 200).then(|| response.status.to_string());
+        refusal.into_iter().chain(frames(&response.body).iter().map(word)).collect()
+    })
 }
 
-/// This is what is left of the known issue `reconnect-loses-last-event`, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "nobody is left to let the client in")]
+fn each_actor_that_has_had_a_name_decides_about_its_own_events() {
+    let mut cluster = start_diaries(1);
+    let call = |method| Request::call("locker", "x", method);
+    cluster.send(&call("take").args(&"ada").unwrap()).unwrap();
+    cluster.send(&call("leave")).unwrap();
+    assert_eq!(heard_of_locker(&cluster, "ada"), [["taken ada", "left null"]; 2]);
+    cluster.send(&call("take").args(&"bob").unwrap()).unwrap();
+    cluster.send(&call("leave")).unwrap();
+    cluster.send(&call("take").args(&"cy").unwrap()).unwrap();
+    for _ in ["at once", "from a rebuilt index"] {
+        for principal in ["ada", "bob"] {
+            let own = [format!("taken {principal}"), "left null".into()];
+            let [feed, events] = heard_of_locker(&cluster, principal);
+            assert_eq!((feed, events), ([&own[..], &["403".into()]].concat(), own.into()));
+        }
+        assert_eq!(heard_of_locker(&cluster, "cy"), [["taken cy"]; 2]);
+        assert_eq!(heard_of_locker(&cluster, "eve"), [&["403"][..], &[]]);
+        assert_eq!(
+            frames(&cluster.get(1, "/v1/feeds/locker/x?follow=false").unwrap().body).len(),
+            5
+        );
+        cluster.terminate(&[1]).unwrap();
+        _ = std::fs::remove_dir_all(cluster.node(1).data_dir.join("index"));
+        cluster.restart(&[1]).and_then(|()| cluster.wait_until_serving()).unwrap();
+    }
+}
+
+#[test]
+fn a_follower_of_a_feed_does_not_hear_the_successor_of_its_actor() {
+    let cluster = start_diaries(1);
+    let call = |method| Request::call("locker", "x", method);
+    cluster.send(&call("take").args(&"eve").unwrap()).unwrap();
+    let mut topics = follow(&cluster, "/v1/feeds/locker/x");
+    assert_eq!(topics.next().unwrap(), "taken");
+    cluster.send(&call("leave")).unwrap();
+    cluster.send(&call("take").args(&"bob").unwrap()).unwrap();
+    assert_eq!([topics.next().unwrap(), topics.next().unwrap()], [json!("left"), Value::Null]);
+}
+
+#[test]
 fn a_new_stream_hears_a_destroyed_actor_that_would_have_let_it_in() {
     let cluster = start_diaries(1);
     cluster.send(&Request::call("room", "r", "announce").args(&true).unwrap()).unwrap();
     cluster.send(&Request::call("room", "r", "close")).unwrap();
     cluster.send(&Request::call("diary", "eve", "write")).unwrap();
     let heard = follow_topics(&cluster).take_while(|topic| topic != "written").count();
-    assert_eq!(heard, 2, "nobody is left to let the client in");
+    assert_eq!(heard, 2);
 }
 
 #[test]

@@ -4,10 +4,10 @@
 //! would ask branches: each kernel says which commits it has decided and not had acknowledged, and is then fenced until the home has
 //! been read. The view sees the state of that moment together with exactly those parts. It waits for no transaction, and holds none up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use crank_abi::{Address, Rows};
+use crank_abi::{Address, Ask, Rows};
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Actors, Place, RowName, Span};
@@ -42,7 +42,21 @@ pub(crate) struct Outlook {
 
 /// The values that decided parts have written, over those of one actor.
 #[derive(Default)]
-pub(crate) struct Overlay(BTreeMap<Place, Option<Vec<u8>>>);
+pub(crate) struct Overlay {
+    values: BTreeMap<Place, Option<Vec<u8>>>,
+    base: Base,
+}
+
+/// What lies in all other places.
+#[derive(Default, PartialEq, Eq)]
+enum Base {
+    #[default]
+    Store,
+    /// The values are [the last state](crate::crank::last_state) of a destroyed actor.
+    Nothing,
+    /// They are that state's fields, and its rows were not kept.
+    Unknown,
+}
 
 impl Outlook {
     /// Reads a whole result.
@@ -81,6 +95,17 @@ impl State {
             .iter()
             .filter_map(|it| self.txns.get(it.txn))
             .filter(|it| matches!(it.wait, Wait::Decision))
+    }
+
+    /// The other kernels that decide what a view of an actor shows, unless it is split or has no such type.
+    pub fn roots_at_whole(&self, actor: Address<'_>) -> Result<Option<BTreeSet<KernelId>>, Fault> {
+        let Some(name) = self.apps.vat_of(actor).map(|vat| ActorName::new(vat, actor)) else {
+            return Ok(None);
+        };
+        let status = crate::parts::rows::Rows::new(&self.actors, &name).status()?;
+        let voters = self.voters(&name, Item::State).chain(self.voters(&name, Item::Escrow));
+        let roots = voters.map(|it| self.mail.slots.owner(it.id().vat)).filter(|it| *it != self.id);
+        Ok(status.is_none_or(|it| it.split().branches == 0).then(|| roots.collect()))
     }
 
     /// What those parts would add to one asset of a home or a branch, or to all.
@@ -152,7 +177,7 @@ impl State {
                 .map_or(writes.len(), |it| it.writes);
             for (_, place, value) in writes[..end].iter().filter(|it| it.0 == *actor) {
                 let value = value.as_ref().map(|it| it.read().map(|it| it.to_vec())).transpose()?;
-                overlay.0.insert(place.clone(), value);
+                overlay.values.insert(place.clone(), value);
             }
         }
         Ok(overlay)
@@ -160,13 +185,30 @@ impl State {
 }
 
 impl Overlay {
+    pub fn of_destroyed(values: BTreeMap<Place, Option<Vec<u8>>>, has_rows: bool) -> Self {
+        Self { values, base: if has_rows { Base::Nothing } else { Base::Unknown } }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.values.is_empty() && self.base == Base::Store
+    }
+
+    /// Fails if a view asks for what a destroyed actor has not left.
+    pub fn check(&self, ask: &Ask<'_>) -> Result<(), Halt> {
+        match (ask, &self.base) {
+            (Ask::Get { .. } | Ask::Range { .. }, Base::Unknown) => Err(Halt::violation(
+                "the actor is destroyed, and its rows were too large to keep for its guard",
+            )),
+            (Ask::Escrow(_), Base::Nothing | Base::Unknown) => {
+                Err(Halt::violation("the actor is destroyed, and its guard cannot read its escrow"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The value in a place where the store has this one.
     pub fn over<'a>(&'a self, place: &Place, stored: Option<&'a [u8]>) -> Option<&'a [u8]> {
-        self.0.get(place).map_or(stored, Option::as_deref)
+        self.values.get(place).map_or(stored.filter(|_| self.base == Base::Store), Option::as_deref)
     }
 
     /// The rows of a span. Like the store, it may give fewer than were asked for.
@@ -182,7 +224,7 @@ impl Overlay {
         if until <= from {
             return Ok(Rows::default());
         }
-        let written = self.0.range((Bound::Included(from), Bound::Excluded(until)));
+        let written = self.values.range((Bound::Included(from), Bound::Excluded(until)));
         let written = written.filter_map(|(place, value)| match place {
             Place::Row(row) => Some((row.map_and_key().1, value.as_deref())),
             _ => None,
@@ -191,6 +233,9 @@ impl Overlay {
         // Stored rows are read until one of them stays, so that the reader can go on after it.
         let (mut rest_from, mut rest_until) = (span.from.to_vec(), span.until);
         let last = loop {
+            if self.base != Base::Store {
+                break None;
+            }
             let stored =
                 actors.range(actor, &Span { from: &rest_from, until: rest_until, ..*span })?;
             let mut has_any = false;

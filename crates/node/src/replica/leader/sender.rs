@@ -28,13 +28,16 @@ impl Sender {
     /// what it asks about stands in. Every other query is answered at once, so its work must be small.
     pub fn of_view(query: &Query) -> Option<Self> {
         match query {
-            Query::View { principal, .. } | Query::Combine { principal, .. }
+            Query::View { principal, .. }
+            | Query::Combine { principal, .. }
+            | Query::LastGuard { principal, .. }
                 if !principal.is_empty() =>
             {
                 Some(Self::named(principal))
             }
             Query::View { actor, .. }
             | Query::Combine { actor, .. }
+            | Query::LastGuard { actor, .. }
             | Query::Branch { actor, .. } => Some(Self::named((&actor.actor_type, &actor.id))),
             Query::Actors(filter) => Some(Self::named((&filter.principal, &filter.actor_type))),
             Query::Tasks(filter) => Some(Self::named((&filter.principal, "tasks"))),

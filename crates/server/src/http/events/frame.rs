@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::Write;
 
 use bytes::Bytes;
+use crank_index::Place;
 use crank_json::{write_json, write_string};
 use crank_kernel::{ActorId, BatchIndex, Cursor, Event, KernelId, Published, Time};
 
@@ -19,17 +20,27 @@ pub const END: Bytes = Bytes::from_static(b": end\n\n");
 /// One event, written once for all who listen.
 pub struct Frame {
     pub cursor: Cursor,
-    pub batch: BatchIndex,
+    /// Among the events of all kernels.
+    pub place: Place,
     pub actor: ActorId,
     pub topic: String,
     pub text: Vec<u8>,
 }
 
 impl Frame {
-    pub fn new(kernel: KernelId, Published { cursor, batch, time, event }: Published) -> Self {
+    pub fn new(
+        kernel: KernelId,
+        Published { cursor, batch, time, position, event }: Published,
+    ) -> Self {
         let mut text = begin(cursor, (kernel, batch, time));
         finish(&mut text, &event);
-        Self { cursor, batch, actor: event.actor, topic: event.topic, text }
+        Self {
+            cursor,
+            place: Place { time, kernel, batch, position },
+            actor: event.actor,
+            topic: event.topic,
+            text,
+        }
     }
 }
 

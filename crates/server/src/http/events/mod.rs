@@ -8,7 +8,6 @@ pub mod frame;
 pub mod stream;
 mod tail;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::rejection::QueryRejection;
@@ -30,15 +29,11 @@ pub use self::tail::Tails;
 use self::tail::{Page, Tail};
 use super::error::ApiError;
 use super::guard::{Outbox, Places, STREAM_PLACES};
-use super::readership::Readership;
+use super::readership::{Readership, Verdict};
 use super::route::{Route, number, text};
 use super::{ApiState, Pass, Shared};
 
 use crate::timeouts::http_events::SILENCE_MAX;
-
-/// A stream that is resumed looks back over so many events, and asks so many of their actors. Its first event waits for that.
-const RECALLED_EVENTS: u64 = 10_000;
-const RECALLED_ACTORS: usize = 256;
 
 #[derive(Deserialize)]
 struct ActorRequest {
@@ -120,14 +115,13 @@ async fn open(
         // Without a cursor, a client that connects again would begin with whatever is oldest by then.
         Since::Oldest | Since::Now => None,
     };
-    let readership = Readership::new(request.actor_type.is_some() && request.id.is_some());
     let (cursor, last_sent) = (first.after, Instant::now());
     Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
         Listener {
             api,
             pass,
             outbox,
-            readership,
+            readership: Readership::default(),
             kernel,
             request,
             cursor,
@@ -143,15 +137,7 @@ async fn open(
 impl Listener {
     async fn relay(mut self, Page { frames, end, .. }: Page) -> Result<(), ApiError> {
         let (api, kernel) = (Arc::clone(&self.api), self.kernel);
-        let is_resumed = self.told.is_some_and(|it| it.number > 0);
         self.mark_progress().await;
-        let waiting = self.outbox.hold(frames.iter().map(|it| it.text.len()).sum())?;
-        if is_resumed && self.request.follow != Some(false) && self.pass.meets(Need::Audit).is_err()
-        {
-            // Events that the client has had must not keep it from the next ones.
-            let _ = timeout_at(self.last_sent + SILENCE_MAX / 2, self.regain_consents()).await;
-        }
-        drop(waiting);
         self.pass_on(frames).await?;
         let mut tail = Tail::none();
         while self.request.follow != Some(false) || self.cursor.number < end.number {
@@ -179,44 +165,27 @@ impl Listener {
         Ok(())
     }
 
-    /// Consents end with their connection. So the actors that the last one heard lately are asked again, while they can still answer.
-    async fn regain_consents(&mut self) -> Result<(), ApiError> {
-        let read = |since| Page::read(&self.api, self.kernel, since, Freshness::Linearizable);
-        let number = self.cursor.number.saturating_sub(RECALLED_EVENTS);
-        let mut page = match read(Since::After(Cursor { number, ..self.cursor })).await {
-            // That place is forgotten, or of another era.
-            Err(error) if !error.will_pass() => read(Since::Oldest).await?,
-            page => page?,
-        };
-        let (recalled, mut emitters) = (number + 1..=self.cursor.number, Vec::new());
-        while let Some(last) = page.frames.last().map(|it| it.cursor) {
-            let frames = std::mem::take(&mut page.frames).into_iter();
-            let heard = frames.filter(|it| recalled.contains(&it.cursor.number) && self.wants(it));
-            for frame in heard {
-                emitters.retain(|it| *it != frame.actor);
-                emitters.insert(0, frame.actor.clone());
-                emitters.truncate(RECALLED_ACTORS);
-            }
-            if last.number < self.cursor.number {
-                page = read(Since::After(last)).await?;
-            }
-        }
-        self.readership
-            .learn(&self.api, &self.pass, self.kernel, BTreeSet::from_iter(&emitters))
-            .await
-    }
-
     async fn pass_on(&mut self, frames: Vec<Arc<Frame>>) -> Result<(), ApiError> {
-        let emitters = frames.iter().filter(|it| self.wants(it)).map(|it| &it.actor).collect();
+        let emitters = frames.iter().rev().filter(|it| self.wants(it));
+        // Each is left with the place of its first.
+        let emitters = emitters.map(|it| (&it.actor, it.place)).collect();
         let waiting = self.outbox.hold(frames.iter().map(|it| it.text.len()).sum())?;
-        self.readership.learn(&self.api, &self.pass, self.kernel, emitters).await?;
+        self.readership.renew(&self.api, &self.pass, emitters).await?;
         self.api.guard.ready().await;
         self.pass.check()?;
         drop(waiting);
         let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             assert_eq!(frame.cursor.number, self.cursor.number + 1, "no gap and no repeat");
-            match self.wants(&frame).then(|| self.readership.admits(&frame.actor, frame.batch)) {
+            let verdict = match self.wants(&frame) {
+                true => Some(
+                    self.readership
+                        .verdict(&self.api, &self.pass, (&frame.actor, frame.place))
+                        .await?,
+                ),
+                false => None,
+            };
+            match verdict.map(Verdict::admits) {
                 Some(Ok(true)) => {
                     chunk.extend_from_slice(&frame.text);
                     self.told = Some(frame.cursor);

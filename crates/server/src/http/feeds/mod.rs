@@ -52,6 +52,7 @@ struct Listener {
     api: Arc<ApiState>,
     pass: Pass,
     outbox: Outbox,
+    readership: Readership,
     actor: ActorId,
     topic: Option<String>,
     /// How far it has read, and how far the client knows that it has.
@@ -97,7 +98,8 @@ async fn open(
     api.kernel_of_named(&actor).await?;
     let mut places = Places::default();
     pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
-    Readership::require(&api, &pass, &actor).await?;
+    let from = given.map_or(if is_now { Place::END } else { Place::START }, |it| it.place());
+    Readership::require(&api, &pass, &actor, from).await?;
 
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
     let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
@@ -123,6 +125,7 @@ async fn open(
             api,
             pass,
             outbox,
+            readership: Readership::default(),
             actor,
             topic,
             cursor,
@@ -204,16 +207,29 @@ impl Listener {
     ) -> Result<(), ApiError> {
         self.api.guard.ready().await;
         self.pass.check()?;
-        let mut chunk = Vec::new();
+        let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             let frame = frame?;
-            if frame.cursor.place() > self.cursor.place() && self.wants(&frame) {
-                chunk.extend_from_slice(&frame.text);
-                self.told = Some(frame.cursor);
+            match self.is_shown(&frame).await {
+                Ok(true) => {
+                    chunk.extend_from_slice(&frame.text);
+                    self.told = Some(frame.cursor);
+                }
+                Ok(false) => {}
+                Err(error) => {
+                    ending = Err(error);
+                    break;
+                }
             }
             if chunk.len() >= CHUNK_BYTES {
                 self.send(self.outbox.chunk(std::mem::take(&mut chunk))?).await;
             }
+        }
+        if ending.is_err() {
+            if !chunk.is_empty() {
+                self.send(self.outbox.chunk(chunk)?).await;
+            }
+            return ending;
         }
         if through.place() >= self.cursor.place() {
             self.cursor = through;
@@ -224,6 +240,17 @@ impl Listener {
             self.mark_progress().await;
         }
         Ok(())
+    }
+
+    async fn is_shown(&mut self, frame: &Frame) -> Result<bool, ApiError> {
+        let place = frame.cursor.place();
+        if frame.event.is_end() && frame.event.feeds().contains(&self.actor) {
+            self.readership = Readership::default();
+        }
+        if place <= self.cursor.place() || frame.event.is_end() || !self.wants(frame) {
+            return Ok(false);
+        }
+        self.readership.verdict(&self.api, &self.pass, (&self.actor, place)).await?.admits_to_feed()
     }
 
     fn wants(&self, Frame { event, .. }: &Frame) -> bool {

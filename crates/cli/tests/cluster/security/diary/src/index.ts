@@ -1,6 +1,6 @@
 // Actors that let nobody read their events, unless they are Eve's.
 
-import { actor, ctx, internal, method, overlapping, view } from "crankworks";
+import { actor, ctx, internal, method, overlapping, Table, view } from "crankworks";
 
 @actor
 export class Diary {
@@ -94,5 +94,24 @@ export class Deal {
 
   @view authorize_feed(): boolean {
     return this.isOpen;
+  }
+}
+
+@actor
+export class Locker {
+  readers = new Table<string, boolean>();
+
+  @method take(reader: string): void {
+    this.readers.set(reader, true);
+    ctx.emit("taken", reader);
+  }
+
+  @method leave(): void {
+    ctx.destroy();
+    ctx.emit("left", null);
+  }
+
+  @view authorize_feed(): boolean {
+    return this.readers.has("principal" in ctx.caller ? ctx.caller.principal : "");
   }
 }
