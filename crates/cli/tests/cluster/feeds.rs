@@ -134,12 +134,6 @@ fn an_index_is_copied_from_a_peer_without_a_replay() {
     let market = Market::open(&cluster);
     let answers = Vec::from_iter((1..=60).map(|qty| market.trade(&cluster, qty)));
     let heard = feed(&cluster, "ada", &json!("0")).unwrap();
-    let is_whole = |node| {
-        move |cluster: &Cluster| {
-            let page = cluster.get(node, "/metrics").ok()?.body;
-            str::from_utf8(&page).ok()?.contains("crank_index_missing_batches 0").then_some(())
-        }
-    };
     cluster.wait_until_serving().and_then(|_| cluster.terminate(&cluster.all())).unwrap();
     for node in cluster.all() {
         let files = cluster.node(node).data_dir.join("kernels/0/history").read_dir().unwrap();
@@ -147,10 +141,10 @@ fn an_index_is_copied_from_a_peer_without_a_replay() {
     }
     // Nodes 2 and 3 index kernel 0.
     fs::remove_dir_all(cluster.node(2).data_dir.join("index")).unwrap();
+    let copies = |it: &Cluster| it.log(2).unwrap().matches("kernel 0: has copied").count();
+    let before = copies(&cluster);
     cluster.restart(&cluster.all()).and_then(|()| cluster.wait_until_serving()).unwrap();
-    let has_index = |it: &Cluster| it.node(2).data_dir.join("index").exists().then_some(());
-    cluster.wait_for("an index", has_index).unwrap();
-    cluster.wait_for("the copy", is_whole(2)).unwrap();
+    cluster.wait_for("the copy", |it| (copies(it) > before).then_some(())).unwrap();
     cluster.kill(&[3]).unwrap();
     (1..).zip(&answers).for_each(|(qty, it)| assert_eq!(market.look_up(&cluster, qty), *it));
     assert_eq!(feed(&cluster, "ada", &json!("0")).unwrap(), heard);
@@ -170,10 +164,11 @@ fn a_restore_keeps_the_cursors_and_keys_from_before_its_cut_and_no_others() {
     let new =
         setup(1, 2).shape(1, 2, 1).without_app().flags(["--restore", &export]).start().unwrap();
     market.trade(&new, 3);
-    market.trade(&new, 4);
+    // It has the same contract. Events of two kernels may have the same millisecond, and then either order.
+    market.trade(&new, 5);
     assert_eq!(feed(&new, "ada", &lost["cursor"]), Err("cursor_expired".to_owned()));
     let later = feed(&new, "ada", &kept["cursor"]).unwrap();
-    assert_eq!(quantities(&later), [3, 4]);
+    assert_eq!(quantities(&later), [3, 5]);
     assert_eq!(feed(&new, "ada", &later[0]["cursor"]).unwrap(), later[1..]);
     assert_eq!([1, 2].map(|qty| market.look_up(&new, qty)), [answer, Value::Null]);
 }

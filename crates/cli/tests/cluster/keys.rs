@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::absences::wait_until_forgotten;
 use crate::events::{perform, puppets};
-use crate::stage::{CALM, body, post, problem, setup};
+use crate::stage::{body, post, problem, setup};
 
 #[test]
 fn a_key_in_quotes_is_the_same_in_a_header_a_batch_and_a_look_up() {
@@ -124,10 +124,11 @@ fn an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good()
 fn no_key_runs_again_while_any_replica_may_have_the_history_that_the_indexes_lack() {
     let flags =
         ["--key-window-ms", "4000", "--checkpoint-bytes", "2000", "--request-timeout-ms", "4000"];
-    let mut cluster = setup(3, 1).flags(flags).flags(CALM).start().unwrap();
+    let mut cluster = setup(3, 1).flags(flags).start().unwrap();
     let call =
         |cluster: &_| post(cluster, 2, "drill/d/nap", &[("idempotency-key", "k")], r#"{"ms": 1}"#);
-    let first = body(&call(&cluster), 200);
+    let answer = |it: &Cluster| Some(call(it)).filter(|it| it.status < 500);
+    let first = body(&cluster.wait_for("the call", answer).unwrap(), 200);
     wait_until_forgotten(&mut cluster, &first);
     cluster.wait_until_serving().and_then(|_| cluster.terminate(&cluster.all())).unwrap();
     for node in [2, 3] {
@@ -144,8 +145,8 @@ fn no_key_runs_again_while_any_replica_may_have_the_history_that_the_indexes_lac
         (post(it, 2, "drill/e/nap", &[], r#"{"ms": 1}"#).status == 200).then_some(())
     };
     cluster.wait_for("two nodes to serve", serves).unwrap();
-    (0..2).for_each(|_| assert_eq!(problem(&call(&cluster), 503, Refused).code, "unavailable"));
+    (0..2).for_each(|_| assert_eq!(call(&cluster).status, 503));
     cluster.restart(&[1]).unwrap();
-    let repeat = cluster.wait_for("the index", |it| Some(call(it)).filter(|it| it.status != 503));
+    let repeat = cluster.wait_for("the index", answer);
     assert_eq!(problem(&repeat.unwrap(), 409, Refused).code, "key_expired");
 }

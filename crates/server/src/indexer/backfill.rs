@@ -98,6 +98,9 @@ impl Backfill {
     /// Says whether it has added anything.
     fn fill_some(&self, kernel: KernelId, gap: Gap) -> Result<bool, Finding> {
         if self.copy_from_a_peer(kernel) {
+            if self.attempt(|index| Ok(index.gaps(kernel)?.is_empty())) {
+                tracing::info!(%kernel, "kernel {kernel}: has copied what its index lacked from a peer");
+            }
             return Ok(true);
         }
         let Some(reader) = self.indexer.histories.get(kernel) else { return Ok(false) };
