@@ -415,7 +415,9 @@ impl Writer<'_, '_> {
         let scope = &mut self.crank.work.scope;
         for (&(asset, change), (_, sum)) in changes.iter().zip(sums) {
             let hold = scope.record.holds.of(self.name, asset);
-            hold.reach(sum);
+            if !scope.run.is_rehearsal {
+                hold.reach(sum);
+            }
             if !manner.leaves_hold {
                 scope.run.sums.add(*hold, change);
             }
