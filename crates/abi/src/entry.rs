@@ -71,12 +71,6 @@ pub struct Scene<'a> {
     pub root: Option<&'a [u8]>,
 }
 
-/// How a [`Scene`]'s root value begins if a migration has made it of a newer one, and to store it as it is would change that. It is
-/// the head of a short CBOR map whose length takes four bytes. The guest should store it exactly if its code may have assigned to a field.
-pub const AMBIGUOUS_ROOT: [u8; 3] = [0xba, 0, 0];
-/// The same with a length of eight bytes, if each field that is an object or an array is shown as it is stored.
-pub const AMBIGUOUS_SCALARS: [u8; 7] = [0xbb, 0, 0, 0, 0, 0, 0];
-
 /// What a crank delivers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause<'a> {

@@ -33,7 +33,7 @@ pub mod words;
 pub use ask::{Ask, CallId, Called, Envelope, HAS, LogLevel, OwnState, PROBE, Rows, TimerId};
 pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_branch_id};
 pub use entry::{
-    AMBIGUOUS_ROOT, AMBIGUOUS_SCALARS, Address, Caller, Cause, Conversion, Direction, Entry, Scene,
+    Address, Caller, Cause, Conversion, Direction, Entry, Scene,
 };
 pub use escrow::{
     ChangeKind, EscrowAsk, HoldEnd, HoldId, Leg, Progress, Splitting, Standing, Totals,

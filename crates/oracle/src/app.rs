@@ -1,6 +1,7 @@
 //! The oracle's app, compiled once for all kernels, seeds and threads.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use bytes::Bytes;
 use crank_kernel::{Command, Hash, Kernel, KernelId, Optimize, Sandbox, Settings};
@@ -17,9 +18,20 @@ pub struct App(Sandbox);
 impl App {
     /// Builds and compiles it.
     pub fn build() -> Self {
+        Self::of(&crank_forge::app("oracle"))
+    }
+
+    /// The same app in TypeScript.
+    pub fn build_typescript() -> Self {
+        let project = Path::new(env!("CARGO_MANIFEST_DIR")).join("typescript");
+        let module = crank_typescript::build(&project).unwrap_or_else(|error| panic!("{error}"));
+        Self::of(&std::fs::read(module).expect("the module was just written"))
+    }
+
+    fn of(module: &[u8]) -> Self {
         let sandbox =
             crank_code_cache::sandbox(Optimize::Speed).expect("this machine can run WebAssembly");
-        let module = sandbox.load(&crank_forge::app("oracle")).expect("the module loads");
+        let module = sandbox.load(module).expect("the module loads");
         TOKENS.iter().for_each(|token| sandbox.alias(token, &module));
         Self(sandbox)
     }

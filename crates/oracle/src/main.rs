@@ -38,6 +38,9 @@ struct Arguments {
     /// Use so many kernels, and not a drawn number.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     kernels: Option<u8>,
+    /// Run the actors that are written in TypeScript.
+    #[arg(long)]
+    typescript: bool,
     /// Shrink and show so many failures of each rule.
     #[arg(long, default_value_t = 1)]
     show: usize,
@@ -52,7 +55,7 @@ fn main() -> anyhow::Result<ExitCode> {
         .num_threads(arguments.threads)
         .stack_size(64 << 20)
         .build_global()?;
-    let app = App::build();
+    let app = if arguments.typescript { App::build_typescript() } else { App::build() };
     let has_passed = match &arguments.story {
         Some(file) => {
             let story: Story = std::fs::read_to_string(file)?.parse()?;

@@ -16,11 +16,19 @@ fn stories(folder: &str) -> Vec<(String, Story)> {
 
 #[test]
 fn the_first_seeds_have_a_serial_order() {
-    let app = App::build();
-    for seed in 0..1_000 {
+    check_seeds(&App::build(), 1_000);
+}
+
+#[test]
+fn so_have_they_in_typescript() {
+    check_seeds(&App::build_typescript(), 200);
+}
+
+fn check_seeds(app: &App, seeds: u64) {
+    for seed in 0..seeds {
         let story = Story::draw(seed, &Feature::all(), None);
-        if let Err(violation) = story.run(&app, false) {
-            let (story, violation) = shrink(&app, story, violation);
+        if let Err(violation) = story.run(app, false) {
+            let (story, violation) = shrink(app, story, violation);
             panic!("seed {seed} shrinks to this story:\n{story}\n{violation}");
         }
     }

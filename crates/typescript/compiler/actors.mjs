@@ -11,11 +11,10 @@ const { ModifierFlags, SymbolFlags } = ts;
 const SPLIT_ABOVE = 1000;
 /** The maps that a type gains with an escrow. */
 const ESCROW_NAMES = ["escrow", "escrow_status", "escrow_pages", "escrow_moved", "escrow_holds", "escrow_empty", "escrow_names", "escrow_heard", "escrow_shares"];
-const CHOOSE = `other deliveries run on this actor while this method waits, so it must have one of two marks, from "crankworks":
-    @isolated     if another delivery writes the actor after this method has read it, the method fails
-                  with a conflict at its next write, call, send, fetch, hold or apply. Choose this if in doubt.
-    @overlapping  it never meets a conflict. Choose this if many must run at once on one actor, and only if
-                  it relies on nothing that it read before an await and that may have changed since.`;
+/** `crank_abi::FUEL_FACTOR_MAX`. */
+const FUEL_FACTOR_MAX = 64;
+/** The marks that say what kind of method it is. */
+const KINDS = ["atomic", "isolated", "overlapping"];
 
 /** Each has its class's `node`, its `fields`, the SDK's `description` of it, and its part of the `manifest`. */
 export function describeActors(checker, files, complaints) {
@@ -133,9 +132,6 @@ function describeClass(checker, node, complaints) {
   const { fields, tables, migrations } = describeState(checker, node, type, complaints);
   const describe = (member) => complaints.about(member, () => describeMethod(checker, member, type, isForeign));
   const methods = node.members.filter(ts.isMethodDeclaration).map(describe).filter(Boolean);
-  for (const member of isForeign ? [] : node.members.filter(ts.isMethodDeclaration)) {
-    complaints.about(member, () => checkOverlap(checker, member, methods.find((method) => method.node === member)));
-  }
   const needsArguments = node.members.find(ts.isConstructorDeclaration)?.parameters.some((it) => !checker.isOptionalParameter(it));
   if (needsArguments && !isForeign && !methods.some((method) => method.use === "creates")) {
     throw new Mistake(
@@ -166,7 +162,7 @@ function describeClass(checker, node, complaints) {
       state,
       tables,
       migrations,
-      methods: methods.map(({ name, use, overlaps, takesArgument, argument, result }) => ({ name, use, overlaps, takesArgument, argument, result })),
+      methods: methods.map(({ name, use, kind, waits, takesArgument, argument, result }) => ({ name, use, kind, waits, takesArgument, argument, result })),
     },
     manifest: {
       name,
@@ -224,6 +220,9 @@ function describeMigrations(checker, node, table) {
 
 function describeMethod(checker, node, actorType, isForeign) {
   const [open, internal, view, grants] = ["method", "internal", "view", "grant"].map((name) => markOn(checker, node, name));
+  const marks = isForeign ? [] : KINDS.filter((name) => markOn(checker, node, name));
+  if (marks.length > 1) throw new Mistake("a method has only one of `@atomic`, `@isolated` and `@overlapping`");
+  if (marks.length > 0 && !open && !internal) throw new Mistake(`only a \`@method\` or an \`@internal\` takes \`@${marks[0]}\`: remove it`);
   if (!isForeign && !open && !internal && !view) {
     if (grants) throw new Mistake("`@grant` adds to who may call a method: mark this `@method`, `@internal` or `@view` too");
     return undefined;
@@ -249,7 +248,8 @@ function describeMethod(checker, node, actorType, isForeign) {
   if (view && (answersLater || use === "creates")) throw new Mistake("a view answers at once, from its own actor's state");
   if (use === "creates" && answersLater) throw new Mistake("a constructor makes the state in one crank: it cannot be `async`");
 
-  const overlaps = markOn(checker, node, "overlapping") !== undefined;
+  const isWaiting = !isForeign && !view && waits(checker, node);
+  const kind = view ? "plain" : marks[0] === "atomic" || (marks.length === 0 && isWaiting) ? "transaction" : (marks[0] ?? "plain");
   const takesArgument = node.parameters.length > 0;
   const argument = takesArgument ? schemaOf(checker, [signature.getTypeParameterAtPosition(0)]) : UNDEFINED;
   const answerOf = (outcome) => (isUndone(outcome) ? [] : isForward(outcome) ? checker.getTypeArguments(outcome)[0] : outcome);
@@ -259,24 +259,21 @@ function describeMethod(checker, node, actorType, isForeign) {
   const manifest = {
     name,
     docs: docsOf(checker, checker.getSymbolAtLocation(node.name)),
-    kind: view ? "View" : "Update",
+    kind: view ? "View" : kind === "plain" ? "Update" : kind === "transaction" ? { Transaction: { fuel_factor: fuelOf(checker, node) } } : "Workflow",
     access: callers === undefined ? "Public" : callers.length === 0 ? "Internal" : { Only: callers },
     grants: grants?.map((app) => constant(checker, app)) ?? [],
     argument_schema: JSON.stringify(argument),
     result_schema: JSON.stringify(result),
   };
-  return { node, name, use, overlaps, takesArgument, argument, result, manifest };
+  return { node, name, use, kind, waits: isWaiting, takesArgument, argument, result, manifest };
 }
 
-/** A method that waits must say whether it may overlap with other deliveries. */
-function checkOverlap(checker, node, method) {
-  const marks = ["isolated", "overlapping"].filter((name) => markOn(checker, node, name));
-  if (marks.length > 1) throw new Mistake("a method is either `@isolated` or `@overlapping`");
-  if (method?.manifest.kind === "Update") {
-    if (marks.length === 0 && waits(checker, node)) throw new Mistake(CHOOSE);
-  } else if (marks.length > 0 && !["method", "internal"].some((name) => markOn(checker, node, name))) {
-    throw new Mistake(`only a \`@method\` or an \`@internal\` takes \`@${marks[0]}\`: remove it`);
-  }
+/** How many times the usual fuel a transaction asks for. */
+function fuelOf(checker, node) {
+  const [options] = markOn(checker, node, "atomic") ?? [];
+  const fuel = options === undefined ? 1 : constant(checker, options).fuel;
+  if (Number.isInteger(fuel) && fuel >= 1 && fuel <= FUEL_FACTOR_MAX) return fuel;
+  throw new Mistake(`\`fuel\` is how many times the usual fuel a transaction may spend: a whole number from 1 to ${FUEL_FACTOR_MAX}`);
 }
 
 /** Whether a method returns a promise or a call, or may leave work behind: it makes a promise, or code that it names does. */

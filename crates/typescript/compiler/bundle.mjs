@@ -3,12 +3,13 @@
 import { SourceMap } from "node:module";
 import { join, relative } from "node:path";
 import * as esbuild from "esbuild";
+import { goOnAtOnce } from "./awaits.mjs";
 import { quit, SDK } from "./complaints.mjs";
 import { findSharedParameter } from "./parameters.mjs";
 import { askWithoutSending } from "./thenables.mjs";
 
 /** A function of what the glue hands over, which returns what the glue is to call. See `sdk/runtime/engine.ts`. */
-const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall, __unsent; try {\n`;
+const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall, __sendInWorkflow, __unsent, __hasEnded, __outcome, __defaults; try {\n`;
 const CLOSING = `} catch (thrown) { throw __explain(thrown); } return __hooks;\n`;
 
 /** `rewritten` has the text to use in place of some files, by their paths. */
@@ -40,6 +41,7 @@ export async function bundle(actors, rewritten) {
       // A path that leaves the project would make the script depend on where the project lies.
       preserveSymlinks: true,
       target: "es2023",
+      supported: { "for-await": false },
       outfile: "script.js",
       sourcemap: "external",
       sourcesContent: false,
@@ -54,7 +56,7 @@ export async function bundle(actors, rewritten) {
     quit(`${originalSource}:${originalLine + 1}:1: a function in a default value cannot share \`${shared.name}\`, which is assigned to: make that function in the body`);
   }
   const lines = `\n${sourceLines(script, sources)}`;
-  return `${OPENING}${askWithoutSending(script)}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
+  return `${OPENING}${goOnAtOnce(askWithoutSending(script))}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
 }
 
 /** For each line of the script, the columns at which it passes to another line of the app's own source. */

@@ -7,7 +7,7 @@ import { describeActors, manifestOf } from "./actors.mjs";
 import { advise } from "./advice.mjs";
 import { bundle } from "./bundle.mjs";
 import { Complaints, quit, SDK } from "./complaints.mjs";
-import { markShallowCallbacks } from "./kept.mjs";
+import { markDefaults } from "./defaults.mjs";
 import { sendListsInOrder } from "./lists.mjs";
 import { findLocales } from "./locales.mjs";
 import { findMistakes } from "./mistakes.mjs";
@@ -38,9 +38,9 @@ const actors = describeActors(program.getTypeChecker(), files, complaints);
 findMistakes(program, files, actors, complaints);
 findLocales(program, files, complaints);
 const allFiles = program.getSourceFiles().filter((file) => !file.isDeclarationFile && !file.fileName.startsWith(SDK));
-const rewritten = new Map(), classes = actors.map((actor) => actor.node);
+const rewritten = new Map(), defaults = markDefaults(program.getTypeChecker(), allFiles, actors);
 for (const file of allFiles) {
-  const insertions = [...sendListsInOrder(program.getTypeChecker(), file, complaints), ...markShallowCallbacks(program, file, classes)];
+  const insertions = [...sendListsInOrder(program.getTypeChecker(), file, complaints), ...(defaults.get(file) ?? [])];
   if (insertions.length > 0) rewritten.set(file.fileName, withInsertions(file.text, insertions));
 }
 complaints.quitIfAny();

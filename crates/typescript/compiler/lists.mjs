@@ -3,6 +3,7 @@
 // A call is sent when it is awaited, which is only once the whole list has been evaluated. A helper that stands later in
 // the list has sent its own messages by then. So each call in a list literal is compiled to be sent where it stands. A
 // list that was made elsewhere is refused if it mixes calls with promises, whether its type shows that or only its items do.
+// A list of bare calls has no such helper, so a transaction makes them together.
 
 import ts from "typescript";
 import { isOurs } from "./actors.mjs";
@@ -22,13 +23,17 @@ export function sendListsInOrder(checker, file, complaints) {
   /** @type {[place: number, text: string][]} */
   const insertions = [];
   for (const join of within(file, isJoin, true)) {
-    for (const [node, isList] of partsOf(join.arguments[0])) {
+    const parts = partsOf(join.arguments[0]).map(([node, isList]) => {
       const type = checker.getTypeAtLocation(node);
-      const types = isList ? alternatives(type).flatMap((it) => itemTypes(checker, it)) : alternatives(type);
+      return { node, isList, types: isList ? alternatives(type).flatMap((it) => itemTypes(checker, it)) : alternatives(type) };
+    });
+    const areBare = parts.every(({ types }) => types.every((it) => isOurs(it.symbol, "Call"))) && within(join, ts.isAwaitExpression).length === 0;
+    const send = areBare ? "__sendInWorkflow" : "__sendIfCall";
+    for (const { node, isList, types } of parts) {
       if (!types.some((it) => isOurs(it.symbol, "Call") || isUnknown(it))) continue;
       if (isList && types.some((it) => it.symbol?.name === "Promise")) complaints.add(node, MIXED);
       if (node === join.arguments[0]) continue;
-      insertions.push([node.getStart(), isList ? "Array.from(" : "__sendIfCall("], [node.end, isList ? ", __sendIfCall)" : ")"]);
+      insertions.push([node.getStart(), isList ? "Array.from(" : `${send}(`], [node.end, isList ? `, ${send})` : ")"]);
     }
   }
   refuseHiddenMixtures(checker, file, complaints);

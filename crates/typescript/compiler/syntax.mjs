@@ -4,7 +4,7 @@ import ts from "typescript";
 
 const { SyntaxKind } = ts;
 
-export const STALE = "other deliveries change the state during an `await`";
+export const STALE = "other deliveries or callees may change the state during an `await`";
 
 /** The nodes under one that pass a test; those in nested functions only if asked for. */
 export function within(root, test, entersFunctions = false) {

@@ -1,11 +1,18 @@
 // A message to an actor, and the ways to send it.
 
+import { Failure } from "./failure.ts";
 import { writeMessage } from "./runtime/blame.ts";
 import { type Codec, writeValue } from "./runtime/codec.ts";
 import { noteRead, watchForForward } from "./runtime/isolation.ts";
+import { callNow } from "./runtime/nested.ts";
 import { scene } from "./runtime/scene.ts";
-import { awaitReply } from "./runtime/task.ts";
-import { Ask, begin, cut, paste, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
+import { saveForCallee } from "./runtime/state.ts";
+import { awaitReply, listen, newWaiter, readReply, type Waiter } from "./runtime/task.ts";
+import { isTransaction, requireWorkflow } from "./runtime/transaction.ts";
+import { Ask, at, begin, closeCount, cut, openLength, paste, seek, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
+
+/** A transaction's calls are put to the host in groups of about this size, which is well below the most that one ask can hold. */
+const GROUP_BYTES = 256 << 10;
 
 /** Any class. */
 export type Class = abstract new (...parameters: any[]) => object;
@@ -68,14 +75,19 @@ export class Undone extends Ending {
 /**
  * A message that is written but not yet sent, to a method that answers with a `T`.
  *
- * Await it for the answer, {@link send} it one way, or {@link forward} it. To have several under way at
- * once, await them together with `Promise.all`, which sends them in the order written.
+ * Await it for the answer, {@link send} it one way, or {@link forward} it. A call that a transaction awaits is part of that
+ * transaction. To have several under way at once, await them together with `Promise.all`, which sends them in the order written.
  */
 export class Call<T> implements PromiseLike<T> {
   /** Encoded at once, so that a later change to the value does not reach it. Gone once it is sent. */
   private argument: ArrayBuffer | undefined;
   private timeoutMs: number | undefined;
+  /** In a workflow, once it is sent. */
   private reply: Promise<T> | undefined;
+  private waiter: Waiter | undefined;
+  /** In a transaction, once it is made: whether it has failed, and its failure or its result. */
+  private hasFailed: boolean | undefined;
+  private outcome: unknown;
 
   constructor(private readonly target: Target, private readonly id: string, argument: unknown) {
     const start = begin();
@@ -94,8 +106,9 @@ export class Call<T> implements PromiseLike<T> {
     return new Forward(this);
   }
 
-  /** Stops waiting after this much batch time, with a failure of kind `"timeout"`. The call may still take effect. */
+  /** In a workflow, stops waiting after this much batch time, with a failure of kind `"timeout"`. The call may still take effect. */
   timeout(limitMs: number): this {
+    requireWorkflow("time out a call");
     this.checkUnsent();
     this.timeoutMs = milliseconds(limitMs);
     return this;
@@ -105,7 +118,7 @@ export class Call<T> implements PromiseLike<T> {
     answered?: ((value: T) => A | PromiseLike<A>) | null,
     failed?: ((reason: any) => B | PromiseLike<B>) | null,
   ): Promise<A | B> {
-    return Call.sendIfCall(this).reply!.then(answered, failed);
+    return this.awaited().then(answered, failed);
   }
 
   /** Gives a call's members without sending it. Anything else is left alone. */
@@ -115,7 +128,8 @@ export class Call<T> implements PromiseLike<T> {
   static {
     const { value } = Object.getOwnPropertyDescriptor(this.prototype, "then")!;
     function get(this: Call<unknown>) {
-      Call.sendIfCall(this);
+      if (isTransaction) Call.make(this);
+      else void this.awaited();
       return value;
     }
     Object.defineProperty(this.prototype, "then", { get });
@@ -125,11 +139,9 @@ export class Call<T> implements PromiseLike<T> {
     const wrap: Function = Promise.resolve;
     Promise.resolve = function (this: PromiseConstructor, item?: unknown) {
       if (!(item instanceof Call && this === Promise)) return wrap.call(this, item);
-      try {
-        return Call.sendIfCall(item).reply;
-      } catch (error) {
-        return Promise.reject(error);
-      }
+      const reply = Call.promiseOf(item);
+      if (item.waiter !== undefined) listen(item.waiter);
+      return reply;
     };
   }
 
@@ -140,8 +152,61 @@ export class Call<T> implements PromiseLike<T> {
 
   /** Sends a call that is about to be awaited, unless that has been done. Anything else is left alone. */
   static sendIfCall<T>(item: T): T {
-    if (item instanceof Call && item.reply === undefined) item.sendForReply();
+    if (!(item instanceof Call)) return item;
+    if (isTransaction) Call.make(item);
+    else if (item.reply === undefined) item.sendForReply();
     return item;
+  }
+
+  /** The same in a list of bare calls, which a transaction leaves to its join. */
+  static sendInWorkflow<T>(item: T): T {
+    return isTransaction ? item : Call.sendIfCall(item);
+  }
+
+  /** Sends a call, unless that has been done, and gives its reply. That is rejected if it cannot be sent. */
+  static promiseOf(call: Call<unknown>): Promise<unknown> {
+    try {
+      return isTransaction ? call.awaited() : Call.sendIfCall(call).reply!;
+    } catch (error) {
+      return Promise.reject(error);
+    }
+  }
+
+  /** In a transaction, makes a call unless that has been done, and says whether it has failed. */
+  static make(call: Call<unknown>): boolean {
+    if (call.hasFailed !== undefined) return call.hasFailed;
+    call.checkUnsent();
+    saveForCallee();
+    callNow(call.dispatch(Ask.CallNow), () => call.hear());
+    return call.hasFailed!;
+  }
+
+  /** The failure or the result of a call that has been made. */
+  static outcomeOf(call: Call<unknown>): unknown {
+    return call.outcome;
+  }
+
+  /** Makes the calls among these items as if one after another. Says whether all the items are calls that have now been made. */
+  static makeTogether(items: unknown[]): boolean {
+    let areMade = true;
+    for (let next = 0; next < items.length; ) {
+      if (items.some((item) => item instanceof Call)) saveForCallee();
+      const start = begin(Ask.CallAllNow), list = openLength(), group: Call<unknown>[] = [];
+      for (; next < items.length; next++) {
+        const item = items[next];
+        if (!(item instanceof Call && item.argument !== undefined)) {
+          areMade &&= item instanceof Call && item.hasFailed !== undefined;
+          continue;
+        }
+        if (group.length > 0 && at - list + item.argument.byteLength > GROUP_BYTES) break;
+        Call.writeEnvelope(item);
+        group.push(item);
+      }
+      closeCount(list, group.length);
+      if (group.length > 0) callNow(start, (nth) => group[nth].hear());
+      else seek(start);
+    }
+    return areMade;
   }
 
   /** Whether it goes to the actor that is running. */
@@ -169,11 +234,23 @@ export class Call<T> implements PromiseLike<T> {
     call.spend();
   }
 
+  private hear(): void {
+    this.hasFailed = (this.outcome = readReply(this.target.result)) instanceof Failure;
+  }
+
+  /** Its reply, after which some code goes on. */
+  private awaited(): Promise<T> {
+    if (isTransaction) return Call.make(this) ? Promise.reject(this.outcome) : Promise.resolve(this.outcome as T);
+    if (this.reply === undefined) this.sendForReply();
+    listen(this.waiter!);
+    return this.reply!;
+  }
+
   private sendForReply(): void {
     const start = this.dispatch(Ask.Call);
     writeByte(this.timeoutMs === undefined ? 0 : 1);
     if (this.timeoutMs !== undefined) writeVarint(this.timeoutMs);
-    this.reply = awaitReply(start, this.target.result);
+    this.reply = awaitReply(start, (this.waiter = newWaiter(this.target.result, true)));
     // The reply from its own actor may tell the handler of the state.
     if (Call.isForOwnActor(this)) noteRead();
   }
@@ -199,7 +276,7 @@ export class Call<T> implements PromiseLike<T> {
   }
 }
 
-export function registerUndo(ask: Ask.Undo | Ask.UndoIfChanged | Ask.UndoInDoubt | Ask.AttachUndo, undo: Call<unknown>): void {
+export function registerUndo(ask: Ask.Undo | Ask.UndoIfChanged | Ask.AttachUndo, undo: Call<unknown>): void {
   const start = begin(ask);
   Call.writeEnvelope(undo);
   tell(start);

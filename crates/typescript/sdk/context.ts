@@ -12,6 +12,7 @@ import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitCondition, awaitSleep } from "./runtime/task.ts";
+import { isTransaction, requireWorkflow, rollBack } from "./runtime/transaction.ts";
 import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeString, writeVarint } from "./runtime/wire.ts";
 import { transfer } from "./transfer.ts";
 import { keepOnFailure, undoBy } from "./undo.ts";
@@ -67,7 +68,7 @@ export const ctx = {
 
   /** Whether the actor has state: it was constructed, or its type needs no constructor. */
   get exists(): boolean {
-    noteRead();
+    if (!isTransaction) noteRead();
     return state.isStored() || !current().type.isConstructed || (state.isBranch() && !current().type.hasHeardOfDestroy!());
   },
 
@@ -86,7 +87,8 @@ export const ctx = {
   /**
    * Moves amounts among any escrows whose types are `movedBy` this one, or moves none and throws a `TransferRefusal`:
    * `await ctx.transfer([{ type: Firm, from: "ada", to: "bob", asset: "cash", amount: 100 }])`. Each escrow needs only the sum
-   * of its legs. Should this handler or a caller fail, the opposite transfer is made, or the request stalls if that is refused.
+   * of its legs. In a transaction they commit with it. Should a workflow fail after they have committed, the opposite transfer is made,
+   * or the request stalls if that is refused.
    */
   transfer,
 
@@ -109,28 +111,39 @@ export const ctx = {
     return locate(type, id).location;
   },
 
-  /** This actor, to be called in a later crank. Name its class. */
+  /** This actor, to be called like any other. Name its class. */
   me<C extends Class>(type: C): Ref<C> {
     if (type !== current().type.class) throw new TypeError(`this is a ${current().type.name}: name its own class`);
     return refer(type, current().id);
   },
 
   /**
+   * Has this transaction answer as usual, but leave nothing: `return ctx.rollBack({ status: "rejected" })`. When the method returns,
+   * all that it and its callees have done is dropped, as after an exception. Its caller goes on. A workflow cannot roll back.
+   */
+  rollBack<T = void>(value?: T): T {
+    current();
+    rollBack();
+    return value as T;
+  },
+
+  /**
    * Changes this actor's fields and rows in a callback, and names its method that takes them back:
-   * `ctx.undoBy(ctx.me(Wallet).refund(amount), () => (this.cash -= amount))`. That method is called if this handler
-   * fails in a later crank, or one of its callers does. The callback runs at once, and its result is returned.
-   * If it leaves the fields and rows as they were, the undo is dropped.
+   * `ctx.undoBy(ctx.me(Wallet).refund(amount), () => (this.cash -= amount))`. That method is called if a workflow fails
+   * after the change has committed: this handler, or one of its callers. The callback runs at once, and its result is returned.
+   * The undo is registered exactly if the fields, or the rows written outside {@link keepOnFailure}, differ afterwards.
    */
   undoBy,
 
   /**
    * Makes changes that may stay if the request fails, which is then `failed` and not `stalled`:
-   * `ctx.keepOnFailure(() => ctx.emit("tried", order))`.
+   * `ctx.keepOnFailure(() => ctx.emit("tried", order))`. Inside {@link undoBy}, a change to a field is that step's all the same.
    */
   keepOnFailure,
 
   /** Drops this handler's undos, also those to come. Should it or a caller fail in a later crank, the request stalls. */
   pointOfNoReturn(): void {
+    requireWorkflow("have a point of no return");
     tell(begin(Ask.NoReturn));
   },
 
@@ -139,6 +152,7 @@ export const ctx = {
    * The caller hears `failed`, and no undo is sent. The kernel takes the handler's word for it.
    */
   undone(why: Error | string): Undone {
+    requireWorkflow("undo by hand");
     return new Undone(typeof why === "string" ? why : why.message);
   },
 
@@ -147,23 +161,26 @@ export const ctx = {
    * may then fail that call, though the handler has made changes with no undo. In an `@isolated` method it does nothing.
    */
   undoByHand(): void {
+    requireWorkflow("undo by hand");
     tell(begin(Ask.UndoByHand));
   },
 
   /**
-   * Waits until a condition on this actor's fields and rows holds, and says whether it does:
+   * In a workflow, waits until a condition on this actor's fields and rows holds, and says whether it does:
    * `await ctx.waitUntil(() => this.isAffirmed, due - Date.now())`. It is false only once the timeout has passed.
    *
    * The condition is looked at now, whenever what it has read is written, and at the timeout. It may only read, and must do so through
    * `this`. The handler goes on in the crank of the last look, and in an `@isolated` method only that look counts as a read.
    */
   waitUntil(condition: () => boolean | undefined, timeoutMs: number): Promise<boolean> {
+    requireWorkflow("wait for a condition");
     const deadlineMs = milliseconds(current().nowMs + milliseconds(timeoutMs));
     return awaitCondition(() => look(condition, deadlineMs));
   },
 
-  /** Ends the crank, and goes on after this much batch time. With 0 or less, as soon as others have had a turn. */
+  /** In a workflow, ends the crank, and goes on after this much batch time. With 0 or less, as soon as others have had a turn. */
   sleep(durationMs: number): Promise<void> {
+    requireWorkflow("sleep");
     const start = begin(Ask.Sleep);
     writeVarint(milliseconds(durationMs));
     return awaitSleep(start);
@@ -196,7 +213,7 @@ export const ctx = {
   },
 
   /**
-   * Sends an HTTP request to a server that the operator has allowed, and gives its response, whatever the status.
+   * In a workflow, sends an HTTP request to a server that the operator has allowed, and gives its response, whatever the status.
    *
    * It leaves the cluster only once this crank is saved and agreed on. It may then be sent more than once, always with
    * the same `Idempotency-Key`, and the handler gets exactly one answer. A failure of kind `"unsent"` says that the

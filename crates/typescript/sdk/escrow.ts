@@ -6,7 +6,7 @@ import type { u64 } from "./integers.ts";
 /** By asset, how much to add to it or, if negative, to take. A `number` must be a whole one. */
 export type Amounts = Readonly<Record<string, bigint | number>>;
 
-/** How long a change or a transfer waits for funds. */
+/** How long a change or a transfer waits for funds. A transaction that waits drops its changes, and runs again when it is woken. */
 export interface Waiting {
   /** It waits for what it lacks, behind older ones that do, until `Date.now()` reaches this. It is then refused as usual. */
   until?: number;
@@ -19,7 +19,7 @@ export interface Waiting {
 export interface Escrow {
   /**
    * Makes all of the changes, or makes none and throws a {@link Refusal}: `await ctx.escrow.apply({ stock: -1, sold: 1 })`.
-   * It ends the crank only if this part of the actor lacks the rights. Should the request fail after this crank, it stalls.
+   * In a transaction they commit with it. Should a workflow fail after they have committed, it stalls.
    */
   apply(changes: Amounts, waiting?: Waiting): Promise<void>;
 
@@ -29,7 +29,7 @@ export interface Escrow {
    */
   applyUndoable(changes: Amounts, waiting?: Waiting): Promise<void>;
 
-  /** Sets aside all that the changes need, so that they can be made later whatever happens meanwhile. It refuses as `apply` does. */
+  /** In a workflow, sets aside all that the changes need, so that they can be made later whatever happens meanwhile. It refuses as `apply` does. */
   hold(changes: Amounts, waiting?: Waiting): Promise<Hold>;
 
   /**
@@ -50,7 +50,7 @@ export interface Escrow {
   /** Splits the actor, which then stays split until `merge`, however quiet it is. */
   split(): void;
 
-  /** Merges the branches into the home, and waits until they are gone. If the actor is still hot it splits again. */
+  /** In a workflow, merges the branches into the home, and waits until they are gone. If the actor is still hot it splits again. */
   merge(): Promise<void>;
 }
 

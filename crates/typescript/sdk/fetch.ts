@@ -5,7 +5,8 @@ import { Failure, type FailureKind } from "./failure.ts";
 import { hidesData } from "./runtime/checks.ts";
 import { ANYTHING, writeValue } from "./runtime/codec.ts";
 import { parseExactly } from "./runtime/json.ts";
-import { awaitReply } from "./runtime/task.ts";
+import { awaitReply, listen, newWaiter } from "./runtime/task.ts";
+import { requireWorkflow } from "./runtime/transaction.ts";
 import { Ask, begin } from "./runtime/wire.ts";
 
 /** All of a request but its URL. Like all that an actor does, it can be read from the history. */
@@ -48,6 +49,7 @@ export class FetchResponse {
 }
 
 export function fetch(url: string, options: FetchOptions): Promise<FetchResponse> {
+  requireWorkflow("fetch");
   const headers = Object.entries(options.headers ?? {});
   let body = options.body;
   if (options.json !== undefined) {
@@ -64,8 +66,9 @@ export function fetch(url: string, options: FetchOptions): Promise<FetchResponse
   };
   const start = begin(Ask.Fetch);
   writeValue(ANYTHING, request, "request");
-  const reply = awaitReply(start, ANYTHING);
+  const waiter = newWaiter(ANYTHING, true), reply = awaitReply(start, waiter);
   if (options.undoBy !== undefined) registerUndo(Ask.AttachUndo, options.undoBy);
+  listen(waiter);
   return reply.then(({ response, failure }) => {
     if (failure !== undefined) throw new Failure(failure.message, failure.kind.toLowerCase() as FailureKind);
     return new FetchResponse(response.status, response.headers, response.body);

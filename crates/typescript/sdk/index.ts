@@ -13,7 +13,7 @@ export { type Amounts, type Escrow, type Hold, Refusal, type Totals, type Waitin
 export { ensure, Failure, type FailureKind } from "./failure.ts";
 export type { FetchOptions, FetchResponse } from "./fetch.ts";
 export type { i32, i64, u16, u32, u64, u8 } from "./integers.ts";
-export { actor, type ActorOptions, foreign, grant, internal, isolated, method, overlapping, view } from "./marks.ts";
+export { actor, type ActorOptions, atomic, foreign, grant, internal, isolated, method, overlapping, view } from "./marks.ts";
 export { type Migration, migrations } from "./migration.ts";
 export { type Key, type Range, Table } from "./table.ts";
 export { type Leg, TransferRefusal } from "./transfer.ts";

@@ -46,8 +46,14 @@ export const method: MethodMark = mark;
 export const internal: MethodMark & ((...types: string[]) => MethodMark) = mark;
 
 /**
- * For a method that waits. If another delivery writes the actor after this method has read it, the method fails with a
- * conflict at its next write, call, send, fetch, hold or apply. Choose this if in doubt.
+ * A transaction: it and all that it calls happen wholly or not at all, and as if nothing else ran meanwhile. An `async` method with
+ * no mark is one too. `@atomic({ fuel: 16 })` gives a transaction that begins with this method 16 times the usual fuel, and the most is 64.
+ */
+export const atomic: MethodMark & ((options: { fuel: number }) => MethodMark) = mark;
+
+/**
+ * A workflow, each of whose awaits commits. If another delivery writes the actor after this method has read it, the method fails with a
+ * conflict at its next write, call, send, fetch, hold or apply. It cannot write while another of its awaits is open.
  */
 export const isolated: MethodMark = (_owner, _name, method) => {
   const handler = method.value;
@@ -59,7 +65,7 @@ export const isolated: MethodMark = (_owner, _name, method) => {
 };
 
 /**
- * For a method that waits, and never meets a conflict. Choose this if many must run at once on one actor, and only if it
+ * A workflow that never meets a conflict. Choose this if many must run at once on one actor, and only if it
  * relies on nothing that it read before an await and that may have changed since.
  */
 export const overlapping: MethodMark = mark;

@@ -1,8 +1,8 @@
 // Ordered maps that live on the host, so that a crank costs only the rows that it touches.
 
-import { arms } from "./runtime/arms.ts";
 import type { Codec } from "./runtime/codec.ts";
 import type { Draft } from "./runtime/draft.ts";
+import { checkNoOpenAwait } from "./runtime/isolation.ts";
 import { after, type KeyCodec, keyBytes } from "./runtime/key.ts";
 import { changes, checkAlive, noteChange } from "./runtime/state.ts";
 import { readStored, writeStored } from "./runtime/stored.ts";
@@ -63,7 +63,7 @@ export class Table<K extends Key, V> {
     const draft = this.draft;
     if (draft === undefined) {
       checkAlive();
-      this.noteUse("writeRow", key);
+      this.checkIsField();
     }
     const start = wire.beginRow(wire.Ask.Put, this.head, this.keyCodec, key, 1);
     writeStored(this.valueCodec, value, "row");
@@ -74,7 +74,10 @@ export class Table<K extends Key, V> {
 
   /** Removes a row, if it is there. */
   delete(key: K): void {
-    if (this.draft === undefined) this.noteUse("writeRow", key);
+    if (this.draft === undefined) {
+      checkNoOpenAwait();
+      this.checkIsField();
+    }
     const start = wire.beginRow(wire.Ask.Put, this.head, this.keyCodec, key, 0);
     if (this.draft !== undefined) return this.draft.put(start, key, false);
     wire.tell(start);
@@ -121,7 +124,6 @@ export class Table<K extends Key, V> {
       for (let place = 0; place < rows.length; place++) {
         const key = rows[place][0];
         last = typeof key === "object" ? key.slice() : key;
-        if (this.draft === undefined) arms?.readRow(this.name!, key);
         yield rows[place];
         if (changes !== readAt || this.draft?.changes !== draftAt) {
           [more, limit] = [true, 1];
@@ -162,7 +164,7 @@ export class Table<K extends Key, V> {
 
   /** Says whether there is a row. If so, the cursor is left on its value. */
   private find(key: K, ignoresValue?: true): boolean {
-    if (this.draft === undefined) this.noteUse("readRow", key);
+    if (this.draft === undefined) this.checkIsField();
     const start = ignoresValue && this.draft === undefined
       ? wire.beginHas(this.head, this.keyCodec, key)
       : wire.beginRow(wire.Ask.Get, this.head, this.keyCodec, key);
@@ -171,8 +173,7 @@ export class Table<K extends Key, V> {
     return wire.readByte() === 1;
   }
 
-  private noteUse(use: "readRow" | "writeRow", key: K): void {
+  private checkIsField(): void {
     if (this.name === undefined) throw new TypeError("a table works only as a field of an actor's class");
-    arms?.[use](this.name, key);
   }
 }

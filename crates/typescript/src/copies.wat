@@ -1,7 +1,7 @@
 
 ;; ---- Copies of the fields ----
 ;;
-;; `sdk/runtime/snapshots.ts` could do without these, but the interpreter takes many times their fuel for each member.
+;; `sdk/runtime/changes.ts` could do without these, but the interpreter takes many times their fuel for each member.
 
 ;; A copy in depth, or `undefined` for a value with a getter, a function or a cycle in it.
 (func $js_clone (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
@@ -14,7 +14,7 @@
   (call $release (call $JS_GetException (local.get $context)))
   (global.get $UNDEFINED))
 
-;; Whether two copies differ. It puts the names that lead to the first difference into the third argument.
+;; Whether a copy differs from a value. It puts the names that lead to the first difference into the third argument.
 (func $js_differs (param i32 i64 i32) (param $arguments i32) (result i64)
   (i64.or (global.get $FALSE) (i64.extend_i32_u (call $differs
     (i64.load (local.get $arguments)) (i64.load offset=8 (local.get $arguments)) (i64.load offset=16 (local.get $arguments)) (i32.const 0)))))

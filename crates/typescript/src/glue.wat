@@ -21,6 +21,8 @@
 (import "engine" "JS_Eval" (func $JS_Eval (param i32 i32 i32 i32 i32) (result i64)))
 (import "engine" "JS_Call" (func $JS_Call (param i32 i64 i64 i32 i32) (result i64)))
 (import "engine" "JS_ExecutePendingJob" (func $JS_ExecutePendingJob (param i32 i32) (result i32)))
+(import "engine" "JS_PromiseState" (func $JS_PromiseState (param i32 i64) (result i32)))
+(import "engine" "JS_PromiseResult" (func $JS_PromiseResult (param i32 i64) (result i64)))
 (import "engine" "JS_GetException" (func $JS_GetException (param i32) (result i64)))
 (import "engine" "JS_GetPropertyUint32" (func $JS_GetPropertyUint32 (param i32 i64 i32) (result i64)))
 (import "engine" "JS_FreeValue" (func $JS_FreeValue (param i32 i64)))
@@ -68,8 +70,6 @@
 (global $NO_NAME i32 (i32.const 0x120078))  ;; an empty C string
 (global $LISTS i32 (i32.const 0x120080))    ;; the first free block of each size
 (global $LISTS_BYTES i32 (i32.const 448))
-(global $SEEN i32 (i32.const 0x120240))     ;; the engine's encoding of what `$js_has_changed` last saw
-(global $SEEN_BYTES i32 (i32.const 0x120244))
 (global $AT i32 (i32.const 0x120070))       ;; where `plain.wat` is reading
 (global $END i32 (i32.const 0x120074))      ;; and how far it may read or write
 
@@ -92,15 +92,16 @@
 (global $BIG_TAG i64 (i64.const 0xfffffff700000000)) ;; the lowest tag, that of a `bigint` on the heap
 
 ;; C's function pointers. They follow the engine's own.
-(table 1045 funcref)
+(table 1048 funcref)
 (elem (i32.const 1024) $calloc $malloc $free $realloc $usable_size)
-(elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_has_changed $js_layout $js_read_plain $js_write_plain
-  $js_copy_out $js_copy_in $js_find_long_integer $js_tell_copy $js_clone $js_differs)
-(elem (i32.const 1044) $on_rejection)
+(elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_run_job $js_layout $js_read_plain $js_write_plain
+  $js_copy_out $js_copy_in $js_find_long_integer $js_tell_copy $js_clone $js_differs $js_promise_state $js_promise_result
+  $js_take_answer)
+(elem (i32.const 1047) $on_rejection)
 (global $ALLOCATOR i32 (i32.const 1024))
 (global $NATIVES i32 (i32.const 1029))
-(global $NATIVES_COUNT i32 (i32.const 15))
-(global $TRACKER i32 (i32.const 1044))
+(global $NATIVES_COUNT i32 (i32.const 18))
+(global $TRACKER i32 (i32.const 1047))
 
 ;; ---- Entry points ----
 
@@ -213,9 +214,12 @@
   (local.set $start (i32.add (global.get $WIRE) (i32.load (local.get $arguments))))
   (local.set $answer_bytes (call $ask (local.get $start) (i32.load offset=8 (local.get $arguments))))
   (if (local.get $answer_bytes) (then
-    (if (i32.gt_u (i32.add (local.get $start) (local.get $answer_bytes)) (global.get $HEAP)) (then unreachable))
-    (call $take (local.get $start))))
+    (if (i32.le_u (i32.add (local.get $start) (local.get $answer_bytes)) (global.get $HEAP)) (then (call $take (local.get $start))))))
   (i64.extend_i32_u (local.get $answer_bytes)))
+
+(func $js_take_answer (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
+  (call $take (call $JS_GetArrayBuffer (local.get $context) (global.get $SCRATCH) (i64.load (local.get $arguments))))
+  (global.get $UNDEFINED))
 
 (func $js_read_text (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
   (call $JS_NewStringLen (local.get $context)
@@ -304,19 +308,16 @@
     (br_if $each (i32.gt_s (local.get $ran) (i32.const 0))))
   (select (global.get $EXCEPTION) (global.get $UNDEFINED) (local.get $ran)))
 
-(func $js_has_changed (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
-  (local $old i32) (local $new i32) (local $bytes i32) (local $is_same i32)
-  (if (i64.ne (i64.load (local.get $arguments)) (global.get $UNDEFINED)) (then
-    (if (local.tee $new (call $JS_WriteObject (local.get $context) (global.get $SCRATCH) (i64.load (local.get $arguments)) (i32.const 0)))
-      (then (local.set $bytes (i32.load (global.get $SCRATCH))))
-      (else (call $JS_FreeValue (local.get $context) (call $JS_GetException (local.get $context)))))))
-  (if (local.tee $old (i32.load (global.get $SEEN))) (then
-    (if (i32.eq (local.get $bytes) (i32.load (global.get $SEEN_BYTES))) (then
-      (local.set $is_same (i32.eqz (call $memcmp (local.get $old) (local.get $new) (local.get $bytes))))))
-    (call $js_free (local.get $context) (local.get $old))))
-  (i32.store (global.get $SEEN) (local.get $new))
-  (i32.store (global.get $SEEN_BYTES) (local.get $bytes))
-  (i64.or (global.get $FALSE) (i64.extend_i32_u (i32.eqz (local.get $is_same)))))
+(func $js_run_job (param i32 i64 i32 i32) (result i64)
+  (local $ran i32)
+  (local.set $ran (call $JS_ExecutePendingJob (i32.load (global.get $RUNTIME)) (global.get $SCRATCH)))
+  (select (global.get $EXCEPTION) (i64.or (global.get $FALSE) (i64.extend_i32_u (local.get $ran))) (i32.lt_s (local.get $ran) (i32.const 0))))
+
+(func $js_promise_state (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
+  (i64.extend_i32_u (call $JS_PromiseState (local.get $context) (i64.load (local.get $arguments)))))
+
+(func $js_promise_result (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
+  (call $JS_PromiseResult (local.get $context) (i64.load (local.get $arguments))))
 
 ;; ---- The allocator ----
 ;;

@@ -1,13 +1,11 @@
 // An agreement between two firms to trade one symbol.
 
-import { actor, type Call, ctx, Failure, method, overlapping, type u64, type Undone, view } from "crankworks";
+import { actor, ctx, method, type u64, view } from "crankworks";
 import { Firm, type Objection } from "./firm.ts";
 import { type Leg, opposite } from "./leg.ts";
 import { callingFirm, requireFirm } from "./party.ts";
 
 const AMOUNT_MAX = 2n ** 63n - 1n;
-/** A firm on this kernel is best first, since the call to it takes no commit. A branch is best second. */
-const RANKS = { here: 0, absent: 0, elsewhere: 1, branch: 2 };
 
 /** Who trades what. */
 interface Terms {
@@ -34,7 +32,7 @@ interface Summary extends Terms {
 export class Contract {
   private count: u64 = 0n;
   private qty: u64 = 0n;
-  /** The shares of the trades that are under way. Invariant: `qty` has room for them. */
+  /** Room in `qty` that an earlier version's workflow has reserved. Its trades may still be under way after an upgrade from it. */
   private pending: u64 = 0n;
 
   constructor(private terms: Terms) {}
@@ -45,24 +43,14 @@ export class Contract {
     return new Contract(terms);
   }
 
-  /** Delivery versus payment: both legs move, or neither. It can be cancelled until the second firm has been asked. */
-  @method @overlapping async settle({ qty, price }: Trade): Promise<Outcome | Undone> {
+  /** Delivery versus payment: both legs move, or neither. */
+  @method async settle({ qty, price }: Trade): Promise<Outcome> {
     const { buyer, seller, symbol } = this.terms;
     requireFirm(buyer, seller);
     if (qty === 0n) return rejected("qty is 0");
     if (qty * price > AMOUNT_MAX) return rejected("qty x price would overflow");
     if (this.qty + this.pending + qty > AMOUNT_MAX) return rejected("the contract's settled_qty would overflow");
-    this.pending += qty;
-    ctx.undoByHand();
-    let objection: Objection;
-    try {
-      objection = await exchange(buyer, seller, { symbol, cash: -qty * price, shares: qty });
-    } catch (error) {
-      if (!(error instanceof Failure && error.leftNoEffect)) throw error;
-      this.pending -= qty;
-      return ctx.undone(error);
-    }
-    this.pending -= qty;
+    const objection = await exchange(buyer, seller, { symbol, cash: -qty * price, shares: qty });
     if (objection !== null) return rejected(objection);
     this.qty += qty;
     this.count++;
@@ -78,14 +66,20 @@ export class Contract {
 }
 
 function rejected(reason: string): Outcome {
-  return { status: "rejected", reason };
+  return ctx.rollBack({ status: "rejected", reason });
 }
 
-/** Picks the firm that goes first. One that asks for the trade does, so an offer that it cannot cover never touches the other. */
-function exchange(buyer: string, seller: string, purchase: Leg): Call<Objection> {
-  if (buyer === seller) return ctx.nearest(Firm, buyer).check({ ...purchase, shares: -purchase.shares });
-  const asker = callingFirm(), first_asks = asker === buyer || asker === seller || undefined;
-  return (first_asks ? asker === buyer : RANKS[ctx.locate(Firm, buyer)] <= RANKS[ctx.locate(Firm, seller)])
-    ? ctx.nearest(Firm, buyer).exchange({ leg: purchase, second: seller, first_asks })
-    : ctx.nearest(Firm, seller).exchange({ leg: opposite(purchase), second: buyer, first_asks });
+/**
+ * Has both firms make their legs, and stops at the first that objects. A firm that asks for the trade goes first, and does not hear
+ * why the other objects. Otherwise it could find the other's balance by offering trades that it knows will fail.
+ */
+async function exchange(buyer: string, seller: string, purchase: Leg): Promise<Objection> {
+  // The firm must have the cash and the shares like any other, but it ends with what it began with.
+  if (buyer === seller) return await ctx.nearest(Firm, buyer).check({ ...purchase, shares: -purchase.shares });
+  const asker = callingFirm(), sellerAsks = asker === seller, second = sellerAsks ? buyer : seller, sale = opposite(purchase);
+  const firstFirm = ctx.nearest(Firm, sellerAsks ? seller : buyer), secondFirm = ctx.nearest(Firm, second);
+  const first = await firstFirm.make(sellerAsks ? sale : purchase);
+  if (first !== null) return first;
+  const objection = await secondFirm.make(sellerAsks ? purchase : sale);
+  return objection !== null && asker !== undefined ? `firm/${second} cannot make its side of the trade` : objection;
 }

@@ -1,7 +1,7 @@
 // A member of the exchange.
 
-import { actor, ctx, Failure, type Hold, internal, method, overlapping, Refusal, type u64, type Undone, view } from "crankworks";
-import { CASH, changes, type Leg, opposite, SHARES } from "./leg.ts";
+import { actor, ctx, internal, method, Refusal, type u64, view } from "crankworks";
+import { CASH, changes, type Leg, SHARES } from "./leg.ts";
 import { requireFirm } from "./party.ts";
 
 interface Opening {
@@ -17,18 +17,11 @@ interface Balance {
   notices_out_of_order: u64;
 }
 
-/** A whole trade, as its first firm sees it. If that firm has asked for it, it must not hear why the second refuses. */
-interface Exchange {
-  leg: Leg;
-  second: string;
-  first_asks?: boolean;
-}
-
 /** A firm's deliberate no, which rejects the trade, or null for a yes. */
 export type Objection = string | null;
 
-/** Owns cash and shares, and exchanges them with other firms. */
-@actor({ split: true })
+/** Owns cash and shares, which contracts move. */
+@actor({ split: true, retired: ["exchange", "decide"] })
 export class Firm {
   /** Opens the firm. Fails if it is already open. */
   @method static open({ cash, holdings = {} }: Opening): Firm {
@@ -64,30 +57,9 @@ export class Firm {
     ctx.escrow.split();
   }
 
-  /** Holds this firm's leg, has the second firm decide, and then commits or releases. Only that firm's answer may end the hold. */
-  @internal("contract") @overlapping static async exchange({ leg, second, first_asks }: Exchange): Promise<Objection | Undone> {
-    if (!ctx.exists) return absence();
-    let hold: Hold;
-    try {
-      hold = await ctx.escrow.hold(changes(leg));
-    } catch (error) {
-      return explain(error);
-    }
-    let objection: Objection;
-    try {
-      objection = await ctx.nearest(Firm, second).decide(opposite(leg));
-    } catch (error) {
-      if (!(error instanceof Failure && error.leftNoEffect)) throw error;
-      await hold.release();
-      return ctx.undone(error);
-    }
-    await (objection === null ? hold.commit() : hold.release());
-    return objection !== null && first_asks ? `firm/${second} cannot make its side of the trade` : objection;
-  }
-
-  /** Makes the second leg or objects to it, which decides the trade. */
-  @internal("firm") @overlapping static async decide(leg: Leg): Promise<Objection> {
-    if (!ctx.exists) return absence();
+  /** Makes this firm's leg of a trade, or objects to it. */
+  @internal("contract") static async make(leg: Leg): Promise<Objection> {
+    if (!ctx.exists) return `firm/${ctx.id} does not exist`;
     try {
       await ctx.escrow.apply(changes(leg));
       return null;
@@ -97,19 +69,9 @@ export class Firm {
   }
 
   /** Says whether the firm could make a leg, and does not make it. */
-  @internal("contract") @overlapping static async check(leg: Leg): Promise<Objection> {
-    if (!ctx.exists) return absence();
-    try {
-      await (await ctx.escrow.hold(changes(leg))).release();
-      return null;
-    } catch (error) {
-      return explain(error);
-    }
+  @internal("contract") static async check(leg: Leg): Promise<Objection> {
+    return ctx.rollBack(await Firm.make(leg));
   }
-}
-
-function absence(): string {
-  return `firm/${ctx.id} does not exist`;
 }
 
 /** Puts a refusal into words, and throws anything else on. */

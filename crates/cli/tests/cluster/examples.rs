@@ -107,8 +107,8 @@ fn pace(operations: u64) -> Pace {
     Pace { operations, open: 32, seed: Some(1) }
 }
 
-fn clear(load: &Clearing) -> Report {
-    let mut cluster = start("clearing");
+fn clear(example: &str, load: &Clearing) -> Report {
+    let mut cluster = start(example);
     let report = cluster.with_client(async |client| load.run(client).await).unwrap();
     cluster.audit(&cluster.folder().join("export")).unwrap();
     report
@@ -123,13 +123,32 @@ fn smallbank_keeps_exact_books_for_hot_customers() {
 
 #[test]
 fn the_clearing_house_keeps_exact_books_when_funds_are_thin() {
-    let report = clear(&Clearing { firms: 200, thin: true, netted: 0, pace: pace(1_500) });
+    clear_with_thin_funds("clearing");
+}
+
+#[test]
+fn so_does_the_one_in_typescript() {
+    clear_with_thin_funds("clearing-typescript");
+}
+
+fn clear_with_thin_funds(example: &str) {
+    let report = clear(example, &Clearing { firms: 200, thin: true, netted: 0, pace: pace(1_500) });
     assert!(report.done > 500 && report.declined > 50, "{report:?}");
 }
 
 #[test]
 fn a_netting_of_100_000_trades_over_2_000_firms_commits_whole_beside_other_trading() {
-    let report = clear(&Clearing { firms: 2_000, thin: false, netted: 100_000, pace: pace(1_000) });
+    net_beside_other_trading("clearing");
+}
+
+#[test]
+fn so_does_one_in_typescript() {
+    net_beside_other_trading("clearing-typescript");
+}
+
+fn net_beside_other_trading(example: &str) {
+    let load = Clearing { firms: 2_000, thin: false, netted: 100_000, pace: pace(1_000) };
+    let report = clear(example, &load);
     assert!(report.netting_ms.is_some() && report.declined == 0, "{report:?}");
 }
 

@@ -213,7 +213,7 @@ fn a_request_that_never_sleeps_is_cancelled_between_two_calls() {
 
 #[test]
 fn a_trade_can_be_cancelled_until_its_second_firm_has_been_asked() {
-    let typescript = build_project("../../../apps/tidewater/typescript");
+    let typescript = build_project("../../../apps/tidewater/five/typescript");
     for wasm in [crank_forge::app("tidewater-five").to_vec(), typescript] {
         let mut cluster = Cluster::new(3, &[], Calm, 0);
         cluster.deploy(&wasm).unwrap();

@@ -22,14 +22,12 @@ fn tidewater_settles_and_rejects_the_same_in_both_languages() {
             cluster.call(contract, "open", &terms).bytes();
             for (qty, price) in [(2, 10), (0, 1), (1, 1000), (11, 1), (2, i64::MAX)] {
                 let trade = json!({"qty": qty, "price": price});
-                seen.push(
-                    cluster.call(contract, "settle", &trade).result::<Value>()["status"].take(),
-                );
+                seen.push(cluster.call(contract, "settle", &trade).result());
             }
             seen.push(cluster.view(contract, "summary", &()));
         }
         let events = || cluster.outputs().flat_map(|it| it.emitted.iter()).map(|it| it.decode());
-        assert_eq!(events().count(), seen.iter().filter(|it| *it == "settled").count());
+        assert_eq!(events().count(), seen.iter().filter(|it| it["status"] == "settled").count());
         seen.extend(events().map(|event| {
             let data: Value = serde_cbor_2::from_slice(&event.data).unwrap();
             json!([event.recipients, event.topic, data])

@@ -1,6 +1,7 @@
 // The last thing that an app's script does, when the app is built: it readies the heap for the snapshot.
 
-import { onCrank, onRejection } from "./crank.ts";
+import { onRejection } from "./awaits.ts";
+import { onCrank } from "./crank.ts";
 import { bytes, drain } from "./engine.ts";
 import { outsideDelivery, TIME_READ } from "./wire.ts";
 

@@ -350,6 +350,7 @@ function record(member: Codec, checkName?: (name: string) => void): Codec {
       if (hidesData(value)) throw new Misfit("expected plain data, found an object with private fields, getters, `toJSON` or inherited members");
       if (scene.onMember) for (const name of Object.keys(value)) scene.onMember(value, name);
       const names = Object.keys(value).filter((name) => value[name] !== undefined), inner = deeper(depth);
+      if (scene.sortsRecords) names.sort();
       cbor.writeHead(Major.Map, names.length);
       kept += names.length;
       cost += names.length;

@@ -1,17 +1,19 @@
 // One crank: from the host's entry to a handler, and from its result to the host.
 
 import { Call, Ending, Undone } from "../call.ts";
-import { arms } from "./arms.ts";
+import * as awaits from "./awaits.ts";
 import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readValue, writeValue } from "./codec.ts";
+import { beginMigration } from "./defaults.ts";
 import { bytes, drain } from "./engine.ts";
-import { hearIfOvertaken, isolate, watch } from "./isolation.ts";
+import { hearIfOvertaken, isMarked, isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
 import { forgetReads, readStored, writeStored } from "./stored.ts";
 import { deliver, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
+import { beginMethod, isRolledBack, isTransaction } from "./transaction.ts";
 import { Ask, begin, cut, ENTRY, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, view, wipe, writeBytes } from "./wire.ts";
 
 const enum Entry {
@@ -51,14 +53,6 @@ class Held extends Ending {
     paste(this.encoded);
     tell(start);
   }
-}
-
-/** Promises that were rejected with nobody to see it, and why. */
-const unhandled = new Map<object, unknown>();
-
-export function onRejection(promise: object, reason: unknown, isHandled: boolean): void {
-  if (isHandled) unhandled.delete(promise);
-  else unhandled.set(promise, reason);
 }
 
 export function onCrank(entryLength: number): Status {
@@ -101,15 +95,18 @@ function start(end: number): void {
   const argument = readArgument();
   seek(end);
 
-  const { use, overlaps, handler } = method;
-  if (!overlaps) isolate();
+  const { use, kind, handler } = method;
+  beginMethod(kind);
+  if (kind !== "overlapping") isolate();
   if (use === "creates") {
     state.create(construct.bind(undefined, argument));
   } else {
     result = handler.call(use === "none" ? scene.type.class : state.load(method), argument);
   }
-  if (result instanceof Promise || result instanceof Call) result.then(settle, failWith);
-  else hasEnded = true;
+  if (!(result instanceof Promise || result instanceof Call)) hasEnded = true;
+  else if (!isTransaction) result.then(settle, failWith);
+  else if (awaits.hasEnded(result)) settle(awaits.outcome());
+  else Promise.resolve(awaits.outcome()).then(settle, failWith);
 }
 
 function construct(argument: unknown): object {
@@ -137,15 +134,14 @@ function readArgument(): unknown {
 
 function finish(): Status {
   // Work that failed unseen would leave the rest of this crank half done.
-  if (unhandled.size > 0) failWith(unhandled.values().next().value);
+  if (awaits.unhandled.size > 0) failWith(awaits.unhandled.values().next().value);
   // Whatever the handler began runs to its end, as it would anywhere else, and only then is the caller answered.
   const waits = !hasEnded || hasWorkLeft();
-  arms?.endCrank();
-  if (method.use !== "reads") state.save(waits);
+  if (method.use !== "reads" && !isRolledBack) state.save(waits);
   if (waits) {
     if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");
     // The build does not see a wait behind `any`, or inside a package.
-    if (!method.overlaps && arms === undefined) fail("violation", "this method waits, so it must be `@isolated` or `@overlapping`");
+    if (method.kind !== "overlapping" && !isMarked) fail("violation", "this method waits, so it must be `@atomic`, `@isolated` or `@overlapping`");
     if (result instanceof Undone) fail("panic", "`ctx.undone` was returned while other work was under way: await that first");
     if (hasEnded && !(result instanceof Ending)) result = new Held(result);
     state.release();
@@ -155,9 +151,10 @@ function finish(): Status {
     return Status.Waiting;
   }
   if (result instanceof Ending) {
+    if (isRolledBack) fail("violation", "a method that rolls back must answer with a value");
     result.tell();
   } else {
-    const start = begin(Ask.Return);
+    const start = begin(isRolledBack ? Ask.RollBack : Ask.Return);
     writeValue(method.result, result, "result");
     tell(start);
   }
@@ -176,6 +173,7 @@ function migrate(end: number): Status {
   seek(end);
   let result: unknown;
   bytes[TIME_READ] = 0;
+  beginMigration();
   if (direction === Direction.Removal) result = migration.oldWrites.allowRemoval;
   else if (direction === Direction.Merge) result = migration.oldWrites.merge?.(stored, value);
   else result = isDown ? migration.down(value) : migration.up(value);

@@ -7,7 +7,7 @@ declare const __engine: [
   writeText: (start: number, text: string) => number,
   same: (start: number, other: number, length: number) => boolean,
   drain: () => void,
-  hasChanged: (value: object | undefined) => boolean,
+  runJob: () => boolean,
   layout: (...words: (number | string)[]) => number,
   readPlain: (layout: number, start: number, end: number, into: object | undefined, otherwise: symbol) => any,
   writePlain: (layout: number, value: unknown, start: number) => number,
@@ -17,14 +17,25 @@ declare const __engine: [
   tellCopy: (copy: ArrayBuffer) => void,
   clone: (value: unknown) => unknown,
   differs: (one: unknown, other: unknown, path: string[]) => boolean,
+  promiseState: (value: unknown) => PromiseState,
+  promiseResult: (promise: unknown) => unknown,
+  takeAnswer: (into: ArrayBuffer) => void,
 ];
+
+/** QuickJS's own numbers. */
+export const enum PromiseState {
+  NoPromise = -1,
+  Pending,
+  Fulfilled,
+  Rejected,
+}
 
 /** For each line of the script, `column:place` for each part of it that is the app's own, with tabs between. */
 declare function __sourceLines(): string;
 
 /** The memory in which entries and answers arrive, and asks are written. */
 export const bytes = __engine[0];
-/** Puts the question that is there, writes the answer over it, and returns the answer's length. */
+/** Puts the question that is there, writes the answer over it if there is room, and returns the answer's length. */
 export const askHost = __engine[1];
 /** Decodes UTF-8. */
 export const readText = __engine[2];
@@ -34,11 +45,8 @@ export const writeText = __engine[3];
 export const same = __engine[4];
 /** Runs promises' reactions until there are none. */
 export const drain = __engine[5];
-/**
- * Whether a value differs, in depth, from the one that this was last given. One with a getter or a function in it always
- * does. The engine compares them itself, for a small part of the fuel that encoding takes. `undefined` frees its copy.
- */
-export const hasChanged = __engine[6];
+/** Runs the next of those, and says whether there was one. */
+export const runJob = __engine[6];
 /** Keeps a layout for good, and returns where. See `layout.ts`. */
 export const layout = __engine[7];
 /** Decodes the value that fills these bytes, or gives up and returns `otherwise`. */
@@ -55,7 +63,13 @@ export const findLongInteger = __engine[12];
 export const tellCopy = __engine[13];
 /** A copy in depth, or `undefined` for a value with a getter, a function or a cycle in it. */
 export const clone = __engine[14];
-/** Whether two such copies differ, if only in order. It puts the names that lead to the first difference into `path`. */
+/** Whether such a copy differs from a value, if only in order. It puts the names that lead to the first difference into `path`. */
 export const differs = __engine[15];
+/** How a promise stands, which the language tells only in a later job. */
+export const promiseState = __engine[16];
+/** The value or the reason of one that has ended. */
+export const promiseResult = __engine[17];
+/** Copies the answer for which the wire had no room into a buffer of its length. */
+export const takeAnswer = __engine[18];
 
 export const sourceLines = __sourceLines();

@@ -8,6 +8,7 @@ import { Progress, Question } from "./escrow-wire.ts";
 import { types } from "./registry.ts";
 import * as state from "./state.ts";
 import { awaitCall } from "./task.ts";
+import { requireWorkflow } from "./transaction.ts";
 import { Ask, ask, begin, readBigVarint, readByte, readString, readVarint, seek, writeAmounts, writeByte, writeString, writeVarint } from "./wire.ts";
 
 const enum ChangeKind {
@@ -42,6 +43,7 @@ const escrow: Escrow = {
   },
 
   async hold(amounts, waiting) {
+    requireWorkflow("hold amounts");
     const stage = change(ChangeKind.Hold, amounts, waiting);
     return new OpenHold(typeof stage === "number" ? stage : await stage);
   },
@@ -85,6 +87,7 @@ const escrow: Escrow = {
   },
 
   async merge() {
+    requireWorkflow("wait for a merge");
     await put(open(Question.Merge));
   },
 };

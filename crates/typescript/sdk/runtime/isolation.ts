@@ -2,8 +2,15 @@
 //
 // The kernel finds conflicts, but there are two things that it cannot see. Every crank is given the fields, so it does
 // not know whether the handler has read them. And a write that leaves them as they were is never sent to it.
+//
+// To the kernel a task's own writes are no conflict, so two arms of a join could lose each other's updates. An isolated method
+// therefore cannot write its actor while another of its awaits is open.
+//
+// A transaction is isolated by the kernel alone, but it too says when it first reads its fields.
 
-import { arms, isolateArms } from "./arms.ts";
+import { fail } from "./blame.ts";
+import { noteChanges } from "./state.ts";
+import { isTransaction } from "./transaction.ts";
 import { Ask, begin, tell, view } from "./wire.ts";
 
 const enum Stage {
@@ -13,6 +20,12 @@ const enum Stage {
 }
 
 let stage = Stage.Overlapping;
+
+/** Whether the task is isolated by a method's mark. */
+export let isMarked = false;
+
+/** How many joins are undecided, and how many replies some code waits for. */
+let openAwaits = 0;
 
 /** Whether another delivery has written the actor since this handler first read it, or the isolated one that has called it did. */
 export let isOvertaken = false;
@@ -29,18 +42,40 @@ export function isolate(): void {
 
 /** The same for a method that says so, and does not merely lack a mark. */
 export function isolateAsMarked(): void {
-  isolateArms();
+  if (isTransaction || isMarked) return;
+  noteChanges();
+  isMarked = true;
   isolate();
 }
 
 /** Has the kernel watch the actor for the method of its own that the handler forwards to. */
 export function watchForForward(): void {
-  if (arms !== undefined) tell(begin(Ask.Watch));
+  if (isMarked) tell(begin(Ask.Watch));
 }
 
 /** The handler is about to read its actor. */
 export function noteRead(): void {
-  if (stage === Stage.Unread) stage = Stage.Read;
+  if (stage !== Stage.Unread) return;
+  stage = Stage.Read;
+  if (isTransaction) watch();
+}
+
+/** A change inside a field's object is unseen, so those are looked for as the first await opens and as the last one ends. */
+export function beginAwait(): void {
+  if (isMarked && openAwaits === 0) noteChanges();
+  openAwaits++;
+}
+
+export function endAwait(): void {
+  if (isMarked && openAwaits === 1) noteChanges();
+  openAwaits--;
+}
+
+/** The handler writes its fields or rows. */
+export function checkNoOpenAwait(): void {
+  if (!isMarked || openAwaits === 0) return;
+  const advice = "have the arms return values and write after the join, or remove the mark to make it a transaction";
+  fail("violation", `an \`@isolated\` method cannot write its actor inside a join, or while another of its awaits is open: ${advice}`);
 }
 
 /** Reads the actor, in a way that does not count unless it throws or `noteRead` follows. */
@@ -50,7 +85,7 @@ export function peek<T>(look: () => T): T {
   return seen;
 }
 
-/** Has the kernel watch the actor, as a wait begins. */
+/** Has the kernel watch the actor, if the handler has read it. */
 export function watch(): void {
   if (stage === Stage.Read) tell(begin(Ask.Watch));
 }

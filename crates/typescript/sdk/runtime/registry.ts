@@ -12,10 +12,14 @@ import { Draft } from "./draft.ts";
 import { compileKey } from "./key.ts";
 import type { Schema } from "./schema.ts";
 import { isLoaded, type Watched, watched } from "./state.ts";
+import { onlyInTransaction } from "./transaction.ts";
 import { rowHead } from "./wire.ts";
 
 /** What a method does with its actor's fields. */
 export type Use = "writes" | "reads" | "creates" | "none";
+
+/** A plain method never waits. The last two are workflows. */
+export type Kind = "plain" | "transaction" | "isolated" | "overlapping";
 
 /** What `compiler/actors.mjs` writes for each class. */
 export interface Description {
@@ -24,7 +28,7 @@ export interface Description {
   splitAbove?: number;
   state: Exclude<Schema, true>;
   tables: { name: string; key: Schema; value: Schema }[];
-  methods: { name: string; use: Use; overlaps: boolean; takesArgument: boolean; argument: Schema; result: Schema }[];
+  methods: { name: string; use: Use; kind: Kind; waits: boolean; takesArgument: boolean; argument: Schema; result: Schema }[];
   migrations: { table?: string; step: number; before: Schema; after: Schema }[];
 }
 
@@ -41,6 +45,8 @@ export interface ActorType {
   readonly state: Codec;
   readonly stateSchema: Exclude<Schema, true>;
   readonly fields: string[];
+  /** For each field, the codec of an object that has only that one. */
+  readonly fieldCodecs: Record<string, Codec>;
   readonly tables: string[];
   /** True for each field, and false for each table. */
   readonly isField: Record<string, boolean | undefined>;
@@ -55,8 +61,7 @@ export interface ActorType {
 export interface Method extends Target {
   readonly use: Use;
   readonly takesArgument: boolean;
-  /** Whether it is marked `@overlapping`. */
-  readonly overlaps: boolean;
+  readonly kind: Kind;
   readonly handler: Function;
 }
 
@@ -78,6 +83,7 @@ export function register(actorClass: Class, description: Description): void {
     const codecs = { argument: compile(each.argument), result: compile(each.result) };
     const method = { ...each, ...codecs, actorType: name, handler: owner[each.name] };
     methods.set(each.name, method);
+    if (each.kind === "transaction" && each.waits) owner[each.name] = onlyInTransaction(each.name, method.handler);
     reference[each.name] = function (this: { [ID]: string }, argument: unknown) {
       return new Call(method, this[ID], argument);
     };
@@ -111,6 +117,7 @@ export function register(actorClass: Class, description: Description): void {
     tableGetters.add(get);
   }
   const fields = Object.keys(state.properties ?? {});
+  const alone = (field: string) => ({ ...state, properties: { [field]: state.properties![field] }, required: state.required?.filter((it) => it === field) });
   types.set(name, {
     name,
     class: actorClass,
@@ -119,6 +126,7 @@ export function register(actorClass: Class, description: Description): void {
     state: compile(state),
     stateSchema: state,
     fields,
+    fieldCodecs: Object.fromEntries(fields.map((field) => [field, compile(alone(field))])),
     tables: tables.map((it) => it.name),
     isField: Object.setPrototypeOf(Object.fromEntries([...fields.map((it) => [it, true]), ...tables.map((it) => [it.name, false])]), null),
     blank: watched(Object.create(prototype)),

@@ -12,6 +12,8 @@ export const scene = {
   callerName: "",
   /** While this is set, it is shown each member and item that is encoded. */
   onMember: undefined as ((holder: object, name: string | number) => void) | undefined,
+  /** Whether records are encoded in the order of their names. */
+  sortsRecords: false,
 };
 
 export function current(what = "`ctx`"): typeof scene {

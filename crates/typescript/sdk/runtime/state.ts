@@ -2,21 +2,23 @@
 //
 // Other deliveries change them while a task waits. So the task's `this` is emptied as it starts to wait and
 // filled again as it resumes, and whatever objects were in it are frozen. A write through an old reference
-// then throws, where it would otherwise be lost.
+// then throws, where it would otherwise be lost. A transaction stores the fields before each call, and the same happens to
+// them only if a callee has called back and changed them.
 
 import { Failure } from "../failure.ts";
-import { arms } from "./arms.ts";
+import { fail } from "./blame.ts";
 import { branchOf } from "./branch.ts";
+import { Change, copies, forgetCopies, remember, takeChange } from "./changes.ts";
 import { writeValue } from "./codec.ts";
 import type { Draft } from "./draft.ts";
-import { bytes, hasChanged, same } from "./engine.ts";
+import { bytes, same } from "./engine.ts";
 import { checkPlain, freeze } from "./freeze.ts";
-import { checkConflict, guarded, isOvertaken, noteRead } from "./isolation.ts";
+import { checkConflict, checkNoOpenAwait, guarded, isOvertaken, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
-import { type Change, copied, Difference, differenceOf } from "./snapshots.ts";
 import { readStored, writeStored } from "./stored.ts";
-import { Ask, at, begin, cut, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive } from "./wire.ts";
+import { isTransaction } from "./transaction.ts";
+import { Ask, at, begin, cut, ENTRY, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive, writeVarint } from "./wire.ts";
 
 const enum Standing {
   /** Its fields are written back. */
@@ -27,26 +29,27 @@ const enum Standing {
   Absent,
 }
 
-/** The first byte of the ABI's constants of these names. No actor has so many fields that it would begin so. */
-const AMBIGUOUS_ROOT = 0xba, AMBIGUOUS_SCALARS = 0xbb;
+/** What answers for a change to the fields that is made now, should the request fail. */
+export const enum Cover {
+  None,
+  /** `ctx.keepOnFailure`. */
+  Kept,
+  /** `ctx.undoBy`. */
+  Step,
+}
+
+export let cover = Cover.None;
 
 /** Where the stored value's length is in the wire, or zero if there is none. */
 let stored = 0;
-/** Where the wire has the fields as they were before this crank. */
+/** Where the wire has the value itself. */
 let beforeStart = 0;
-let beforeLength = -1;
+let beforeLength = 0;
 /** Whether a constructor is running. */
 let isCreating = false;
-/** Whether they stand for other values, which a newer version has stored. To assign what is there is then a change. */
-export let isAmbiguous = false;
-let hasAmbiguousObject = false;
-/** Whether the handler has given a field another value, since `takeChange` last looked. */
-let isSet = false;
-/** Whether it has assigned to a field in this crank, even the value that was there. */
-let isAssigned = false;
-/** Whether it has an object of the fields in hand, which it can change unseen. Only then are they compared. */
-let isShared = false;
-/** Whether this crank has changed them with an undo or a waiver, and whether with neither. */
+/** Whether the handler has changed the fields since they were stored, if only in form. */
+let isTouched = false;
+/** Whether it has changed their values with an undo or a waiver, and whether with neither. */
 let hasCoveredChange = false;
 let hasBareChange = false;
 
@@ -65,10 +68,7 @@ export function noteChange(): void {
 /** Passes over the root value in the entry. */
 export function notice(): void {
   stored = readByte() === 1 ? at : 0;
-  beforeLength = stored === 0 ? -1 : readVarint();
-  if (stored !== 0) beforeStart = skip(beforeLength);
-  isAmbiguous = stored !== 0 && (bytes[beforeStart] === AMBIGUOUS_ROOT || bytes[beforeStart] === AMBIGUOUS_SCALARS);
-  if (isAmbiguous) hasAmbiguousObject = bytes[beforeStart] === AMBIGUOUS_ROOT;
+  if (stored !== 0) beforeStart = skip((beforeLength = readVarint()));
 }
 
 export function isStored(): boolean {
@@ -129,32 +129,81 @@ export function create(construct: () => object): void {
   }
   adopt(self);
   noteRead();
-  isSet = self !== fields;
+  if (self !== fields) hasBareChange = true;
   fields = self;
   standing = Standing.Live;
 }
 
+/** Stores the fields as a crank ends. */
 export function save(waits: boolean): void {
-  if (standing === Standing.Destroyed && hasBareChange && scene.type.escrow === undefined) return destroyBare();
-  if (standing !== Standing.Live || isOvertaken) return;
-  noteBare();
-  if (isAmbiguous && !isAssigned && !(isShared && (hasAmbiguousObject || hasBareChange || hasCoveredChange))) return;
+  noteChanges(false);
+  store(waits);
+}
+
+/** Stores them before a transaction's call, since the callee may call back. The cursor may move. */
+export function saveForCallee(): void {
+  if (isCreating || cover !== Cover.None) {
+    fail("violation", "a call cannot be awaited inside a constructor, `ctx.undoBy` or `ctx.keepOnFailure`: await it before or after");
+  }
+  noteChanges();
+  if (stored !== 0 && !isTouched) return;
+  const length = store(true);
+  if (length >= 0) keepAsStored(at + 4, length);
+  isTouched = hasCoveredChange = hasBareChange = false;
+}
+
+/**
+ * Hears that a callee has called back. The actor's root value is at the cursor, which passes over it. The answer that it is in
+ * began at `start`. Returns where the next ask may begin.
+ */
+export function hearOfCallback(start: number): number {
+  changes++;
+  const length = readByte() === 1 ? readVarint() : -1, value = length < 0 ? at : skip(length), rest = at;
+  if (length < 0 ? stored === 0 : isAsStored(value)) return start;
+  release();
+  if (length < 0) stored = 0;
+  else keepAsStored(value, length);
+  const base = length < 0 ? start : at;
+  seek(rest);
+  reload();
+  return base;
+}
+
+/** Moves a root value to the start of the wire, over the entry, which has been read. The cursor is left after it. */
+function keepAsStored(value: number, length: number): void {
+  seek((stored = ENTRY));
+  writeVarint((beforeLength = length));
+  bytes.copyWithin((beforeStart = skip(length)), value, value + length);
+}
+
+function isLive(): boolean {
+  return standing === Standing.Live && !isOvertaken;
+}
+
+/** Returns the length of the value that it has stored, which is still in the wire, or -1. The changes must have been noted. */
+function store(goesOn: boolean): number {
+  if (standing === Standing.Destroyed && hasBareChange && scene.type.escrow === undefined) destroyBare();
+  if (!isLive()) return -1;
+  // The fields that a crank is given may be a migration's result, which is not what is stored.
+  const mayBeUnstored = scene.type.migratesFields && copies !== undefined;
+  // To store what it has not changed would only lock the fields.
+  if (isTransaction && stored !== 0 && !isTouched && !mayBeUnstored) return -1;
   const start = begin(Ask.SetRoot);
   // A getter could also hide a change that has no undo behind one that has.
-  if (waits || hasCoveredChange) scene.onMember = checkPlain;
+  if (goesOn || hasCoveredChange) scene.onMember = checkPlain;
   writeStored(scene.type.state, fields, "state", isAsStored);
   scene.onMember = undefined;
-  // The fields that a crank is given may be a migration's result, which is not what is stored.
-  const mayBeUnstored = scene.type.migratesFields && (isAssigned || isShared);
+  const length = at - start - 4;
   // Even if the two kinds of change have cancelled out, only one of them would be undone.
-  if (isAsStored(start + 4) && !mayBeUnstored && !(hasBareChange && hasCoveredChange)) return seek(start);
-  if (hasBareChange) return tell(start);
-  if (hasCoveredChange) return waive(() => tell(start));
+  if (isAsStored(start + 4) && !mayBeUnstored && !(hasBareChange && hasCoveredChange)) return seek(start), -1;
+  if (hasBareChange) return tell(start), length;
+  if (hasCoveredChange) return waive(() => tell(start)), length;
   // A new actor or field is stored even if it is as it began: the call may have set those very values, and a later
   // version may begin with others. That is no effect of the handler's, which has nothing to undo if it fails.
   setBookkeeping(true);
   tell(start);
   setBookkeeping(false);
+  return length;
 }
 
 /** Shows the kernel a change with no undo that came before a `destroy` with one. */
@@ -165,63 +214,10 @@ function destroyBare(): void {
   destroy();
 }
 
-/** What the fields were at some moment of this crank. Their objects are copied only once the handler gets one in hand. */
-export type Snapshot = Record<string, unknown>;
-
-/** The fields whose objects the handler has in hand, each with its latest copy. */
-let lent: Snapshot | undefined;
-/** Whether those may have changed since. */
-let areCopiesStale = true;
-/** The snapshots of the step under way. */
-let snapshots: Snapshot[] | undefined;
-
-/** Nothing if there are no fields. Whatever has changed in them must have been noted. */
-export function snapshot(): Snapshot | undefined {
-  if (standing !== Standing.Live || isOvertaken) return undefined;
-  if (areCopiesStale) for (const name in lent) lent[name] = copied(fields[name]);
-  areCopiesStale = false;
-  const taken = { __proto__: null, ...fields, ...lent };
-  (snapshots ??= []).push(taken);
-  return taken;
-}
-
-/** The result gives `base` twice, with the old and the new values of the fields that have been assigned to since, if any have. */
-export function watchAssignments(base: Snapshot): () => Change | undefined {
-  const before = { ...fields };
-  return () => {
-    const names = scene.type.fields.filter((name) => !Object.is(before[name], fields[name]));
-    if (names.length === 0) return undefined;
-    const change: Change = [{ __proto__: null, ...base }, { __proto__: null, ...base }];
-    for (const name of names) {
-      change[0][name] = before[name];
-      change[1][name] = fields[name];
-    }
-    snapshots!.push(...change);
-    // The step may yet put the old values back, which is then a change of its own.
-    isSet = true;
-    return change;
-  };
-}
-
-/** Ends a step. */
-export function dropSnapshots(): void {
-  snapshots = undefined;
-}
-
-/** What the changes between these pairs of snapshots come to. */
-export function difference(stretches: Change[]): Difference {
-  if (stretches.length === 0) return Difference.None;
-  if ((isAmbiguous && isAssigned) || stretches.some((it) => it.includes(undefined))) return Difference.Certain;
-  // The usual step is judged at a glance.
-  const [before, after] = stretches[0];
-  const differs = (name: string) => typeof after[name] !== "object" && before[name] !== after[name] && !Object.is(before[name], after[name]);
-  return stretches.length === 1 && scene.type.fields.some(differs) ? Difference.Certain : differenceOf(scene.type.stateSchema, stretches);
-}
-
 /** Gives a test of whether the fields are still as they are now. Nothing if the handler has not touched them in this crank. */
 export function rememberTouched(): (() => boolean) | undefined {
-  if (!isAssigned && !isShared) return undefined;
-  const write = () => standing === Standing.Live && !isOvertaken && tryWrite(fields);
+  if (copies === undefined) return undefined;
+  const write = () => isLive() && tryWrite(fields);
   const first = begin(), seen = write() ? cut(first) : undefined;
   return () => {
     const start = begin();
@@ -243,48 +239,54 @@ function tryWrite(values: object): boolean {
   }
 }
 
-/** Whatever has changed in the fields since they were last noted has no undo. Nor has an earlier change, if its undo `isLost`. */
-export function noteBare(isLost = false): void {
-  if ((standing === Standing.Live && takeChange()) || isLost) hasBareChange = true;
+export function setCover(next: Cover): void {
+  cover = next;
 }
 
-/**
- * Whatever has changed needs no undo, or gets one from `register`, which may throw. In a constructor, the change is the actor
- * that was just `made`.
- */
-export function noteCovered(made?: unknown, register?: (isChanged: boolean) => void): void {
-  const isMade = isCreating && made instanceof scene.type.class;
-  if (isMade) {
-    if (scene.type.tables.length > 0) waive(() => adopt(made));
-    hasChanged((fields = made));
-    isShared = true;
-    for (const name of scene.type.fields) share(name, made);
-    areCopiesStale = true;
-  }
-  const isChanged = isMade || (standing === Standing.Live && takeChange());
+/** Notes whatever has changed in the fields since this was last done, under the present cover. A step is judged only as it ends. */
+export function noteChanges(looksAgain = true): void {
+  if (cover === Cover.Step || !takeOwnChange(looksAgain)) return;
+  if (cover === Cover.Kept) hasCoveredChange = true;
+  else hasBareChange = true;
+}
+
+/** Ends a step that has given this result. `register` hears whether it has changed the fields, and may throw. */
+export function takeStep(result: unknown, register: (isChanged: boolean) => void): void {
+  const isChanged = takeOwnChange(true), isMade = noteMade(result);
   try {
-    register?.(isChanged);
+    register(isChanged || isMade);
   } catch (error) {
-    hasBareChange ||= isChanged;
+    hasBareChange ||= isChanged || isMade;
     throw error;
   }
   hasCoveredChange ||= isChanged;
 }
 
-/** Whether the fields have changed since this last looked. The stored bytes cannot tell, since other code may have written them. */
-function takeChange(): boolean {
+/** In a constructor, a callback's change may be the actor that it has made. Says whether it is. */
+export function noteMade(made: unknown): boolean {
+  if (!isCreating || made === fields || !(made instanceof scene.type.class)) return false;
+  if (scene.type.tables.length > 0) waive(() => adopt(made));
+  fields = made;
+  standing = Standing.Live;
+  forgetCopies();
+  rememberAll();
+  return (hasCoveredChange = true);
+}
+
+/** Whether a value has changed since this last looked. The stored bytes cannot tell, since other code may have written them. */
+function takeOwnChange(looksAgain: boolean): boolean {
   // A handler that is overtaken has changed nothing, or it would have met a conflict.
-  const isChanged = !isOvertaken && ((isShared && hasChanged(fields)) || isSet);
-  isSet = false;
-  areCopiesStale ||= isChanged;
-  return isChanged;
+  const change = copies !== undefined && isLive() ? takeChange(fields, looksAgain) : Change.None;
+  if (change === Change.None) return false;
+  checkNoOpenAwait();
+  isTouched = true;
+  return change === Change.OfValue;
 }
 
 /** Lets go of the fields, as the handler starts to wait. */
 export function release(): void {
-  if (isShared) hasChanged(undefined);
-  lent = undefined;
-  isSet = isAssigned = isShared = hasCoveredChange = hasBareChange = false;
+  forgetCopies();
+  isTouched = hasCoveredChange = hasBareChange = false;
   if (self !== undefined) scene.type.fields.forEach(letGo);
 }
 
@@ -294,9 +296,9 @@ function letGo(name: string): void {
 }
 
 export function destroy(): void {
+  checkNoOpenAwait();
   tell(begin(Ask.Destroy));
   stored = 0;
-  isAmbiguous = false;
   if (standing === Standing.Live) standing = Standing.Destroyed;
   changes++;
 }
@@ -304,22 +306,21 @@ export function destroy(): void {
 /** Fails if what is about to be written would belong to no actor, or is a conflict. A table may have been kept across a wait. */
 export function checkAlive(): void {
   checkConflict();
+  checkNoOpenAwait();
   if (self !== undefined) beginIfAbsent();
   if (standing === Standing.Destroyed) throw new TypeError("this actor was destroyed: write to it in a later message, or clear it without `destroy`");
 }
 
 /** Stands between a handler and its fields. */
 const WATCH: ProxyHandler<any> = {
-  get: (target, name: string, receiver) => (use(name) ? (arms === undefined ? target[name] : arms.lend(name, target[name])) : Reflect.get(target, name, receiver)),
+  get: (target, name: string, receiver) => (use(name) ? target[name] : Reflect.get(target, name, receiver)),
   has: (target, name: string) => (use(name), name in target),
+  ownKeys: (target) => (noteRead(), Reflect.ownKeys(target)),
   getOwnPropertyDescriptor: (target, name: string) => (use(name), Reflect.getOwnPropertyDescriptor(target, name)),
   set(target, name: string, value, receiver) {
     if (!use(name)) return Reflect.set(target, name, value, receiver);
     checkAlive();
-    arms?.write(name);
-    share(name, value);
-    isAssigned = true;
-    if (isAmbiguous || (!isShared && !Object.is(target[name], value))) isSet = true;
+    remember(name, target[name]);
     return Reflect.set(target, name, value);
   },
   defineProperty: (target, name: string, property) => (use(name) && assumeWrite(), Reflect.defineProperty(target, name, property)),
@@ -328,17 +329,11 @@ const WATCH: ProxyHandler<any> = {
 
 function assumeWrite(): void {
   checkConflict();
-  for (const name of scene.type.fields) share(name, fields);
+  rememberAll();
 }
 
-/** Precedes the handler's having this value of a field in hand. */
-function share(name: string, value: unknown): void {
-  if (typeof value !== "object" || value === null || name in (lent ??= { __proto__: null })) return;
-  const present = fields[name], copy = (lent[name] = snapshots && copied(present));
-  if (snapshots === undefined) areCopiesStale = true;
-  else for (const taken of snapshots) if (taken[name] === present) taken[name] = copy;
-  if (!isShared) hasChanged(fields);
-  isShared = true;
+function rememberAll(): void {
+  for (const name of scene.type.fields) remember(name, fields[name]);
 }
 
 /**
@@ -348,10 +343,11 @@ function share(name: string, value: unknown): void {
 function use(name: string): boolean {
   const isField = scene.type.isField[name];
   if (isField === undefined) return false;
-  noteRead();
+  // A transaction locks each row by itself.
+  if (isField || !isTransaction) noteRead();
   if (standing === Standing.Absent) beginIfAbsent();
   const value = isField && fields[name];
-  if (typeof value === "object") share(name, value);
+  if (typeof value === "object" && value !== null && !isOvertaken) remember(name, value);
   return isField;
 }
 
@@ -378,7 +374,7 @@ function guardIfOvertaken(): void {
 
 /** Whether the value that has just been written there is the stored one. */
 function isAsStored(value: number): boolean {
-  return at - value === beforeLength && same(value, beforeStart, beforeLength);
+  return stored !== 0 && at - value === beforeLength && same(value, beforeStart, beforeLength);
 }
 
 function initial(isViewed = false): object {

@@ -4,19 +4,23 @@
 // engine's heap and every suspended function in it, and puts it back before the next reply is delivered.
 
 import { Failure, FAILURE_KINDS } from "../failure.ts";
-import { arms } from "./arms.ts";
 import { Misfit } from "./cbor.ts";
 import { type Codec, readValue } from "./codec.ts";
+import { beginAwait, endAwait } from "./isolation.ts";
 import { rememberTouched } from "./state.ts";
-import { ask, readByte, readString, readVarint, seek } from "./wire.ts";
+import { ask, at, readByte, readString, readVarint, seek } from "./wire.ts";
 
-interface Waiter {
+export interface Waiter {
   resolve(value: any): void;
   reject(failure: Failure): void;
   /** A sleep has none. */
   result: Codec | undefined;
   /** False for a sleep that nothing listens to but a race. */
   isNeeded: boolean;
+  /** Whether any code but a join listens to it. */
+  isAwaited: boolean;
+  /** Whether its reply is still to come. */
+  isOpen: boolean;
 }
 
 /** By the id of the call or sleep. */
@@ -25,25 +29,56 @@ const waiters = new Map<number, Waiter>();
 let openRaces = 0;
 /** The waits whose conditions have seen, in this crank, fields that the kernel may never see. */
 const unstoredLooks: { call: number; isCurrent(): boolean }[] = [];
-const IGNORED: Waiter = { resolve() {}, reject() {}, result: undefined, isNeeded: false };
+
+/** A waiter, whose listeners are still to be set. */
+export function newWaiter(result: Codec | undefined, isNeeded: boolean): Waiter {
+  return { resolve: ignore, reject: ignore, result, isNeeded, isAwaited: false, isOpen: false };
+}
+
+function ignore(): void {}
+
+/** Notes that some code goes on after a waiter's reply. */
+export function listen(waiter: Waiter): void {
+  if (waiter.isAwaited) return;
+  waiter.isAwaited = waiter.isNeeded = true;
+  if (waiter.isOpen) beginAwait();
+}
+
+function open(call: number, waiter: Waiter): void {
+  waiters.set(call, waiter);
+  waiter.isOpen = true;
+  if (waiter.isAwaited) beginAwait();
+}
+
+function close(call: number): Waiter {
+  const waiter = waiters.get(call)!;
+  waiters.delete(call);
+  waiter.isOpen = false;
+  if (waiter.isAwaited) endAwait();
+  return waiter;
+}
+
+function promiseFor(call: number, waiter: Waiter, Kind: PromiseConstructor | typeof Sleep = Promise): any {
+  open(call, waiter);
+  return new Kind((resolve: Waiter["resolve"], reject: Waiter["reject"]) => void ((waiter.resolve = resolve), (waiter.reject = reject)));
+}
 
 /** Puts the ask that began there, for a call. */
-export function awaitReply(start: number, result: Codec): Promise<any> {
-  const call = put(start);
-  return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result, isNeeded: true }));
+export function awaitReply(start: number, waiter: Waiter): Promise<any> {
+  return promiseFor(put(start), waiter);
 }
 
 /** Awaits a call that the kernel has opened, and whose result is the kernel's own. */
 export function awaitCall(call: number): Promise<void> {
-  arms?.beginWait(call);
-  return new Promise((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: true }));
+  const waiter = newWaiter(undefined, true);
+  listen(waiter);
+  return promiseFor(call, waiter);
 }
 
 /** Puts the ask that began there, for a sleep. */
 export function awaitSleep(start: number): Promise<void> {
-  const call = put(start);
-  const sleep = new Sleep<void>((resolve, reject) => void waiters.set(call, { resolve, reject, result: undefined, isNeeded: false }));
-  sleep.waiter = waiters.get(call)!;
+  const waiter = newWaiter(undefined, false), sleep: Sleep<void> = promiseFor(put(start), waiter, Sleep);
+  sleep.waiter = waiter;
   return sleep;
 }
 
@@ -52,16 +87,17 @@ export function awaitSleep(start: number): Promise<void> {
  * race does not hold back the handler's answer.
  */
 export function awaitCondition(look: () => boolean | number): Promise<boolean> {
-  let waiter!: Waiter;
+  const waiter = newWaiter(undefined, false);
   const wait = new Sleep<boolean>((resolve, reject) => {
     const check = () => {
       const isCurrent = rememberTouched(), seen = look();
       if (typeof seen === "boolean") return resolve(seen);
-      waiters.set(seen, waiter);
+      open(seen, waiter);
       if (isCurrent) unstoredLooks.push({ call: seen, isCurrent });
     };
     // The fields are filled again only after the delivery has been read.
-    waiter = { resolve: () => void Promise.resolve().then(check).catch(reject), reject, result: undefined, isNeeded: false };
+    waiter.resolve = () => void Promise.resolve().then(check).catch(reject);
+    waiter.reject = reject;
     check();
   });
   wait.waiter = waiter;
@@ -73,8 +109,8 @@ export function lookAgain(): boolean {
   if (unstoredLooks.length === 0) return false;
   const calls = unstoredLooks.splice(0).filter((it) => !it.isCurrent());
   for (const { call } of calls) {
-    waiters.get(call)!.resolve(undefined);
-    waiters.set(call, IGNORED);
+    close(call).resolve(undefined);
+    open(call, newWaiter(undefined, false));
   }
   return calls.length > 0;
 }
@@ -83,53 +119,61 @@ function put(start: number): number {
   ask(start);
   const call = readVarint();
   seek(start);
-  arms?.beginWait(call);
   return call;
 }
 
 /** Notes whether anything listens to it. As it is no plain promise, even `await` goes through its `then`. */
-class Sleep<T> extends Promise<T> {
+export class Sleep<T> extends Promise<T> {
   declare waiter: Waiter;
 
   static get [Symbol.species]() {
     return Promise;
   }
 
-  then<A = T, B = never>(woken?: ((value: T) => A | PromiseLike<A>) | null, failed?: ((reason: any) => B | PromiseLike<B>) | null) {
-    this.waiter.isNeeded = true;
-    return super.then(woken, failed);
+  // An `await` looks `then` up at once, but calls it only after the code that is running.
+  static {
+    function get(this: Sleep<unknown>) {
+      listen(this.waiter);
+      return Reflect.get(Promise.prototype, "then");
+    }
+    Object.defineProperty(this.prototype, "then", { get });
+  }
+
+  /** A plain promise for a join to listen to. */
+  joined(isNeeded: boolean): Promise<T> {
+    this.waiter.isNeeded ||= isNeeded;
+    return super.then();
   }
 }
 
-// A sleep that has lost a race has nothing left to do, so it must not hold back the handler's answer.
-for (const name of ["race", "any"] as const) {
-  const decide: Function = Promise[name];
-  const quiet = (rival: unknown) => (rival instanceof Sleep ? Promise.prototype.then.call(rival) : rival);
-  Promise[name] = function (this: PromiseConstructor, rivals: Iterable<unknown>) {
-    const all = [...rivals];
-    const decided = decide.call(this, all.map(quiet));
-    if (!all.some((rival) => rival instanceof Sleep)) return decided;
-    openRaces++;
-    return decided.finally(() => openRaces--);
-  };
+/** Holds back the handler's answer until a race is decided, since the sleeps in it do not. */
+export function holdAnswer(race: Promise<unknown>): Promise<unknown> {
+  openRaces++;
+  return race.finally(() => openRaces--);
 }
 
 /** Hands the reply at the cursor to whoever awaits it, who runs only once the cursor has moved on. */
 export function deliver(): void {
-  const call = readVarint();
-  const { resolve, reject, result } = waiters.get(call)!;
-  waiters.delete(call);
-  arms?.endWait(call);
+  const { resolve, reject, result } = close(readVarint()), reply = readReply(result);
+  if (reply instanceof Failure) reject(reply);
+  else resolve(reply);
+}
+
+/** Reads a callee's result, or its {@link Failure}. With no codec, the result is not read. */
+export function readReply(result: Codec | undefined): unknown {
   if (readByte() === 1) {
     const kind = FAILURE_KINDS[readVarint()] ?? "error";
-    return reject(Object.assign(new Failure(readString(), kind), { leftNoEffect: kind !== "timeout" && kind !== "stalled" }));
+    return Object.assign(new Failure(readString(), kind), { leftNoEffect: kind !== "timeout" && kind !== "stalled" });
   }
+  const start = at;
   try {
-    resolve(result && readValue(result));
+    return result && readValue(result);
   } catch (error) {
     if (!(error instanceof Misfit)) throw error;
+    seek(start);
+    seek(readVarint() + at);
     // Not "error", which would say that the callee refused and did nothing.
-    reject(new Failure(`the reply does not fit: ${error}`, "violation"));
+    return new Failure(`the reply does not fit: ${error}`, "violation");
   }
 }
 

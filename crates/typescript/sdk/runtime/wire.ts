@@ -45,6 +45,9 @@ export const enum Ask {
   UndoByHand,
   UndoIfChanged,
   UndoInDoubt,
+  CallNow,
+  CallAllNow,
+  RollBack,
 }
 
 /** The glue sets this byte when the engine reads the time. */
@@ -160,10 +163,14 @@ export function checkRoom(start: number): void {
 
 export function closeLength(start: number): void {
   checkRoom(start);
-  const length = at - start;
-  bytes[start - 3] = length | 0x80;
-  bytes[start - 2] = (length >> 7) | 0x80;
-  bytes[start - 1] = length >> 14;
+  closeCount(start, at - start);
+}
+
+/** Fills that room with any number below 2^21. */
+export function closeCount(start: number, count: number): void {
+  bytes[start - 3] = count | 0x80;
+  bytes[start - 2] = (count >> 7) | 0x80;
+  bytes[start - 1] = count >> 14;
 }
 
 /** Writes a list as `crank_abi::write_amount` does. */
@@ -233,10 +240,17 @@ export function beginHas(head: ArrayBuffer, codec: KeyCodec, key: unknown): numb
 
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
 export function ask(start: number): void {
-  checkRoom(start);
-  const end = start + askHost(start, at - start);
-  seek(end);
-  seek(start);
+  if (start + askForLength(start) > WIRE_BYTES) throw new RangeError("there is no room for this much beside the actor's fields and its message");
+}
+
+/** The same, but gives the answer's length. One for which the wire has no room is left with the host. */
+export function askForLength(start: number): number {
+  if (at > WIRE_BYTES) checkRoom(start);
+  const length = askHost(start, at - start);
+  if (at > reached) reached = at;
+  if (start + length > reached) reached = start + length;
+  at = start;
+  return length;
 }
 
 /** Puts an ask that has no answer. */
@@ -245,14 +259,6 @@ export function tell(start: number): void {
   askHost(start, at - start);
   if (at > reached) reached = at;
   at = start;
-}
-
-/** Whether the host knows `UndoIfChanged` and the asks after it. This is the ABI's `PROBE`, which an answer overwrites. */
-export function knowsLaterAsks(): boolean {
-  const start = begin(Ask.Bookkeeping | 0x80);
-  bytes[at++] = bytes[at++] = 0;
-  tell(start);
-  return bytes[start] === 1;
 }
 
 /** Says whether what follows is only bookkeeping, which a handler that fails need not undo. */

@@ -1,4 +1,4 @@
-//! The Rust half of a rally with `probe/src/rally.ts`.
+//! The Rust half of a rally with `probe/src/rally.ts`, and of transactions with `tellers`.
 
 use crankworks::{Context, Result, ensure};
 
@@ -42,4 +42,32 @@ impl Bat {
     }
 }
 
-crankworks::app!("rust-peer": Bat);
+/// How much a teller takes.
+#[crankworks::data]
+pub struct Order {
+    amount: i64,
+    teller: String,
+}
+
+/// It begins with 100.
+#[crankworks::state]
+#[derive(Default)]
+pub struct Purse {
+    spent: i64,
+}
+
+#[crankworks::actor]
+impl Purse {
+    /// Pays a teller, and only then finds out whether it can. Answers what is left.
+    #[public]
+    #[grant("tellers")]
+    async fn spend(ctx: Context<Self>, Order { amount, teller }: Order) -> Result<i64> {
+        ctx.call::<i64>("teller", &teller, "add", &amount).await?;
+        ctx.with(|purse| purse.spent += amount)?;
+        let left = ctx.read(|purse| 100 - purse.spent)?;
+        ensure!(left >= 0, "the purse is empty");
+        Ok(left)
+    }
+}
+
+crankworks::app!("rust-peer": Bat, Purse);

@@ -1,0 +1,249 @@
+// Transactions, as `crates/kernel/tests/kernel/typescript_transactions.rs` tries them. An argument `other` is a teller's id.
+
+import { actor, atomic, type Call, ctx, ensure, Failure, foreign, type Forward, grant, isolated, method, overlapping, Table, view } from "crankworks";
+
+/** In `rust-peer`. */
+@foreign
+export abstract class Purse {
+  abstract spend(order: { amount: number; teller: string }): number;
+}
+
+const teller = (id: string) => ctx.actor(Teller, id);
+
+/** The ways to write an arm that reads the cash, calls, and then writes what it has read. */
+const ARMS: Record<string, (it: Teller, call: () => Call<number>) => PromiseLike<unknown>> = {
+  async awaits(it, call) {
+    const old = it.cash;
+    await call();
+    await null;
+    it.cash = old + 1;
+  },
+  chains(it, call) {
+    const old = it.cash;
+    return call().then(() => {}).finally(() => (it.cash = old + 1));
+  },
+  async returnsCall(it, call) {
+    const old = it.cash;
+    await (async () => call())();
+    it.cash = old + 1;
+  },
+  async thenable(it, call) {
+    const old = it.cash;
+    await Reflect.construct(class { then = (done: (value: unknown) => void) => void call().then(done); }, []);
+    it.cash = old + 1;
+  },
+  async iterates(it, call) {
+    const old = it.cash;
+    for await (const _ of (async function* () { yield call(); })()) it.cash = old + 1;
+  },
+  async joins(it, call) {
+    const old = it.cash;
+    await Promise.any([Promise.race([Promise.allSettled([call()])])]);
+    it.cash = old + 1;
+  },
+};
+
+const OVERREACHES: Record<string, () => unknown> = {
+  sleep: () => ctx.sleep(1),
+  timeout: () => teller("x").add(1).timeout(5),
+  fetch: () => ctx.fetch("http://localhost/"),
+  condition: () => ctx.waitUntil(() => false, 5),
+  undone: () => ctx.undone("no"),
+  noReturn: () => ctx.pointOfNoReturn(),
+  workflow: () => teller("x").nap(),
+  inStep: () => ctx.keepOnFailure(() => void teller("x").add(1).then()),
+};
+
+@actor
+export class Teller {
+  cash = 0;
+  drawer = { coins: 0 };
+  notes = new Table<string, number>();
+  noted = 0;
+
+  @view books(): [cash: number, coins: number, noted: number] {
+    return [this.cash, this.drawer.coins, this.noted];
+  }
+
+  @view arms(): string[] {
+    return Object.keys(ARMS);
+  }
+
+  /** Rolls back below zero. */
+  @method @grant("rust-peer") add(amount: number): number {
+    this.cash += amount;
+    return this.cash < 0 ? ctx.rollBack(this.cash) : this.cash;
+  }
+
+  /** Numbers a note, and fails for an empty one. */
+  @method note(text: string): number {
+    this.notes.set(text.slice(0, 9), ++this.noted);
+    ensure(text !== "", "the note is empty");
+    return this.noted;
+  }
+
+  @method static echo(length: number): string {
+    return "x".repeat(length);
+  }
+
+  @method @overlapping async nap(): Promise<void> {
+    await ctx.sleep(1);
+  }
+
+  @method async callBack([caller, amount]: [string, number]): Promise<number> {
+    return await teller(caller).add(amount);
+  }
+
+  @method async beCalledBack(other: string): Promise<number[]> {
+    this.cash += 1;
+    this.drawer.coins += 1;
+    const seen = await teller(other).callBack([ctx.id, 10]);
+    this.drawer.coins += 1;
+    return [seen, (this.cash += 100)];
+  }
+
+  /** Keeps an object of its fields across a call, whose callee adds so much here. */
+  @method async keepDrawer([other, amount]: [string, number]): Promise<void> {
+    const [drawer] = [this.drawer];
+    drawer.coins++;
+    await teller(other).callBack([ctx.id, amount]);
+    drawer.coins++;
+  }
+
+  @method async regret(other: string): Promise<number> {
+    this.cash += 7;
+    ctx.emit("regretted", null);
+    teller(other).add(1).send();
+    return ctx.rollBack(await teller(other).add(7));
+  }
+
+  @method async outliveARegret(other: string): Promise<number[]> {
+    this.cash += 1;
+    return [await teller(other).regret(other), this.cash];
+  }
+
+  @method async addInArms([way, other]: [string, string]): Promise<number> {
+    await Promise.all([1, 2, 3].map(() => ARMS[way](this, () => teller(other).note("a"))));
+    return this.cash;
+  }
+
+  @method async noteInOrder(other: string): Promise<number[]> {
+    const note = () => teller(other).note("a"), twice = async () => [await note(), await note()];
+    return (await Promise.all([note(), twice(), note(), twice(), ...[note(), note()]])).flat();
+  }
+
+  @method async noteAll([others, lengths]: [string[], number[]]): Promise<(number | null)[]> {
+    const replies = await Promise.allSettled(lengths.map((length, nth) => teller(others[nth % others.length]).note("x".repeat(length))));
+    return replies.map((it) => (it.status === "fulfilled" ? it.value : null));
+  }
+
+  @method async noteAtBoth([one, other]: [string, string]): Promise<number[]> {
+    return await Promise.all([teller(one).note("a"), teller(other).note("a"), teller(one).note("a")]);
+  }
+
+  @method async hearLongReplies(other: string): Promise<number[]> {
+    this.cash++;
+    const replies = await Promise.all([teller(ctx.id).add(1), ...[1e6, 5, 1e6, 1e6, 1e6, 7].map((length) => teller(other).echo(length))]);
+    return replies.map((it) => (typeof it === "string" ? it.length : it + this.cash++));
+  }
+
+  @method async catchFailure(other: string): Promise<[string, boolean, number]> {
+    try {
+      return ["", false, await teller(other).note("")];
+    } catch (error) {
+      return [(error as Failure).message, (error as Failure).leftNoEffect, await teller(other).note("a")];
+    }
+  }
+
+  /** A failure that nothing has seen fails it whole. */
+  @method leaveWork([other, text]: [string, string]): void {
+    this.cash++;
+    void teller(other).note(text).then(() => this.drawer.coins++);
+  }
+
+  @method async waitForLaterCode(other: string): Promise<number> {
+    const { promise, resolve } = Promise.withResolvers<number>(), waiting = (async () => (await promise) + 1)();
+    resolve(await teller(other).note("a"));
+    return await waiting;
+  }
+
+  @method @atomic addAndForward([other, text]: [string, string]): Forward<number> {
+    this.cash++;
+    return teller(other).note(text).forward();
+  }
+
+  @method async descend([other, depth]: [string, number]): Promise<number> {
+    this.cash++;
+    return depth === 0 ? 0 : 1 + (await teller(other).descend([ctx.id, depth - 1]));
+  }
+
+  @method async spin(turns: number): Promise<void> {
+    for (this.cash++; turns > 0; turns--);
+  }
+
+  @method @atomic({ fuel: 4 }) async spinLonger([other, turns]: [string, number]): Promise<void> {
+    await teller(other).spin(turns);
+  }
+
+  @method async overreach(way: string): Promise<void> {
+    this.cash++;
+    await OVERREACHES[way]();
+  }
+
+  @method @isolated async rollBackAWorkflow(): Promise<void> {
+    return ctx.rollBack();
+  }
+
+  @method @overlapping async inlineATransaction(): Promise<void> {
+    await this.beCalledBack("x");
+  }
+
+  /** A transaction with an undo, and with a change after its call that has one only if asked for. */
+  @method async lend([other, isCovered]: [string, boolean]): Promise<void> {
+    ctx.undoBy(ctx.me(Teller).add(-5), () => (this.cash += 5));
+    await teller(other).books();
+    if (isCovered) ctx.undoBy(ctx.me(Teller).add(-1), () => this.cash++);
+    else this.cash++;
+  }
+
+  @method @overlapping async borrowAndFail([other, isCovered]: [string, boolean]): Promise<void> {
+    await teller(other).lend([ctx.id, isCovered]);
+    throw new Failure("no, after all");
+  }
+
+  /** Rust's purse calls this teller back, and then refuses to go below zero. */
+  @method @grant("rust-peer") async drawOn([purse, amount]: [string, number]): Promise<number[]> {
+    this.cash++;
+    return [await ctx.actor(Purse, purse).spend({ amount, teller: ctx.id }), this.cash];
+  }
+}
+
+/** Checks a flag, and then waits for funds. */
+@actor({ split: true, movedBy: ["deal"] })
+export class Firm {
+  isFrozen = false;
+
+  @method fund(cash: number): void {
+    ctx.escrow.deposit({ cash });
+  }
+
+  @method freeze(): void {
+    this.isFrozen = true;
+  }
+
+  @view check(): void {
+    ensure(!this.isFrozen, "the firm is frozen");
+  }
+
+  @view cash(): number {
+    return Number(ctx.escrow.total("cash"));
+  }
+}
+
+@actor
+export class Deal {
+  @method async settle([from, to]: [string, string]): Promise<void> {
+    await ctx.actor(Firm, from).check();
+    await ctx.transfer([{ type: Firm, from, to, asset: "cash", amount: 500 }], { until: Date.now() + 60_000 });
+  }
+}
