@@ -35,6 +35,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Fields inside `keep_on_failure`](kept-fields.md): the guess at which fields a Rust step keeps, since deleted.
 - [Transactions in the Rust SDK](rust-transactions.md): futures that are ready at once, `roll_back`, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-rust-sdk.md).
+- [Transactions in TypeScript](typescript-transactions.md): awaits that do not yield, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-typescript.md).
 - [Idle steps](idle-steps.md): how a step is known to have changed nothing, and what happens if that is in doubt.
 - [The order of undos](order-of-undos.md): why they go out one at a time, and some twice.
 - [Successors](successors.md): how an undo knows that its actor was destroyed and made anew.

@@ -549,7 +549,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k27-late-notice-hides-demotion](k27-late-notice-hides-demotion.md): A late notice might make a demoted member say that it serves. **No bug.**
 - [k28-app-failure-passes-for-notice](k28-app-failure-passes-for-notice.md): An app's failure could pass for the kernel's notice.
 - [k29-forgotten-message-listed-twice](k29-forgotten-message-listed-twice.md): After two forced recoveries, one payment had two incidents.
-- [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Fixed in part.**
+- [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method.
 - [k30-large-loss-is-listed-in-bulk](k30-large-loss-is-listed-in-bulk.md): After a large loss, half trades were not listed one by one. **Fixed in part.**
 - [k32-freeze-that-no-clock-shows](k32-freeze-that-no-clock-shows.md): A trade that waited through a freeze which no clock showed could settle twice (K32).
 - [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **Fixed in part.**
@@ -811,7 +811,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
 - [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline. **Fixed in part.**
 - [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
-- [ts-arm-misses-change-in-long-list](ts-arm-misses-change-in-long-list.md): A TypeScript arm overwrites another's change inside a long list. **Open.**
+- [ts-arm-misses-change-in-long-list](ts-arm-misses-change-in-long-list.md): A TypeScript arm overwrites another's change inside a long list.
 - [ts-arm-removes-wrong-item](ts-arm-removes-wrong-item.md): An arm of a `Promise.all` removes the wrong item from a list, with 200.
 - [ts-burst-over-tls-collapses](ts-burst-over-tls-collapses.md): A TypeScript client with a short timeout gives up a whole burst of calls over TLS.
 - [ts-constructor-rows-run-out-of-fuel](ts-constructor-rows-run-out-of-fuel.md): A constructor that fills or adjusts many rows runs out of fuel.
@@ -821,12 +821,12 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [ts-grouped-arms-run-out-of-fuel](ts-grouped-arms-run-out-of-fuel.md): Many arms that read a large field run out of fuel.
 - [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo.
 - [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was.
-- [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel. **Fixed in part.**
+- [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel.
 - [ts-kept-field-divides-step](ts-kept-field-divides-step.md): A TypeScript step that debits, keeps a field and takes the debit back is refunded.
-- [ts-kept-undefined-stalls](ts-kept-undefined-stalls.md): A TypeScript request that has only kept `this.note = undefined` stalls, where it should fail. **Open.**
+- [ts-kept-undefined-stalls](ts-kept-undefined-stalls.md): A TypeScript request that has only kept `this.note = undefined` stalls, where it should fail.
 - [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
 - [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
-- [ts-migration-with-defaults-shuts-actors](ts-migration-with-defaults-shuts-actors.md): A TypeScript migration that reads the time and discards it shuts its actors. **Open.**
+- [ts-migration-with-defaults-shuts-actors](ts-migration-with-defaults-shuts-actors.md): A TypeScript migration that reads the time and discards it shuts its actors.
 - [ts-month-zero-is-a-date](ts-month-zero-is-a-date.md): `Date.parse("2023-00-01")` gives a day in 2000.
 - [ts-negative-bigint-compares-backwards](ts-negative-bigint-compares-backwards.md): In TypeScript, a negative `bigint` compared backwards with a negative `number`.
 - [ts-number-rounds-long-integer](ts-number-rounds-long-integer.md): A TypeScript `number` or `unknown` rounds an integer of more than 64 bits in silence, though it refuses or keeps a smaller one.

@@ -1,13 +1,16 @@
 # Two arms of a join lose an update in an isolated method
 
-**Fixed in part.** An independent check of the rules for money found it.
+**Fixed.** An independent check of the rules for money found it.
 
 K3. Two arms of one `join` in an isolated method each add 100. The call gets 200, and the wallet has gained 100.
 
 Promise: D122. Takes: plain use. Each arm reads, waits and writes. docs/guide/sdk.md has a sentence that admits it.
 Cause: crates/kernel/src/tasks/isolation.rs. The watch is for a task, whose own writes never overtake it.
 
-**Fix.** In an isolated method, an arm of `join`, `join_all`, `Promise.all` or `Promise.allSettled` fails with `write_conflict` if it overwrites a field or a row that it had read
+**Fix.** An isolated method cannot write its actor inside a join, or while another of its awaits is open, [in Rust](../rust-transactions.md#joins) or
+[in TypeScript](../typescript-transactions.md#joins-in-workflows). The rest of this page is about the guess that this replaced, and why no guess could be right.
+
+**The guess.** In an isolated method, an arm of `join`, `join_all`, `Promise.all` or `Promise.allSettled` fails with `write_conflict` if it overwrites a field or a row that it had read
 and that another arm has written since (`arms.rs` and `arms.ts`). A change in place, such as `+=`, is no conflict. Apps must be built again.
 
 A first fix took any write after a read and a wait for a lost update. An independent check showed that this stalled sound joins, and that it missed an arm which read twice or whose rival had not read.

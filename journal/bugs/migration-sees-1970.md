@@ -20,4 +20,4 @@ A migration that has read the time fails.
 
 ## Cost
 
-A migration that [discards the time](ts-migration-with-defaults-shuts-actors.md) fails too.
+A migration that [discards the time](ts-migration-with-defaults-shuts-actors.md) failed too, until that was fixed.

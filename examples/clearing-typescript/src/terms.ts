@@ -2,7 +2,7 @@
 
 import { ensure, type u32 } from "crankworks";
 
-/** The most bytes in an actor's id are 256, and a character has at most three. */
+/** An actor's id has at most 255 bytes, and a character has at most three. */
 const NAME_LENGTH_MAX = 85;
 
 /** Who buys what from whom. */

@@ -107,7 +107,16 @@ fn gain_optional_fields(language: &str, file: &str, source: &str) {
 
 #[test]
 fn the_order_saga_passes_its_own_test() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/order-saga");
+    test_example("order-saga");
+}
+
+#[test]
+fn so_does_the_clearing_house_in_typescript() {
+    test_example("clearing-typescript");
+}
+
+fn test_example(name: &str) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples").join(name);
     let tested = Command::new(CRANK).args(["test", "--json"]).current_dir(folder).output().unwrap();
     let said = String::from_utf8_lossy(&tested.stderr);
     assert!(tested.stdout == b"{\"ok\":true}\n" && said.contains(" ... ok"), "{said}");

@@ -39,35 +39,39 @@ fn an_isolated_rust_method_writes_after_a_join_and_never_beside_an_open_await() 
 }
 
 #[test]
-fn both_hold_in_typescript() {
+fn a_forward_stays_isolated_in_typescript_too() {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&build_project("probe")).unwrap();
     let [first, second] = [(); 2].map(|()| cluster.start("pot/a", "addOnce", &()));
     cluster.wait(first).bytes();
     assert_eq!(cluster.wait(second).failure().kind, FailureKind::Conflict);
-
-    for place in ["field", "row"] {
-        let fate = cluster.call(&format!("pot/{place}"), "addToEach", &[place; 2]);
-        assert_eq!(fate.stall().kind, FailureKind::Conflict);
-    }
-    cluster.call("pot/b", "addToEach", &["field", "lid", "row", "another row"]).bytes();
-    assert_eq!(cluster.view::<f64>("pot/b", "total", &()), 400.0);
 }
 
 #[test]
-fn an_arm_conflicts_only_if_it_overwrites_what_another_has_written() {
-    let mut cluster = with_project("probe");
-    for in_place @ [first, last] in [[true, true], [false, true], [true, false], [false, false]] {
-        let name = &format!("pot/{first}-{last}");
-        let fate = cluster.call(name, "addAfter", &[(last, [300, 1]), (first, [10, 1])]);
-        if last {
-            fate.bytes();
-            assert_eq!(cluster.view::<f64>(name, "total", &()), 200.0, "{in_place:?}");
-        } else {
-            assert_eq!(fate.stall().kind, FailureKind::Conflict, "{in_place:?}");
+fn an_isolated_typescript_method_writes_after_a_join_and_never_beside_an_open_await() {
+    let mut cluster = with_project("joins");
+    let ways = ["field", "member", "lateItem", "row", "removal", "destroy"];
+    for way in ways {
+        for fate in [
+            cluster.call("jug/a", "writeInAnArm", &(way, [10, 500])),
+            cluster.call("jug/a", "writeInAnArm", &(way, [500, 10])),
+            cluster.call("jug/a", "writeBeside", &(way, "sleep")),
+            cluster.call("jug/a", "writeBeside", &(way, "call")),
+        ] {
+            assert_eq!(fate.failure().kind, FailureKind::Violation, "{way}");
+            assert!(fate.failure().message.contains("write after the join"), "{way}");
         }
     }
+    assert_eq!(cluster.view::<f64>("jug/a", "total", &()), 0.0);
+    for (way, join) in ways[..4].iter().flat_map(|way| JOINS.map(|join| (way, join))) {
+        let jug = &format!("jug/{way}-{join}");
+        cluster.call(jug, "writeAround", &(way, join)).bytes();
+        assert_eq!(cluster.view::<f64>(jug, "total", &()), 200.0, "{jug}");
+    }
 }
+
+/// The last three leave a bare call or sleep under way, after which no code runs.
+const JOINS: [&str; 4] = ["arms", "raceWithSleep", "raceWithCall", "failedCall"];
 
 fn with_project(name: &str) -> Cluster {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
@@ -89,23 +93,6 @@ fn javascript_does_the_same_in_an_arm_as_outside() {
 }
 
 #[test]
-fn an_arm_that_assigns_a_field_conflicts_with_a_change_inside_it() {
-    let mut cluster = with_project("joins");
-    cluster.call("payer/a", "putBack", &"looks").bytes();
-    for rival in ["adds", "pops"] {
-        let fate = cluster.call(&format!("payer/{rival}"), "putBack", &rival);
-        assert_eq!(fate.stall().kind, FailureKind::Conflict);
-    }
-}
-
-#[test]
 fn many_arms_that_read_a_large_field_have_the_fuel() {
     with_project("joins").call("payer/a", "sumInGroups", &30).bytes();
-}
-
-/// What remains of K3 in TypeScript alone.
-#[test]
-#[should_panic(expected = "expected `stalled`")]
-fn an_arm_that_overwrites_a_member_of_a_field_conflicts() {
-    with_project("probe").call("pot/a", "addToEach", &["lid"; 2]).stall();
 }

@@ -6,6 +6,7 @@ use crank_kernel::Code;
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
 use crate::in_flight::build;
+use crate::network::Weather::Calm;
 use crate::replaced_code::after;
 use crate::typescript::build_project;
 
@@ -163,4 +164,30 @@ fn a_migration_that_asks_for_the_date_fails() {
         |it| it.call(PURSE, "check", &()),
     );
     assert!(fate.refusal().detail.contains("`new Date()`"));
+}
+
+#[test]
+fn a_migration_may_take_defaults_from_a_new_object_if_it_keeps_none_that_needs_the_date() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("defaults/old")).unwrap();
+    let ways = [
+        ("spread", None),
+        ("assign", None),
+        ("keepsTime", Some("first value of `opened`")),
+        ("keepsDerived", Some("first value of `isEarly`")),
+        ("readsTime", Some("`new Date()`")),
+    ];
+    let dates = ways.map(|(way, _)| {
+        cluster.call(&format!("wallet/{way}"), "choose", &way).bytes();
+        cluster.call(&format!("wallet/{way}"), "describe", &()).result::<String>()
+    });
+    cluster.deploy(&build_project("defaults/new")).unwrap();
+    for ((way, complaint), opened) in ways.into_iter().zip(dates) {
+        let fate = cluster.call(&format!("wallet/{way}"), "describe", &());
+        match complaint {
+            None => assert_eq!(fate.result::<String>(), format!("{opened} 100 false")),
+            Some(words) => assert!(fate.refusal().detail.contains(words), "{}", fate.refusal()),
+        }
+    }
+    assert!(cluster.call("wallet/new", "describe", &()).result::<String>().ends_with("Z 100 false"));
 }

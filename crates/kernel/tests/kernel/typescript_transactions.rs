@@ -78,7 +78,7 @@ fn a_method_that_rolls_back_answers_and_leaves_nothing_and_its_caller_goes_on() 
         assert_eq!(it.result("regret", json!(other)), 7);
         assert_eq!(it.result("outliveARegret", json!(other)), json!([14, 1]));
         assert_eq!(it.books(), [[1, 0, 0], [0; 3]]);
-        assert!(it.cluster.outputs().all(|it| it.emitted.is_empty()));
+        assert!(it.cluster.outputs().all(|it| it.emitted.iter().next().is_none()));
     });
 }
 
@@ -114,7 +114,7 @@ fn bare_calls_to_other_kernels_travel_side_by_side() {
     cluster.deploy(&TELLERS).unwrap();
     let [first, cut_off, other] = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "teller", "t"));
     let spent = |cluster: &Cluster| {
-        cluster.members[2].outputs.iter().map(|it| it.fuel_used).sum::<u64>()
+        cluster.members[2].log.iter().map(|it| it.1.fuel_used).sum::<u64>()
     };
     let before = spent(&cluster);
     cluster.network.cut_off = Some(crank_kernel::KernelId(1));

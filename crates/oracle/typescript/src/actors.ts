@@ -1,6 +1,6 @@
 // The oracle's two types of actor, as in `../../actors/src/actors.rs`.
 
-import { actor, ctx, Failure, internal, method, overlapping, Table, type Timer, type u64, type u8, view } from "crankworks";
+import { actor, ctx, ensure, Failure, internal, method, overlapping, Table, type Timer, type u64, type u8, view } from "crankworks";
 import { type Answer, Interpreter, notesOf } from "./interpreter.ts";
 import { type Job, Notes } from "./notes.ts";
 import { parse, type Step } from "./program.ts";
@@ -8,15 +8,16 @@ import { parse, type Step } from "./program.ts";
 export const ASSET = "cash";
 const SCAN_ROWS = 2;
 
+/** A program also runs at a cell that does not exist, which a constructor would not allow. So such a cell has no `field`. */
 @actor
 export class Cell {
+  field: string | null = null;
   timer: Timer | null = null;
   rows = new Table<u8, string>();
 
-  constructor(public field: string) {}
-
-  @method static open(field: string): Cell {
-    return new Cell(field);
+  @method open(field: string): void {
+    ensure(this.field === null, "the cell exists already");
+    this.field = field;
   }
 
   @method async run(job: Job): Promise<Answer> {
@@ -70,7 +71,10 @@ export class Cell {
     if (op === "swap" || op === "insert") this.rows.set(key, value);
     if (op === "remove") this.rows.delete(key);
     if (op === "scan") notes.note(step, `[${this.rows.entries({ from: key }).take(SCAN_ROWS).map((row) => row.join(":")).toArray()}]`);
-    if (op === "destroy") ctx.destroy();
+    if (op === "destroy") {
+      this.field = null;
+      ctx.destroy();
+    }
     if (op === "timer") this.timer = ctx.after(key, ctx.me(Cell).handle(notes.job(step)));
     if (op === "cancel") {
       notes.note(step, this.timer === null ? undefined : ctx.cancel(this.timer));

@@ -39,6 +39,10 @@ export class Interpreter {
     return this.notes.text;
   }
 
+  private get exists(): boolean {
+    return this.cell === undefined ? ctx.exists : this.cell.field !== null;
+  }
+
   /** Takes a step that waits, and says whether it has gone well. */
   private async wait(step: Step): Promise<boolean> {
     const { notes } = this, waiting = { until: step.waitMs === undefined ? undefined : Date.now() + step.waitMs };
@@ -69,11 +73,11 @@ export class Interpreter {
     if (step.op === "panic") throw new RangeError(notes.asFailure());
     if (step.op === "rollback") return ctx.rollBack(notes.text);
     if (step.op === "forward") return ctx.actor(Cell, step.operand).run({ ...notes.job(step), notes: notes.text }).forward();
-    if (step.op === "exists") notes.note(step, ctx.exists);
+    if (step.op === "exists") notes.note(step, this.exists);
     else if (step.op === "emit") ctx.emit("emitted", notes.value(step));
     else if (step.op === "carry") notes.carry();
     else if (step.op === "send") this.send(step);
-    else if (ctx.exists) this.cell!.take(step, notes);
+    else if (this.exists) this.cell!.take(step, notes);
     else throw new Failure(notes.asFailure());
     return undefined;
   }

@@ -1,6 +1,6 @@
 // Ordinary JavaScript on an actor's fields, in the arms of a join and outside one.
 
-import { actor, ctx, isolated, method, view } from "crankworks";
+import { actor, ctx, isolated, method, overlapping, view } from "crankworks";
 
 interface Bill {
   id: string;
@@ -53,7 +53,7 @@ export class Payer {
   }
 
   /** Each arm reads the fields, waits while the others change them, and then changes them itself. */
-  @method @isolated async perform([operation, isJoined]: [string, boolean]): Promise<string[]> {
+  @method @overlapping async perform([operation, isJoined]: [string, boolean]): Promise<string[]> {
     const older = [this.bills[3]!], results: string[] = [], ids = ["a", "b", "c"];
     const arm = async (id: string, nth: number) => {
       const find = () => this.bills.find((it) => it.id === id)!;
@@ -67,22 +67,6 @@ export class Payer {
     if (isJoined) await Promise.all(ids.map(arm));
     else for (const [nth, id] of ids.entries()) await arm(id, nth);
     return results;
-  }
-
-  /** One arm assigns a copy of the list from before its wait. The other has looked at it meanwhile, or changed it in place. */
-  @method @isolated async putBack(rival: string): Promise<void> {
-    const slow = async () => {
-      const old = this.bills.map((it) => ({ ...it }));
-      await ctx.sleep(100);
-      this.bills = old;
-    };
-    const fast = async () => {
-      await ctx.sleep(1);
-      const { bills } = this;
-      if (rival === "adds") bills[0]!.cents++;
-      if (rival === "pops") bills.pop();
-    };
-    await Promise.all([slow(), fast()]);
   }
 
   @method @isolated async sumInGroups(groups: number): Promise<number> {

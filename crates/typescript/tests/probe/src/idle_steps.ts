@@ -7,19 +7,17 @@ interface Books {
   tries: number;
   queue: string[];
   lots: { id: string; cash: number }[];
-  piles: number[];
+  offer: { kind: "bid"; price: number } | { kind: "ask"; price: number; size: number };
   marks: Record<string, number>;
   memo?: string;
 }
 
-const opening = (): Books => ({ cash: 0, tries: 0, queue: [], lots: ["a", "b"].map((id) => ({ id, cash: 0 })), piles: [1, 0, 0, 50, 70], marks: { a: 0, b: 0 } });
+const opening = (): Books => ({ cash: 0, tries: 0, queue: [], lots: ["a", "b"].map((id) => ({ id, cash: 0 })), offer: { kind: "bid", price: 1 }, marks: { a: 0, b: 0 } });
 
-/** Piles may be equal, so only the step knows which is which, by their `owners`. */
-const CHANGES: Record<string, (books: Books, owners: string[]) => unknown> = {
+const CHANGES: Record<string, (books: Books) => unknown> = {
   debit: (it) => (it.cash -= 100),
   back: (it) => (it.cash += 100),
   half: (it) => (it.cash -= 50),
-  fee: (it) => it.cash--,
   count: (it) => it.tries++,
   push: (it) => it.queue.push(`${it.queue.length}`),
   shift: (it) => it.queue.shift(),
@@ -27,18 +25,12 @@ const CHANGES: Record<string, (books: Books, owners: string[]) => unknown> = {
   repay: (it) => it.lots.find((lot) => lot.id === "a")!.cash++,
   sort: (it) => it.lots.reverse(),
   buy: (it) => it.lots.push({ id: "c", cash: 0 }),
-  takeA: (it, owners) => it.piles[owners.indexOf("a")]--,
-  giveA: (it, owners) => it.piles[owners.indexOf("a")]++,
-  takeB: (it, owners) => it.piles[owners.indexOf("b")]--,
-  giveB: (it, owners) => it.piles[owners.indexOf("b")]++,
-  rotate: (it, owners) => [it.piles.push(it.piles.shift()!), owners.push(owners.shift()!)],
-  double: (it, owners) => [it.piles.unshift(it.piles[0]), owners.unshift("")],
-  drop: (it, owners) => owners.includes("c") && [it.piles.splice(owners.indexOf("c"), 1), owners.splice(owners.indexOf("c"), 1)],
-  tax: (it) => (it.piles = it.piles.map((pile) => pile - 1)),
   sell: (it) => it.lots.pop(),
   levy: (it) => it.lots.map((lot) => lot.cash--),
   unset: (it) => (it.memo = undefined),
   stray: (it) => Object.assign(it, { stray: 1 }),
+  strayInUnion: (it) => Object.assign(it.offer, { size: 1 }),
+  changeInUnion: (it) => it.offer.price++,
   mark: (it) => (it.marks.c = 0),
   turn: (it) => delete it.marks.a && (it.marks.a = 0),
 };
@@ -46,6 +38,7 @@ const CHANGES: Record<string, (books: Books, owners: string[]) => unknown> = {
 @actor
 export class Tab {
   books = opening();
+  refunds = 0;
   rows = new Table<string, Books>();
 
   @method fill(count: number): void {
@@ -59,18 +52,24 @@ export class Tab {
   }
 
   @internal take([place, changes]: [string, string]): void {
-    const owners = [..."abcde"];
     const change = (name: string) => {
       const books = place === "row" ? this.rows.get("")! : this.books;
-      CHANGES[name](books, owners);
+      CHANGES[name](books);
       if (place === "row") this.rows.set("", books);
     };
     const take = (name: string) => (name.startsWith("+") ? ctx.keepOnFailure(() => change(name.slice(1))) : change(name));
-    ctx.undoBy(ctx.me(Tab).refund(), () => changes.split(" ").forEach(take));
+    const takeAll = () => changes.split(" ").forEach(take);
+    if (place === "bare") takeAll();
+    else ctx.undoBy(ctx.me(Tab).refund(), takeAll);
   }
 
   @internal refund(): void {
     this.books.cash += 100;
+    this.refunds++;
+  }
+
+  @view refunded(): number {
+    return this.refunds;
   }
 
   @method takeSteps(count: number): void {
@@ -82,7 +81,7 @@ export class Tab {
   }
 }
 
-/** Its kept changes are written out, so the build can see what they reach. */
+/** Keeps something for each of many lots. */
 @actor
 export class Shelf {
   lots: { id: string; cash: number }[] = [];
@@ -110,8 +109,6 @@ export class Shelf {
       };
       if (name === "debit") debit();
       if (name === "back") lot.cash++;
-      if (name === "count") this.tries++;
-      if (name === "uncount") this.tries--;
       if (name === "throw") throw new RangeError();
       if (name === "+event") ctx.keepOnFailure(() => ctx.emit("charged", { id: `${lot.id}!`, of: this.lots.length }));
       if (name === "+row") ctx.keepOnFailure(() => this.notes.set(lot.id, Math.abs(lot.cash)));

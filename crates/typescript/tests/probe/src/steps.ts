@@ -103,7 +103,7 @@ export class Pot {
         this.coins--;
       }
       if (how === "keptRow") ctx.keepOnFailure(() => this.rows.set("note", none));
-      if (how === "keptField") ctx.keepOnFailure(() => this.tries++);
+      if (how === "keptField") ctx.keepOnFailure(() => [this.tries++, this.tries--]);
     });
   }
 
@@ -117,38 +117,12 @@ export class Pot {
     this.coins += 100;
   }
 
-  /** Each arm reads, and sleeps for each of its times. It then adds 100, to what it has read or in place. */
-  @method @isolated async addAfter(plans: [boolean, number[]][]): Promise<void> {
-    const add = async ([isInPlace, times]: [boolean, number[]]) => {
-      const old = this.coins;
-      this.lid.coins++;
-      for (const ms of times) await ctx.sleep(ms + Math.sign(this.coins));
-      this.lid.coins--;
-      this.coins = 100 + (isInPlace ? this.coins : old);
-    };
-    await Promise.all(plans.map(add));
-    const sum = this.coins;
-    await ctx.sleep(0);
-    this.coins = sum;
-  }
-
   @method mark(count: number): void {
     for (let nth = 0; nth < count; nth++) this.marks[`symbol${nth}`] = nth;
   }
 
   @method takeSteps(count: number): void {
     for (let nth = 0; nth < count; nth++) ctx.undoBy(ctx.me(Pot).fill(), () => this.rows.set(`${nth}`, this.tries++));
-  }
-
-  @method @isolated async addToEach(places: string[]): Promise<void> {
-    const add = async (place: string) => {
-      const coins = 100 + (place === "field" ? this.coins : place === "lid" ? this.lid.coins : (this.rows.get(place) ?? 0));
-      await ctx.sleep(0);
-      if (place === "field") this.coins = coins;
-      else if (place === "lid") this.lid.coins = coins;
-      else this.rows.set(place, coins);
-    };
-    await Promise.all(places.map(add));
   }
 
   @view total(): number {
