@@ -41,6 +41,9 @@ Rust encodes the state at the end of each step. Here a record of 1,000 members t
 between two steps would fail a program that works today. So each field is copied when the handler first reaches it, and the engine compares it with that copy. If the first difference is one of values, in a member
 that no union could drop, that settles it. Only otherwise are both encoded.
 
+The new tests found an old wrong answer. If a step's change was taken back outside any step, the SDK stored the same bytes to say so, and the kernel saw no write. A failure then sent the undo alone.
+The SDK now stores other bytes first.
+
 The kernel still answers `PROBE` and takes `UndoInDoubt`, since modules of format 6 ask them. Without the answer, such a module would have the undos of idle steps sent. The marks for an ambiguous root are gone,
 since no host sent them any more. `tasks/step.rs` stays, since it is the rule for rows in both languages.
 

@@ -331,7 +331,7 @@ fn the_same_holds_in_typescript() {
 
     for way in ["number", "member", "row"] {
         let fate = cluster.call("tally/unmarked", "unmarked", &way);
-        assert!(fate.failure().message.contains("must be `@isolated` or"), "{fate:?}");
+        assert!(fate.failure().message.contains("must be `@atomic`, `@isolated` or"), "{fate:?}");
     }
 
     // Both deposits call before either value is stored, and the two values are the same.

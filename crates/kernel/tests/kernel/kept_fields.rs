@@ -76,6 +76,9 @@ fn a_change_outside_any_step_stalls_a_failure_only_if_it_is_one_of_values() {
     for changes in ["debit", "debit +back", "+count mark"] {
         cluster.call("tab/a", "regret", &("bare", changes)).stall();
     }
+    // The stored jar ends as it began, so the undo alone would take a coin that was never added.
+    cluster.call("jar/a", "regret", &["kept:field"]).failure();
+    cluster.call("jar/a", "regret", &["undone:field", "back:field"]).stall();
 }
 
 #[test]

@@ -194,8 +194,10 @@ function store(goesOn: boolean): number {
   writeStored(scene.type.state, fields, "state", isAsStored);
   scene.onMember = undefined;
   const length = at - start - 4;
-  // Even if the two kinds of change have cancelled out, only one of them would be undone.
-  if (isAsStored(start + 4) && !mayBeUnstored && !(hasBareChange && hasCoveredChange)) return seek(start), -1;
+  if (isAsStored(start + 4)) {
+    if (hasBareChange && hasCoveredChange) showCancelledChange();
+    else if (!mayBeUnstored) return seek(start), -1;
+  }
   if (hasBareChange) return tell(start), length;
   if (hasCoveredChange) return waive(() => tell(start)), length;
   // A new actor or field is stored even if it is as it began: the call may have set those very values, and a later
@@ -206,12 +208,19 @@ function store(goesOn: boolean): number {
   return length;
 }
 
+/** If the two kinds of change have cancelled out, only one would be undone. The kernel sees no write of the same bytes, so others go first. */
+function showCancelledChange(): void {
+  const start = begin(Ask.SetRoot);
+  writeVarint(0);
+  tell(start);
+}
+
 /** Shows the kernel a change with no undo that came before a `destroy` with one. */
 function destroyBare(): void {
   const start = begin(Ask.SetRoot);
   writeValue(scene.type.state, fields, "state");
   tell(start);
-  destroy();
+  tell(begin(Ask.Destroy));
 }
 
 /** Gives a test of whether the fields are still as they are now. Nothing if the handler has not touched them in this crank. */

@@ -15,7 +15,7 @@ const ARMS: Record<string, (it: Teller, call: () => Call<number>) => PromiseLike
   async awaits(it, call) {
     const old = it.cash;
     await call();
-    await null;
+    await (old as unknown);
     it.cash = old + 1;
   },
   chains(it, call) {
@@ -29,7 +29,8 @@ const ARMS: Record<string, (it: Teller, call: () => Call<number>) => PromiseLike
   },
   async thenable(it, call) {
     const old = it.cash;
-    await Reflect.construct(class { then = (done: (value: unknown) => void) => void call().then(done); }, []);
+    // oxlint-disable-next-line no-thenable -- An object that is no promise, but is awaited like one, is the point.
+    await { then: (done: (value: unknown) => void) => void call().then(done) };
     it.cash = old + 1;
   },
   async iterates(it, call) {
@@ -38,7 +39,7 @@ const ARMS: Record<string, (it: Teller, call: () => Call<number>) => PromiseLike
   },
   async joins(it, call) {
     const old = it.cash;
-    await Promise.any([Promise.race([Promise.allSettled([call()])])]);
+    await Promise.any([Promise.race([Promise.allSettled([call(), 1]), 2]), 3]);
     it.cash = old + 1;
   },
 };
@@ -129,7 +130,7 @@ export class Teller {
 
   @method async noteInOrder(other: string): Promise<number[]> {
     const note = () => teller(other).note("a"), twice = async () => [await note(), await note()];
-    return (await Promise.all([note(), twice(), note(), twice(), ...[note(), note()]])).flat();
+    return (await Promise.all([note(), twice(), note(), twice(), ...[1, 2].map(note)])).flat();
   }
 
   @method async noteAll([others, lengths]: [string[], number[]]): Promise<(number | null)[]> {
