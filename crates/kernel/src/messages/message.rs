@@ -194,6 +194,13 @@ pub(crate) struct Handle {
     pub waiter: Waiter,
 }
 
+impl Handle {
+    /// What it is looked up by. A request's id does not name its vat.
+    pub fn key(self) -> Self {
+        if let Waiter::Client(_) = self.waiter { Self { vat: VatId(0), ..self } } else { self }
+    }
+}
+
 /// Who waits for an answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Waiter {
@@ -278,6 +285,8 @@ pub(crate) enum Verdict<'a> {
     StalledInFormat6(Failure, Vec<u8>),
     /// It has failed, and the app's own code has taken its changes back.
     Compensated(Failure),
+    /// It has timed out and never ran. This is its letter, for a dead letter should its caller have ended.
+    Withdrawn(Failure, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 impl Verdict<'_> {
@@ -289,6 +298,7 @@ impl Verdict<'_> {
             | Self::Stalled(why)
             | Self::FailedAtOnce(why, _)
             | Self::StalledInFormat6(why, _)
+            | Self::Withdrawn(why, _)
             | Self::Compensated(why) => Some(why),
         }
     }
@@ -313,6 +323,25 @@ impl<'a> Start<'a> {
     /// Whether such a message is a branch's that leaves a change to the home.
     pub fn asks_for_change(&self) -> bool {
         matches!(wire::read(self.envelope.argument), Some(escrow::Message::Change { .. }))
+    }
+
+    /// What it is for, if it is a [transfer](crate::crank::transfers).
+    pub fn transfer_aim(&self) -> Option<escrow::Aim> {
+        match self.is_escrows().then(|| wire::read(self.envelope.argument))?? {
+            escrow::Message::Transfer(transfer) => Some(transfer.aim),
+            _ => None,
+        }
+    }
+
+    /// Whether a call could fail in place of running, as far as its method goes.
+    pub fn is_optional(&self) -> bool {
+        !self.is_escrows() || self.transfer_aim().is_some_and(|it| it != escrow::Aim::Undo)
+    }
+
+    /// Whether nothing would be left if it did, since whatever has come before it has an undo that needs no funds.
+    pub fn may_be_dropped(&self) -> bool {
+        let Handover { has_effects, is_marked, has_changed_escrow, .. } = self.handover;
+        self.is_optional() && !is_marked && !(has_effects && has_changed_escrow)
     }
 
     /// Whether it is between parts, and one-way. After lost batches, the actor's recovery takes the place of such messages.

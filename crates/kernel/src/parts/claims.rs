@@ -3,7 +3,7 @@
 use crank_abi::{CallId, ChangeKind, HoldId, read_amounts};
 use serde::{Deserialize, Serialize};
 
-use crate::api::rules::ALARM_ENTRY_BYTES;
+use crate::api::rules::{ALARM_ENTRY_BYTES, TASK_ENTRY_BYTES};
 use crate::checkpoint::stored::Stored;
 use crate::escrow::{Birth, Held, Ruling};
 use crate::parts::wire;
@@ -35,7 +35,7 @@ pub(crate) enum Stage {
     Merging { call: CallId, generation: u64 },
     /// The task is at a branch, which has asked the home under this recovery.
     Asked { call: CallId, kind: ChangeKind, recovery: u64, ruling: Option<Box<Ruling>> },
-    /// The task has called the coordinator of a transfer. It lists the changes only if they are to be held.
+    /// The task has asked for a transfer. Unless that is a hold, it has the call's argument in place of a list, so that quotas count that.
     Transferring { call: CallId, kind: ChangeKind, birth: Birth, ruling: Option<Box<Ruling>> },
 }
 
@@ -62,7 +62,12 @@ impl Claims {
 
     /// About how much memory they take.
     pub fn weight(&self) -> u64 {
-        self.list.iter().map(|claim| ALARM_ENTRY_BYTES + claim.changes.len() as u64).sum()
+        let weight = |claim: &Claim| match claim.stage {
+            // It stands for its transaction, which has a record at its root and parts or places at its parties.
+            Stage::Transferring { .. } => 3 * (TASK_ENTRY_BYTES + claim.changes.len() as u64),
+            _ => ALARM_ENTRY_BYTES + claim.changes.len() as u64,
+        };
+        self.list.iter().map(weight).sum()
     }
 
     /// Takes over from a crank that is being committed.
