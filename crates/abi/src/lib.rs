@@ -32,9 +32,7 @@ pub mod words;
 
 pub use ask::{Ask, CallId, Called, Envelope, HAS, LogLevel, OwnState, PROBE, Rows, TimerId};
 pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_branch_id};
-pub use entry::{
-    Address, Caller, Cause, Conversion, Direction, Entry, Scene,
-};
+pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
 pub use escrow::{
     ChangeKind, EscrowAsk, HoldEnd, HoldId, Leg, Progress, Splitting, Standing, Totals,
     read_amounts, read_amounts_with, write_amount,

@@ -189,5 +189,7 @@ fn a_migration_may_take_defaults_from_a_new_object_if_it_keeps_none_that_needs_t
             Some(words) => assert!(fate.refusal().detail.contains(words), "{}", fate.refusal()),
         }
     }
-    assert!(cluster.call("wallet/new", "describe", &()).result::<String>().ends_with("Z 100 false"));
+    assert!(
+        cluster.call("wallet/new", "describe", &()).result::<String>().ends_with("Z 100 false")
+    );
 }

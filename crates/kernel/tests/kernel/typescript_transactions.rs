@@ -113,9 +113,8 @@ fn bare_calls_to_other_kernels_travel_side_by_side() {
     let mut cluster = Cluster::new(3, &[], Calm, 1);
     cluster.deploy(&TELLERS).unwrap();
     let [first, cut_off, other] = [0, 1, 2].map(|kernel| cluster.id_on(kernel, "teller", "t"));
-    let spent = |cluster: &Cluster| {
-        cluster.members[2].log.iter().map(|it| it.1.fuel_used).sum::<u64>()
-    };
+    let spent =
+        |cluster: &Cluster| cluster.members[2].log.iter().map(|it| it.1.fuel_used).sum::<u64>();
     let before = spent(&cluster);
     cluster.network.cut_off = Some(crank_kernel::KernelId(1));
     let request = cluster.start(&format!("teller/{first}"), "noteAtBoth", &[cut_off, other]);
