@@ -170,7 +170,8 @@ pub struct Combined {
     pub result: Result<Bytes, Failure>,
     /// The batch of the home's kernel that it reflects.
     pub batch: BatchIndex,
-    /// The batch at which each branch was read, by kernel, or 0 if that kernel was not read. Empty if the view of one failed.
+    /// The batch at which each branch was read, by kernel, or 0 if the result does not rest on that kernel.
+    /// Empty if the view of one failed, or the actor is whole and no other kernel's transaction has voted there.
     pub branches: Arc<[BatchIndex]>,
 }
 

@@ -141,6 +141,7 @@ fn no_key_runs_again_while_any_replica_may_have_the_history_that_the_indexes_lac
         fs::remove_file(files.filter(begins_by).map(|it| it.path()).max().unwrap()).unwrap();
     }
     cluster.restart(&[2, 3]).unwrap();
+    cluster.wait_for("node 2 to listen", |it| it.get(2, "/healthz").ok()).unwrap();
     let serves = |it: &Cluster| {
         (post(it, 2, "drill/e/nap", &[], r#"{"ms": 1}"#).status == 200).then_some(())
     };

@@ -34,7 +34,9 @@ pub fn interpret(kernel: KernelId, reply: Reply) -> Result<Success, ApiError> {
         Reply::Finished(finished) => ended(finished),
         Reply::Read(Answer::View(result), batch) => viewed(result, kernel, batch, Vec::new()),
         Reply::Combined(combined) => {
-            let batches = combined.batches(kernel).collect();
+            // A whole actor whose transactions have ended meanwhile is answered like any other.
+            let batches = combined.batches(kernel).filter(|_| !combined.branches.is_empty());
+            let batches = batches.collect();
             viewed(combined.result, kernel, combined.batch, batches)
         }
         other => Err(turned_away(other)),
