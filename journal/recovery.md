@@ -51,7 +51,7 @@ If it then answers otherwise, it keeps its first answer only where its method ha
 The price is that the whole history is copied: to the machine that runs the command, to each replica, and to the new generation's store.
 
 **Every node is sealed or named.** The sketch asked only that the sealed replicas overlap every majority. But all nodes need the new history anyway, and this rule needs no knowledge of any group's latest members.
-A paused process still takes connections, so `--dead` tries the port and not the API.
+A paused process still takes connections, so `--dead` tries the port and not the API. It also [asks through the store](bugs/k6-old-cluster-runs-on.md).
 
 **The hash covers the whole new history,** so that of a plan holds only while nothing runs. A hash of the report's lists alone would not notice a source that went missing between the review and the install.
 

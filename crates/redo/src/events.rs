@@ -57,6 +57,8 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
     all.par_sort_unstable_by_key(|it| (it.content, it.request, it.place));
     let alike = all.par_chunk_by(|one, other| one.content == other.content);
     let mut left: Vec<_> = alike.flat_map_iter(unmatched).collect();
+    // No reader sees the note that an actor has ended.
+    left.retain(|it| it.batch.is_none() || !it.event.is_end());
     left.sort_by_key(|it| it.place);
 
     let mut corrections = vec![Vec::new(); muted.len()];

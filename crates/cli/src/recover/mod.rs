@@ -14,7 +14,7 @@ use crank_audit::{ObjectStore, OfflineFolder, Origin, Progress, Recovery, Shared
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
-use crank_storage::Store;
+use crank_storage::{Store, Whereabouts};
 use tokio::runtime::Runtime;
 
 use self::members::Members;
@@ -76,11 +76,14 @@ impl Options {
 
     /// Without a cluster there is nothing to seal.
     fn restore(&self, destination: &str, report: Report) -> Result<()> {
-        self.with_recovery(self.find(None)?, |Planned { recovery, proposal, snapshots, .. }| {
+        let found = self.find(None)?;
+        let whereabouts = found.whereabouts()?;
+        self.with_recovery(found, |Planned { recovery, proposal, snapshots, .. }| {
             if !self.is_accepted(proposal, report)? {
                 return Ok(());
             }
             let export = create_privately(destination)?;
+            whereabouts.iter().try_for_each(|it| it.write(&export))?;
             warn_of_gaps(recovery.write(&export)?.short);
             snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&export))?;
             proposal.show(report, true, &format!("Now start a new cluster with --restore {destination}"));
@@ -93,6 +96,9 @@ impl Options {
         let mut members = Members::reach(&self.remote, runtime, &dead)?;
         let installed = |members: &Members<'_>| self.accept.filter(|&it| crank_server::was_accepted(members.map(), it));
         if installed(&members).is_none() {
+            if !self.plan {
+                members.check_store(&dead)?;
+            }
             let Err(error) = self.seal(&members, report).and_then(|()| self.install(&members, &dead, report)) else {
                 return Ok(());
             };
@@ -219,6 +225,16 @@ impl Options {
 }
 
 impl Found {
+    /// Where the latest generation among the sources ran. A data folder does not say where its store is.
+    fn whereabouts(&self) -> Result<Option<Whereabouts>> {
+        let mut known =
+            Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None)));
+        for (_, origin) in &self.origins {
+            known.extend(origin.whereabouts()?);
+        }
+        Ok(known.into_iter().max_by_key(|it| (it.generation, it.store.is_some())))
+    }
+
     fn open(&mut self, place: &str, own: Option<&Map>) -> Result<Box<dyn Origin>> {
         let Some(folder) = OfflineFolder::open(Path::new(place))? else {
             let origin = copy_at(place)?;

@@ -191,6 +191,9 @@ fn a_text_key_pays_outside_once_whether_its_batch_is_lost_or_redone() {
         let (mut logs, loser) = (Logs::losing(&cluster, usize::MAX), usize::from(!is_lost));
         logs.tail_mut(loser).truncate(survive[loser]);
         let (mut after, _) = logs.recover();
+        // By then no kernel would remember a key that was not lost.
+        after.command(&Command::Tick).unwrap();
+        after.pass_time(if is_lost { 3 * after.settings.key_window_ms } else { 0 });
         after.submit(request);
         after.drain();
         let is_withheld = after.incidents(0).iter().any(|it| it.failure.message.contains("that was not sent"));
