@@ -31,6 +31,9 @@ use crate::{
 /// How often the operator tries a node that is full.
 const OPERATOR_ATTEMPTS: u32 = 20;
 
+/// About how many of a workload's calls may be sent again after a recovery. A shut kernel can collect thousands.
+const SENT_AGAIN_USUAL: f64 = 150.0;
+
 /// All the clients of one run.
 pub(crate) struct Clients {
     chance: Chance,
@@ -167,6 +170,7 @@ impl Clients {
         for Activity { calls, set_up, readings, .. } in &mut self.workloads {
             readings.clear();
             let (first, later) = calls.split_at(*set_up);
+            let odds = if sets_up { 1.0 } else { SENT_AGAIN_USUAL / later.len().max(1) as f64 };
             for (call, request) in if sets_up { first } else { later } {
                 let kernel = world.home(&call.actor);
                 let (replay, until) = (&replays[kernel.0 as usize], Until::Finished);
@@ -174,7 +178,9 @@ impl Clients {
                 let has_ended = admissions.iter().any(|it| replay.finished(it.id).is_some());
                 let is_lost = admissions.iter().all(|it| replay.has_not_run(it.id));
                 was_needed |= sets_up && is_lost && !later.is_empty();
-                if !has_ended && (admissions.is_empty() || sets_up) || !world.shape.forgets_keys() && self.chance.one_in(8) {
+                let is_due = !has_ended && (admissions.is_empty() || sets_up);
+                let is_repeated = !world.shape.forgets_keys() && self.chance.one_in(8);
+                if (is_due || is_repeated) && self.chance.odds(odds.min(1.0)) {
                     let job = Job::new(kernel, Operation::Call(request.clone(), until));
                     self.agenda.add(world.now() + self.chance.within(ms(500)), Errand::Send(job));
                 }
