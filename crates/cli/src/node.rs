@@ -161,7 +161,7 @@ impl Options {
             allow_faults: self.allow_faults,
             outbound: if self.rehearsal { Default::default() } else { self.limits.outbound()? },
             secrets: self.limits.secrets()?,
-            security: self.security.with(&self.limits),
+            security: self.security.with(&self.limits)?,
         };
         settings.shape().check().map_err(Usage)?;
         Ok(settings)

@@ -1,10 +1,12 @@
 //! The flags of `crank node` that say whom it lets in, and whom its actors may call.
 
+use std::fmt::Display;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use crank_server::{Allowed, Secrets, Security};
+use crank_trust::SignOn;
 
 use crate::report::Usage;
 
@@ -59,12 +61,16 @@ pub struct SecurityLimits {
     /// A JSON file of API keys that actors' calls name as {{secret:NAME}}, so that no history has them
     #[arg(long, env = "CRANK_OUTBOUND_SECRETS", value_name = "FILE")]
     outbound_secrets: Option<PathBuf>,
+    /// A TOML file that names an OpenID Connect issuer, and maps its tokens' claims to principals, roles and scopes
+    #[arg(long, env = "CRANK_SIGN_ON", value_name = "FILE")]
+    sign_on: Option<PathBuf>,
 }
 
 impl SecurityFlags {
-    pub fn with(self, limits: &SecurityLimits) -> Security {
+    pub fn with(self, limits: &SecurityLimits) -> Result<Security, Usage> {
         let (Self { join_secret, insecure, hosts }, usual) = (self, Security::default());
-        Security {
+        Ok(Security {
+            sign_on: limits.sign_on(join_secret.is_some())?,
             join_secret,
             insecure,
             hosts,
@@ -72,11 +78,25 @@ impl SecurityFlags {
             map_lease: limits.map_lease.unwrap_or(usual.map_lease),
             principal_rate: limits.principal_rate.unwrap_or(usual.principal_rate),
             connections: limits.connections.unwrap_or(usual.connections),
-        }
+        })
     }
 }
 
 impl SecurityLimits {
+    fn sign_on(&self, is_secure: bool) -> Result<Option<SignOn>, Usage> {
+        let Some(file) = &self.sign_on else { return Ok(None) };
+        let unfit = |why: &dyn Display| Usage(format!("--sign-on {}: {why}", file.display()));
+        if !is_secure {
+            return Err(unfit(
+                &"this cluster lets everyone in; give it --join-secret, or `crank dev` --secure",
+            ));
+        }
+        let text = crank_files::read_text(file).map_err(|why| unfit(&why))?;
+        let mut sign_on: SignOn = text.parse().map_err(|why| unfit(&why))?;
+        sign_on.ca_cert = sign_on.ca_cert.map(|path| file.with_file_name("").join(path));
+        Ok(Some(sign_on))
+    }
+
     pub fn outbound(&self) -> Result<Allowed, Usage> {
         self.allow_outbound
             .join(",")
@@ -98,6 +118,14 @@ impl SecurityLimits {
             ("--principal-rate", self.principal_rate.map(|rate| rate.to_string())),
             ("--connections", self.connections.map(|count| count.to_string())),
             ("--certificate-lifetime", lifetime),
+            (
+                "--sign-on",
+                self.sign_on
+                    .iter()
+                    .flat_map(std::path::absolute)
+                    .map(|it| it.display().to_string())
+                    .next(),
+            ),
             ("--map-lease", self.map_lease.map(|lease| format!("{}s", lease.as_secs()))),
             ("--allow-outbound", Some(self.allow_outbound.join(",")).filter(|it| !it.is_empty())),
             (

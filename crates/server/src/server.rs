@@ -327,7 +327,8 @@ fn start(
     let guard = match &trust {
         Some(trust) => {
             let vigil = Vigil::start(Arc::clone(&control), Arc::clone(trust.witnesses()));
-            Guard::closed(trust.secret.tokens(), (control.watch_kept(), vigil), &settings.security)
+            Guard::closed(trust.secret.tokens(), (control.watch_kept(), vigil), &settings)
+                .map_err(StartError::Settings)?
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),
     };

@@ -315,6 +315,20 @@ pub mod http_gathering {
     pub const TIMER_LAG: Duration = Duration::from_millis(1);
 }
 
+/// For `http/guard/issuer.rs`.
+pub mod http_guard_issuer {
+    use super::Duration;
+
+    /// How often an issuer's keys are fetched, and so how long a withdrawn one goes on working.
+    pub const REFRESH: Duration = Duration::from_secs(60);
+    /// The least time between two fetches.
+    pub const FETCH_SPACING: Duration = Duration::from_secs(1);
+    /// For each of an issuer's documents.
+    pub const FETCH_LIMIT: Duration = Duration::from_secs(10);
+    /// How long a request waits for a key that its token names.
+    pub const KEY_WAIT: Duration = Duration::from_secs(5);
+}
+
 /// For `http/guard/pass.rs`.
 pub mod http_guard_pass {
     use super::Duration;

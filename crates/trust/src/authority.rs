@@ -40,7 +40,9 @@ pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// Its own certificate, and then any that vouch for it.
     chain: Vec<CertificateDer<'static>>,
-    tokens: Ed25519KeyPair,
+    /// The key that signs tokens, in PKCS #8.
+    token_key: Vec<u8>,
+    tokens: TokenChecker,
 }
 
 impl Authority {
@@ -103,21 +105,22 @@ impl Authority {
         if own.public_key().subject_public_key.data != key.der_bytes() {
             return Err(TrustError::unfit("the key is not that of the first certificate"));
         }
-        let tokens =
-            Ed25519KeyPair::from_pkcs8(blocks.first(TOKEN_KEY)?).map_err(TrustError::unfit)?;
-        Ok(Self { issuer: Issuer::from_ca_cert_der(&chain[0], key)?, chain, tokens })
+        let token_key = blocks.first(TOKEN_KEY)?.to_vec();
+        let pair = Ed25519KeyPair::from_pkcs8(&token_key).map_err(TrustError::unfit)?;
+        let tokens = TokenChecker(pair.public_key().as_ref().to_vec());
+        Ok(Self { issuer: Issuer::from_ca_cert_der(&chain[0], key)?, chain, token_key, tokens })
     }
 
     /// Whether a join secret is one of its own.
     pub fn made(&self, secret: &JoinSecret) -> bool {
-        self.chain[0] == *secret.authority() && self.tokens.public_key().as_ref() == secret.tokens.0
+        self.chain[0] == *secret.authority() && self.tokens.0 == secret.tokens.0
     }
 
     /// Writes a new join secret. A seed that has it no longer takes the old one.
     pub fn replace_join_secret(&self, folder: &Path) -> Result<(), TrustError> {
         let key = NewKey::generate()?;
         let chain = self.sign(&key.0, &[Holder::Applicant], &[], AUTHORITY_LIFETIME)?;
-        let tokens = TokenChecker(self.tokens.public_key().as_ref().to_vec());
+        let tokens = self.tokens.clone();
         JoinSecret { applicant: key.certified(chain)?, tokens }.save(&folder.join(JOIN_SECRET_FILE))
     }
 
@@ -159,7 +162,7 @@ impl Authority {
         issued_ms: u64,
     ) -> Result<(String, Grant), TrustError> {
         let grant = Grant { issued_ms, ..Grant::new(terms, now_ms)? };
-        Ok((grant.sign(&self.tokens)?, grant))
+        Ok((grant.sign(&self.token_key)?, grant))
     }
 
     fn sign(

@@ -16,8 +16,10 @@ mod error;
 mod files;
 mod identity;
 mod join_secret;
+mod jwt;
 mod role;
 mod scope;
+mod sign_on;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -30,6 +32,7 @@ pub use identity::{Application, Holder, Identity, NewKey};
 pub use join_secret::JoinSecret;
 pub use role::{Need, Role};
 pub use scope::{Scope, ScopeError};
+pub use sign_on::{IssuerKey, IssuerKeys, Rejection, SignOn};
 pub use tls::Tls;
 pub use token::{Grant, Terms, TokenChecker, TokenId, check_principal};
 

@@ -122,6 +122,8 @@ fn a_token_is_good_only_as_it_was_signed_and_only_here() {
     let (token, grant) =
         cluster.authority.grant(terms("firm/f1", Role::Client, &["a/b/c"])).unwrap();
     let checker = cluster.secret.tokens();
+    // The program of format 6 takes no other header.
+    assert!(token.starts_with(&BASE64.encode(r#"{"alg":"EdDSA","typ":"JWT"}"#)));
     assert_eq!(checker.check(&token), Some(grant));
     assert_eq!(Cluster::new().secret.tokens().check(&token), None);
     for place in 0..token.len() {

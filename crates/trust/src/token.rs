@@ -1,23 +1,20 @@
 //! Bearer tokens: a [`Grant`], signed.
 //!
-//! A token is a JSON Web Token, so that common tools can show what it says. Only one header is ever
-//! accepted, byte for byte, so a token has no say in how it is checked.
+//! A token is a JSON Web Token, so that common tools can show what it says. Only one algorithm is ever
+//! accepted, so a token has no say in how it is checked.
 
 use std::fmt;
 use std::num::NonZeroU32;
 use std::str::FromStr;
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use ring::rand::SystemRandom;
-use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Role, Scope, TrustError};
+use crate::{Role, Scope, TrustError, jwt};
 
-/// `{"alg":"EdDSA","typ":"JWT"}`, and the dot after it.
-const HEADER: &str = "eyJhbGciOiJFZERTQSIsInR5cCI6IkpXVCJ9.";
 /// What proxies commonly allow in one header.
-const TOKEN_BYTES_MAX: usize = 8000;
+pub(crate) const TOKEN_BYTES_MAX: usize = 8000;
 const PRINCIPAL_BYTES_MAX: usize = 200;
 const LIFETIME_S_MAX: u64 = 10 * 366 * 86_400;
 
@@ -118,10 +115,9 @@ impl Grant {
         Ok(Self { id, principal, role, scopes, rate, issued_ms: now_ms, expires_s })
     }
 
-    pub(crate) fn sign(&self, key: &Ed25519KeyPair) -> Result<String, TrustError> {
-        let claims = serde_json::to_vec(self).expect("a grant is plain data");
-        let signed = HEADER.to_owned() + &BASE64.encode(claims);
-        let token = format!("{signed}.{}", BASE64.encode(key.sign(signed.as_bytes())));
+    /// Signs it with an Ed25519 key in PKCS #8.
+    pub(crate) fn sign(&self, key: &[u8]) -> Result<String, TrustError> {
+        let token = jwt::encode(self, key).map_err(TrustError::unfit)?;
         if token.len() > TOKEN_BYTES_MAX {
             return Err(TrustError::unfit("the token would not fit a header; give fewer scopes"));
         }
@@ -132,11 +128,17 @@ impl Grant {
 impl TokenChecker {
     /// What a token says, if the authority signed it. It may have expired, or been revoked.
     pub fn check(&self, token: &str) -> Option<Grant> {
-        let (signed, signature) = token.rsplit_once('.')?;
-        let claims = signed.strip_prefix(HEADER).filter(|_| token.len() <= TOKEN_BYTES_MAX)?;
-        let key = UnparsedPublicKey::new(&ED25519, &self.0);
-        key.verify(signed.as_bytes(), &BASE64.decode(signature).ok()?).ok()?;
-        serde_json::from_slice(&BASE64.decode(claims).ok()?).ok()
+        let token = Some(token).filter(|it| it.len() <= TOKEN_BYTES_MAX)?;
+        jwt::decode(token, &DecodingKey::from_ed_der(&self.0), Validation::new(Algorithm::EdDSA))
+            .ok()
+    }
+}
+
+impl TokenId {
+    /// For a token whose maker gave it none of ours.
+    pub(crate) fn of(text: &str) -> Self {
+        let digest = ring::digest::digest(&ring::digest::SHA256, text.as_bytes());
+        Self(u64::from_be_bytes(*digest.as_ref().first_chunk().expect("32 bytes")))
     }
 }
 

@@ -116,6 +116,10 @@ impl ApiError {
         error
     }
 
+    pub fn code(&self) -> &'static str {
+        self.0.code
+    }
+
     pub fn status(&self) -> StatusCode {
         self.0.status
     }

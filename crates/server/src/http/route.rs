@@ -247,7 +247,15 @@ async fn guard<T: 'static>(
     let span = Span::begin(&request);
     let is_multiplexed = request.version() >= Version::HTTP_2;
     let is_read = request.method().is_safe();
-    let (places, watch, outbox) = match api.guard.admit(&request, need, checks.is_light) {
+    let mut admitted = api.guard.admit(&request, need, checks.is_light);
+    if admitted.as_ref().is_err_and(|refusal| refusal.code() == "bad_token") {
+        match Box::pin(api.guard.has_refreshed_for(request.headers())).await {
+            Ok(true) => admitted = api.guard.admit(&request, need, checks.is_light),
+            Ok(false) => {}
+            Err(refusal) => admitted = Err(refusal),
+        }
+    }
+    let (places, watch, outbox) = match admitted {
         Ok(admitted) => admitted.map_or_else(Default::default, |(pass, places)| {
             let watch = Visit::of(&request).watch(&pass);
             let outbox = Outbox::new(Arc::clone(Visit::of(&request)), pass.clone());

@@ -109,14 +109,19 @@ impl Caller {
     }
 }
 
-/// It goes only where the URL says, and only when we say: no redirect, no proxy, and no retry of its own.
-fn connect() -> Result<Client, String> {
+/// Must come before any HTTP client is made.
+pub fn choose_cryptography() {
     // It fails only if another part of this process has done the same.
     #[allow(
         deprecated,
         reason = "it has no post-quantum key exchange: see docs/operations/security.md"
     )]
     let _ = rustls::crypto::ring::default_provider().install_default();
+}
+
+/// It goes only where the URL says, and only when we say: no redirect, no proxy, and no retry of its own.
+fn connect() -> Result<Client, String> {
+    choose_cryptography();
     let builder = || {
         let builder = Client::builder().redirect(redirect::Policy::none()).retry(retry::never());
         let builder = builder.no_proxy().user_agent("crankworks");

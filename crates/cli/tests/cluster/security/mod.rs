@@ -15,6 +15,7 @@ mod readers;
 mod restores;
 mod routes;
 mod schema;
+mod sign_on;
 mod strangers;
 mod tokens;
 

@@ -140,7 +140,12 @@ impl Trust {
                 clocks.late_ms / 1000 < grant.expires_s && !Triggers::of(grant).are_in(&map);
             is_good && grant.role == Role::Admin
         });
-        let admin = admin.ok_or_else(|| Problem::new(Code::Forbidden, "this needs an admin"))?;
+        let admin = admin.ok_or_else(|| {
+            Problem::new(
+                Code::Forbidden,
+                "this needs an admin's token that the cluster itself has made",
+            )
+        })?;
         let issued_ms = Revoked::Principal(terms.principal.clone()).date(&map, clocks.early_ms);
         let (token, grant) = authority.grant_at(terms, clocks.late_ms, issued_ms).map_err(unfit)?;
         let (id, role, principal) = (grant.id, grant.role, &grant.principal);

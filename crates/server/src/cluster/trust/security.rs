@@ -23,6 +23,8 @@ pub struct Security {
     pub principal_rate: NonZeroU32,
     /// Connections from all clients together.
     pub connections: NonZeroU32,
+    /// The OpenID Connect issuer whose tokens are accepted too.
+    pub sign_on: Option<crank_trust::SignOn>,
 }
 
 impl Default for Security {
@@ -30,6 +32,7 @@ impl Default for Security {
         Self {
             join_secret: None,
             insecure: false,
+            sign_on: None,
             hosts: Vec::new(),
             // Renewed after ten days, which leaves twenty for someone to notice that no issuer is up.
             certificate_lifetime: Duration::from_secs(30 * 86_400),

@@ -1,6 +1,6 @@
 //! Decides who is let in. Every route has the guard before it.
 //!
-//! With tokens, a request must show one that the authority signed, that has neither expired nor been
+//! With tokens, a request must show one that the authority or the issuer signed, that has neither expired nor been
 //! revoked, whose role meets the route's need, and whose principal is within its allowance. Without,
 //! everyone is an admin, except a web page from elsewhere.
 //!
@@ -10,6 +10,7 @@
 
 mod allowance;
 pub mod browser;
+mod issuer;
 mod outbox;
 mod pass;
 mod unread;
@@ -22,18 +23,20 @@ use std::sync::{Arc, Weak};
 use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
 use crank_control::Map;
-use crank_trust::{Need, Role, TokenChecker};
+use crank_trust::{Need, Rejection, Role, TokenChecker};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use self::allowance::{Account, Allowance};
 pub use self::allowance::{Places, SMALL_ANSWER_BYTES, STREAM_PLACES, weight};
+use self::issuer::Issuer;
 pub use self::outbox::Outbox;
 pub use self::pass::Pass;
 pub use self::unread::UNREAD;
 pub use self::visit::Visit;
 use super::error::ApiError;
-use crate::cluster::trust::{Security, Vigil};
+use crate::Settings;
+use crate::cluster::trust::Vigil;
 
 /// Tokens whose signatures are remembered: several for each of Tidewater's firms.
 const REMEMBERED_MAX: usize = 1 << 17;
@@ -48,6 +51,7 @@ pub enum Guard {
 /// What is needed to judge tokens.
 pub struct Tokens {
     checker: TokenChecker,
+    issuer: Option<Arc<Issuer>>,
     maps: watch::Receiver<Arc<Map>>,
     vigil: Arc<Vigil>,
     rate: NonZeroU32,
@@ -60,17 +64,35 @@ impl Guard {
     pub fn closed(
         checker: TokenChecker,
         (maps, vigil): (watch::Receiver<Arc<Map>>, Arc<Vigil>),
-        security: &Security,
-    ) -> Self {
+        Settings { security, data_dir, .. }: &Settings,
+    ) -> Result<Self, String> {
+        let issuer = security.sign_on.clone().map(|it| Issuer::start(it, data_dir)).transpose();
         let (remembered, accounts) = Default::default();
-        Self::Closed(Tokens {
+        Ok(Self::Closed(Tokens {
             checker,
+            issuer: issuer.map_err(|why| format!("--sign-on: {why}"))?,
             maps,
             vigil,
             rate: security.principal_rate,
             remembered,
             accounts,
-        })
+        }))
+    }
+
+    /// For a request that was refused. If its token names a key that the issuer may have added, this waits
+    /// until the keys are fresh, and says so. The request should then be judged again.
+    pub async fn has_refreshed_for(&self, headers: &HeaderMap) -> Result<bool, ApiError> {
+        let Self::Closed(Tokens { issuer: Some(issuer), .. }) = self else { return Ok(false) };
+        match bearer(headers).map(|token| issuer.check(token)) {
+            Some(Err(Rejection::UnknownKey)) if !issuer.refresh().await => {
+                Err(ApiError::unavailable(
+                    "this node lacks the key of this token, and cannot reach its issuer; use another",
+                ))
+            }
+            // The key may also have come just after the refusal.
+            Some(Ok(_) | Err(Rejection::UnknownKey)) => Ok(true),
+            _ => Ok(false),
+        }
     }
 
     /// Returns once it can judge, which is at once unless the node has just been down or paused.
@@ -105,17 +127,23 @@ impl Guard {
 impl Tokens {
     fn pass(&self, headers: &HeaderMap, visit: &Visit) -> Result<Pass, ApiError> {
         let token = bearer(headers).ok_or_else(no_token)?;
-        if let Some(pass) = self.remembered.read().get(token) {
+        if let Some(pass) = self.remembered.read().get(token).filter(|it| !it.has_lost_its_key()) {
             return Ok(pass.clone());
         }
         visit.spare_a_check(|| self.learn(token))
     }
 
     fn learn(&self, token: &str) -> Result<Pass, ApiError> {
-        let grant = self.checker.check(token).ok_or_else(bad_token)?;
+        let (grant, key) = match (self.checker.check(token), &self.issuer) {
+            (Some(grant), _) => (grant, None),
+            (None, None) => return Err(bad_token()),
+            (None, Some(issuer)) => {
+                issuer.check(token).map(|(grant, key)| (grant, Some(key))).map_err(rejected)?
+            }
+        };
         let rate = grant.rate.or((grant.role != Role::Admin).then_some(self.rate));
         let allowance = Allowance::new(rate.map(|rate| (rate, self.account(&grant.principal))));
-        let pass = Pass::new(grant, allowance, (self.maps.clone(), self.vigil.lease()));
+        let pass = Pass::new((grant, key), allowance, (self.maps.clone(), self.vigil.lease()));
 
         let mut remembered = self.remembered.write();
         if remembered.len() >= REMEMBERED_MAX {
@@ -158,6 +186,15 @@ fn no_token() -> ApiError {
 
 fn bad_token() -> ApiError {
     unauthorized("bad_token", "this cluster's authority did not sign that")
+}
+
+fn rejected(why: Rejection) -> ApiError {
+    match why {
+        Rejection::Unmapped(detail) => {
+            ApiError::refused(StatusCode::FORBIDDEN, "forbidden", detail)
+        }
+        other => unauthorized("bad_token", &other.to_string()),
+    }
 }
 
 fn token_expired() -> ApiError {

@@ -8,7 +8,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use crank_control::Map;
 use crank_kernel::{ActorId, Code, Problem};
-use crank_trust::{Grant, Need, Role, Scope, now_ms};
+use crank_trust::{Grant, IssuerKey, Need, Role, Scope, now_ms};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -27,6 +27,8 @@ pub struct Pass(Option<Arc<Holder>>);
 
 struct Holder {
     grant: Grant,
+    /// What signed it, if the authority did not.
+    key: Option<IssuerKey>,
     allowance: Allowance,
     triggers: Triggers,
     maps: watch::Receiver<Arc<Map>>,
@@ -40,13 +42,14 @@ impl Pass {
     }
 
     pub(super) fn new(
-        grant: Grant,
+        (grant, key): (Grant, Option<IssuerKey>),
         allowance: Allowance,
         (maps, lease): (watch::Receiver<Arc<Map>>, Arc<Lease>),
     ) -> Self {
         Self(Some(Arc::new(Holder {
             triggers: Triggers::of(&grant),
             grant,
+            key,
             allowance,
             maps,
             lease,
@@ -56,6 +59,10 @@ impl Pass {
     /// Whether one is a copy of the other.
     pub(super) fn is(&self, other: &Self) -> bool {
         self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
+    }
+
+    pub(super) fn has_lost_its_key(&self) -> bool {
+        self.0.as_ref().and_then(|holder| holder.key.as_ref()).is_some_and(IssuerKey::is_withdrawn)
     }
 
     /// What its token says, where the cluster has tokens.
@@ -80,6 +87,9 @@ impl Pass {
             Some(holder) if holder.time_left().is_zero() => Err(token_expired()),
             Some(holder) if holder.triggers.are_in(&holder.maps.borrow()) => {
                 Err(unauthorized("token_revoked", "this token was revoked"))
+            }
+            Some(_) if self.has_lost_its_key() => {
+                Err(unauthorized("token_revoked", "the issuer has withdrawn this token's key"))
             }
             Some(holder) if holder.lease.has_lapsed() => Err(ApiError::unavailable(
                 "this node has not heard what was revoked for longer than its --map-lease; use another",
@@ -199,7 +209,9 @@ fn work_under_way_blames_a_token_only_if_that_has_ended() {
         let maps = watch::channel(Arc::new(Map::found(charter, vec![founder], 1))).1;
         let lease = Arc::new(Lease::load(folder.path(), lease));
         let grant = serde_json::from_value(grant).unwrap();
-        Pass::new(grant, Allowance::new(None), (maps, lease)).recheck().map_err(|it| it.code)
+        Pass::new((grant, None), Allowance::new(None), (maps, lease))
+            .recheck()
+            .map_err(|it| it.code)
     };
     let [minute, ages] = [60, u32::MAX.into()].map(Duration::from_secs);
     assert_eq!(verdict(u32::MAX, ages), Ok(()));
