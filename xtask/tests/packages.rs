@@ -99,17 +99,20 @@ fn expect_licences(folder: &Path) {
     }
 }
 
-/// Every file that the guide or the operators' pages link to is installed with them.
+/// Every file that a page links to is installed with it.
 fn expect_linked_files(share: &Path) {
-    for folder in ["docs/guide", "docs/operations"].map(|it| share.join(it)) {
-        let pages = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
-        for page in pages.filter(|path| path.extension().is_some_and(|it| it == "md")) {
-            for link in fs::read_to_string(&page).unwrap().split("](../").skip(1) {
-                let file = link.split([')', '#']).next().unwrap();
-                assert!(folder.join("..").join(file).exists(), "{}: {file}", page.display());
+    let (pages, mut dead) = (run(Command::new("find").arg(share).args(["-name", "*.md"])), vec![]);
+    for page in pages.unwrap().lines().map(Path::new) {
+        let text = fs::read_to_string(page).unwrap();
+        let prose = text.split("```").step_by(2).collect::<String>();
+        for link in prose.split("](").skip(1) {
+            let file = link.split([')', '#']).next().unwrap();
+            if !file.contains("://") && !page.with_file_name("").join(file).exists() {
+                dead.push(format!("{}: {file}", page.display()));
             }
         }
     }
+    assert_eq!(dead, [""; 0]);
 }
 
 /// An installed `crank`, and the `PATH` that it runs with.

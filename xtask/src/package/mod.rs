@@ -4,6 +4,7 @@
 
 mod formats;
 mod licences;
+mod links;
 
 use std::path::{Path, PathBuf};
 use std::{fs, thread};
@@ -77,6 +78,7 @@ fn stage(crank: &Path, old: &OldRelease, folder: &Path) -> Result<()> {
     copy_tracked(&["clients/go", "clients/java", "clients/python"], &share)?;
     copy_tracked(&["examples", "clients/typescript/README.md"], &share)?;
     pack_typescript_client(&share.join(TYPESCRIPT_CLIENT))?;
+    links::unlink_what_is_left_out(&share)?;
     read(command("cp", &["xtask/package/README.md", "LICENSE-APACHE", "LICENSE-MIT"]).arg(folder))?;
     fs::write(folder.join("LICENSE-THIRD-PARTY"), licences::third_party()?)?;
     read(command("chmod", &["-R", "u=rwX,go=rX"]).arg(folder))?;
