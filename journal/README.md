@@ -126,6 +126,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [What a request costs at the edges](cost-at-the-edges.md): the generator, the server's HTTP, and the three clients.
 - [Five clients](five-clients.md): Go and Java, the table of cases, generated clients, and what each costs.
 - [Sign-on](sign-on.md): an OpenID Connect issuer's tokens, its keys, and its outages.
+- [Spans across kernels](opentelemetry.md): following a request for OpenTelemetry, outside the history.
 - [When a client sends again](client-retries.md): the retry throttle, and leaving a silent leader.
 - [Clients](clients.md): when a library may say "refused", and what HTTP libraries do to a request.
 - [Who is let in](who-is-let-in.md): where the keys live, signed tokens, and limits that cannot be turned against others.

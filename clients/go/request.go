@@ -23,6 +23,8 @@ type Call struct {
 	Args any
 	// Key is a new one for each send if it is left empty.
 	Key string
+	// Traceparent is the W3C context of the caller's span, if the call is to be part of its trace.
+	Traceparent string
 }
 
 // A Read reads a view.
@@ -35,14 +37,15 @@ type Read struct {
 
 // members is a line of /v1/batch.
 type members struct {
-	Type     string `json:"type"`
-	ID       string `json:"id"`
-	Method   string `json:"method,omitempty"`
-	View     string `json:"view,omitempty"`
-	Args     any    `json:"args,omitempty"`
-	Key      string `json:"key,omitempty"`
-	Async    bool   `json:"async,omitempty"`
-	MinBatch uint64 `json:"min_batch,omitempty"`
+	Type        string `json:"type"`
+	ID          string `json:"id"`
+	Method      string `json:"method,omitempty"`
+	View        string `json:"view,omitempty"`
+	Args        any    `json:"args,omitempty"`
+	Key         string `json:"key,omitempty"`
+	Async       bool   `json:"async,omitempty"`
+	MinBatch    uint64 `json:"min_batch,omitempty"`
+	Traceparent string `json:"traceparent,omitempty"`
 }
 
 func (c Call) members() (members, *effort) {
@@ -50,7 +53,7 @@ func (c Call) members() (members, *effort) {
 	if c.Key == "" {
 		attempts.key = NewKey()
 	}
-	return members{Type: c.Type, ID: c.ID, Method: c.Method, Args: c.Args, Key: attempts.key}, attempts
+	return members{Type: c.Type, ID: c.ID, Method: c.Method, Args: c.Args, Key: attempts.key, Traceparent: c.Traceparent}, attempts
 }
 
 func (r Read) members() (members, *effort) {

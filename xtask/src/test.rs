@@ -149,6 +149,7 @@ fn install_programs() -> Result<()> {
     crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
     crank_forge::pypi_programs(crank_forge::DEPLOY_CHECKERS)?;
     crank_forge::pypi_programs(crank_forge::OPENAPI_GENERATOR)?;
+    crank_forge::pypi_programs(crank_forge::OTLP_CLASSES)?;
     // Only one program at a time can use apt, and the toolchain may come from there too.
     Toolchain::find_or_install()?;
     crate::console::install_browser()?;

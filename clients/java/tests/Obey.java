@@ -13,6 +13,8 @@ import java.util.concurrent.Executors;
 /** Carries out the orders of clients/cases.json, which come as lines on standard input. */
 final class Obey {
   private static final ObjectMapper JSON = new ObjectMapper();
+  /** A node refuses a member that is misspelled. */
+  private static final String TRACEPARENT = "00-" + "1".repeat(32) + "-" + "2".repeat(16) + "-01";
 
   public static void main(String[] arguments) throws IOException {
     var client = new Client(Config.fromEnvironment());
@@ -92,7 +94,9 @@ final class Obey {
     String type = text(order, "type");
     return order.has("view")
         ? new Read(type, text(order, "id"), text(order, "view"), args, order.path("min_batch").asLong())
-        : new Call(type, text(order, "id"), text(order, "method"), args, text(order, "key"));
+        : new Call(type, text(order, "id"), text(order, "method"), args)
+            .withKey(text(order, "key"))
+            .withTraceparent(TRACEPARENT);
   }
 
   private static JsonNode report(Answer answer) {

@@ -50,6 +50,14 @@ pub struct Options {
     /// What this node may fail together with, such as its rack. Replicas are spread over zones
     #[arg(long, env = "CRANK_ZONE", value_name = "NAME")]
     zone: Option<String>,
+    // Gains spans in a company's traces; no gain was measured. Off because it needs a collector. Set it if there is
+    // one. See journal/opentelemetry.md.
+    /// Send spans to this OpenTelemetry collector, such as http://localhost:4318
+    #[arg(long, env = "CRANK_OTLP", value_name = "URL", hide_env_values = true)]
+    otlp: Option<String>,
+    /// Of the requests that callers have sampled, give spans to at most so many a second
+    #[arg(long, env = "CRANK_OTLP_RATE", value_name = "N", default_value = "10")]
+    otlp_rate: std::num::NonZeroU32,
     /// The folder for the log, checkpoints and history
     #[arg(long, env = "CRANK_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
@@ -161,6 +169,7 @@ impl Options {
             allow_faults: self.allow_faults,
             outbound: if self.rehearsal { Default::default() } else { self.limits.outbound()? },
             secrets: self.limits.secrets()?,
+            otlp: self.otlp.map(|collector| crank_server::Otlp { collector, rate: self.otlp_rate }),
             security: self.security.with(&self.limits)?,
         };
         settings.shape().check().map_err(Usage)?;

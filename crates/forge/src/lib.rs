@@ -30,7 +30,8 @@ pub use error::{At, Error};
 pub use old_release::OldRelease;
 pub use process::{cache_folder, lock_folder, run};
 pub use pypi::{
-    DEPLOY_CHECKERS, DUCKDB, MOTO, OPENAPI_GENERATOR, PYTHON_CLIENT_TOOLS, pypi_programs,
+    DEPLOY_CHECKERS, DUCKDB, MOTO, OPENAPI_GENERATOR, OTLP_CLASSES, PYTHON_CLIENT_TOOLS,
+    pypi_programs,
 };
 pub use repository::{APPS_ARE_BUILT, app, app_path, build_app};
 pub use toolchain::Toolchain;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_kernel::{Batch, Delta, Fault, Kernel, KernelId, Outputs, Query};
+use crank_kernel::{Batch, Delta, Fault, Kernel, KernelId, Observer, Outputs, Query};
 
 use crate::excerpt::Excerpt;
 use crate::views::{self, Answers};
@@ -94,12 +94,22 @@ impl Run {
 
     /// Does the work. Usually takes about a millisecond, but seconds if a module must be compiled.
     pub fn perform(self) -> Ran {
-        let (id, result) = (self.id, self.produce());
+        self.perform_observed(None)
+    }
+
+    /// Whether this replica led when its batches were lent out.
+    pub fn is_leaders(&self) -> bool {
+        self.is_leaders
+    }
+
+    /// Does the work, and tells an observer what each crank did.
+    pub fn perform_observed(self, observer: Option<&mut dyn Observer>) -> Ran {
+        let (id, result) = (self.id, self.produce(observer));
         let lacks_file = matches!(result, Err(Fault::Unreadable(_)));
         Ran { id, result: result.map_err(|fault| fault.to_string()), lacks_file }
     }
 
-    fn produce(self) -> Result<Produce, Fault> {
+    fn produce(self, mut observer: Option<&mut dyn Observer>) -> Result<Produce, Fault> {
         assert!(!self.panics, "an operator asked for a panic, as a drill");
         let mut kernel = self.kernel;
         if let Some(salt) = self.diverge {
@@ -110,7 +120,10 @@ impl Run {
             let batch = Batch::decode(bytes)?;
             let before = kernel.mark();
             let books = if self.is_indexed { kernel.branch_books_before(&batch)? } else { None };
-            let mut outputs = kernel.run(&batch)?;
+            let mut outputs = match &mut observer {
+                None => kernel.run(&batch)?,
+                Some(observer) => kernel.run_observed(&batch, *observer)?,
+            };
             let excerpt = || Excerpt::of(&outputs, [before, kernel.mark()], batch.checkpoint);
             let excerpt =
                 self.is_indexed.then(excerpt).map(|it| Arc::new(it.with_branch_books(books)));

@@ -41,6 +41,7 @@ use crate::runtimes::Runtimes;
 use crate::timeouts::server::{
     CHECKPOINT_LIMIT, FAREWELL_LIMIT, HANDOVER_LIMIT, HANDOVER_POLL, LOG_CLOSE_LIMIT,
 };
+use crate::tracer::Tracer;
 use crate::{Settings, listen};
 
 /// Why a server did not start. It has changed nothing that was on its disk.
@@ -196,6 +197,9 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         log.close().await;
     };
     let _ = timeout(LOG_CLOSE_LIMIT, close).await;
+    if let Some(tracer) = Tracer::get() {
+        tracer.flush().await;
+    }
     tracing::info!("stopped");
     // Other threads use the folder until the process ends, so its lock must last as long.
     std::mem::forget(folder);
@@ -210,6 +214,10 @@ fn start(
     (peer_listener, greetings): (TcpListener, [Handle; 2]),
     trust: Option<Arc<Trust>>,
 ) -> Result<(Arc<ApiState>, LogWriter, Rounds), StartError> {
+    if let Some(otlp) = &settings.otlp {
+        let unfit = |why| StartError::Settings(format!("--otlp: {why}"));
+        Tracer::install(otlp, membership.me).map_err(unfit)?;
+    }
     let placement = control::placement(&membership.map);
     let hosted: Vec<KernelId> = membership.map.held_by(membership.me).collect();
     // A lone replica has no peer to get back what a damaged log has lost.

@@ -63,6 +63,8 @@ pub struct Settings {
     pub outbound: crate::Allowed,
     /// What the node fills into the headers of those calls.
     pub secrets: crate::Secrets,
+    /// Where spans go, if anywhere.
+    pub otlp: Option<crate::Otlp>,
     /// Whom it lets in.
     pub security: crate::Security,
 }

@@ -315,6 +315,20 @@ pub mod http_gathering {
     pub const TIMER_LAG: Duration = Duration::from_millis(1);
 }
 
+/// For `tracer`.
+pub mod tracer {
+    use super::Duration;
+
+    /// How long a sampled call waits for all nodes to hear of it. A node that is paused costs it this much.
+    pub const ANNOUNCEMENT_WAIT: Duration = Duration::from_millis(20);
+    /// How long their answers are awaited in the background.
+    pub const ANNOUNCEMENT_LIMIT: Duration = Duration::from_secs(1);
+    /// How long a request's deliveries get spans.
+    pub const FOLLOWED_FOR: Duration = Duration::from_secs(600);
+    /// How long a node that stops waits for the collector.
+    pub const FLUSH_LIMIT: Duration = Duration::from_secs(1);
+}
+
 /// For `http/guard/issuer.rs`.
 pub mod http_guard_issuer {
     use super::Duration;

@@ -23,6 +23,9 @@ type order struct {
 	Requests                                      []order
 }
 
+// A node refuses a member that is misspelled.
+const traceparent = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"
+
 var errHeard = errors.New("the last event has been heard")
 
 func main() {
@@ -94,7 +97,7 @@ func (o order) request() crankworks.Request {
 	if o.View != "" {
 		return crankworks.Read{Type: o.Type, ID: o.ID, View: o.View, Args: o.Args, MinBatch: o.MinBatch}
 	}
-	return crankworks.Call{Type: o.Type, ID: o.ID, Method: o.Method, Args: o.Args, Key: o.Key}
+	return crankworks.Call{Type: o.Type, ID: o.ID, Method: o.Method, Args: o.Args, Key: o.Key, Traceparent: traceparent}
 }
 
 // reportAnswer decodes the result as a user would, so that a rounded number shows.

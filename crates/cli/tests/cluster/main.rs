@@ -61,6 +61,7 @@ mod packaging;
 mod refusals;
 mod restores;
 mod security;
+mod spans;
 mod split_firms;
 mod stage;
 mod streams;

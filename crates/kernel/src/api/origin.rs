@@ -31,6 +31,18 @@ pub(crate) struct Account {
     pub request: [u8; 4],
 }
 
+/// A short hash of a request, which the messages that it causes carry. Two requests may share one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestTag(pub [u8; 8]);
+
+impl crate::Request {
+    /// What an [`Observer`](crate::Observer) can know its deliveries by.
+    pub fn tag(&self) -> RequestTag {
+        let (to, method, argument) = (self.actor.address(), &self.method, &self.argument);
+        Account::new(0, Envelope { to, method, argument }, self.digest()).tag()
+    }
+}
+
 /// One principal's calls of one method.
 pub(crate) type Calls = ([u8; 4], [u8; 2]);
 
@@ -48,6 +60,11 @@ impl Account {
             actor: short(to.id),
             request: *key.0.first_chunk().expect("a digest is longer"),
         }
+    }
+
+    pub fn tag(self) -> RequestTag {
+        let Self { method: [a, b], actor: [c, d], request: [e, f, g, h], .. } = self;
+        RequestTag([a, b, c, d, e, f, g, h])
     }
 
     /// Stands for this account on another kernel.

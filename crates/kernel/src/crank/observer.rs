@@ -11,6 +11,7 @@ use crate::crank::work::Work;
 use crate::messages::message::Message;
 use crate::messages::txn::Call;
 use crate::state::State;
+use crate::tasks::Tasks;
 use crate::txn::record::Record;
 use crate::{
     Cancelled, Content, Delivery, DeliveryId, Fault, NestedCall, Outcome, Packet, Sent, Source,
@@ -48,9 +49,17 @@ pub struct Glimpse<'a> {
     /// The vat whose turn it is.
     pub vat: VatId,
     pub(crate) message: &'a Message,
+    pub(crate) tasks: &'a Tasks,
 }
 
 impl Glimpse<'_> {
+    /// The request for which it would run a handler, if any.
+    pub fn request_tag(&self) -> Option<crate::RequestTag> {
+        Some(self.tasks.account_of(self.message))
+            .filter(|it| *it != Default::default())
+            .map(|it| it.tag())
+    }
+
     /// What caused it. Nothing if the message is damaged, which the crank is about to find.
     pub fn source(&self) -> Option<Source> {
         self.message.open().ok().map(|letter| letter.source)

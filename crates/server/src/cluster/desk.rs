@@ -20,6 +20,7 @@ use crate::indexer::{self, Indexer};
 use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::runtime::inbox::Inbox;
+use crate::tracer::{Context, Tracer};
 
 /// For one node. A version is that of the asker's map.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -44,6 +45,8 @@ pub enum Question {
     Index(indexer::Question),
     /// What is the latest batch of this kernel that you know to be committed?
     Reach(KernelId),
+    /// Give this request's deliveries spans, below that one.
+    Follow(crank_kernel::RequestTag, Context),
 }
 
 /// What a door knew when it let an operator's order pass.
@@ -125,6 +128,10 @@ impl Desk {
                 Question::News(theirs) => Response::News(self.control.map().since(theirs)),
                 Question::Compile(module) => {
                     self.compiler.begin(module).await;
+                    Response::Done
+                }
+                Question::Follow(tag, context) => {
+                    Tracer::get().inspect(|tracer| tracer.follow(tag, context));
                     Response::Done
                 }
                 Question::FinishCompiling => {

@@ -24,10 +24,11 @@ use super::guard::{SMALL_ANSWER_BYTES, Visit};
 use super::key::{GivenKey, KEY_BYTES_MAX, key_in};
 use super::preferences::Preferences;
 use super::route::{Route, number, shared, text};
-use super::trace_context::TRACEPARENT;
+use super::trace_context::{self, TRACEPARENT};
 use super::{ApiState, Pass, Shared, first_receipt, request_scope, snapshots};
 use crate::absence::Arrival;
 use crate::past_reads::PastReads;
+use crate::tracer::Context;
 use crank_json::Argument;
 
 pub const ANY_ACTOR: &str = "/v1/actors/{type}/{id}/{name}";
@@ -88,6 +89,7 @@ async fn call(
     State(api): Shared,
     pass: Pass,
     Extension(visit): Extension<Arc<Visit>>,
+    span: Option<Extension<Context>>,
     target: Target,
     headers: HeaderMap,
     body: Body,
@@ -106,7 +108,8 @@ async fn call(
     let action = Action::Call { method, key: key_in(&headers)?, until_saved: preferences.is_async };
     let argument = argument(&json)?;
     let request = ActorRequest { actor: ActorId { actor_type, id }, argument, action };
-    let answer = perform(&api, &pass, request, (came, arrival), preferences.wait).await;
+    let answer =
+        perform(&api, &pass, request, (came, arrival), preferences.wait, span.map(|it| it.0)).await;
     let request = request_of(&answer);
     let answer = match answer {
         Ok(success)
@@ -152,6 +155,7 @@ async fn read(
                 request,
                 (Instant::now(), Arrival::now()),
                 api.settings.request_timeout,
+                None,
             )
             .await
         }
@@ -210,12 +214,16 @@ async fn perform(
     request: ActorRequest,
     (came, arrival): (Instant, Arrival),
     wait: Duration,
+    span: Option<Context>,
 ) -> Result<Success, ApiError> {
     request.check(pass)?;
     let vats = api.catalog.vats(&request.actor.actor_type, came).await?;
     let kernel = api.kernel_of(&request.actor, vats);
     let earlier_use = request.earlier_use(api, kernel);
     let mut operation = request.into_operation(pass);
+    if let Some(span) = span {
+        Box::pin(trace_context::follow(api, &operation, span)).await;
+    }
     if let Some(search) = earlier_use {
         Box::pin(search.settle(api, pass, &mut operation, came + wait)).await?;
     }

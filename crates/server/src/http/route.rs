@@ -47,6 +47,7 @@ pub struct Route {
 
 /// What a request must agree with, besides its route's need.
 struct Checks {
+    path: &'static str,
     cluster: ClusterId,
     parameters: KnownParameters,
     is_light: bool,
@@ -128,6 +129,7 @@ impl Route {
         cluster: &ClusterId,
     ) -> Router<Arc<ApiState>> {
         let checks = Checks {
+            path: self.path,
             cluster: cluster.clone(),
             parameters: self.known_parameters(),
             is_light: self.is_light,
@@ -244,7 +246,6 @@ async fn guard<T: 'static>(
     {
         return refusal.into_response();
     }
-    let span = Span::begin(&request);
     let is_multiplexed = request.version() >= Version::HTTP_2;
     let is_read = request.method().is_safe();
     let mut admitted = api.guard.admit(&request, need, checks.is_light);
@@ -267,6 +268,8 @@ async fn guard<T: 'static>(
     if let Err(refusal) = checks.parameters.check(request.uri()) {
         return refusal.into_response();
     }
+    // A stranger must not use up what may be sampled.
+    let span = Span::begin(&mut request, need != Need::Nothing);
     let (answer, is_counted) = (handler.call(request, api), places.are_counted());
     let answer = async { (answer.await, places) };
     // As a task, since hanging up must not free the places of a request that is still in the node's queues.
@@ -278,7 +281,7 @@ async fn guard<T: 'static>(
         response = outbox.send(response, is_read);
     }
     if let Some(span) = span {
-        span.end(&mut response);
+        span.end(checks.path, &mut response);
     }
     if need == Need::Nothing {
         // Or another site could put the console in a frame, and steer the user's clicks.

@@ -45,6 +45,7 @@ use super::old_client::OldClient;
 use super::preferences::{Preferences, within};
 use super::referrals::Referrals;
 use super::route::{Route, number, object, shared};
+use super::trace_context;
 use super::wake::when_woken;
 use super::{ApiState, Pass, Shared, first_receipt};
 use crate::absence::Arrival;
@@ -52,6 +53,7 @@ use crate::runtime::inbox::{Errand, ReplyTo};
 use crate::runtime::outlets::{LineReply, LineTag, Outlet};
 use crate::runtime::packed::Packed;
 use crate::timeouts::http_stream::{HEAD_PATIENCE, LAPSE_NOTICE, PENALTY};
+use crate::tracer::Context;
 use crank_json::Argument;
 
 const NDJSON: &str = "application/x-ndjson";
@@ -87,6 +89,8 @@ struct Line<'a> {
     min_batch: Option<u64>,
     #[serde(default)]
     wait_ms: u64,
+    #[serde(borrow)]
+    traceparent: Option<Text<'a>>,
 }
 
 /// Serde borrows a `Cow` only where it is a whole field, which inside an `Option` it is not.
@@ -318,7 +322,7 @@ impl Stream {
             let index = self.next_index;
             self.next_index += 1;
             let routed = async {
-                let (request, wait_ms): (ActorRequest, _) = request?;
+                let (request, wait_ms, span): (ActorRequest, _, _) = request?;
                 request.check(&self.pass)?;
                 let vats = match known.vats(&request.actor.actor_type) {
                     Some(vats) => vats,
@@ -333,7 +337,7 @@ impl Stream {
                     self.api.metrics.reply(&refusal, now - self.came);
                     return Err(turned_away(refusal));
                 }
-                Ok((kernel, type_hash, request, wait_ms))
+                Ok((kernel, type_hash, request, wait_ms, span))
             };
             let routed = routed.await;
             match &routed {
@@ -342,12 +346,15 @@ impl Stream {
                 Err(_) => self.places.give_back(held),
             }
             match routed {
-                Ok((kernel, type_hash, request, wait_ms)) => {
+                Ok((kernel, type_hash, request, wait_ms, span)) => {
                     self.old_client.note_line(index, &request.action, wait_ms);
                     let line = LineTag { index, came: self.came, type_hash };
                     let patience = within(Duration::from_millis(wait_ms), self.wait);
                     let earlier_use = request.earlier_use(&self.api, kernel);
                     let operation = request.into_operation(&self.pass);
+                    if let Some(span) = span {
+                        Box::pin(trace_context::follow(&self.api, &operation, *span)).await;
+                    }
                     match earlier_use {
                         Some(search) => {
                             self.submit_after(search, (kernel, operation), line, patience)
@@ -423,8 +430,10 @@ impl Stream {
     }
 }
 
-/// A line's request, and its `wait_ms`.
-fn parse(line: Result<&[u8], TooLong>) -> Result<(ActorRequest, u64), ApiError> {
+/// A line's request, its `wait_ms`, and the span below which it is to be followed.
+fn parse(
+    line: Result<&[u8], TooLong>,
+) -> Result<(ActorRequest, u64, Option<Box<Context>>), ApiError> {
     let text = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
     let line: Line<'_> = serde_json::from_slice(text).map_err(|error| match text.contains(&0) {
         true => ApiError::bad_json(error).advising("bad_json", "a batch must be UTF-8, not UTF-16"),
@@ -440,5 +449,6 @@ fn parse(line: Result<&[u8], TooLong>) -> Result<(ActorRequest, u64), ApiError> 
         _ => return Err(ApiError::bad_request("a line needs either `method` or `view`")),
     };
     let actor = ActorId { actor_type: line.actor_type, id: line.id };
-    Ok((ActorRequest { actor, argument: line.args, action }, line.wait_ms))
+    let span = line.traceparent.and_then(|Text(text)| trace_context::of_line(&text).map(Box::new));
+    Ok((ActorRequest { actor, argument: line.args, action }, line.wait_ms, span))
 }

@@ -1,8 +1,8 @@
 //! [W3C trace context](https://www.w3.org/TR/trace-context/): a request's place in its caller's trace.
 //!
 //! A request with a `traceparent` becomes one span of that trace. The response names the span, and a
-//! line in the log ties it to the request's id, from which `crank trace` finds every delivery. The
-//! context goes no further than this node: it is in no batch, so it cannot bear on a hash.
+//! line in the log ties it to the request's id, from which `crank trace` finds every delivery. If
+//! tracing is on, the [`Tracer`] exports the span, and follows a call into the kernels.
 
 use std::num::NonZeroU64;
 use std::time::Instant;
@@ -11,6 +11,11 @@ use axum::extract::Request;
 use axum::http::{HeaderName, HeaderValue, Method, Uri};
 use axum::response::Response;
 use crank_kernel::RequestId;
+use crank_node::Operation;
+use opentelemetry::trace::SpanKind;
+
+use super::ApiState;
+use crate::tracer::{self, Context, Tracer};
 
 pub const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 const TRACERESPONSE: HeaderName = HeaderName::from_static("traceresponse");
@@ -22,6 +27,8 @@ pub struct Span {
     method: Method,
     uri: Uri,
     began: Instant,
+    id: u64,
+    exported: Option<Box<tracer::Span>>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -33,18 +40,37 @@ struct Parent {
 
 impl Span {
     /// None without a header. One that is malformed or doubled is ignored, as the standard asks.
-    pub fn begin(request: &Request) -> Option<Self> {
+    ///
+    /// If the span is to be exported, its [`Context`] is left among the request's extensions.
+    pub fn begin(request: &mut Request, may_export: bool) -> Option<Self> {
         let mut headers = request.headers().get_all(TRACEPARENT).iter();
         let header = headers.next().filter(|_| headers.next().is_none())?;
         let parent = Parent::parse(header.to_str().ok()?)?;
         let (method, uri) = (request.method().clone(), request.uri().clone());
-        Some(Self { parent, method, uri, began: Instant::now() })
+        let id = rand::random::<NonZeroU64>().get();
+        let sampled = Some(&parent).filter(|_| may_export).and_then(Parent::sample);
+        let exported =
+            sampled.map(|(tracer, it)| Box::new(tracer::Span::begin(tracer, it, Some(id))));
+        if let Some(span) = &exported {
+            request.extensions_mut().insert(span.context());
+        }
+        Some(Self { parent, method, uri, began: Instant::now(), id, exported })
     }
 
     /// Names the span in the response, and logs it if the caller records this trace.
-    pub fn end(self, response: &mut Response) {
-        let (Parent { trace, span: parent, is_sampled }, span) =
-            (self.parent, rand::random::<NonZeroU64>());
+    pub fn end(self, route: &'static str, response: &mut Response) {
+        if let Some(mut span) = self.exported {
+            let status = response.status();
+            span.set("http.request.method", self.method.to_string());
+            span.set("http.route", route);
+            span.set("http.response.status_code", i64::from(status.as_u16()));
+            if let Some(request) = response.extensions().get::<RequestId>() {
+                span.set("crank.request", request.to_string());
+            }
+            let error = status.is_server_error().then(|| status.as_str().to_owned());
+            span.end(format!("{} {route}", self.method), SpanKind::Server, error);
+        }
+        let (Parent { trace, span: parent, is_sampled }, span) = (self.parent, self.id);
         let header = format!("00-{trace:032x}-{span:016x}-{:02x}", u8::from(is_sampled));
         let header = HeaderValue::try_from(header).expect("it is all digits and dashes");
         response.headers_mut().insert(TRACERESPONSE, header);
@@ -64,7 +90,25 @@ impl Span {
     }
 }
 
+/// The context that a line of a batch names, if its call is to be followed.
+pub fn of_line(traceparent: &str) -> Option<Context> {
+    Parent::parse(traceparent)?.sample().map(|(_, context)| context)
+}
+
+/// Gives the deliveries of a call spans below this one. A read has none.
+pub async fn follow(api: &ApiState, operation: &Operation, context: Context) {
+    if let Operation::Call(request, _) = operation {
+        let nodes = api.control.map().nodes().map(|(node, _)| node).collect();
+        Tracer::announce(&api.peers, nodes, request.tag(), context).await;
+    }
+}
+
 impl Parent {
+    fn sample(&self) -> Option<(&'static Tracer, Context)> {
+        let tracer = Tracer::get().filter(|tracer| self.is_sampled && tracer.samples())?;
+        Some((tracer, Context { trace: self.trace, span: self.span }))
+    }
+
     fn parse(header: &str) -> Option<Self> {
         let mut fields = header.split('-');
         let mut field = |digits| {

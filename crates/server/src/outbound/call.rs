@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use crank_abi::{FETCH_BYTES_MAX, HttpRequest, HttpResponse};
+use crank_abi::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
 use crank_kernel::Fetch;
 use futures_util::future::BoxFuture;
+use opentelemetry::trace::SpanKind;
 use parking_lot::Mutex;
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, Method, Url};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::departure::Departure;
 use super::{Allowed, Secrets};
 use crate::timeouts::outbound_attempts::{PATIENCE, PATIENCE_MAX};
+use crate::tracer::{Context, Span};
 
 const HEADER_BYTES_MAX: usize = 16 << 10;
 // Twice, for the encoding of many small headers.
@@ -102,6 +104,26 @@ impl Call {
             patience,
             open: Mutex::default(),
         })
+    }
+
+    /// Tells the server its place in a trace, unless the actor has.
+    pub fn carry(&mut self, context: Context) {
+        let header = HeaderValue::try_from(context.to_string()).expect("it is digits and dashes");
+        self.headers.entry("traceparent").or_insert(header);
+    }
+
+    /// The span names only the host, since a path or a query may hold a secret.
+    pub fn end_span(&self, mut span: Span, answer: &HttpAnswer) {
+        span.set("http.request.method", self.method.to_string());
+        span.set("server.address", self.url.host_str().unwrap_or_default().to_owned());
+        let error = match answer {
+            HttpAnswer::Response(HttpResponse { status, .. }) => {
+                span.set("http.response.status_code", i64::from(*status));
+                (*status >= 400).then(|| status.to_string())
+            }
+            HttpAnswer::Failure(failure) => Some(format!("{:?}", failure.kind)),
+        };
+        span.end(self.method.to_string(), SpanKind::Client, error);
     }
 
     pub fn only_reads(&self) -> bool {

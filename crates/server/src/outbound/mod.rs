@@ -30,6 +30,7 @@ pub use self::secrets::Secrets;
 use crate::listen::open_files_max;
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::outbound_attempts::CONNECT_LIMIT;
+use crate::tracer::Tracer;
 
 /// Calls under way from one node to one entry of the list. Between these, the entries share an eighth of its open files,
 /// since a call may have two sockets.
@@ -86,12 +87,15 @@ impl Caller {
     async fn make(self: Arc<Self>, Outbound { kernel, term, fetch, is_inherited }: Outbound) {
         let mut attempts = Attempts::new(is_inherited);
         let (answer, effects) = match Call::prepare(&fetch, &self.allowed, &self.secrets) {
-            Ok(call) => {
+            Ok(mut call) => {
+                let span = Tracer::get().and_then(|tracer| tracer.span_of(&fetch));
+                span.iter().for_each(|span| call.carry(span.context()));
                 self.overdue.make_way(fetch.requester, &call).await;
                 let answer = match self.client.get_or_init(connect) {
                     Ok(client) => attempts.make(&call, client, &self.turns[call.origin]).await,
                     Err(why) => attempts.fail(why),
                 };
+                span.into_iter().for_each(|span| call.end_span(span, &answer));
                 let effects = attempts.may_have_acted() && !call.only_reads();
                 self.overdue.keep(fetch.requester, call);
                 (answer, effects)

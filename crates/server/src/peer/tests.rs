@@ -80,6 +80,7 @@ pub fn settings() -> Settings {
         explaining: Default::default(),
         outbound: crate::Allowed::default(),
         secrets: crate::Secrets::default(),
+        otlp: None,
         allow_faults: false,
         security: Default::default(),
     }

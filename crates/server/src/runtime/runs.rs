@@ -19,6 +19,7 @@ use crank_node::{Event, Ran, Run};
 use crate::crash::catch_panic;
 use crate::runtime::inbox::Inbox;
 use crate::runtime::pool::Pool;
+use crate::tracer::Tracer;
 
 /// About as long as a sync of the log, which a batch must wait for anyway.
 const SLICE: Duration = Duration::from_micros(500);
@@ -52,7 +53,10 @@ fn perform_slice(first: Run, pool: &Pool<Run>, inbox: &Inbox) {
     let (began, mut next) = (Instant::now(), Some(first));
     while let Some(run) = next {
         let kernel = run.kernel();
-        let ran = catch_panic(|| run.perform());
+        let ran = catch_panic(|| match Tracer::get() {
+            None => run.perform(),
+            Some(tracer) => tracer.perform(run),
+        });
         let ran = ran.unwrap_or_else(|message| Ran::panicked(kernel, &message));
         inbox.leave(kernel, Event::Ran(ran));
         next = pool.next_if(|run| began.elapsed() + run.estimate() <= SLICE);

@@ -26,6 +26,9 @@ final class Sending {
       members.putAll(Map.of("type", call.type(), "id", call.id(), "method", call.method()));
       members.putAll(Map.of("key", key, "async", untilSaved));
       members.put("args", call.args());
+      if (call.traceparent() != null) {
+        members.put("traceparent", call.traceparent());
+      }
     } else {
       Read read = (Read) request;
       key = null;
