@@ -494,7 +494,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [given-up-debit-cannot-be-undone](given-up-debit-cannot-be-undone.md): No remedy could undo the debit of a task that was given up. **Open.**
 - [given-up-history-exports-as-whole](given-up-history-exports-as-whole.md): An export from the store passed with batches that a forced recovery had given up.
 - [half-answer-holds-proxied-call](half-answer-holds-proxied-call.md): Behind a proxy, the Rust client waited out its timeout for half an answer.
-- [half-transfer-mended-at-both-ends](half-transfer-mended-at-both-ends.md): One lost credit was mended twice. **Fixed in part.**
+- [half-transfer-mended-at-both-ends](half-transfer-mended-at-both-ends.md): One lost credit was mended twice.
 - [held-deploy-takes-effect-twice](held-deploy-takes-effect-twice.md): A rollback that waited at a paused node took effect a second time.
 - [hot-copies-bar-live-folders](hot-copies-bar-live-folders.md): Snapshots of running nodes barred the only folders that had the confirmed calls.
 - [huge-queue-bound-panics](huge-queue-bound-panics.md): A huge bound on a queue made a node panic.
@@ -525,14 +525,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k118-lost-cancel](k118-lost-cancel.md): A forced recovery could lose a confirmed cancel.
 - [k119-admitted-request-lacks-room](k119-admitted-request-lacks-room.md): K119: an admitted request can fail for lack of room. **No bug.**
 - [k12-mount-below-the-store](k12-mount-below-the-store.md): History was left to the mount point of a mount below the store's root.
-- [k120-late-time-looks-like-a-fast-clock](k120-late-time-looks-like-a-fast-clock.md): `now` is late, and then jumps. **Open.**
+- [k120-late-time-looks-like-a-fast-clock](k120-late-time-looks-like-a-fast-clock.md): `now` is late, and then jumps. **An assumption.**
 - [k121-request-arrives-after-its-undo](k121-request-arrives-after-its-undo.md): K121: another server gets a request after its undo. **Fixed in part.**
 - [k122-change-without-undo-stalls](k122-change-without-undo-stalls.md): A change with no undo leaves a failed request `stalled`. **No bug.**
 - [k123-repeat-gets-429](k123-repeat-gets-429.md): K123: a repeat of a saved call gets 429. **No bug.**
 - [k124-most-disks-are-lost](k124-most-disks-are-lost.md): Confirmed writes are gone when most of a kernel's disks are lost. **No bug.**
 - [k125-untouched-request-is-listed](k125-untouched-request-is-listed.md): A forced recovery lists requests though nothing was lost. **No bug.**
 - [k126-old-majority-goes-on](k126-old-majority-goes-on.md): A kernel goes on without confirmed batches, in silence, although the shared store and another kernel both know of them.
-- [k128-disk-changes-under-a-node](k128-disk-changes-under-a-node.md): A disk that changed under a running node went unnoticed. **Fixed in part.**
+- [k128-disk-changes-under-a-node](k128-disk-changes-under-a-node.md): A disk that changed under a running node went unnoticed. **The rest is an assumption.**
 - [k13-null-becomes-undefined](k13-null-becomes-undefined.md): Old TypeScript code turned a stored `null` into `undefined`.
 - [k14-text-key-pays-twice](k14-text-key-pays-twice.md): A lost request that was sent again paid an outside server under a new key.
 - [k16-fast-clock-runs-twice](k16-fast-clock-runs-twice.md): A lost request ran again if its key looked new.
@@ -541,7 +541,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields.
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
 - [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`.
-- [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Fixed in part.**
+- [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Now a stated assumption.**
 - [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit.
 - [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails.
 - [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own.
@@ -552,7 +552,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Fixed in part.**
 - [k30-large-loss-is-listed-in-bulk](k30-large-loss-is-listed-in-bulk.md): After a large loss, half trades were not listed one by one. **Fixed in part.**
 - [k32-freeze-that-no-clock-shows](k32-freeze-that-no-clock-shows.md): A trade that waited through a freeze which no clock showed could settle twice (K32).
-- [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **Fixed in part.**
+- [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **The rest is an assumption.**
 - [k34-damage-joins-a-given-up-past](k34-damage-joins-a-given-up-past.md): A damaged replica gave the hashes of a past that was given up, or replayed it.
 - [k35-old-clients-after-upgrade](k35-old-clients-after-upgrade.md): An upgrade changed what quoted keys and a 202 meant to old clients (K35).
 - [k36-nested-error-keeps-writes](k36-nested-error-keeps-writes.md): A Rust method returns an `Err` inside a tuple, a list or a struct.
@@ -561,10 +561,10 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k39-messages-fill-memory](k39-messages-fill-memory.md): Requests that sent much at a reply filled a node's memory.
 - [k4-overlapping-method-loses-update](k4-overlapping-method-loses-update.md): An overlapping method that reads, waits and writes loses an update. **No bug.**
 - [k40-one-token-stops-all-growth](k40-one-token-stops-all-growth.md): One token stored rows until the node was short of memory for everybody.
-- [k41-no-check-for-advisories](k41-no-check-for-advisories.md): No dependency has been checked for advisories (K41). **Open.**
+- [k41-no-check-for-advisories](k41-no-check-for-advisories.md): No dependency has been checked for advisories (K41). **Fixed in part.**
 - [k42-a-node-can-act-as-anybody](k42-a-node-can-act-as-anybody.md): Whoever has a node, a data folder or the join secret can act as any principal (K42). **Open.**
 - [k43-old-map-has-no-bound](k43-old-map-has-no-bound.md): A node that could not learn of a revocation or a removal went on without it for ever (K43).
-- [k44-removed-machine-poses-as-its-host](k44-removed-machine-poses-as-its-host.md): A removed machine can pose as its old host to clients until its certificate expires (K44). **Open.**
+- [k44-removed-machine-poses-as-its-host](k44-removed-machine-poses-as-its-host.md): A removed machine can pose as its old host to clients until its certificate expires (K44). **An assumption.**
 - [k45-one-crank-holds-its-kernel](k45-one-crank-holds-its-kernel.md): One call, within its fuel, held its whole kernel for many seconds. **Fixed in part.**
 - [k46-old-repeats-hold-a-kernel](k46-old-repeats-hold-a-kernel.md): Repeats and look-ups of old keys could hold up a kernel (K46).
 - [k47-slow-server-shuts-out-others](k47-slow-server-shuts-out-others.md): One slow server had the calls to all others refused (K47).
@@ -582,14 +582,14 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines, and has not been tried there since (K59). **Open.**
 - [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one.
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
-- [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **Fixed in part.**
+- [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **The rest is an assumption.**
 - [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
 - [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): While one kernel is dead, all feeds wait. **Fixed in part.**
 - [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another.
 - [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
 - [k66-slow-links-make-no-token](k66-slow-links-make-no-token.md): With 0.33 s of delay each way, a cluster never became ready and made no token.
 - [k67-hemmed-in-leader-returns](k67-hemmed-in-leader-returns.md): A leader that was hemmed in got the lead back every 24 s.
-- [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then. **Open.**
+- [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then.
 - [k69-node-halts-again](k69-node-halts-again.md): A node halted again after `--give-up-results-of` or a repair.
 - [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody.
 - [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**
@@ -597,7 +597,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k72-guest-overflows-native-stack](k72-guest-overflows-native-stack.md): K72: a guest might overflow the native stack. **No bug.**
 - [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
 - [k74-hot-actor-slows-neighbours](k74-hot-actor-slows-neighbours.md): K74: a hot actor slows its neighbours. **No bug.**
-- [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Open.**
+- [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Now a stated assumption.**
 - [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed in part.**
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
 - [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
@@ -724,8 +724,8 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
 - [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
 - [refusal-denies-listed-payment](refusal-denies-listed-payment.md): The refusal of a repair denied a payment that was listed as `this may stand`.
-- [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one. **Fixed in part.**
-- [withdrawal-misses-a-call](withdrawal-misses-a-call.md): A paused actor can still keep a failed workflow's undos waiting. **Open.**
+- [refused-cancel-reorders-messages](refused-cancel-reorders-messages.md): After a cancel that is refused, an actor hears another's newer price before its older one.
+- [withdrawal-misses-a-call](withdrawal-misses-a-call.md): A paused actor can still keep a failed workflow's undos waiting.
 - [refused-repeat-hides-a-charge](refused-repeat-hides-a-charge.md): A repeat's 403, 404 or 422 hid a charge.
 - [rehearsal-passes-unseen](rehearsal-passes-unseen.md): A rehearsal passed unseen if its exchange held an earlier upgrade.
 - [rehearsal-stops-live-cluster](rehearsal-stops-live-cluster.md): A node of a drill that had neither flag stopped the live cluster.
@@ -794,7 +794,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [standing-order-is-never-undone-again](standing-order-is-never-undone-again.md): After a forced recovery, every later failure of a standing order stalls. **Open.**
 - [stateless-actor-cannot-refuse](stateless-actor-cannot-refuse.md): An actor that stored nothing could not shut an open stream out.
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
-- [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Fixed in part.**
+- [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Now a stated assumption.**
 - [successor-reads-old-feed](successor-reads-old-feed.md): A new actor's guard opens the events of the destroyed actor that had its name. **No bug.**
 - [suspended-node-runs-old-key-again](suspended-node-runs-old-key-again.md): A node that had been suspended ran a text key a second time.
 - [switch-after-loss-withholds-nothing](switch-after-loss-withholds-nothing.md): A payment was made twice if the loss came before the switch of rules.
@@ -809,7 +809,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [trace-omits-confirmed-cancel](trace-omits-confirmed-cancel.md): A trace left out a cancel if it found the outcome without it.
 - [trace-omits-decision](trace-omits-decision.md): A trace said `stalled` after an operator had let its request succeed.
 - [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
-- [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline. **Fixed in part.**
+- [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline.
 - [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
 - [ts-arm-misses-change-in-long-list](ts-arm-misses-change-in-long-list.md): A TypeScript arm overwrites another's change inside a long list. **Open.**
 - [ts-arm-removes-wrong-item](ts-arm-removes-wrong-item.md): An arm of a `Promise.all` removes the wrong item from a list, with 200.

@@ -19,7 +19,7 @@ const LONG_SEARCH: usize = 32;
 )]
 pub(crate) struct Birth {
     pub at_ms: u64,
-    /// Its coordinator's task.
+    /// The number of its transaction.
     pub task: u64,
     pub vat: u64,
 }
@@ -30,8 +30,8 @@ pub(crate) enum Turn {
     Asleep,
     /// There was enough for it, so it was woken. Younger changes must leave it that much.
     Due,
-    /// A hold has set aside what it needs.
-    Held,
+    /// Branches have rights, so nobody knows yet whether it lacks this asset. It keeps nothing from others.
+    Unsure,
 }
 
 /// What the places that are due need, of those before a birth. It is kept where the funds run out, if a change with no deadline has
@@ -81,6 +81,17 @@ impl<'a, S: Store> Line<'a, S> {
                 _ => {}
             }
         }
+    }
+
+    /// Now that all rights are here, reserves for the places that were unsure and do lack the asset, and drops the others.
+    /// Says whether there were any.
+    pub fn settle_doubts(&mut self, free: i64) -> bool {
+        let unsure = Vec::from_iter(self.store.places(self.asset, Turn::Unsure, Birth::default()));
+        for &(birth, need) in &unsure {
+            let lacks = !self.allows(birth, need, free);
+            self.set(birth, need, lacks.then_some(Turn::Due));
+        }
+        !unsure.is_empty()
     }
 
     /// Wakes the oldest changes, for as long as what is free suffices.
@@ -159,5 +170,5 @@ impl<'a, S: Store> Line<'a, S> {
 }
 
 impl Turn {
-    const ALL: [Self; 3] = [Self::Asleep, Self::Due, Self::Held];
+    const ALL: [Self; 3] = [Self::Asleep, Self::Due, Self::Unsure];
 }

@@ -61,7 +61,7 @@ impl Crank<'_> {
     #[inline(never)]
     pub(super) fn take_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
         let record = &mut self.work.scope.record;
-        if !record.takes_locks {
+        if !record.takes_locks || self.work.scope.run.is_rehearsal {
             return self.pass_lock(lock, mode, vat);
         }
         self.fuel += LOCK_FUEL;
@@ -252,7 +252,7 @@ impl State {
     }
 
     /// Queues the next run of one that waits.
-    pub(super) fn wake(&mut self, txn: TxnId) {
+    pub fn wake(&mut self, txn: TxnId) {
         let Some(mut record) = self.take_record(txn) else { return };
         let vat = record.wait.vat().filter(|it| self.mail.slots.owner(*it) == self.id);
         let vat = record.root.as_ref().map(|_| txn.vat).or(vat);
