@@ -149,8 +149,8 @@ def java(rig: Rig, settings: Record) -> Record:
     with tempfile.TemporaryDirectory() as folder:
         sources = (rig.build.checkout / "clients/java/src").rglob("*.java")
         path = f"{os.environ.get('CLASSPATH', '')}:{folder}"
-        build = ("javac", "-cp", path, "-d", folder, DRIVERS / "Settler.java", *sources)
-        subprocess.run(build, check=True)
+        files = [str(it) for it in (DRIVERS / "Settler.java", *sources)]
+        subprocess.run(["javac", "-cp", path, "-d", folder, *files], check=True)
         command = ("java", "-cp", path, "Settler")
         return measure(rig, settings, command, ways_of_a_client(settings["in_flight"]))
 

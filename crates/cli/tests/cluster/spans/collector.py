@@ -22,7 +22,9 @@ class Handler(BaseHTTPRequestHandler):
         for resource in ExportTraceServiceRequest.FromString(body).resource_spans:
             for span in (span for scope in resource.scope_spans for span in scope.spans):
                 attributes = [*resource.resource.attributes, *span.attributes]
-                members = {it.key: next(iter(MessageToDict(it.value).values())) for it in attributes}
+                members = {
+                    it.key: next(iter(MessageToDict(it.value).values())) for it in attributes
+                }
                 members |= {"trace": span.trace_id.hex(), "name": span.name}
                 members |= {"id": span.span_id.hex(), "parent": span.parent_span_id.hex()}
                 sys.stdout.write(json.dumps(members) + "\n")
