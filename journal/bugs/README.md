@@ -549,7 +549,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k27-late-notice-hides-demotion](k27-late-notice-hides-demotion.md): A late notice might make a demoted member say that it serves. **No bug.**
 - [k28-app-failure-passes-for-notice](k28-app-failure-passes-for-notice.md): An app's failure could pass for the kernel's notice.
 - [k29-forgotten-message-listed-twice](k29-forgotten-message-listed-twice.md): After two forced recoveries, one payment had two incidents.
-- [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method. **Fixed in part.**
+- [k3-join-loses-update](k3-join-loses-update.md): Two arms of a join lose an update in an isolated method.
 - [k30-large-loss-is-listed-in-bulk](k30-large-loss-is-listed-in-bulk.md): After a large loss, half trades were not listed one by one. **Fixed in part.**
 - [k32-freeze-that-no-clock-shows](k32-freeze-that-no-clock-shows.md): A trade that waited through a freeze which no clock showed could settle twice (K32).
 - [k33-sleeper-commits-late-batches](k33-sleeper-commits-late-batches.md): A leader that was suspended and then restarted committed batches with a late time. **The rest is an assumption.**
@@ -584,7 +584,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
 - [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **The rest is an assumption.**
 - [k62-timer-waits-for-its-own-flood](k62-timer-waits-for-its-own-flood.md): A timer never ran beside a flood of its own method (K62). **Fixed in part.**
-- [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): While one kernel is dead, all feeds wait. **Fixed in part.**
+- [k63-dead-kernel-stops-all](k63-dead-kernel-stops-all.md): While one kernel is dead, all feeds wait. **No bug.**
 - [k64-cancel-of-two-callees](k64-cancel-of-two-callees.md): Every cancel of a request gets 504 in a healthy cluster, if two callees of its task each make one call after another.
 - [k65-rollback-pauses-a-vat](k65-rollback-pauses-a-vat.md): After a rollback, one timer that changes a row with a new optional field pauses its vat. **Fixed in part.**
 - [k66-slow-links-make-no-token](k66-slow-links-make-no-token.md): With 0.33 s of delay each way, a cluster never became ready and made no token.
@@ -598,7 +598,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
 - [k74-hot-actor-slows-neighbours](k74-hot-actor-slows-neighbours.md): K74: a hot actor slows its neighbours. **No bug.**
 - [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Now a stated assumption.**
-- [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed in part.**
+- [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed.**
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
 - [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
 - [k79-running-calls-count-as-ok](k79-running-calls-count-as-ok.md): Calls that were stuck counted as `ok` in the metrics.
@@ -718,8 +718,8 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [quiet-spell-fails-export](quiet-spell-fails-export.md): An export from a healthy cluster's store said that idle kernels had stopped writing.
 - [quoted-key-runs-twice](quoted-key-runs-twice.md): A key in quotes was another key in a batch than in a header.
 - [readyz-ignores-control-replica](readyz-ignores-control-replica.md): A node was ready while its replica of the control kernel was blank.
-- [rebuilt-index-exhausts-memory](rebuilt-index-exhausts-memory.md): A node that rebuilds its index can run short of memory. **Open.**
-- [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed in part.**
+- [rebuilt-index-exhausts-memory](rebuilt-index-exhausts-memory.md): A node that rebuilds its index can run short of memory. **Fixed.**
+- [reconnect-loses-last-event](reconnect-loses-last-event.md): After a reconnection, a follower of `/v1/events` did not get the last event of a destroyed actor whose guard needs its state. **Fixed.**
 - [refund-by-hand-is-still-repeated](refund-by-hand-is-still-repeated.md): A refund by hand is repeated if the charge's undo arrives after it.
 - [refund-with-a-receipt-is-repeated](refund-with-a-receipt-is-repeated.md): A stalled request refunded twice if its own refund had called a tally.
 - [refund-with-own-count-is-repeated](refund-with-own-count-is-repeated.md): A stalled request refunded twice if its own refund had an undo for a count.
@@ -757,7 +757,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [retired-method-open-to-other-apps](retired-method-open-to-other-apps.md): A retired method still ran for new calls from another app.
 - [returned-row-is-copied-unseen](returned-row-is-copied-unseen.md): Old code returned a row to another actor, and the copy lacked its new fields.
 - [returned-row-is-still-copied](returned-row-is-still-copied.md): An old task copied a row that new code had returned, and the copy lacked its new fields.
-- [reused-id-reads-old-feed](reused-id-reads-old-feed.md): Whoever reuses an id reads its predecessor's feed. **Open.**
+- [reused-id-reads-old-feed](reused-id-reads-old-feed.md): Whoever reuses an id reads its predecessor's feed. **Fixed.**
 - [rewritten-close-fails-its-check](rewritten-close-fails-its-check.md): The close that a cluster was restored to fails `--check --keys`, if that cluster writes it out again.
 - [rollback-drops-null-from-message](rollback-drops-null-from-message.md): After a rollback, a timer that only the newer version understands runs on the older one, which ignores its `null` or fails on it.
 - [rollback-ends-event-streams](rollback-ends-event-streams.md): One event of a type that a rollback had removed ended every client's stream.
@@ -811,7 +811,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [trace-omits-what-follows-upgrade](trace-omits-what-follows-upgrade.md): A trace left out the repairs and the cancel that came after an upgrade.
 - [transfer-settles-after-deadline](transfer-settles-after-deadline.md): A transfer is made after its deadline.
 - [true-conflict-never-heard](true-conflict-never-heard.md): After one 503, a server's true 409 ("the seat is taken") is retried until the timeout, and the request stalls.
-- [ts-arm-misses-change-in-long-list](ts-arm-misses-change-in-long-list.md): A TypeScript arm overwrites another's change inside a long list. **Open.**
+- [ts-arm-misses-change-in-long-list](ts-arm-misses-change-in-long-list.md): A TypeScript arm overwrites another's change inside a long list.
 - [ts-arm-removes-wrong-item](ts-arm-removes-wrong-item.md): An arm of a `Promise.all` removes the wrong item from a list, with 200.
 - [ts-burst-over-tls-collapses](ts-burst-over-tls-collapses.md): A TypeScript client with a short timeout gives up a whole burst of calls over TLS.
 - [ts-constructor-rows-run-out-of-fuel](ts-constructor-rows-run-out-of-fuel.md): A constructor that fills or adjusts many rows runs out of fuel.
@@ -821,12 +821,12 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [ts-grouped-arms-run-out-of-fuel](ts-grouped-arms-run-out-of-fuel.md): Many arms that read a large field run out of fuel.
 - [ts-idle-step-is-undone](ts-idle-step-is-undone.md): A TypeScript step that changes nothing still registers its undo.
 - [ts-idle-step-still-undone](ts-idle-step-still-undone.md): A `failed` request makes money: a TypeScript wallet of 30 has 130 after a step that left it as it was.
-- [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel. **Fixed in part.**
+- [ts-kept-events-run-out-of-fuel](ts-kept-events-run-out-of-fuel.md): A TypeScript step that keeps an event for each of 200 debits runs out of fuel.
 - [ts-kept-field-divides-step](ts-kept-field-divides-step.md): A TypeScript step that debits, keeps a field and takes the debit back is refunded.
-- [ts-kept-undefined-stalls](ts-kept-undefined-stalls.md): A TypeScript request that has only kept `this.note = undefined` stalls, where it should fail. **Open.**
+- [ts-kept-undefined-stalls](ts-kept-undefined-stalls.md): A TypeScript request that has only kept `this.note = undefined` stalls, where it should fail.
 - [ts-long-strings-are-unequal](ts-long-strings-are-unequal.md): In TypeScript, `==` said that two equal long strings differed.
 - [ts-loop-pays-wrong-payee](ts-loop-pays-wrong-payee.md): In TypeScript, a closure saw the variables of its loop's next round.
-- [ts-migration-with-defaults-shuts-actors](ts-migration-with-defaults-shuts-actors.md): A TypeScript migration that reads the time and discards it shuts its actors. **Open.**
+- [ts-migration-with-defaults-shuts-actors](ts-migration-with-defaults-shuts-actors.md): A TypeScript migration that reads the time and discards it shuts its actors.
 - [ts-month-zero-is-a-date](ts-month-zero-is-a-date.md): `Date.parse("2023-00-01")` gives a day in 2000.
 - [ts-negative-bigint-compares-backwards](ts-negative-bigint-compares-backwards.md): In TypeScript, a negative `bigint` compared backwards with a negative `number`.
 - [ts-number-rounds-long-integer](ts-number-rounds-long-integer.md): A TypeScript `number` or `unknown` rounds an integer of more than 64 bits in silence, though it refuses or keeps a smaller one.
