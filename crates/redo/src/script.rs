@@ -210,7 +210,7 @@ impl Step {
 
 impl Retry {
     fn new(id: RequestId, redo: Redo, is_under_way: bool) -> Self {
-        let tag = RequestTag::of(&redo.request, id.key);
+        let tag = redo.request.tag();
         Self { id, tag, redo, first: None, is_under_way, tries: 0 }
     }
 

@@ -327,6 +327,34 @@ pub mod http_gathering {
     pub const TIMER_LAG: Duration = Duration::from_millis(1);
 }
 
+/// For `tracer`.
+pub mod tracer {
+    use super::Duration;
+
+    /// How long a sampled call waits for all nodes to hear of it. A node that is paused costs it this much.
+    pub const ANNOUNCEMENT_WAIT: Duration = Duration::from_millis(20);
+    /// How long their answers are awaited in the background.
+    pub const ANNOUNCEMENT_LIMIT: Duration = Duration::from_secs(1);
+    /// How long a request's deliveries get spans.
+    pub const FOLLOWED_FOR: Duration = Duration::from_secs(600);
+    /// How long a node that stops waits for the collector.
+    pub const FLUSH_LIMIT: Duration = Duration::from_secs(1);
+}
+
+/// For `http/guard/issuer.rs`.
+pub mod http_guard_issuer {
+    use super::Duration;
+
+    /// How often an issuer's keys are fetched, and so how long a withdrawn one goes on working.
+    pub const REFRESH: Duration = Duration::from_secs(60);
+    /// The least time between two fetches.
+    pub const FETCH_SPACING: Duration = Duration::from_secs(1);
+    /// For each of an issuer's documents.
+    pub const FETCH_LIMIT: Duration = Duration::from_secs(10);
+    /// How long a request waits for a key that its token names.
+    pub const KEY_WAIT: Duration = Duration::from_secs(5);
+}
+
 /// For `http/guard/pass.rs`.
 pub mod http_guard_pass {
     use super::Duration;

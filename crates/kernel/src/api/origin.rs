@@ -31,20 +31,22 @@ pub(crate) struct Account {
     pub request: [u8; 4],
 }
 
-/// A short name of a request, which all that it causes has too. It begins with the first four bytes of its key's digest.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestTag(pub u64);
+/// A short hash of a request, which the messages that it causes carry. Two requests may share one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestTag(pub [u8; 8]);
 
 impl RequestTag {
-    /// That of a request, whose key has this digest.
-    pub fn of(Request { principal, actor, method, argument, .. }: &Request, key: KeyDigest) -> Self {
-        let envelope = Envelope { to: actor.address(), method, argument };
-        Account::new(xxh3_64(principal.as_bytes()), envelope, key).tag()
-    }
-
-    /// The first four bytes of the digest, with which the last part of the request's id begins.
+    /// The first four bytes of its key's digest, with which the last part of the request's id begins.
     pub fn digest_start(self) -> u32 {
-        (self.0 >> 32) as u32
+        u64::from_be_bytes(self.0) as u32
+    }
+}
+
+impl crate::Request {
+    /// What an [`Observer`](crate::Observer) can know its deliveries by.
+    pub fn tag(&self) -> RequestTag {
+        let (to, method, argument) = (self.actor.address(), &self.method, &self.argument);
+        Account::new(0, Envelope { to, method, argument }, self.digest()).tag()
     }
 }
 
@@ -68,8 +70,8 @@ impl Account {
     }
 
     pub fn tag(self) -> RequestTag {
-        let rest = xxh3_64(&ByteArray::from(self)[..]) as u32;
-        RequestTag(u64::from(u32::from_be_bytes(self.request)) << 32 | u64::from(rest))
+        let Self { method: [a, b], actor: [c, d], request: [e, f, g, h], .. } = self;
+        RequestTag([a, b, c, d, e, f, g, h])
     }
 
     /// Stands for this account on another kernel.

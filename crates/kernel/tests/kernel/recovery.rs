@@ -244,9 +244,14 @@ fn no_answer_changes_if_every_request_survives() {
             let survive = trade(&mut cluster, funds, &[1, 2]);
             let Report { redone, changed, .. } = check(&cluster, survive, funds);
             println!("{app}, seed {seed}: {} of {redone} answers change", changed.len());
-            // Nothing shows in which order a lost kernel ran the steps of workflows, so a settled trade may then lack its funds.
+            // Nothing shows what a workflow did on the lost kernel, or in which order. So with thin funds, only one that was rejected
+            // among the others is sure to keep its answer.
             let settled = Some(Outcome::Returned(crate::cluster::encode(&json!({"status": "settled"}))));
-            let may_change = |it: &crank_redo::Changed| app != "tidewater" && funds == 10 && it.before == settled;
+            let may_change = |it: &crank_redo::Changed| {
+                let terms = cluster.view::<Value>(&it.call.as_ref().unwrap().0.to_string(), "summary", &());
+                let is_lost = |side| cluster.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap())) == 0;
+                app != "tidewater" && funds == 10 && (it.before == settled || is_lost("buyer") || is_lost("seller"))
+            };
             assert!(redone > 100 && changed.iter().all(may_change), "{app}, seed {seed}: {} of {redone} change, such as {:?}", changed.len(), changed.first());
         }
     }

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use crank_kernel::{
     Attempt, Batch, BatchIndex, Command, FetchKey, Fetched, Finished, Input, Notice, Outcome, Redo,
-    RequestId, RequestTag,
+    Request, RequestId, RequestTag,
 };
 use rustc_hash::FxHashMap;
 
@@ -126,7 +126,7 @@ impl Reader {
                 }
                 &Notice::Refused(attempt, _) => {
                     let input = finder.batch(attempt.batch).ok().and_then(|it| it.inputs.get(attempt.position as usize));
-                    self.refused.extend(input.and_then(Input::request).map(|it| RequestTag::of(it, it.digest())));
+                    self.refused.extend(input.and_then(Input::request).map(Request::tag));
                 }
                 _ => {}
             }
