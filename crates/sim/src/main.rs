@@ -30,6 +30,9 @@ struct Arguments {
     /// Give every seed these faults and no others. With no list: none at all.
     #[arg(long, value_delimiter = ',', num_args = 0.., value_name = "FAULTS", value_parser = fault)]
     only: Option<Vec<Fault>>,
+    /// Give every seed these faults, besides those that it draws.
+    #[arg(long, value_name = "FAULTS", value_delimiter = ',')]
+    with: Vec<Fault>,
     /// Leave these faults out.
     #[arg(long, value_delimiter = ',', value_name = "FAULTS", value_parser = fault)]
     without: Vec<Fault>,
@@ -122,6 +125,7 @@ impl Arguments {
             simulator.allowed.clear();
         }
         simulator.allowed = &simulator.allowed - &without;
+        simulator.forced.extend(&self.with);
         if let Some(&[nodes, kernels, replicas]) = self.cluster.as_deref() {
             simulator.shape = Some(Shape::new(nodes.into(), kernels, replicas as usize));
         }

@@ -234,7 +234,7 @@ impl Replay {
             &Notice::Saved(ref attempt, id) => {
                 let Waiting { input, cut_at, logged_at } = take(attempt);
                 let request = input.request().unwrap_or_else(|| panic!("{notice:?} is for no request")).clone();
-                if matches!(input, Input::Redo(redo) if redo.outcome.is_some()) {
+                if matches!(input, Input::Redo(redo) if redo.outcome.is_some() && redo.admitted == id.batch) {
                     self.not_run.insert(id);
                 }
                 let is_inherited = attempt.batch <= self.inherited;
