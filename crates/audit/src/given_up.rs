@@ -10,7 +10,11 @@ use crate::{Auditor, Finding};
 
 impl Auditor<'_> {
     /// The hash that a batch had before a recovery gave it up, if one has.
-    pub(crate) fn former_hash(&self, kernel: KernelId, index: BatchIndex) -> Result<Option<Hash>, Finding> {
+    pub(crate) fn former_hash(
+        &self,
+        kernel: KernelId,
+        index: BatchIndex,
+    ) -> Result<Option<Hash>, Finding> {
         let Some(span) = self.history.outline(kernel)?.span(index) else { return Ok(None) };
         let batch = self.batches_in(kernel, span)?.into_iter().find(|it| it.0 == index);
         Ok(batch.and_then(|(_, batch)| Some(echoed(&batch)?.1)))
@@ -23,9 +27,15 @@ impl Auditor<'_> {
         mut on_batch: impl FnMut(&Cursor<'_>, &Outputs),
     ) -> Result<(), Finding> {
         let (outline, mut cut) = (self.history.outline(kernel)?, index);
-        for &span in outline.spans.iter().rev().filter(|it| it.first <= index && it.last > outline.seam) {
+        for &span in
+            outline.spans.iter().rev().filter(|it| it.first <= index && it.last > outline.seam)
+        {
             let batches = self.batches_in(kernel, span)?;
-            let echoes = batches.iter().rev().skip_while(|it| it.0 > index).take_while(|it| echoed(&it.1).is_some());
+            let echoes = batches
+                .iter()
+                .rev()
+                .skip_while(|it| it.0 > index)
+                .take_while(|it| echoed(&it.1).is_some());
             cut = echoes.last().map_or(cut, |(first, _)| BatchIndex(first.0 - 1));
             if cut >= span.first {
                 break;
@@ -33,12 +43,16 @@ impl Auditor<'_> {
         }
         let mut cursor = self.cursor_after(kernel, cut)?;
         for &span in outline.spans.iter().filter(|it| it.last > cut) {
-            for (index, echo) in self.batches_in(kernel, span)?.into_iter().filter(|it| it.0 > cut) {
+            for (index, echo) in self.batches_in(kernel, span)?.into_iter().filter(|it| it.0 > cut)
+            {
                 let Some((batch, hash)) = echoed(&echo) else { return Ok(()) };
                 let outputs = Batch::decode(batch).and_then(|batch| cursor.kernel.run(&batch));
                 let outputs = outputs.map_err(|fault| cursor.finding(index, fault))?;
                 if outputs.hash != hash {
-                    return Err(cursor.finding(index, "the batch that was given up gives another hash than its echo has"));
+                    return Err(cursor.finding(
+                        index,
+                        "the batch that was given up gives another hash than its echo has",
+                    ));
                 }
                 on_batch(&cursor, &outputs);
             }
@@ -47,7 +61,11 @@ impl Auditor<'_> {
     }
 
     /// The requests whose answers were changed by the first recovery after a batch.
-    pub(crate) fn changed_after(&self, kernel: KernelId, index: BatchIndex) -> Result<Vec<RequestId>, Finding> {
+    pub(crate) fn changed_after(
+        &self,
+        kernel: KernelId,
+        index: BatchIndex,
+    ) -> Result<Vec<RequestId>, Finding> {
         let changed = self.search_redo((kernel, index), |_, input| match input {
             Input::Recovery(input) => match *input {
                 RecoveryInput::End { changed } => Some(changed),
@@ -59,9 +77,16 @@ impl Auditor<'_> {
     }
 
     /// The last batch in which a recovery has brought a request in again, if one has.
-    pub(crate) fn redo_of(&self, request: RequestId) -> Result<Option<(BatchIndex, Redo)>, Finding> {
+    pub(crate) fn redo_of(
+        &self,
+        request: RequestId,
+    ) -> Result<Option<(BatchIndex, Redo)>, Finding> {
         self.search_redo((request.kernel, request.batch), |index, input| match input {
-            Input::Redo(redo) if redo.admitted == request.batch && redo.request.digest() == request.key => Some((index, *redo)),
+            Input::Redo(redo)
+                if redo.admitted == request.batch && redo.request.digest() == request.key =>
+            {
+                Some((index, *redo))
+            }
             _ => None,
         })
     }
@@ -73,10 +98,14 @@ impl Auditor<'_> {
         mut meet: impl FnMut(BatchIndex, Input) -> Option<T>,
     ) -> Result<Option<T>, Finding> {
         let outline = self.history.outline(kernel)?;
-        let spans = Vec::from_iter(outline.spans.iter().copied().filter(|it| it.last >= after && it.last > outline.seam));
+        let spans = Vec::from_iter(
+            outline.spans.iter().copied().filter(|it| it.last >= after && it.last > outline.seam),
+        );
         let era = |span: Span, index| {
             let summary = self.history.segment(kernel, span)?.summary(index);
-            summary.map(|it| it.era).map_err(|damage| Finding::in_file(kernel, index, &span.name(), damage))
+            summary
+                .map(|it| it.era)
+                .map_err(|damage| Finding::in_file(kernel, index, &span.name(), damage))
         };
         let (Some(&first), Some(&last)) = (spans.first(), spans.last()) else { return Ok(None) };
         let own = era(first, after.max(first.first))?;
@@ -87,7 +116,9 @@ impl Auditor<'_> {
         let start = spans.partition_point(|&span| era(span, span.last).is_ok_and(|it| it == own));
         let mut found = None;
         for &span in &spans[start..] {
-            for (index, batch) in self.batches_in(kernel, span)?.into_iter().filter(|it| it.0 > after) {
+            for (index, batch) in
+                self.batches_in(kernel, span)?.into_iter().filter(|it| it.0 > after)
+            {
                 for input in batch.inputs {
                     let is_end = matches!(&input, Input::Recovery(it) if matches!(**it, RecoveryInput::End { .. }));
                     found = meet(index, input).or(found);
@@ -100,10 +131,20 @@ impl Auditor<'_> {
         Ok(found)
     }
 
-    fn batches_in(&self, kernel: KernelId, span: Span) -> Result<Vec<(BatchIndex, Batch)>, Finding> {
+    fn batches_in(
+        &self,
+        kernel: KernelId,
+        span: Span,
+    ) -> Result<Vec<(BatchIndex, Batch)>, Finding> {
         let unreadable = |why: String| Finding::in_file(kernel, span.first, &span.name(), why);
-        let batches = self.history.segment(kernel, span)?.batches().map_err(|it| unreadable(it.to_string()))?;
-        let decoded = batches.iter().map(|it| Ok((it.index, Batch::decode(&it.batch).map_err(|it| unreadable(it.to_string()))?)));
+        let batches = self
+            .history
+            .segment(kernel, span)?
+            .batches()
+            .map_err(|it| unreadable(it.to_string()))?;
+        let decoded = batches.iter().map(|it| {
+            Ok((it.index, Batch::decode(&it.batch).map_err(|it| unreadable(it.to_string()))?))
+        });
         decoded.collect()
     }
 }

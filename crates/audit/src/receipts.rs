@@ -93,10 +93,13 @@ impl<'a> Checklist<'a> {
             }
         });
         let results = self.results.into_iter().map(OnceLock::into_inner);
-        let mut results = Vec::from_iter(results.map(|it| it.expect("every batch was run, or has failed")));
+        let mut results =
+            Vec::from_iter(results.map(|it| it.expect("every batch was run, or has failed")));
         let failed = Vec::from_iter((0..results.len()).filter(|&it| results[it].is_err()));
         let again = Vec::from_iter(failed.iter().map(|&it| self.receipts[it].clone()));
-        for (place, checked) in failed.into_iter().zip(Checklist::new(&again).check_given_up(auditor)) {
+        for (place, checked) in
+            failed.into_iter().zip(Checklist::new(&again).check_given_up(auditor))
+        {
             if let Some(checked) = checked {
                 results[place] = checked;
             }
@@ -112,7 +115,10 @@ impl<'a> Checklist<'a> {
                 let former = auditor.former_hash(kernel, batch).ok().flatten();
                 places.iter().any(|&it| Some(self.receipts[it].hash.0) == former)
             };
-            if Some((kernel, batch)) <= reached || kernel.0 >= auditor.history.settings().kernels || !is_given_up() {
+            if Some((kernel, batch)) <= reached
+                || kernel.0 >= auditor.history.settings().kernels
+                || !is_given_up()
+            {
                 continue;
             }
             let replayed = auditor.changed_after(kernel, batch).and_then(|requests| {
@@ -124,9 +130,14 @@ impl<'a> Checklist<'a> {
             });
             replayed.unwrap_or_else(|finding| self.fail(places, &finding));
         }
-        let judge = |(result, receipt): (OnceLock<Checked>, &Receipt)| match (result.into_inner()?, &receipt.request) {
+        let judge = |(result, receipt): (OnceLock<Checked>, &Receipt)| match (
+            result.into_inner()?,
+            &receipt.request,
+        ) {
             (Ok(()), Some(Text(request))) if changed.contains(request) => {
-                let words = format!("the receipt of request {request} is true, but a recovery has since changed that answer");
+                let words = format!(
+                    "the receipt of request {request} is true, but a recovery has since changed that answer"
+                );
                 Some(Err(Finding::in_index(receipt.kernel, receipt.batch, words)))
             }
             (checked, _) => Some(checked),

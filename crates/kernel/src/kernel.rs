@@ -11,8 +11,8 @@ use crate::checkpoint::{Listing, Part};
 use crate::crank::txn::reads::Decisions;
 use crate::state::State;
 use crate::{
-    Batch, BatchIndex, Delta, Fault, HandlerLog, Hash, KernelId, Mark, Observer, Outputs, Pressure, Restorer,
-    Settings,
+    Batch, BatchIndex, Delta, Fault, HandlerLog, Hash, KernelId, Mark, Observer, Outputs, Pressure,
+    Restorer, Settings,
 };
 
 /// Hosts vats, and runs one crank at a time.

@@ -68,7 +68,8 @@ impl Excerpt {
             branch_books: None,
         };
         let mut admitted = admitted.iter().peekable();
-        let mut handler = |request: RequestId| admitted.next_if(|it| it.0 == request.key).map(|it| it.1);
+        let mut handler =
+            |request: RequestId| admitted.next_if(|it| it.0 == request.key).map(|it| it.1);
         for (place, notice) in notices.iter().enumerate() {
             let ends_next = |request| matches!(notices.get(place + 1), Some(Notice::Finished(it)) if it.request == request);
             // A repeat is not admitted, and is told of an earlier batch.

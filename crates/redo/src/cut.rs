@@ -52,10 +52,12 @@ impl Cut {
         loop {
             let is_from_beyond = |packet: &Heard| {
                 let from = packet.from.0 as usize;
-                runs.get(from).is_some_and(|run| packet.batch > ends[from].cut || !run.has_sent(packet))
+                runs.get(from)
+                    .is_some_and(|run| packet.batch > ends[from].cut || !run.has_sent(packet))
             };
             let earlier = runs.iter().zip(&ends).map(|(run, ends)| {
-                let first = run.through(ends.cut).iter().find(|ran| ran.heard.iter().any(is_from_beyond));
+                let first =
+                    run.through(ends.cut).iter().find(|ran| ran.heard.iter().any(is_from_beyond));
                 first.map(|ran| BatchIndex(ran.index.0 - 1))
             });
             let earlier = Vec::from_iter(earlier);
@@ -92,16 +94,23 @@ impl Cut {
     /// Whose turn it is, for each batch beyond the cut. Each comes after those that it has heard from, and otherwise they go by their times.
     pub fn causal_order(&self) -> Vec<KernelId> {
         let mut reached = Vec::from_iter(self.ends.iter().map(|it| it.cut));
-        let head = |kernel: usize, reached: &[BatchIndex]| self.runs[kernel].after(reached[kernel]).first();
-        let entry = |kernel, reached: &[BatchIndex]| Some(Reverse((head(kernel, reached)?.time, kernel)));
-        let mut ready = BinaryHeap::from_iter((0..reached.len()).filter_map(|it| entry(it, &reached)));
+        let head = |kernel: usize, reached: &[BatchIndex]| {
+            self.runs[kernel].after(reached[kernel]).first()
+        };
+        let entry =
+            |kernel, reached: &[BatchIndex]| Some(Reverse((head(kernel, reached)?.time, kernel)));
+        let mut ready =
+            BinaryHeap::from_iter((0..reached.len()).filter_map(|it| entry(it, &reached)));
         // For each kernel, those whose next batch has heard from one of its that is yet to come.
         let (mut waiting, mut order) = (vec![Vec::new(); reached.len()], Vec::new());
         while let Some(Reverse((time, kernel))) = ready.pop() {
             let ran = head(kernel, &reached).expect("it has an entry");
-            let awaited = ran.heard.iter().map(|it| (it.from.0 as usize, it)).find(|&(from, packet)| {
-                self.runs.get(from).is_some_and(|run| packet.batch > reached[from] && run.has_sent(packet))
-            });
+            let awaited =
+                ran.heard.iter().map(|it| (it.from.0 as usize, it)).find(|&(from, packet)| {
+                    self.runs
+                        .get(from)
+                        .is_some_and(|run| packet.batch > reached[from] && run.has_sent(packet))
+                });
             if let Some((from, _)) = awaited {
                 waiting[from].push(Reverse((time, kernel)));
                 continue;

@@ -27,14 +27,18 @@ struct Emitted<'a> {
 
 /// What stands in the place of a batch beyond the cut.
 pub fn echo(ran: &Ran, published: BatchIndex) -> RecoveryInput {
-    let recorded = |it: EncodedEvent<'_>| RecordedEvent { bytes: Bytes::copy_from_slice(it.bytes()), origin: it.origin() };
+    let recorded = |it: EncodedEvent<'_>| RecordedEvent {
+        bytes: Bytes::copy_from_slice(it.bytes()),
+        origin: it.origin(),
+    };
     let events = ran.events.iter().filter(|_| ran.index <= published).map(recorded).collect();
     RecoveryInput::Echo { batch: ran.bytes.clone(), hash: ran.hash, time: ran.time, events }
 }
 
 pub fn era_end(cut: &Cut) -> EraEnd {
     let runs = || cut.runs().iter();
-    let kernels = runs().map(|run| (cut.ends(run.id).published, run.time_of(cut.ends(run.id).published)));
+    let kernels =
+        runs().map(|run| (cut.ends(run.id).published, run.time_of(cut.ends(run.id).published)));
     EraEnd {
         stamp: runs().fold(0, |sum: u32, run| sum.wrapping_add(run.feed_era.0)),
         time: Time(runs().map(|run| run.time.0 + 1).max().unwrap_or_default()),
@@ -46,12 +50,16 @@ pub fn era_end(cut: &Cut) -> EraEnd {
 pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
     let all = muted.par_iter().enumerate().flat_map_iter(|(kernel, muted)| {
         let kernel = KernelId(kernel as u32);
-        let echoed = cut.beyond(kernel).iter().filter(move |it| it.index <= cut.ends(kernel).published);
+        let echoed =
+            cut.beyond(kernel).iter().filter(move |it| it.index <= cut.ends(kernel).published);
         let old = echoed.flat_map(|ran| ran.events.iter().map(|event| (Some(ran.index), event)));
-        old.chain(muted.iter().map(|event| (None, event))).enumerate().map(move |(place, (batch, event))| {
-            let (content, request) = (xxh3_128(event.bytes()), event.origin().1.map(|it| it.key));
-            Emitted { content, request, batch, place: (kernel, place), event }
-        })
+        old.chain(muted.iter().map(|event| (None, event))).enumerate().map(
+            move |(place, (batch, event))| {
+                let (content, request) =
+                    (xxh3_128(event.bytes()), event.origin().1.map(|it| it.key));
+                Emitted { content, request, batch, place: (kernel, place), event }
+            },
+        )
     });
     let mut all: Vec<_> = all.collect();
     all.par_sort_unstable_by_key(|it| (it.content, it.request, it.place));
@@ -63,7 +71,8 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
 
     let mut corrections = vec![Vec::new(); muted.len()];
     for Emitted { batch, place: (kernel, _), event, .. } in left {
-        let bytes = batch.map_or_else(|| event.bytes().to_vec(), |it| retraction(it, event.decode()));
+        let bytes =
+            batch.map_or_else(|| event.bytes().to_vec(), |it| retraction(it, event.decode()));
         let origin = (Event::NO_CRANK, event.origin().1);
         corrections[kernel.0 as usize].push(RecordedEvent { bytes: bytes.into(), origin });
     }
@@ -73,11 +82,16 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
 /// Pairs old and new events that say the same, unless they name different requests. Gives those that are left.
 fn unmatched<'e, 'a>(alike: &'e [Emitted<'a>]) -> Vec<&'e Emitted<'a>> {
     // The old and the new, of those that name no request and of those that do.
-    let [[mut bare_old, mut bare_new], [mut old, mut new]]: [[Vec<&Emitted<'a>>; 2]; 2] = Default::default();
+    let [[mut bare_old, mut bare_new], [mut old, mut new]]: [[Vec<&Emitted<'a>>; 2]; 2] =
+        Default::default();
     for same in alike.chunk_by(|one, other| one.request == other.request) {
         let of_age = |is_old| same.iter().filter(move |it| it.batch.is_some() == is_old);
         let pairs = of_age(true).count().min(of_age(false).count());
-        let (old, new) = if same[0].request.is_some() { (&mut old, &mut new) } else { (&mut bare_old, &mut bare_new) };
+        let (old, new) = if same[0].request.is_some() {
+            (&mut old, &mut new)
+        } else {
+            (&mut bare_old, &mut bare_new)
+        };
         old.extend(of_age(true).skip(pairs));
         new.extend(of_age(false).skip(pairs));
     }

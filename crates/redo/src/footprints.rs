@@ -103,7 +103,9 @@ impl Footprints {
         // For each actor, the first wave that is free for a reader, and for anybody.
         let mut free = FxHashMap::<u64, [u32; 2]>::default();
         let wave_of = |footprint: &[Access]| {
-            let first_free = |it: &Access| free.get(&it.actor).map_or(0, |free| free[usize::from(self.is_exclusive(it))]);
+            let first_free = |it: &Access| {
+                free.get(&it.actor).map_or(0, |free| free[usize::from(self.is_exclusive(it))])
+            };
             let wave = footprint.iter().map(first_free).max().unwrap_or(0);
             for access in footprint {
                 let [for_readers, for_anybody] = free.entry(access.actor).or_default();
@@ -118,7 +120,8 @@ impl Footprints {
     }
 
     fn is_exclusive(&self, Access { actor, uses, .. }: &Access) -> bool {
-        uses.is_exclusive || uses.changes_amounts && (self.is_all_scarce || self.scarce.contains(actor))
+        uses.is_exclusive
+            || uses.changes_amounts && (self.is_all_scarce || self.scarce.contains(actor))
     }
 
     fn of(&self, request: RequestTag) -> &[Access] {

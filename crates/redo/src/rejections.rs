@@ -26,7 +26,8 @@ pub enum Left {
 
 impl Rejections {
     pub fn among(observed: &[&Observed]) -> Self {
-        let mut runs: Vec<&HandlerRun> = observed.par_iter().flat_map_iter(|it| &it.other_runs).collect();
+        let mut runs: Vec<&HandlerRun> =
+            observed.par_iter().flat_map_iter(|it| &it.other_runs).collect();
         runs.par_sort_by_key(|run| (run.request, run.name));
         let requests = runs.par_chunk_by(|one, other| one.request == other.request);
         Self(requests.map(|runs| (runs[0].request, Left::by(runs))).collect())

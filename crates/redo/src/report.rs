@@ -97,15 +97,26 @@ pub struct DroppedCommand {
 
 impl Report {
     /// Its hash is still to be filled in.
-    pub(crate) fn of((survivors, cut): (&dyn Survivors, &Cut), script: &Script, pass: &Pass) -> Result<Self, Error> {
-        let calls = cut.all_beyond().flat_map(|ran| &ran.fetches).filter(|it| !pass.has_called(&it.key));
+    pub(crate) fn of(
+        (survivors, cut): (&dyn Survivors, &Cut),
+        script: &Script,
+        pass: &Pass,
+    ) -> Result<Self, Error> {
+        let calls =
+            cut.all_beyond().flat_map(|ran| &ran.fetches).filter(|it| !pass.has_called(&it.key));
         let calls = calls.filter_map(|fetch| {
             let HttpRequest { method, url, .. } = serde_cbor_2::from_slice(&fetch.request).ok()?;
             Some(DroppedCall { key: fetch.key, line: format!("{method} {url}") })
         });
         let kernels = cut.runs().iter().map(|run| {
             let ends = cut.ends(run.id);
-            KernelEnd { kernel: run.id, batch: run.end(), time: run.time, cut: ends.cut, known: ends.known }
+            KernelEnd {
+                kernel: run.id,
+                batch: run.end(),
+                time: run.time,
+                cut: ends.cut,
+                known: ends.known,
+            }
         });
         Ok(Self {
             hash: Hash::default(),
@@ -143,27 +154,41 @@ fn changed(script: &Script, pass: &Pass) -> Vec<Changed> {
 }
 
 fn in_doubt(cut: &Cut, script: &Script, pass: &Pass) -> Vec<Changed> {
-    let scripted = script.par_requests().filter(|it| it.first.is_none() && cut.has_lost(it.id.kernel));
+    let scripted =
+        script.par_requests().filter(|it| it.first.is_none() && cut.has_lost(it.id.kernel));
     let mut in_doubt: BTreeMap<_, _> = scripted.map(|it| (it.id, Changed::of(it, pass))).collect();
     for run in cut.runs().iter().filter(|run| cut.has_lost(run.id)) {
-        let earlier = pass.ended(run.id).filter(|(request, _)| request.batch <= cut.ends(run.id).cut);
+        let earlier =
+            pass.ended(run.id).filter(|(request, _)| request.batch <= cut.ends(run.id).cut);
         for (request, after) in earlier.filter(|it| !script.under_way.contains_key(&it.0)) {
-            in_doubt.insert(request, Changed { request, call: None, before: None, after: Some(after.clone()) });
+            in_doubt.insert(
+                request,
+                Changed { request, call: None, before: None, after: Some(after.clone()) },
+            );
         }
     }
     in_doubt.into_values().collect()
 }
 
 /// Whatever ran beyond the cut for a request that does not survive, and has not run again.
-fn lost((survivors, cut): (&dyn Survivors, &Cut), script: &Script, pass: &Pass) -> Result<Vec<LostRequest>, Error> {
+fn lost(
+    (survivors, cut): (&dyn Survivors, &Cut),
+    script: &Script,
+    pass: &Pass,
+) -> Result<Vec<LostRequest>, Error> {
     if !cut.runs().iter().any(|run| cut.has_lost(run.id)) {
         return Ok(Vec::new());
     }
-    let mut known: Vec<_> = pass.observed().into_par_iter().flat_map_iter(|it| it.requests()).collect();
+    let mut known: Vec<_> =
+        pass.observed().into_par_iter().flat_map_iter(|it| it.requests()).collect();
     known.par_extend(script.par_requests().map(|it| it.tag));
     known.extend(script.refused.iter().copied().chain([RequestTag::default()]));
     known.par_sort_unstable();
-    let seen = cut.runs().par_iter().flat_map_iter(|run| cut.beyond(run.id)).flat_map_iter(|ran| ran.observed.requests());
+    let seen = cut
+        .runs()
+        .par_iter()
+        .flat_map_iter(|run| cut.beyond(run.id))
+        .flat_map_iter(|ran| ran.observed.requests());
     let tags: BTreeSet<_> = seen.filter(|it| known.binary_search(it).is_err()).collect();
 
     let calls = cut.runs().par_iter().map(|run| run.calls_of(survivors, &tags));

@@ -64,13 +64,26 @@ pub struct Retry {
 }
 
 impl Script {
-    pub fn of(survivors: &dyn Survivors, cut: &Cut, footprints: &Footprints) -> Result<Self, Error> {
-        let rejections = Rejections::among(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
+    pub fn of(
+        survivors: &dyn Survivors,
+        cut: &Cut,
+        footprints: &Footprints,
+    ) -> Result<Self, Error> {
+        let rejections =
+            Rejections::among(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
         let read = |run| Reader::read(Finder::new(survivors, run), cut, (footprints, &rejections));
         let readers = cut.runs().par_iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let end = cut.runs().iter().map(|run| run.time).max().unwrap_or_default();
         let (steps, under_way, answers, refused) = Default::default();
-        let mut script = Self { steps, under_way, answers, refused, end, rejections, fewest_changed: usize::MAX };
+        let mut script = Self {
+            steps,
+            under_way,
+            answers,
+            refused,
+            end,
+            rejections,
+            fewest_changed: usize::MAX,
+        };
         let (mut batches, mut undecided) = (Vec::new(), Vec::new());
         for reader in readers {
             script.under_way.extend(reader.under_way);
@@ -113,13 +126,17 @@ impl Script {
 
     /// Has the transactions that were open at the cut, and were never decided, run last. Says whether there were any.
     fn put_off_open(&mut self, (survivors, cut): (&dyn Survivors, &Cut), pass: &Pass) -> bool {
-        let scripted = BTreeSet::from_iter(self.requests().filter(|it| it.is_under_way).map(|it| it.id));
+        let scripted =
+            BTreeSet::from_iter(self.requests().filter(|it| it.is_under_way).map(|it| it.id));
         let mut steps = Vec::new();
         for run in cut.runs().iter().filter(|run| !cut.has_lost(run.id)) {
             let mut finder = Finder::new(survivors, run);
-            let ended = pass.ended(run.id).map(|it| it.0).filter(|it| it.batch <= cut.ends(run.id).cut);
-            let open = ended.filter(|it| !scripted.contains(it) && !self.under_way.contains_key(it));
-            let retries = BTreeSet::from_iter(open).into_iter().filter_map(|id| finder.under_way(id));
+            let ended =
+                pass.ended(run.id).map(|it| it.0).filter(|it| it.batch <= cut.ends(run.id).cut);
+            let open =
+                ended.filter(|it| !scripted.contains(it) && !self.under_way.contains_key(it));
+            let retries =
+                BTreeSet::from_iter(open).into_iter().filter_map(|id| finder.under_way(id));
             steps.extend(retries.map(|retry| retry.at(self.end)));
         }
         let is_any = !steps.is_empty();
@@ -140,7 +157,9 @@ impl Script {
         let now = Rejections::among(&pass.observed());
         let (mut rejected, mut effective) = (BTreeSet::new(), BTreeSet::new());
         for retry in self.requests() {
-            for (left, outcome) in [(&self.rejections, retry.first.as_ref()), (&now, pass.outcome(retry.id))] {
+            for (left, outcome) in
+                [(&self.rejections, retry.first.as_ref()), (&now, pass.outcome(retry.id))]
+            {
                 let answer = retry.answer(outcome).filter(|it| suspects.contains(it));
                 match left.left_by(retry.tag) {
                     Some(Left::Rejected) => rejected.extend(answer),
@@ -151,7 +170,8 @@ impl Script {
         }
         let is_rejected = |retry: &Retry| {
             let answer = retry.answer(retry.first.as_ref());
-            is_unknown(retry) && answer.is_some_and(|it| rejected.contains(&it) && !effective.contains(&it))
+            is_unknown(retry)
+                && answer.is_some_and(|it| rejected.contains(&it) && !effective.contains(&it))
         };
         let kept = Vec::from_iter(self.steps.iter().map(|it| it.retry().is_some_and(is_rejected)));
         for (step, _) in self.steps.iter_mut().zip(&kept).filter(|it| *it.1) {
@@ -225,7 +245,10 @@ impl Retry {
 
     /// Whether a pass has run it, and has not given it its first answer.
     fn has_changed_in(&self, pass: &Pass) -> bool {
-        if self.redo.outcome.is_some() || pass.has_revoked(self.id) || self.is_under_way && !pass.has_withdrawn(self.id) {
+        if self.redo.outcome.is_some()
+            || pass.has_revoked(self.id)
+            || self.is_under_way && !pass.has_withdrawn(self.id)
+        {
             return false;
         }
         // One that had no answer yet may have any, but it was confirmed as saved, so it must not be refused.
@@ -246,14 +269,17 @@ impl Retry {
 
     /// What gives it the outcome `revoked`.
     pub fn revocation(&self) -> Redo {
-        let words = "this request rested on one that was lost, and a recovery has taken its effects away";
+        let words =
+            "this request rested on one that was lost, and a recovery has taken its effects away";
         let outcome = Some(Outcome::Failed(Failure::new(FailureKind::Revoked, words)));
         Redo { outcome, is_on_trial: false, ..self.redo.clone() }
     }
 
     /// A result, with the method that has given it.
     fn answer<'a>(&'a self, outcome: Option<&'a Outcome>) -> Option<(&'a str, &'a str, &'a [u8])> {
-        let (Some(Outcome::Returned(result)), request) = (outcome, &self.redo.request) else { return None };
+        let (Some(Outcome::Returned(result)), request) = (outcome, &self.redo.request) else {
+            return None;
+        };
         Some((&request.actor.actor_type, &request.method, result))
     }
 }

@@ -66,8 +66,11 @@ impl Stage {
         let runs = cut.runs();
         let salt = Hash::of(&Vec::from_iter(runs.iter().flat_map(|run| run.hash.0)));
         let era = Era(runs.iter().map(|run| run.era.0 + 1).max().unwrap_or_default());
-        let commands = [Command::Restored { mark: salt.short() as u32 }, Command::Recovered { era }];
-        let start = |step: &Step| Some((step.retry().filter(|it| it.redo.outcome.is_none())?.tag, step.time));
+        let commands =
+            [Command::Restored { mark: salt.short() as u32 }, Command::Recovered { era }];
+        let start = |step: &Step| {
+            Some((step.retry().filter(|it| it.redo.outcome.is_none())?.tag, step.time))
+        };
         let mut starts: Vec<_> = script.steps.par_iter().filter_map(start).collect();
         starts.par_sort_unstable();
         let era_end = events::era_end(cut);
@@ -102,7 +105,10 @@ impl Stage {
                 }
                 Action::Request(_) => {
                     self.recall(window.last().map_or(self.time, |it| it.time));
-                    windows.push(self.run_window(&Vec::from_iter(window.iter().filter_map(Step::retry)), footprints)?);
+                    windows.push(self.run_window(
+                        &Vec::from_iter(window.iter().filter_map(Step::retry)),
+                        footprints,
+                    )?);
                 }
             }
             progress.advance(window.len());
@@ -117,7 +123,8 @@ impl Stage {
 
     /// Ends the redo on every kernel. Gives each with its batches after the floor.
     pub fn finish(mut self, cut: &Cut, changed: &[Changed]) -> Result<Vec<Ended>, Error> {
-        let muted = Vec::from_iter(self.members.iter_mut().map(|it| &it.kernel.handler_log().muted));
+        let muted =
+            Vec::from_iter(self.members.iter_mut().map(|it| &it.kernel.handler_log().muted));
         let corrections = events::corrections(cut, &muted);
         let finish = |(mut member, corrections): (Member, Vec<_>)| {
             let own = changed.iter().map(|it| it.request).filter(|it| it.kernel == member.id);
@@ -132,17 +139,27 @@ impl Stage {
         self.finish_deploys()?;
         let under_way = || script.requests().filter(|it| it.is_under_way);
         for retry in under_way() {
-            let withdraw = Command::Withdraw { request: retry.id, actor: retry.redo.request.actor.clone() };
+            let withdraw =
+                Command::Withdraw { request: retry.id, actor: retry.redo.request.actor.clone() };
             self.member(retry.id.kernel).inbox.push(Input::Command(withdraw));
         }
         let mut done = Vec::new();
         for (place, step) in script.steps.iter().enumerate() {
-            let (Action::Command(input), member) = (&step.action, self.member(step.kernel)) else { continue };
+            let (Action::Command(input), member) = (&step.action, self.member(step.kernel)) else {
+                continue;
+            };
             match input.command() {
                 // Incidents get other numbers from here on, so a remedy for a later one could hit the wrong one.
-                Some(command @ &Command::Resolve { incident, .. }) if !member.has_incident(incident) => {
-                    let (command, reason) = (command.clone(), "that incident was opened beyond the cut".into());
-                    member.results.dropped_commands.push(DroppedCommand { kernel: step.kernel, command, reason });
+                Some(command @ &Command::Resolve { incident, .. })
+                    if !member.has_incident(incident) =>
+                {
+                    let (command, reason) =
+                        (command.clone(), "that incident was opened beyond the cut".into());
+                    member.results.dropped_commands.push(DroppedCommand {
+                        kernel: step.kernel,
+                        command,
+                        reason,
+                    });
                 }
                 // Work that was under way must not end before it hears of its cancel.
                 Some(Command::Cancel { request, .. }) if script.under_way.contains_key(request) => {
@@ -163,9 +180,16 @@ impl Stage {
     }
 
     /// Has the transactions that have failed their trials run after all others, for as long as that helps. Revokes the rest.
-    fn try_again(&mut self, script: &Script, (footprints, window_max): (&Footprints, usize), windows: &mut Vec<Window>) -> Result<(), Error> {
+    fn try_again(
+        &mut self,
+        script: &Script,
+        (footprints, window_max): (&Footprints, usize),
+        windows: &mut Vec<Window>,
+    ) -> Result<(), Error> {
         let outcomes = Vec::from_iter(self.members.iter().map(|it| &it.results.outcomes));
-        let is_open = |it: &&Retry| it.redo.is_on_trial && !outcomes[it.id.kernel.0 as usize].contains_key(&it.id);
+        let is_open = |it: &&Retry| {
+            it.redo.is_on_trial && !outcomes[it.id.kernel.0 as usize].contains_key(&it.id)
+        };
         let open: Vec<_> = script.par_requests().filter(is_open).collect();
         let mut failed = self.withdrawn(open)?;
         if failed.is_empty() {
@@ -196,26 +220,38 @@ impl Stage {
         Ok(())
     }
 
-    fn withdrawn<'r>(&self, among: impl IntoIterator<Item = &'r Retry>) -> Result<Vec<&'r Retry>, Error> {
-        let is_withdrawn = |retry: &'r Retry| Ok(self.members[retry.id.kernel.0 as usize].is_withdrawn(retry)?.then_some(retry));
+    fn withdrawn<'r>(
+        &self,
+        among: impl IntoIterator<Item = &'r Retry>,
+    ) -> Result<Vec<&'r Retry>, Error> {
+        let is_withdrawn = |retry: &'r Retry| {
+            Ok(self.members[retry.id.kernel.0 as usize].is_withdrawn(retry)?.then_some(retry))
+        };
         among.into_iter().filter_map(|it| is_withdrawn(it).transpose()).collect()
     }
 
     /// How many of some steps can begin at the present time. It is at least one.
     fn window_length(&self, steps: &[Step], footprints: &Footprints) -> usize {
         let dues = self.members.iter().filter_map(|it| it.kernel.pressure().next_due);
-        let mut until = dues.filter(|&due| due > self.time).fold(Time(self.time.0 + WINDOW_MS), Ord::min);
+        let mut until =
+            dues.filter(|&due| due > self.time).fold(Time(self.time.0 + WINDOW_MS), Ord::min);
         let fits = |step: &&Step| {
             let wake = step.running().and_then(|it| footprints.wake_of(it));
             // A sleep that began early would end early.
-            let fits = step.retry().is_some() && step.time < until && !wake.is_some_and(|it| it.is_sleep && step.time > self.time);
+            let fits = step.retry().is_some()
+                && step.time < until
+                && !wake.is_some_and(|it| it.is_sleep && step.time > self.time);
             until = wake.map_or(until, |it| until.min(it.at));
             fits
         };
         steps.iter().take_while(fits).count().max(1)
     }
 
-    fn run_window(&mut self, requests: &[&Retry], footprints: &Footprints) -> Result<Window, Error> {
+    fn run_window(
+        &mut self,
+        requests: &[&Retry],
+        footprints: &Footprints,
+    ) -> Result<Window, Error> {
         let running = Vec::from_iter(requests.iter().map(|it| it.running()));
         let waves = footprints.waves(&running);
         let mut order = Vec::from_iter(waves.iter().zip(requests));
@@ -282,7 +318,9 @@ impl Stage {
         loop {
             let dues = self.members.iter().filter_map(|member| member.kernel.pressure().next_due);
             match dues.min().map(|due| due.max(Time(reached.0 + 1))) {
-                Some(due) if due <= until => (self.time, reached) = (due.max(self.time), due.max(self.time)),
+                Some(due) if due <= until => {
+                    (self.time, reached) = (due.max(self.time), due.max(self.time))
+                }
                 _ => break,
             }
             self.recall(self.time);
@@ -297,7 +335,9 @@ impl Stage {
     fn settle(&mut self, mut rounds: usize, wants_acks: bool) -> Result<(), Error> {
         for _ in 0..AWAITING_ROUNDS_MAX {
             let is_awaiting = self.members.iter().any(|it| !it.results.awaited.is_empty());
-            let busy = |wants_acks| Vec::from_iter(self.members.iter().map(|it| it.has_work(self.time, wants_acks)));
+            let busy = |wants_acks| {
+                Vec::from_iter(self.members.iter().map(|it| it.has_work(self.time, wants_acks)))
+            };
             let mut has_work = busy(false);
             if !has_work.contains(&true) && (is_awaiting || wants_acks) {
                 has_work = busy(true);
@@ -314,8 +354,10 @@ impl Stage {
     /// No kernel hears anything of the same round, so the result does not depend on which runs first.
     fn run_round(&mut self, has_work: &[bool]) -> Result<(), Error> {
         let Self { members, time, salt, answers } = self;
-        let busy = Vec::from_iter(members.iter_mut().zip(has_work).filter(|it| *it.1).map(|it| it.0));
-        let is_small = busy.len() == 1 || busy.iter().map(|it| it.inbox.len()).sum::<usize>() < SHARED_INPUTS_MIN;
+        let busy =
+            Vec::from_iter(members.iter_mut().zip(has_work).filter(|it| *it.1).map(|it| it.0));
+        let is_small = busy.len() == 1
+            || busy.iter().map(|it| it.inbox.len()).sum::<usize>() < SHARED_INPUTS_MIN;
         let run = |member: &mut Member| member.run(*time, *salt, answers);
         let packets: Result<Vec<_>, _> = match is_small {
             true => busy.into_iter().map(run).collect(),

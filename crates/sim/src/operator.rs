@@ -157,7 +157,10 @@ impl Operator {
             }
             Answer::DeadLetters(incidents) | Answer::Stalled(incidents) => {
                 // To accept a repeat without looking would pay twice.
-                let some = incidents.iter().filter(|it| !it.failure.message.contains("--accept-repeat")).take(self.chance.scale(1..=20) as usize);
+                let some = incidents
+                    .iter()
+                    .filter(|it| !it.failure.message.contains("--accept-repeat"))
+                    .take(self.chance.scale(1..=20) as usize);
                 some.map(|incident| self.resolve(incident)).collect()
             }
             // Nobody has paused or limited anything, so any other vat that stands still is a bug.
@@ -199,7 +202,8 @@ impl Operator {
 
     /// Asks the server whether it has had a call that is withheld, as the manual says.
     fn decide_withheld(&mut self, world: &mut World, incident: &Incident) -> Option<Command> {
-        let (_, call) = incident.failure.message.split_once("succeed with the server's response: ")?;
+        let (_, call) =
+            incident.failure.message.split_once("succeed with the server's response: ")?;
         let remedy = match world.response_to(call.split(' ').nth(1)?) {
             Some(response) => {
                 world.probes.reach(Probe::WithheldCallAnswered);

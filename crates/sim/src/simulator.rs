@@ -116,7 +116,14 @@ impl Simulator {
         let mut world = World::new(app, shape.clone(), of_world, self.tracing);
         world.known_batches = faults.contains(&Fault::OldMajority).then(Default::default);
         let nemesis = Nemesis::new(of_nemesis, faults.clone(), &world);
-        let mut run = Run { chance, operator: Chance::new(!seed), world, clients, nemesis, has_lost_set_up: false };
+        let mut run = Run {
+            chance,
+            operator: Chance::new(!seed),
+            world,
+            clients,
+            nemesis,
+            has_lost_set_up: false,
+        };
 
         // What goes wrong in the open often began with a false word, so the audit is held either way.
         let aloud = matches!(self.tracing, Tracing::Story | Tracing::Everything);

@@ -85,14 +85,25 @@ fn a_loss_that_no_disk_of_its_group_shows_keeps_the_kernel_shut() {
 #[test]
 fn a_recovery_leaves_whole_books_and_keeps_or_lists_every_answer() {
     let simulator = Simulator { forced: [Fault::MajorityWipe].into(), ..SIMULATOR.clone() };
-    let probes = ["requests_redone", "answers_changed", "events_retracted", "recovered_books_judged", "judged_after_recovery"];
+    let probes = [
+        "requests_redone",
+        "answers_changed",
+        "events_retracted",
+        "recovered_books_judged",
+        "judged_after_recovery",
+    ];
     assert_pass_and_reach(&simulator, 0..100, &probes);
 }
 
 #[test]
 fn workflows_transfers_and_random_transactions_are_whole_after_a_recovery() {
     let of_sagas = |workloads| Simulator::new(sagas::app(Optimize::None), workloads);
-    let simulators = [of_sagas(sagas::workloads), of_sagas(sagas::cancelled_workloads), of_sagas(sagas::transfers), programs::simulator(Optimize::None)];
+    let simulators = [
+        of_sagas(sagas::workloads),
+        of_sagas(sagas::cancelled_workloads),
+        of_sagas(sagas::transfers),
+        programs::simulator(Optimize::None),
+    ];
     for simulator in simulators {
         let simulator = Simulator { forced: [Fault::MajorityWipe].into(), ..simulator };
         assert_pass_and_reach(&simulator, 0..40, &["requests_redone", "judged_after_recovery"]);

@@ -33,8 +33,7 @@ struct Continuation {
 
 impl<'a, 'o> Continued<'a, 'o> {
     pub(super) fn of(remains: &'a Remains<'o>, recovered: &Recovered) -> Result<Self, Finding> {
-        let (history, Recovered { batches: redone, report, .. }) =
-            (&remains.history, recovered);
+        let (history, Recovered { batches: redone, report, .. }) = (&remains.history, recovered);
         let continuation = |place: usize| {
             let (kernel, floor) = (KernelId(place as u32), remains.floors[place]);
             let (outline, cut) = (history.outline(kernel)?, report.kernels[place].cut);

@@ -6,7 +6,9 @@ mod tables;
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use crank_kernel::{Batch, BatchIndex, Command, CutEnd, Hash, Input, Kernel, KernelId, RecoveryInput, Time};
+use crank_kernel::{
+    Batch, BatchIndex, Command, CutEnd, Hash, Input, Kernel, KernelId, RecoveryInput, Time,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::reader::SnapshotReader;
@@ -115,7 +117,9 @@ impl Auditor<'_> {
             {
                 return Ok(Some(Next { time, follows_restore: false }));
             }
-            if inputs.iter().any(|it| matches!(it, Input::Recovery(_) | Input::Command(Command::Restored { .. }))) {
+            if inputs.iter().any(|it| {
+                matches!(it, Input::Recovery(_) | Input::Command(Command::Restored { .. }))
+            }) {
                 restored_at = Some(time);
             }
             if restored_at.is_none_or(|it| time > it) {

@@ -117,7 +117,10 @@ impl Auditor<'_> {
                 if let Some(request) = input.request()
                     && (&request.actor, &request.key) == (actor, key)
                 {
-                    attempts.push((Attempt { batch: recorded.index, position }, request.principal.clone()));
+                    attempts.push((
+                        Attempt { batch: recorded.index, position },
+                        request.principal.clone(),
+                    ));
                 }
             }
         }

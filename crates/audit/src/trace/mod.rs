@@ -133,12 +133,17 @@ impl<'a> Auditor<'a> {
         limit: usize,
     ) -> Result<Trace, AuditError> {
         let (kernel, batch, redo) = match first {
-            Subject::Request(id) => (id.kernel, id.batch, self.outline_holding(id.kernel, id.batch).map(|_| self.redo_of(id))??),
+            Subject::Request(id) => (
+                id.kernel,
+                id.batch,
+                self.outline_holding(id.kernel, id.batch).map(|_| self.redo_of(id))??,
+            ),
             Subject::Delivery(id) => (id.kernel, id.batch, None),
         };
         let batch = match (first, redo) {
             (Subject::Request(id), Some((_, Redo { outcome: Some(outcome), .. }))) => {
-                let (request, outcome, (deliveries, pending)) = (Some(id.to_string()), Some((&outcome).into()), Default::default());
+                let (request, outcome, (deliveries, pending)) =
+                    (Some(id.to_string()), Some((&outcome).into()), Default::default());
                 return Ok(Trace { request, outcome, deliveries, pending, truncated: false });
             }
             (Subject::Request(id), Some((redone, _))) => self.admission_of(id, redone)?,
@@ -189,7 +194,11 @@ impl<'a> Auditor<'a> {
     }
 
     /// The batch that admitted a request which a recovery has brought in again. It may have waited in a queue.
-    fn admission_of(&self, request: RequestId, redone: BatchIndex) -> Result<BatchIndex, AuditError> {
+    fn admission_of(
+        &self,
+        request: RequestId,
+        redone: BatchIndex,
+    ) -> Result<BatchIndex, AuditError> {
         let mut cursor = self.cursor_after(request.kernel, BatchIndex(redone.0 - 1))?;
         while let Some(outputs) = cursor.step(None)? {
             if outputs.admitted.iter().any(|(key, _)| key == request.key) {

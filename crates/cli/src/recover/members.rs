@@ -172,8 +172,12 @@ impl<'a> Members<'a> {
         let began = Instant::now();
         while !self.is_serving()? {
             let cluster = survey(self.remote, self.runtime)?;
-            let mut reasons = cluster.all_kernels().flat_map(|it| &it.replicas).flat_map(|it| &it.reason);
-            if !is_patient || began.elapsed() > START_LIMIT || reasons.any(|it| it.starts_with("shut")) {
+            let mut reasons =
+                cluster.all_kernels().flat_map(|it| &it.replicas).flat_map(|it| &it.reason);
+            if !is_patient
+                || began.elapsed() > START_LIMIT
+                || reasons.any(|it| it.starts_with("shut"))
+            {
                 return Ok(false);
             }
             std::thread::sleep(POLL_PAUSE);
@@ -209,12 +213,19 @@ impl<'a> Members<'a> {
         eprintln!("sending {} files to {} nodes", files.len(), self.endpoints.len());
         let upload = async |(kernel, name): (Option<KernelId>, String)| {
             let file = export.get(&name)?.context("the new history has lost a file")?;
-            let needs = |node: &&NodeId| kernel.is_none_or(|kernel| map.held_by(**node).any(|it| it == kernel));
+            let needs = |node: &&NodeId| {
+                kernel.is_none_or(|kernel| map.held_by(**node).any(|it| it == kernel))
+            };
             let path = format!("files/export/{name}");
-            let orders = self.endpoints.keys().filter(needs).map(|&node| self.order(node, generation, &path, file.clone()));
+            let orders = self
+                .endpoints
+                .keys()
+                .filter(needs)
+                .map(|&node| self.order(node, generation, &path, file.clone()));
             try_join_all(orders).await.map(drop)
         };
-        self.runtime.block_on(stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload))?;
+        self.runtime
+            .block_on(stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload))?;
         let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));
         self.each(async |node| self.order(node, generation, &path, file.clone()).await)?;
         eprintln!("installing");

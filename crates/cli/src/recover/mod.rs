@@ -10,7 +10,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use crank_audit::{ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources};
+use crank_audit::{
+    ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
+};
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
@@ -86,7 +88,11 @@ impl Options {
             whereabouts.iter().try_for_each(|it| it.write(&export))?;
             warn_of_gaps(recovery.write(&export)?.short);
             snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&export))?;
-            proposal.show(report, true, &format!("Now start a new cluster with --restore {destination}"));
+            proposal.show(
+                report,
+                true,
+                &format!("Now start a new cluster with --restore {destination}"),
+            );
             Ok(())
         })
     }
@@ -94,12 +100,16 @@ impl Options {
     fn recover(&self, runtime: &Runtime, report: Report) -> Result<()> {
         let dead = BTreeSet::from_iter(self.dead.iter().copied().map(NodeId));
         let mut members = Members::reach(&self.remote, runtime, &dead)?;
-        let installed = |members: &Members<'_>| self.accept.filter(|&it| crank_server::was_accepted(members.map(), it));
+        let installed = |members: &Members<'_>| {
+            self.accept.filter(|&it| crank_server::was_accepted(members.map(), it))
+        };
         if installed(&members).is_none() {
             if !self.plan {
                 members.check_store(&dead)?;
             }
-            let Err(error) = self.seal(&members, report).and_then(|()| self.install(&members, &dead, report)) else {
+            let Err(error) =
+                self.seal(&members, report).and_then(|()| self.install(&members, &dead, report))
+            else {
                 return Ok(());
             };
             // Another run may have installed the same meanwhile, and so have taken the nodes away from this one.
@@ -128,7 +138,9 @@ impl Options {
             // A source that cannot be used, or a hash that is wrong, must not stop the kernels that serve.
             let found = self.find(Some(members))?;
             match self.accept {
-                Some(_) => self.with_recovery(found, |it| self.is_accepted(it.proposal, report).map(drop))?,
+                Some(_) => {
+                    self.with_recovery(found, |it| self.is_accepted(it.proposal, report).map(drop))?
+                }
                 None if self.from.is_empty() => {}
                 None => Sources::gather(found.origins)?.check()?,
             }
@@ -138,28 +150,41 @@ impl Options {
     }
 
     /// Shows the report, or installs the recovery if that is accepted.
-    fn install(&self, members: &Members<'_>, dead: &BTreeSet<NodeId>, report: Report) -> Result<()> {
-        self.with_recovery(self.find(Some(members))?, |Planned { recovery, proposal, maps, snapshots }| {
-            if !self.is_accepted(proposal, report)? {
-                return Ok(());
-            }
-            let old = Map::union(maps.iter()).expect("a node has answered");
-            // Two runs that would install other maps must not be taken for one.
-            let id = Hash::of(&postcard::to_allocvec(&(proposal.hash(), &old))?).short();
-            let generation = Generation { number: old.generation().number + 1, id };
-            let work = tempfile::tempdir().context("cannot make a folder for the new history")?;
-            let export = ObjectStore::create(work.path())?;
-            eprintln!("writing the new history");
-            warn_of_gaps(recovery.write(&export)?.short);
-            export.put("report.json", proposal.json(true).to_string().into())?;
-            let facts = crank_server::facts_of_recovery(proposal.hash(), &snapshots.1);
-            members.install(&export, &old.succeeded_by(generation, dead, facts))?;
-            drop(work);
-            eprintln!("installed; waiting for the nodes to load it");
-            members.until_serving(generation)?;
-            proposal.show(report, true, &format!("The cluster serves again, in generation {generation}."));
-            Ok(())
-        })
+    fn install(
+        &self,
+        members: &Members<'_>,
+        dead: &BTreeSet<NodeId>,
+        report: Report,
+    ) -> Result<()> {
+        self.with_recovery(
+            self.find(Some(members))?,
+            |Planned { recovery, proposal, maps, snapshots }| {
+                if !self.is_accepted(proposal, report)? {
+                    return Ok(());
+                }
+                let old = Map::union(maps.iter()).expect("a node has answered");
+                // Two runs that would install other maps must not be taken for one.
+                let id = Hash::of(&postcard::to_allocvec(&(proposal.hash(), &old))?).short();
+                let generation = Generation { number: old.generation().number + 1, id };
+                let work =
+                    tempfile::tempdir().context("cannot make a folder for the new history")?;
+                let export = ObjectStore::create(work.path())?;
+                eprintln!("writing the new history");
+                warn_of_gaps(recovery.write(&export)?.short);
+                export.put("report.json", proposal.json(true).to_string().into())?;
+                let facts = crank_server::facts_of_recovery(proposal.hash(), &snapshots.1);
+                members.install(&export, &old.succeeded_by(generation, dead, facts))?;
+                drop(work);
+                eprintln!("installed; waiting for the nodes to load it");
+                members.until_serving(generation)?;
+                proposal.show(
+                    report,
+                    true,
+                    &format!("The cluster serves again, in generation {generation}."),
+                );
+                Ok(())
+            },
+        )
     }
 
     /// Shows the report if no hash was given, and fails if another was.
@@ -209,9 +234,14 @@ impl Options {
         Ok(found)
     }
 
-    fn with_recovery(&self, found: Found, then: impl FnOnce(Planned<'_>) -> Result<()>) -> Result<()> {
+    fn with_recovery(
+        &self,
+        found: Found,
+        then: impl FnOnce(Planned<'_>) -> Result<()>,
+    ) -> Result<()> {
         let Found { origins, maps, snapshots, warnings } = found;
-        let (sandbox, progress) = (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
+        let (sandbox, progress) =
+            (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let redo = crank_redo::Progress::default();
         eprintln!("{redo}");
         let sources = Sources::gather(origins)?;

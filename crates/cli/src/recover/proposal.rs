@@ -22,33 +22,54 @@ struct Lines(String);
 
 impl Proposal {
     /// `closes` are the snapshots that no longer hold.
-    pub fn of(recovery: &Recovery<'_>, (dead, closes): (&[u64], &[&SnapshotCut]), warnings: &[String]) -> Self {
+    pub fn of(
+        recovery: &Recovery<'_>,
+        (dead, closes): (&[u64], &[&SnapshotCut]),
+        warnings: &[String],
+    ) -> Self {
         let (report, mut lines) = (recovery.report(), Lines::default());
         let kernels = lines.list("", &report.kernels, kernel_end);
         lines.add("A request that a kernel admitted after that time is lost. Sent again with its key, it runs once.");
         lines.0.push('\n');
-        lines.add(&format!("{} requests are redone. {} answers change.", report.redone, report.changed.len()));
+        lines.add(&format!(
+            "{} requests are redone. {} answers change.",
+            report.redone,
+            report.changed.len()
+        ));
         let changed = lines.list("", &report.changed, changed);
-        let heading = "These were admitted, and may have had another answer from batches that are lost:";
+        let heading =
+            "These were admitted, and may have had another answer from batches that are lost:";
         let in_doubt = lines.list(heading, &report.in_doubt, in_doubt);
         let heading = "These are lost, since the batches before them are:";
         let mut lost = lines.list(heading, recovery.stranded(), stranded);
         let heading = "These are lost, and other kernels have seen this much of them:";
         lost.extend(lines.list(heading, &report.lost, seen));
-        let heading = "A server outside may have had these calls, which are no longer in the history:";
+        let heading =
+            "A server outside may have had these calls, which are no longer in the history:";
         let calls = lines.list(heading, &report.calls, |DroppedCall { key, line }| {
             (format!("{line}, key {key}"), json!({"call": line, "key": key.to_string()}))
         });
-        let commands = lines.list("These commands are not carried out again:", &report.commands, command);
-        let closes = lines.list("These snapshots no longer hold, and are taken off the list:", closes, |it| {
-            let kind = if it.close { "the close" } else { "the snapshot" };
-            (format!("{kind} {}", it.id), json!({"id": it.id, "close": it.close, "time_ms": it.time_ms}))
-        });
+        let commands =
+            lines.list("These commands are not carried out again:", &report.commands, command);
+        let closes = lines.list(
+            "These snapshots no longer hold, and are taken off the list:",
+            closes,
+            |it| {
+                let kind = if it.close { "the close" } else { "the snapshot" };
+                (
+                    format!("{kind} {}", it.id),
+                    json!({"id": it.id, "close": it.close, "time_ms": it.time_ms}),
+                )
+            },
+        );
         let dead = BTreeSet::from_iter(dead);
-        dead.iter().for_each(|node| lines.add(&format!("Node {node} is removed, and all that only it holds is given up.")));
+        dead.iter().for_each(|node| {
+            lines.add(&format!("Node {node} is removed, and all that only it holds is given up."))
+        });
         warnings.iter().for_each(|warning| lines.add(&format!("Warning: {warning}")));
 
-        let hash = Hash::of(json!([report.hash.to_string(), dead, lost, closes]).to_string().as_bytes());
+        let hash =
+            Hash::of(json!([report.hash.to_string(), dead, lost, closes]).to_string().as_bytes());
         let json = json!({
             "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "changed": changed,
             "in_doubt": in_doubt, "lost": lost, "calls": calls, "commands": commands, "closes": closes, "dead": dead,
@@ -79,7 +100,12 @@ impl Lines {
     }
 
     /// Writes a line for each item, under a heading unless there is none, and gives the items as JSON.
-    fn list<T>(&mut self, heading: &str, items: impl IntoIterator<Item = T>, describe: impl Fn(T) -> (String, Value)) -> Vec<Value> {
+    fn list<T>(
+        &mut self,
+        heading: &str,
+        items: impl IntoIterator<Item = T>,
+        describe: impl Fn(T) -> (String, Value),
+    ) -> Vec<Value> {
         let (lines, values): (Vec<_>, Vec<_>) = items.into_iter().map(describe).unzip();
         if !lines.is_empty() && !heading.is_empty() {
             self.add(heading);
@@ -113,30 +139,47 @@ fn in_doubt(Changed { request, call, after, .. }: &Changed) -> (String, Value) {
     let mut line = request.to_string();
     if let Some((actor, method, key)) = call {
         line += &format!(" ({actor} {method}, key {key})");
-        (json["actor"], json["method"], json["key"]) = (json!(actor.to_string()), json!(method), json!(key.to_string()));
+        (json["actor"], json["method"], json["key"]) =
+            (json!(actor.to_string()), json!(method), json!(key.to_string()));
     }
     (format!("{line} is now {after}"), json)
 }
 
 fn stranded(Request { actor, method, key, .. }: &Request) -> (String, Value) {
-    (format!("{actor} {method}, key {key}"), json!({"actor": actor.to_string(), "method": method, "key": key.to_string()}))
+    (
+        format!("{actor} {method}, key {key}"),
+        json!({"actor": actor.to_string(), "method": method, "key": key.to_string()}),
+    )
 }
 
 /// Other kernels know only how the last part of its id begins.
 fn seen(LostRequest { tag, time, calls }: &LostRequest) -> (String, Value) {
     let describe = |SeenCall { caller, actor, method, argument, .. }: &SeenCall| {
         let (caller, argument) = (caller.as_ref().map(ToString::to_string), Json::of(argument));
-        let line = format!("{} called {actor} {method} {}", caller.as_deref().unwrap_or("a client"), argument.text());
-        (line, json!({"caller": caller, "actor": actor.to_string(), "method": method, "argument": argument}))
+        let line = format!(
+            "{} called {actor} {method} {}",
+            caller.as_deref().unwrap_or("a client"),
+            argument.text()
+        );
+        (
+            line,
+            json!({"caller": caller, "actor": actor.to_string(), "method": method, "argument": argument}),
+        )
     };
     let (lines, calls): (Vec<_>, Vec<_>) = calls.iter().map(describe).unzip();
     let request = format!("*-*-{:08x}*", tag.digest_start());
-    (format!("{request}, at {}: {}", when(*time), lines.join("; ")), json!({"request": request, "time_ms": time, "calls": calls}))
+    (
+        format!("{request}, at {}: {}", when(*time), lines.join("; ")),
+        json!({"request": request, "time_ms": time, "calls": calls}),
+    )
 }
 
 fn command(DroppedCommand { kernel, command, reason }: &DroppedCommand) -> (String, Value) {
     let (name, of) = crank_server::describe_command(command);
-    (format!("{name} {of} on kernel {kernel}: {reason}"), json!({"kernel": kernel, "command": name, "of": of, "reason": reason}))
+    (
+        format!("{name} {of} on kernel {kernel}: {reason}"),
+        json!({"kernel": kernel, "command": name, "of": of, "reason": reason}),
+    )
 }
 
 fn when(time: Time) -> impl std::fmt::Display {

@@ -209,7 +209,9 @@ fn a_trade_that_rests_on_a_lost_request_is_revoked_and_all_others_stand() {
     assert!(is_open(&cluster, &meanwhile) && !is_open(&cluster, &late));
     // The notices of a lost request go with it, and both streams go on.
     assert_eq!(balance(&seller).notices, 100);
-    assert!(report["lost"].as_array().unwrap().iter().any(|it| it["calls"][0]["method"] == "notice"));
+    assert!(
+        report["lost"].as_array().unwrap().iter().any(|it| it["calls"][0]["method"] == "notice")
+    );
     notify(&mut cluster, (0, &seller), 30, 130);
     notify(&mut cluster, (1, &early), 9, 159);
 
@@ -317,7 +319,14 @@ fn a_disk_with_given_up_batches_is_set_aside(comes_back_late: bool, ruin: impl F
     trading.finish();
     cluster.kill(&[1, 2]).unwrap();
     let old = cluster.node(2).data_dir.with_extension("old");
-    assert!(Command::new("cp").arg("-R").args([&cluster.node(2).data_dir, &old]).status().unwrap().success());
+    assert!(
+        Command::new("cp")
+            .arg("-R")
+            .args([&cluster.node(2).data_dir, &old])
+            .status()
+            .unwrap()
+            .success()
+    );
     [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart(&cluster.all()).unwrap();
     wait_until_shut(&mut cluster, 3);
@@ -361,7 +370,9 @@ fn a_disk_with_given_up_batches_brings_none_back_when_it_returns_late() {
 
 #[test]
 fn a_checkpoint_with_given_up_batches_brings_none_back_even_without_its_log() {
-    a_disk_with_given_up_batches_is_set_aside(false, |folder| std::fs::remove_dir_all(folder.join("log")).unwrap());
+    a_disk_with_given_up_batches_is_set_aside(false, |folder| {
+        std::fs::remove_dir_all(folder.join("log")).unwrap()
+    });
 }
 
 #[test]
@@ -420,13 +431,15 @@ fn a_survivor_is_behind_the_store(has_store: bool) {
         }
     };
     let wait_until_stored = |cluster: &mut Cluster, node, batch| {
-        let is_stored = |cluster: &Cluster| (replica(cluster, 0, node)?.stored? >= batch).then_some(());
+        let is_stored =
+            |cluster: &Cluster| (replica(cluster, 0, node)?.stored? >= batch).then_some(());
         cluster.wait_for("the store", is_stored).unwrap();
     };
     open_firms(&cluster, 4, 60);
     wait_until_stored(&mut cluster, 2, 1);
     cluster.terminate(&[2]).unwrap();
-    let only_stored = cluster.send(&actors::open_firm("stored", 1, &BTreeMap::new())).unwrap().batch;
+    let only_stored =
+        cluster.send(&actors::open_firm("stored", 1, &BTreeMap::new())).unwrap().batch;
     open_firms(&cluster, 12, 60);
     wait_until_stored(&mut cluster, 1, only_stored.unwrap());
 
@@ -453,7 +466,8 @@ fn a_survivor_is_behind_the_store(has_store: bool) {
     let restored = cluster.folder().join("restored");
     let flags = ["--from", place.to_str().unwrap(), "--to", restored.to_str().unwrap()];
     let hash = try_to_recover(&cluster, &flags).unwrap()["hash"].clone();
-    try_to_recover(&cluster, &[&flags[..], &["--accept", hash.as_str().unwrap()]].concat()).unwrap();
+    try_to_recover(&cluster, &[&flags[..], &["--accept", hash.as_str().unwrap()]].concat())
+        .unwrap();
     let next = setup(3, 1).flags(["--restore", flags[3]]).start().unwrap();
     assert_eq!((is_open(&next, "stored"), is_open(&next, "later")), (has_store, true));
 }

@@ -33,14 +33,16 @@ impl Loss {
         let [early, late, seller] = [0, 0, 1].map(|kernel| fresh_id(&cluster, kernel, "firm"));
         cluster.send(&actors::open_firm(&early, 1000, &BTreeMap::new())).unwrap();
         cluster.send(&actors::open_firm(&seller, 0, &[("ACME".to_owned(), 99)].into())).unwrap();
-        let contracts = [(1, &early), (1, &early), (1, &late), (0, &early)].map(|(kernel, buyer)| {
-            let contract = fresh_id(&cluster, kernel, "contract");
-            cluster.send(&actors::open_contract(&contract, buyer, &seller, "ACME")).unwrap();
-            contract
-        });
+        let contracts =
+            [(1, &early), (1, &early), (1, &late), (0, &early)].map(|(kernel, buyer)| {
+                let contract = fresh_id(&cluster, kernel, "contract");
+                cluster.send(&actors::open_contract(&contract, buyer, &seller, "ACME")).unwrap();
+                contract
+            });
         let mut answers = vec![settle(&cluster, &contracts[0], 1)];
         let kept = close(&cluster);
-        let committed = replica(&cluster, 0, cluster.describe().unwrap().kernels[0].leader.unwrap());
+        let committed =
+            replica(&cluster, 0, cluster.describe().unwrap().kernels[0].leader.unwrap());
         cluster.hash_at(2, 0, committed.unwrap().committed.unwrap()).unwrap();
         cluster.terminate(&[2]).unwrap();
 
@@ -66,9 +68,13 @@ impl Loss {
     /// Requires that there was one recovery, which has left the trades that it should.
     fn check_recovered_once(&mut self) {
         self.cluster.wait_until_serving().unwrap();
-        assert_eq!(self.cluster.result::<Balance>(&actors::balance(&self.seller)).unwrap().cash, 30);
+        assert_eq!(
+            self.cluster.result::<Balance>(&actors::balance(&self.seller)).unwrap().cash,
+            30
+        );
         for node in self.cluster.all() {
-            let generations = std::fs::read_dir(self.cluster.node(node).data_dir.join("generations"));
+            let generations =
+                std::fs::read_dir(self.cluster.node(node).data_dir.join("generations"));
             assert_eq!(generations.unwrap().count(), 1, "node {node}");
         }
         (0..5).for_each(|kernel| _ = open_firm_on(&self.cluster, kernel));
@@ -77,7 +83,13 @@ impl Loss {
 }
 
 fn close(cluster: &Cluster) -> Value {
-    body(&cluster.http(4, (crank_client::Method::POST, "/v1/snapshots"), &[], r#"{"close": true}"#).unwrap(), 200)["id"].clone()
+    body(
+        &cluster
+            .http(4, (crank_client::Method::POST, "/v1/snapshots"), &[], r#"{"close": true}"#)
+            .unwrap(),
+        200,
+    )["id"]
+        .clone()
 }
 
 fn settle(cluster: &Cluster, contract: &str, qty: usize) -> Value {
@@ -93,10 +105,13 @@ fn booked(events: &[Value]) -> Vec<u64> {
         match event["topic"].as_str().unwrap() {
             "settled" => booked.push(event.clone()),
             "retracted:settled" => {
-                let is_it = |it: &Value| is_its(it) && it["batch"] == data["batch"] && it["data"] == data["data"];
+                let is_it = |it: &Value| {
+                    is_its(it) && it["batch"] == data["batch"] && it["data"] == data["data"]
+                };
                 booked.remove(booked.iter().position(is_it).unwrap());
             }
-            "retracted:*" => booked.retain(|it| !is_its(it) || it["batch"].as_u64() <= data["after_batch"].as_u64()),
+            "retracted:*" => booked
+                .retain(|it| !is_its(it) || it["batch"].as_u64() <= data["after_batch"].as_u64()),
             other => panic!("no event has the topic {other}"),
         }
     }
@@ -109,7 +124,10 @@ fn feeds_receipts_traces_and_closes_stay_true() {
     let report = recover(&mut cluster, &[]);
     let [before_cut, stands, revoked, lost] = &trades;
     let digest = lost.1["request"].as_str().unwrap().rsplit('-').next().unwrap();
-    let is_named = |it: &Value| it["request"] == format!("*-*-{}*", &digest[..8]) && it["calls"][0]["caller"] == format!("contract/{}", lost.0);
+    let is_named = |it: &Value| {
+        it["request"] == format!("*-*-{}*", &digest[..8])
+            && it["calls"][0]["caller"] == format!("contract/{}", lost.0)
+    };
     assert!(report["lost"].as_array().unwrap().iter().any(is_named), "{report}");
 
     // Its client sends the lost trade again.
@@ -122,20 +140,31 @@ fn feeds_receipts_traces_and_closes_stay_true() {
     }
 
     assert_eq!((&report["closes"][0]["id"], &report["closes"][1]), (&closes[1], &Value::Null));
-    let cash_at = |close: &Value| cluster.get(4, &format!("/v1/actors/firm/{seller}/cash?snapshot={}", close.as_str().unwrap())).unwrap();
-    assert_eq!((&body(&cash_at(&closes[0]), 200)["result"], cash_at(&closes[1]).status), (&json!(10), 404));
+    let cash_at = |close: &Value| {
+        cluster
+            .get(4, &format!("/v1/actors/firm/{seller}/cash?snapshot={}", close.as_str().unwrap()))
+            .unwrap()
+    };
+    assert_eq!(
+        (&body(&cash_at(&closes[0]), 200)["result"], cash_at(&closes[1]).status),
+        (&json!(10), 404)
+    );
 
     let (export, receipts) = (cluster.folder().join("export"), cluster.folder().join("receipts"));
     cluster.audit(&export).unwrap();
     let export = export.to_str().unwrap();
     let check = |receipt: &Value| {
         std::fs::write(&receipts, receipt.to_string()).unwrap();
-        let ran = cluster.crank().args(["replay", export, "--receipts"]).arg(&receipts).output().unwrap();
+        let ran =
+            cluster.crank().args(["replay", export, "--receipts"]).arg(&receipts).output().unwrap();
         (ran.status.success(), String::from_utf8([ran.stdout, ran.stderr].concat()).unwrap())
     };
     let mut forged = stands.1.clone();
     forged["result"]["status"] = "rejected".into();
-    assert_eq!([&before_cut.1, &stands.1, &forged, &lost.1].map(|it| check(it).0), [true, true, false, false]);
+    assert_eq!(
+        [&before_cut.1, &stands.1, &forged, &lost.1].map(|it| check(it).0),
+        [true, true, false, false]
+    );
     let (holds, words) = check(&revoked.1);
     assert!(!holds && words.contains("a recovery has since changed that answer"), "{words}");
 

@@ -12,8 +12,8 @@ use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::append;
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory,
-    Packet, RecoveryInput, Redo, Remedy, RequestId, Revision, Storer, Time, Vat,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet,
+    RecoveryInput, Redo, Remedy, RequestId, Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.

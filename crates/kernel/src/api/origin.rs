@@ -32,7 +32,9 @@ pub(crate) struct Account {
 }
 
 /// A short hash of a request, which the messages that it causes carry. Two requests may share one.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RequestTag(pub [u8; 8]);
 
 impl RequestTag {

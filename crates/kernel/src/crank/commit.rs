@@ -474,7 +474,9 @@ impl Writer<'_, '_> {
         }
         let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {
-            _ if self.crank.state.handler_log.is_some() => self.run_logged((&entry, cause), memory)?,
+            _ if self.crank.state.handler_log.is_some() => {
+                self.run_logged((&entry, cause), memory)?
+            }
             true => adapter::run_method(&entry, memory, &mut self)?,
             false => run_guest(&program.module, &entry, memory, &mut self)?,
         };

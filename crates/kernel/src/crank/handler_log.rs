@@ -43,7 +43,8 @@ impl HandlerRun {
 impl Crank<'_> {
     /// The time and the seed of a handler that is not part of a transaction.
     pub fn values_of_run(&self, task: &Task, actor: Address<'_>) -> (Time, u64) {
-        let place = [self.id.kernel.0.into(), self.id.batch.0, self.id.position].map(u64::to_le_bytes);
+        let place =
+            [self.id.kernel.0.into(), self.id.batch.0, self.id.position].map(u64::to_le_bytes);
         let seed = xxh3_64_with_seed(place.as_flattened(), self.work.seed);
         self.recalled(task.lineage, task, actor).unwrap_or((self.state.head.time, seed))
     }
@@ -100,7 +101,8 @@ impl Writer<'_, '_> {
         let terms = &scope.record.terms;
         run.is_in_clients_transaction =
             scope.run.is_atomic && !terms.keeps_undos && !terms.is_from_message;
-        run.is_clients_root = run.is_in_clients_transaction && matches!(task.handle, Some(Handle { waiter: Waiter::Client(_), .. }));
+        run.is_clients_root = run.is_in_clients_transaction
+            && matches!(task.handle, Some(Handle { waiter: Waiter::Client(_), .. }));
         if !scope.run.is_atomic {
             let values = self.crank.values_of_run(task, actor);
             self.crank.log_values(task.origin.account, run.name, values);
@@ -148,7 +150,9 @@ impl Logging<'_, '_, '_> {
                 wake(Time(at_ms));
                 (run.uses.is_exclusive, run.leaves_more) = (true, true);
             }
-            Ask::Destroy | Ask::CancelTimer(_) | Ask::Escrow(EscrowAsk::Split | EscrowAsk::Merge) => {
+            Ask::Destroy
+            | Ask::CancelTimer(_)
+            | Ask::Escrow(EscrowAsk::Split | EscrowAsk::Merge) => {
                 (run.uses.is_exclusive, run.leaves_more) = (true, true)
             }
             Ask::Send(_) | Ask::Emit { .. } | Ask::EmitTo { .. } | Ask::Fetch(_) => {
@@ -160,7 +164,11 @@ impl Logging<'_, '_, '_> {
         Ok(())
     }
 
-    fn note_write(&mut self, row: Option<(&str, &[u8])>, value: Option<&[u8]>) -> Result<(), Fault> {
+    fn note_write(
+        &mut self,
+        row: Option<(&str, &[u8])>,
+        value: Option<&[u8]>,
+    ) -> Result<(), Fault> {
         self.run.uses.is_exclusive = true;
         // Such a transaction says itself whether it has dropped its changes.
         if self.run.is_in_clients_transaction {
@@ -179,7 +187,8 @@ impl Logging<'_, '_, '_> {
             Ok(value) => weight(&value, place),
             Err(_) => xxh3_64_with_seed(bytes, place),
         };
-        let difference = value.map_or(0, weigh).wrapping_sub(before.map_or(0, |it| weigh(unmark(it).1)));
+        let difference =
+            value.map_or(0, weigh).wrapping_sub(before.map_or(0, |it| weigh(unmark(it).1)));
         self.run.difference = self.run.difference.wrapping_add(difference);
         Ok(())
     }
@@ -196,7 +205,8 @@ impl Logging<'_, '_, '_> {
             }
             _ => return,
         };
-        (self.run.uses.changes_amounts, self.run.leaves_more) = (true, self.run.leaves_more || moves);
+        (self.run.uses.changes_amounts, self.run.leaves_more) =
+            (true, self.run.leaves_more || moves);
         if let EscrowAsk::Transfer(_, legs) = ask {
             for leg in decode::<Vec<Leg<'_>>>(legs).unwrap_or_default() {
                 [leg.from, leg.to].into_iter().for_each(|party| self.note_party(party, false));
@@ -217,7 +227,14 @@ impl Logging<'_, '_, '_> {
             (hash_of(party), Uses { is_exclusive: false, changes_amounts: true, is_refused });
         let HandlerRun { name, request, is_in_clients_transaction, .. } = self.run;
         let name = name ^ actor.rotate_left(is_refused.into());
-        let run = HandlerRun { name, request, actor, uses, is_in_clients_transaction, ..Default::default() };
+        let run = HandlerRun {
+            name,
+            request,
+            actor,
+            uses,
+            is_in_clients_transaction,
+            ..Default::default()
+        };
         self.writer.crank.log().runs.push(run);
     }
 }
@@ -243,7 +260,10 @@ impl Answers for Logging<'_, '_, '_> {
         ask.iter().try_for_each(|ask| self.note(ask))?;
         let answered = self.writer.answer_encoded(question, answer, converted);
         if let Some(Ask::Escrow(ask)) = ask {
-            self.note_escrow(ask, answer.get(start..).filter(|_| answered.is_ok()).unwrap_or_default());
+            self.note_escrow(
+                ask,
+                answer.get(start..).filter(|_| answered.is_ok()).unwrap_or_default(),
+            );
         }
         answered
     }
@@ -274,9 +294,8 @@ fn hash_of(Address { actor_type, id }: Address<'_>) -> u64 {
 /// A hash that is linear in each integer of a value. So a count that goes up, and later down again, adds nothing in all, even if
 /// others have changed it in between.
 fn weight(value: &Value, place: u64) -> u64 {
-    let inside = |part: &Value| {
-        xxh3_64_with_seed(&serde_cbor_2::to_vec(part).unwrap_or_default(), place)
-    };
+    let inside =
+        |part: &Value| xxh3_64_with_seed(&serde_cbor_2::to_vec(part).unwrap_or_default(), place);
     match value {
         Value::Integer(number) => (place | 1).wrapping_mul(*number as u64).wrapping_add(place >> 1),
         Value::Array(items) => (0_u64..).zip(items).fold(place, |sum, (index, item)| {

@@ -95,7 +95,9 @@ impl State {
     pub fn may_have_lost_key(&self, claim: Claim) -> bool {
         // A key without a date may be repeated at any later time, and no look-up finds one that is lost.
         self.restores.withholding != Withholding::Off
-            && claim.made.is_none_or(|made| !self.keys.is_too_far_ahead(made, self.restores.restored_by))
+            && claim
+                .made
+                .is_none_or(|made| !self.keys.is_too_far_ahead(made, self.restores.restored_by))
     }
 
     /// Whether lost batches may have touched an incident's request, so that any repair may repeat what they did.

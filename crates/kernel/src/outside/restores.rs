@@ -65,7 +65,8 @@ impl Restores {
     }
 
     pub fn end_redo(&mut self) {
-        (self.is_redoing, self.first_batches, self.first_values, self.on_trial) = Default::default();
+        (self.is_redoing, self.first_batches, self.first_values, self.on_trial) =
+            Default::default();
     }
 
     /// The mark of work that an operator has allowed to repeat calls to the outside. The next restore ends that consent.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Batch, BatchIndex, Event, Input, Kernel, KernelId, Notice, Outcome, Request,
-    RequestId, Settings, Time,
+    Batch, BatchIndex, Event, Input, Kernel, KernelId, Notice, Outcome, Request, RequestId,
+    Settings, Time,
 };
 use crank_redo::{Error, Report, Surviving, Survivors};
 use rand::RngExt;
@@ -64,7 +64,8 @@ impl Logs {
     pub fn recover(&self) -> (Cluster, Report) {
         let recovered = crank_redo::recover(self, &Default::default()).unwrap();
         let mut cluster = Cluster::of_kernels(recovered.kernels, self.0.1);
-        for (id, (member, batches)) in (0..).zip(cluster.members.iter_mut().zip(recovered.batches)) {
+        for (id, (member, batches)) in (0..).zip(cluster.members.iter_mut().zip(recovered.batches))
+        {
             let mut replica = self.at_floor(KernelId(id)).unwrap();
             for (batch, hash) in batches {
                 let batch = Batch::decode(&batch).unwrap();
@@ -83,7 +84,9 @@ impl Logs {
 /// A kernel's events up to a batch, each with its place.
 fn feed(cluster: &Cluster, kernel: usize, batches: usize) -> Vec<(Time, BatchIndex, Event)> {
     let outputs = cluster.members[kernel].log.iter().take(batches).map(|it| &it.1);
-    outputs.flat_map(|it| it.emitted.iter().map(|event| (it.pressure.time, it.batch, event.decode()))).collect()
+    outputs
+        .flat_map(|it| it.emitted.iter().map(|event| (it.pressure.time, it.batch, event.decode())))
+        .collect()
 }
 
 /// Requires that every event that survives keeps its place. Gives the trades of each contract that a reader then has booked.
@@ -99,7 +102,9 @@ fn booked(before: &Cluster, survive: usize, after: &Cluster) -> BTreeMap<String,
                 booked.push((actor, json!({"batch": batch, "data": data})));
             } else {
                 assert_eq!(topic, "retracted:settled");
-                booked.remove(booked.iter().position(|it| (&it.0, &it.1) == (&actor, &data)).unwrap());
+                booked.remove(
+                    booked.iter().position(|it| (&it.0, &it.1) == (&actor, &data)).unwrap(),
+                );
             }
         }
     }
@@ -213,13 +218,19 @@ fn check(before: &Cluster, survive: usize, funds: u64) -> Report {
 /// Requires that the report names only lost requests as lost, and each that has paid or been paid on another kernel.
 fn check_lost(before: &Cluster, survive: usize, report: &Report) {
     let digest_start = |id: &RequestId| u32::from_be_bytes(*id.key.0.first_chunk().unwrap());
-    let lost = answered(before).into_iter().filter(|it| it.1.kernel == KernelId(0) && it.1.batch.0 > survive as u64);
-    let lost = BTreeMap::from_iter(lost.map(|(request, id, _, outcome)| (digest_start(&id), (request, outcome))));
+    let lost = answered(before)
+        .into_iter()
+        .filter(|it| it.1.kernel == KernelId(0) && it.1.batch.0 > survive as u64);
+    let lost = BTreeMap::from_iter(
+        lost.map(|(request, id, _, outcome)| (digest_start(&id), (request, outcome))),
+    );
     let named = BTreeMap::from_iter(report.lost.iter().map(|it| (it.tag.digest_start(), it)));
     assert!(named.keys().all(|it| lost.contains_key(it)), "{named:?}");
     for (start, (request, outcome)) in lost {
         let terms = before.view::<Value>(&request.actor.to_string(), "summary", &());
-        let is_far = |side| before.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap())) != 0;
+        let is_far = |side| {
+            before.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap())) != 0
+        };
         let has_settled = matches!(&outcome, Outcome::Returned(it) if crate::cluster::decode::<Value>(it)["status"] == "settled");
         if has_settled && (is_far("buyer") || is_far("seller")) {
             assert!(named[&start].calls.iter().all(|it| it.actor.actor_type == "firm"));
@@ -246,13 +257,25 @@ fn no_answer_changes_if_every_request_survives() {
             println!("{app}, seed {seed}: {} of {redone} answers change", changed.len());
             // Nothing shows what a workflow did on the lost kernel, or in which order. So with thin funds, only one that was rejected
             // among the others is sure to keep its answer.
-            let settled = Some(Outcome::Returned(crate::cluster::encode(&json!({"status": "settled"}))));
+            let settled =
+                Some(Outcome::Returned(crate::cluster::encode(&json!({"status": "settled"}))));
             let may_change = |it: &crank_redo::Changed| {
-                let terms = cluster.view::<Value>(&it.call.as_ref().unwrap().0.to_string(), "summary", &());
-                let is_lost = |side| cluster.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap())) == 0;
-                app != "tidewater" && funds == 10 && (it.before == settled || is_lost("buyer") || is_lost("seller"))
+                let terms =
+                    cluster.view::<Value>(&it.call.as_ref().unwrap().0.to_string(), "summary", &());
+                let is_lost = |side| {
+                    cluster.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap()))
+                        == 0
+                };
+                app != "tidewater"
+                    && funds == 10
+                    && (it.before == settled || is_lost("buyer") || is_lost("seller"))
             };
-            assert!(redone > 100 && changed.iter().all(may_change), "{app}, seed {seed}: {} of {redone} change, such as {:?}", changed.len(), changed.first());
+            assert!(
+                redone > 100 && changed.iter().all(may_change),
+                "{app}, seed {seed}: {} of {redone} change, such as {:?}",
+                changed.len(),
+                changed.first()
+            );
         }
     }
 }
@@ -264,7 +287,11 @@ fn the_books_are_whole_and_every_other_answer_stands_when_requests_are_lost() {
             let mut cluster = Cluster::new(3, &[app], Stormy, seed);
             let survive = trade(&mut cluster, funds, &[0, 1, 2]);
             let report = check(&cluster, survive, funds);
-            println!("{app}, funds {funds}: {} of {} answers change", report.changed.len(), report.redone);
+            println!(
+                "{app}, funds {funds}: {} of {} answers change",
+                report.changed.len(),
+                report.redone
+            );
             assert_eq!(report.changed.is_empty(), funds > 10);
             assert!(!report.lost.is_empty());
         }
@@ -280,9 +307,20 @@ fn a_trade_is_revoked_only_if_it_cannot_be_paid_for_without_the_lost_ones() {
         let requests = BTreeMap::from_iter(answered(&cluster).into_iter().map(|it| (it.1, it.0)));
         for changed in &report.changed {
             let Request { actor, argument, .. } = &requests[&changed.request];
-            let (terms, qty) = (after.view::<Value>(&actor.to_string(), "summary", &()), crate::cluster::decode::<Value>(argument)["qty"].as_u64());
-            let [buyer, seller] = ["buyer", "seller"].map(|side| after.combined::<Value>(&format!("firm/{}", terms[side].as_str().unwrap()), "balance"));
-            assert!(buyer["cash"].as_u64() < qty || seller["holdings"]["ACME"].as_u64() < qty, "seed {seed}: {changed:?}");
+            let (terms, qty) = (
+                after.view::<Value>(&actor.to_string(), "summary", &()),
+                crate::cluster::decode::<Value>(argument)["qty"].as_u64(),
+            );
+            let [buyer, seller] = ["buyer", "seller"].map(|side| {
+                after.combined::<Value>(
+                    &format!("firm/{}", terms[side].as_str().unwrap()),
+                    "balance",
+                )
+            });
+            assert!(
+                buyer["cash"].as_u64() < qty || seller["holdings"]["ACME"].as_u64() < qty,
+                "seed {seed}: {changed:?}"
+            );
         }
     }
 }

@@ -145,7 +145,8 @@ fn writes_keep_their_order_although_no_answer_shows_it() {
     let survive = lose_from_here(&mut cluster, &[near.clone(), far.clone()]);
     for (owner, stem) in [(&far, "a"), (&near, "b")] {
         for detours in (0..4).rev() {
-            let [caller, relay] = [1, 0].map(|kernel| cluster.id_on(kernel, "puppet", &format!("{stem}{detours}-")));
+            let [caller, relay] =
+                [1, 0].map(|kernel| cluster.id_on(kernel, "puppet", &format!("{stem}{detours}-")));
             let mut script = vec![Call(relay, Vec::new()); detours];
             script.push(Call(owner.clone(), vec![Put(1, detours.to_string())]));
             cluster.tell(&caller, &script);
@@ -167,7 +168,10 @@ fn requests_that_do_not_conflict_are_redone_in_the_same_batches() {
     }
     cluster.drain();
     let (after, report) = Logs::losing(&cluster, survive).recover();
-    let redo = after.members[1].log.iter().filter(|it| it.0.inputs.iter().any(|it| matches!(it, crank_kernel::Input::Redo(_))));
+    let redo = after.members[1]
+        .log
+        .iter()
+        .filter(|it| it.0.inputs.iter().any(|it| matches!(it, crank_kernel::Input::Redo(_))));
     assert_eq!(report.redone, 200);
     assert!(redo.count() < 20);
 }
@@ -196,7 +200,8 @@ fn a_text_key_pays_outside_once_whether_its_batch_is_lost_or_redone() {
         after.pass_time(if is_lost { 3 * after.settings.key_window_ms } else { 0 });
         after.submit(request);
         after.drain();
-        let is_withheld = after.incidents(0).iter().any(|it| it.failure.message.contains("that was not sent"));
+        let is_withheld =
+            after.incidents(0).iter().any(|it| it.failure.message.contains("that was not sent"));
         assert!(crate::fetches::open(&after).is_empty());
         assert_eq!((is_withheld, after.count(&near)), (is_lost, i64::from(!is_lost)));
     }

@@ -68,10 +68,13 @@ impl Reader {
         reader.steps.iter_mut().flatten().for_each(|step| _ = step.take_if(is_needless));
         // Where batches are lost, those may have decided it.
         if !cut.has_lost(kernel) {
-            let is_transaction = |step: &mut Step| step.running().is_some_and(|it| evidence.0.is_transaction(it));
+            let is_transaction =
+                |step: &mut Step| step.running().is_some_and(|it| evidence.0.is_transaction(it));
             let mut places = Vec::from_iter(reader.running.values().copied());
             places.sort_unstable();
-            let steps = places.into_iter().filter_map(|(batch, place)| reader.steps[batch][place].take_if(is_transaction));
+            let steps = places
+                .into_iter()
+                .filter_map(|(batch, place)| reader.steps[batch][place].take_if(is_transaction));
             reader.undecided = steps.collect();
         }
         Ok(reader)
@@ -80,7 +83,8 @@ impl Reader {
     fn read_commands(&mut self, finder: &mut Finder<'_>, ran: &Ran) -> Result<(), Error> {
         let kernel = finder.run.id;
         for (position, input) in (0..).zip(&finder.batch(ran.index)?.inputs) {
-            let is_done = || ran.notices.contains(&Notice::Done(Attempt { batch: ran.index, position }));
+            let is_done =
+                || ran.notices.contains(&Notice::Done(Attempt { batch: ran.index, position }));
             match (input, input.command()) {
                 (Input::Fetched(fetched), _) => {
                     self.answers.entry(fetched.key).or_insert_with(|| (**fetched).clone());
@@ -109,23 +113,31 @@ impl Reader {
             match notice {
                 // It may have been queued long before, even ahead of the floor.
                 &Notice::Saved(attempt, id)
-                    if id.batch == ran.index && !self.running.contains_key(&id) && !ended.contains(&id) =>
+                    if id.batch == ran.index
+                        && !self.running.contains_key(&id)
+                        && !ended.contains(&id) =>
                 {
                     if let Some(redo) = finder.redo(attempt, id)? {
                         let place = self.push(Retry::new(id, redo, false).at(ran.time));
                         self.running.insert(id, place);
                     }
                 }
-                Notice::Finished(finished) if finished.batch == ran.index && ended.insert(finished.request) => {
+                Notice::Finished(finished)
+                    if finished.batch == ran.index && ended.insert(finished.request) =>
+                {
                     if finished.request.batch <= last_kept {
                         self.under_way.insert(finished.request, finished.outcome.clone());
-                        let place = finder.under_way(finished.request).map(|it| self.push(it.at(ran.time)));
+                        let place =
+                            finder.under_way(finished.request).map(|it| self.push(it.at(ran.time)));
                         self.running.extend(place.map(|place| (finished.request, place)));
                     }
                     self.end(ran, finished, evidence);
                 }
                 &Notice::Refused(attempt, _) => {
-                    let input = finder.batch(attempt.batch).ok().and_then(|it| it.inputs.get(attempt.position as usize));
+                    let input = finder
+                        .batch(attempt.batch)
+                        .ok()
+                        .and_then(|it| it.inputs.get(attempt.position as usize));
                     self.refused.extend(input.and_then(Input::request).map(Request::tag));
                 }
                 _ => {}
@@ -134,15 +146,22 @@ impl Reader {
         Ok(())
     }
 
-    fn end(&mut self, ran: &Ran, Finished { request, outcome, .. }: &Finished, (footprints, rejections): Evidence<'_>) {
+    fn end(
+        &mut self,
+        ran: &Ran,
+        Finished { request, outcome, .. }: &Finished,
+        (footprints, rejections): Evidence<'_>,
+    ) {
         let Some((batch, place)) = self.running.remove(request) else { return };
-        let Some(Step { action: Action::Request(retry), time, .. }) = &mut self.steps[batch][place] else {
+        let Some(Step { action: Action::Request(retry), time, .. }) = &mut self.steps[batch][place]
+        else {
             unreachable!("that is its place until it ends");
         };
         // Its client may have paid in another way since, so it must not take effect now.
         let had_no_effect = outcome.clean_failure().is_some()
             || ran.rolled_back.contains(&request.key)
-            || matches!(outcome, Outcome::Returned(_)) && rejections.left_by(retry.tag) == Some(Left::Rejected);
+            || matches!(outcome, Outcome::Returned(_))
+                && rejections.left_by(retry.tag) == Some(Left::Rejected);
         retry.redo.outcome = had_no_effect.then(|| outcome.clone());
         retry.redo.is_on_trial = !had_no_effect && footprints.is_transaction(retry.tag);
         retry.first = Some(outcome.clone());
@@ -172,7 +191,8 @@ impl<'a> Finder<'a> {
     pub fn under_way(&mut self, id: RequestId) -> Option<Retry> {
         let earliest = id.batch.0.saturating_sub(QUEUED_BATCHES_MAX).max(1);
         for batch in (earliest..=id.batch.0).rev().map(BatchIndex) {
-            let is_it = |input: &Input| matches!(input, Input::Request(it) if it.digest() == id.key);
+            let is_it =
+                |input: &Input| matches!(input, Input::Request(it) if it.digest() == id.key);
             if let Some(position) = self.batch(batch).ok()?.inputs.iter().position(is_it) {
                 let redo = self.redo(Attempt { batch, position: position as u32 }, id).ok()??;
                 return Some(Retry::new(id, redo, true));
@@ -183,7 +203,9 @@ impl<'a> Finder<'a> {
 
     fn redo(&mut self, attempt: Attempt, id: RequestId) -> Result<Option<Redo>, Error> {
         let batch = self.batch(attempt.batch)?;
-        let Some(Input::Request(request)) = batch.inputs.get(attempt.position as usize) else { return Ok(None) };
+        let Some(Input::Request(request)) = batch.inputs.get(attempt.position as usize) else {
+            return Ok(None);
+        };
         let (request, first) = (request.clone(), (attempt, batch.seed));
         Ok(Some(Redo { request, admitted: id.batch, first, outcome: None, is_on_trial: false }))
     }

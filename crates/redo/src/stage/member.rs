@@ -68,14 +68,24 @@ impl Member {
             Input::Recovery(_) => false,
             _ => true,
         };
-        pressure.runnable || pressure.next_due.is_some_and(|due| due <= now) || self.inbox.iter().any(is_news)
+        pressure.runnable
+            || pressure.next_due.is_some_and(|due| due <= now)
+            || self.inbox.iter().any(is_news)
     }
 
     /// Runs a batch of all that is in its inbox, and gives its packets.
-    pub fn run(&mut self, time: Time, salt: Hash, answers: &BTreeMap<FetchKey, Fetched>) -> Result<Vec<Packet>, Error> {
+    pub fn run(
+        &mut self,
+        time: Time,
+        salt: Hash,
+        answers: &BTreeMap<FetchKey, Fetched>,
+    ) -> Result<Vec<Packet>, Error> {
         let (index, inputs) = (self.kernel.batch().next(), std::mem::take(&mut self.inbox));
         self.results.expect((self.id, index), &inputs);
-        let seed = Hash::of([salt.short(), self.id.0.into(), index.0].map(u64::to_le_bytes).as_flattened()).short();
+        let seed = Hash::of(
+            [salt.short(), self.id.0.into(), index.0].map(u64::to_le_bytes).as_flattened(),
+        )
+        .short();
         let batch = Batch { time, fuel: BATCH_FUEL, seed, inputs, ..Batch::default() };
         let outputs = self.log(&batch, batch.encode())?;
         let log = self.kernel.handler_log();
@@ -99,10 +109,16 @@ impl Member {
     }
 
     /// Ends the redo, and corrects the feeds.
-    pub fn finish(&mut self, changed: Vec<RequestId>, corrections: &[RecordedEvent]) -> Result<(), Error> {
+    pub fn finish(
+        &mut self,
+        changed: Vec<RequestId>,
+        corrections: &[RecordedEvent],
+    ) -> Result<(), Error> {
         self.kernel.drop_handler_log();
         self.log_input(RecoveryInput::End { changed })?;
-        corrections.chunks(EVENTS_A_BATCH).try_for_each(|it| self.log_input(RecoveryInput::Publish(it.to_vec())))
+        corrections
+            .chunks(EVENTS_A_BATCH)
+            .try_for_each(|it| self.log_input(RecoveryInput::Publish(it.to_vec())))
     }
 
     pub fn has_incident(&self, number: u64) -> bool {
@@ -133,4 +149,3 @@ impl Member {
         Ok(outputs)
     }
 }
-

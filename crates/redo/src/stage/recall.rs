@@ -27,7 +27,8 @@ impl Recall {
         }
         let (mut to_give, mut to_forget) = (Vec::new(), Vec::new());
         for &(ran_at, request, values) in last.values() {
-            let start = starts.binary_search_by_key(&request, |it| it.0).ok().map(|it| starts[it].1);
+            let start =
+                starts.binary_search_by_key(&request, |it| it.0).ok().map(|it| starts[it].1);
             let early = Time(ran_at.0.saturating_sub(SLACK_MS));
             to_give.push((start.unwrap_or(early), values));
             to_forget.push((Time(start.unwrap_or_default().max(ran_at).0 + SLACK_MS), values.run));
@@ -41,7 +42,8 @@ impl Recall {
     /// The values of some requests once more, for good.
     pub fn again(&mut self, requests: &FxHashSet<RequestTag>) -> RecoveryInput {
         self.to_forget.clear();
-        let mut values = Vec::from_iter(self.all.iter().filter(|it| requests.contains(&it.0)).map(|it| it.1));
+        let mut values =
+            Vec::from_iter(self.all.iter().filter(|it| requests.contains(&it.0)).map(|it| it.1));
         values.sort_unstable_by_key(|it| it.run);
         RecoveryInput::Recall { values, forget: Vec::new() }
     }

@@ -42,7 +42,8 @@ impl Results {
         for (position, input) in (0..).zip(inputs) {
             let pending = match (input, input.command()) {
                 (Input::Redo(redo), _) => {
-                    let request = RequestId { kernel, batch: redo.admitted, key: redo.request.digest() };
+                    let request =
+                        RequestId { kernel, batch: redo.admitted, key: redo.request.digest() };
                     self.awaited.insert(request);
                     Pending::Request(request)
                 }
@@ -69,17 +70,19 @@ impl Results {
                 _ => _ = self.running.insert(request),
             },
             Notice::Done(attempt) => _ = self.attempts.remove(&attempt),
-            Notice::Refused(attempt, Problem { code, detail, .. }) => match self.attempts.remove(&attempt) {
-                Some(Pending::Request(request)) => {
-                    self.was_overloaded |= code == Code::Overloaded;
-                    self.revoke(request, detail);
+            Notice::Refused(attempt, Problem { code, detail, .. }) => {
+                match self.attempts.remove(&attempt) {
+                    Some(Pending::Request(request)) => {
+                        self.was_overloaded |= code == Code::Overloaded;
+                        self.revoke(request, detail);
+                    }
+                    Some(Pending::Command(kernel, command)) => self
+                        .dropped_commands
+                        .push(DroppedCommand { kernel, command: *command, reason: detail }),
+                    // It was queued at the cut. If it was admitted later, it is in the script.
+                    None => {}
                 }
-                Some(Pending::Command(kernel, command)) => {
-                    self.dropped_commands.push(DroppedCommand { kernel, command: *command, reason: detail })
-                }
-                // It was queued at the cut. If it was admitted later, it is in the script.
-                None => {}
-            },
+            }
         }
     }
 

@@ -271,7 +271,9 @@ pub fn describe_command(command: &Command) -> (&'static str, Value) {
                 ("decide", json!({"incident": incident, "ended": describe_outcome(outcome)}))
             }
         },
-        Command::Install { module } => ("install", json!({"module": crank_kernel::Hash::of(module).to_string()})),
+        Command::Install { module } => {
+            ("install", json!({"module": crank_kernel::Hash::of(module).to_string()}))
+        }
         Command::Follow(release) => ("activate", json!({"module": release.module.to_string()})),
         Command::Cancel { request, .. } => ("cancel", json!({"request": request.to_string()})),
         _ => ("other", json!({})),

@@ -74,7 +74,12 @@ impl Clients {
     pub fn new(mut chance: Chance, workloads: Vec<Box<dyn Workload>>, faults: &Faults) -> Self {
         let workloads = workloads
             .into_iter()
-            .map(|workload| Activity { workload, calls: Vec::new(), set_up: 0, readings: Vec::new() })
+            .map(|workload| Activity {
+                workload,
+                calls: Vec::new(),
+                set_up: 0,
+                readings: Vec::new(),
+            })
             .collect();
         let (sent, keys, rollout) = Default::default();
         Self {
@@ -331,7 +336,9 @@ impl Clients {
                 let kernel = world.home(&call.actor);
                 let replay = &replays[kernel.0 as usize];
                 let admissions = replay.admissions_of(request).iter();
-                let own = admissions.filter(|admission| admission.request == *request && !replay.has_not_run(admission.id));
+                let own = admissions.filter(|admission| {
+                    admission.request == *request && !replay.has_not_run(admission.id)
+                });
                 for admission in own {
                     let Some(finished) = replay.finished(admission.id) else { continue };
                     let times = Times {

@@ -202,7 +202,8 @@ impl Ledger {
     pub fn inherit(&mut self, history: impl Iterator<Item = (Duration, Bytes)>) {
         for (cut_at, batch) in history {
             self.frontier = self.frontier.next();
-            let (position, members) = (Position { term: 0, index: self.frontier }, Arc::clone(&self.named[0]));
+            let (position, members) =
+                (Position { term: 0, index: self.frontier }, Arc::clone(&self.named[0]));
             self.pinned.push(Proposal { position, batch, members, cut_at });
         }
     }

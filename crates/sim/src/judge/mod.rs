@@ -272,7 +272,11 @@ impl Judge {
                     self.last_news = now;
                 }
             }
-            Input::Redo(_) | Input::Recovery(_) | Input::Request(_) | Input::Command(_) | Input::Directive(_) => {}
+            Input::Redo(_)
+            | Input::Recovery(_)
+            | Input::Request(_)
+            | Input::Command(_)
+            | Input::Directive(_) => {}
         }
     }
 

@@ -233,12 +233,20 @@ impl Replay {
             },
             &Notice::Saved(ref attempt, id) => {
                 let Waiting { input, cut_at, logged_at } = take(attempt);
-                let request = input.request().unwrap_or_else(|| panic!("{notice:?} is for no request")).clone();
-                if matches!(input, Input::Redo(redo) if redo.outcome.is_some() && redo.admitted == id.batch) {
+                let request = input
+                    .request()
+                    .unwrap_or_else(|| panic!("{notice:?} is for no request"))
+                    .clone();
+                if matches!(input, Input::Redo(redo) if redo.outcome.is_some() && redo.admitted == id.batch)
+                {
                     self.not_run.insert(id);
                 }
                 let is_inherited = attempt.batch <= self.inherited;
-                self.admit(Admission { request, id, cut_at, is_inherited, ended_at: None }, logged_at, probes);
+                self.admit(
+                    Admission { request, id, cut_at, is_inherited, ended_at: None },
+                    logged_at,
+                    probes,
+                );
             }
             Notice::Finished(finished) => {
                 let first = self.finished.entry(finished.request).or_insert(finished.clone());

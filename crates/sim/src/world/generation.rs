@@ -21,14 +21,23 @@ impl World {
         self.shape.node_ids().for_each(|node| self.stop(node, Death::PowerLoss));
         // As on real nodes, a restore's batch follows the recovery's.
         let mark = self.chance.between(0..=u32::MAX.into()) as u32;
-        let sequel = Batch { checkpoint: true, inputs: vec![Input::Command(Command::Restored { mark })], ..Batch::default() };
+        let sequel = Batch {
+            checkpoint: true,
+            inputs: vec![Input::Command(Command::Restored { mark })],
+            ..Batch::default()
+        };
         histories.iter_mut().for_each(|history| history.push(sequel.encode()));
         let times = self.date(&histories);
 
-        let founders = |kernel| Wanted { members: self.shape.placement.group(kernel).to_vec(), ..Wanted::default() };
-        self.shape.placement = Placement::new(self.shape.placement.kernels().map(founders).collect());
+        let founders = |kernel| Wanted {
+            members: self.shape.placement.group(kernel).to_vec(),
+            ..Wanted::default()
+        };
+        self.shape.placement =
+            Placement::new(self.shape.placement.kernels().map(founders).collect());
         let placement = self.shape.placement.clone();
-        self.groups = placement.kernels().map(|it| (it, vec![placement.group(it).to_vec()])).collect();
+        self.groups =
+            placement.kernels().map(|it| (it, vec![placement.group(it).to_vec()])).collect();
         let skipped = self.judge.skipped;
         self.judge = Judge::new(&self.shape);
         self.judge.skipped = skipped;
@@ -39,10 +48,14 @@ impl World {
             *machine = Machine::new(node, &self.shape, &mut self.chance);
             machine.clocks.skipped = skipped;
         }
-        for (kernel, (history, times)) in placement.kernels().zip(histories.into_iter().zip(times)) {
+        for (kernel, (history, times)) in placement.kernels().zip(histories.into_iter().zip(times))
+        {
             for &node in placement.group(kernel) {
                 let (era, batch) = self.restore(&self.machines[&node], kernel, &history);
-                self.machine(node).log.synced.insert(kernel, SavedLog::beginning_after(era, batch, placement.group(kernel)));
+                self.machine(node)
+                    .log
+                    .synced
+                    .insert(kernel, SavedLog::beginning_after(era, batch, placement.group(kernel)));
             }
             self.judge.inherit(kernel, times.into_iter().zip(history));
         }
@@ -53,7 +66,8 @@ impl World {
     /// When each batch was cut. Those of the redo are cut now, one after another, each after all that it has heard from.
     fn date(&mut self, histories: &[Vec<Bytes>]) -> Vec<Vec<Duration>> {
         let kept = |(kernel, history): (KernelId, &Vec<Bytes>)| {
-            let same = self.judge.true_log(kernel).zip(history).take_while(|((_, old), new)| old == new);
+            let same =
+                self.judge.true_log(kernel).zip(history).take_while(|((_, old), new)| old == new);
             Vec::from_iter(same.map(|((at, _), _)| at))
         };
         let mut times = Vec::from_iter(self.shape.placement.kernels().zip(histories).map(kept));
@@ -67,7 +81,10 @@ impl World {
                     times[place].push(self.now);
                 }
             }
-            assert!(self.now > before, "the recovered history has a packet from a batch that it lacks");
+            assert!(
+                self.now > before,
+                "the recovered history has a packet from a batch that it lacks"
+            );
         }
         times
     }
@@ -79,18 +96,28 @@ impl World {
         machine.stores[&kernel].folder().room = u64::MAX;
         let mut archive = Archive::new(config, machine.stores[&kernel].clone());
         let mut order = |order| archive.handle(order).expect("the disk is sound").reports;
-        let loaded = order(Order::Load { at_least: BatchIndex(0) }).into_iter().find_map(|report| match report {
-            Report::Loaded { kernel, .. } => Some(kernel),
-            _ => None,
-        });
+        let loaded =
+            order(Order::Load { at_least: BatchIndex(0) }).into_iter().find_map(|report| {
+                match report {
+                    Report::Loaded { kernel, .. } => Some(kernel),
+                    _ => None,
+                }
+            });
         let (mut running, mut batches) = (loaded.expect("an empty archive loads"), Vec::new());
         for bytes in history {
             let batch = Batch::decode(bytes).expect("it has run");
             let outputs = running.run(&batch).expect("it has run");
-            batches.push(Recorded { index: outputs.batch, batch: bytes.clone(), hash: outputs.hash });
+            batches.push(Recorded {
+                index: outputs.batch,
+                batch: bytes.clone(),
+                hash: outputs.hash,
+            });
             let size: usize = batches.iter().map(|it| it.batch.len()).sum();
             if batch.checkpoint || size as u64 >= self.shape.limits.checkpoint_bytes {
-                order(Order::Seal { delta: running.checkpoint(), batches: std::mem::take(&mut batches) });
+                order(Order::Seal {
+                    delta: running.checkpoint(),
+                    batches: std::mem::take(&mut batches),
+                });
                 order(Order::Keep(outputs.batch));
             }
         }

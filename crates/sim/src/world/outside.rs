@@ -43,7 +43,9 @@ impl World {
     /// The response that a payment has had, as CBOR, if it was made.
     pub(crate) fn response_to(&self, url: &str) -> Option<bytes::Bytes> {
         let Fetched { answer, .. } = &self.outside.answered[self.outside.payments.get(url)?];
-        let HttpAnswer::Response(response) = serde_cbor_2::from_slice(answer).ok()? else { return None };
+        let HttpAnswer::Response(response) = serde_cbor_2::from_slice(answer).ok()? else {
+            return None;
+        };
         serde_cbor_2::to_vec(&response).ok().map(Into::into)
     }
 

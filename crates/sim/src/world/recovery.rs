@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use crank_kernel::{
-    Answer, Attempt, Batch, BatchIndex, Event, Kernel, KernelId, Notice, Outcome, RETRACTED, Request,
-    RequestId, Sandbox, Settings, Time,
+    Answer, Attempt, Batch, BatchIndex, Event, Kernel, KernelId, Notice, Outcome, RETRACTED,
+    Request, RequestId, Sandbox, Settings, Time,
 };
 use crank_redo::{Error, Surviving, Survivors};
 use serde_json::Value;
@@ -72,21 +72,32 @@ impl World {
         for &request in first.saved.iter().filter(|&&it| !is_listed(it)) {
             assert!(now.saved.contains(&request), "a recovery loses {request} in silence");
             let (before, after) = (first.ended.get(&request), now.ended.get(&request));
-            let is_kept = before
-                .is_none_or(|before| after.is_some_and(|after| tell_the_same(before, after)));
+            let is_kept =
+                before.is_none_or(|before| after.is_some_and(|after| tell_the_same(before, after)));
             assert!(
                 is_kept,
                 "a recovery changes {request} from {before:?} to {after:?} in silence"
             );
         }
-        for (kernel, (old, new)) in self.shape.placement.kernels().zip(first.feeds.iter().zip(&now.feeds)) {
+        for (kernel, (old, new)) in
+            self.shape.placement.kernels().zip(first.feeds.iter().zip(&now.feeds))
+        {
             // Readers have had the events of committed batches only.
             let truth = self.judge.true_log(kernel).zip(&logs.tails[kernel.0 as usize]);
-            let committed = truth.take_while(|((_, batch), held)| **batch == held.batch).count() as u64;
-            let is_deposed = committed < self.judge.true_log(kernel).count().min(logs.tails[kernel.0 as usize].len()) as u64;
+            let committed =
+                truth.take_while(|((_, batch), held)| **batch == held.batch).count() as u64;
+            let is_deposed = committed
+                < self.judge.true_log(kernel).count().min(logs.tails[kernel.0 as usize].len())
+                    as u64;
             let had = old.iter().take_while(|it| it.1.0 <= committed && !is_deposed).count();
-            assert!(new.starts_with(&old[..had]), "a recovery changes the events that kernel {kernel} has published");
-            self.probes.reach_if(new.iter().any(|it| it.2.topic.starts_with(RETRACTED)), Probe::EventsRetracted);
+            assert!(
+                new.starts_with(&old[..had]),
+                "a recovery changes the events that kernel {kernel} has published"
+            );
+            self.probes.reach_if(
+                new.iter().any(|it| it.2.topic.starts_with(RETRACTED)),
+                Probe::EventsRetracted,
+            );
         }
         self.probes.reach_if(report.redone > 0, Probe::RequestsRedone);
         self.probes.reach_if(!report.changed.is_empty(), Probe::AnswersChanged);
@@ -106,8 +117,14 @@ impl World {
             let argument = serde_cbor_2::from_slice(argument).ok()?;
             Some((Call { actor: actor.clone(), method: method.clone(), argument }, decode(result)))
         });
-        let histories = batches.into_iter().map(|it| it.into_iter().map(|(batch, _)| batch).collect()).collect();
-        (histories, is_at_rest.then(|| Recovered { app: &self.app, kernels, returned: returned.collect() }))
+        let histories = batches
+            .into_iter()
+            .map(|it| it.into_iter().map(|(batch, _)| batch).collect())
+            .collect();
+        (
+            histories,
+            is_at_rest.then(|| Recovered { app: &self.app, kernels, returned: returned.collect() }),
+        )
     }
 
     fn furthest_log(&self, kernel: KernelId) -> Vec<Surviving> {
@@ -138,7 +155,9 @@ impl Fates {
         let (mut attempts, mut feed) = (BTreeMap::new(), Vec::new());
         for batch in batches.map(|it| Batch::decode(it).expect("it is intact")) {
             let outputs = kernel.run(&batch).expect("it has run before");
-            feed.extend(outputs.emitted.iter().map(|it| (kernel.mark().time, outputs.batch, it.decode())));
+            feed.extend(
+                outputs.emitted.iter().map(|it| (kernel.mark().time, outputs.batch, it.decode())),
+            );
             for (position, input) in (0..).zip(&batch.inputs) {
                 let attempt = Attempt { batch: outputs.batch, position };
                 attempts.extend(input.request().map(|request| (attempt, request.clone())));
@@ -162,7 +181,9 @@ impl Fates {
 /// A workflow that was under way at the cut may fail in other words, which name times and places.
 fn tell_the_same(before: &Outcome, after: &Outcome) -> bool {
     match (before.clean_failure(), after.clean_failure(), before, after) {
-        (Some(one), Some(other), ..) | (.., Outcome::Stalled(one), Outcome::Stalled(other)) => one.kind == other.kind,
+        (Some(one), Some(other), ..) | (.., Outcome::Stalled(one), Outcome::Stalled(other)) => {
+            one.kind == other.kind
+        }
         _ => before == after,
     }
 }

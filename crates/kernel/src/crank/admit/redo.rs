@@ -8,8 +8,8 @@ use crate::crank::work::Work;
 use crate::messages::message::{Handle, Waiter};
 use crate::state::State;
 use crate::{
-    ActorId, Attempt, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput, Redo, RequestId,
-    Time,
+    ActorId, Attempt, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput, Redo,
+    RequestId, Time,
 };
 
 impl State {
@@ -102,11 +102,16 @@ impl State {
             return;
         }
         notices.retain(|notice| {
-            let Notice::Finished(Finished { request, outcome, batch, .. }) = notice else { return true };
+            let Notice::Finished(Finished { request, outcome, batch, .. }) = notice else {
+                return true;
+            };
             let failure = if let Outcome::Failed(why) = outcome { Some(why.kind) } else { None };
-            let is_aborted = self.restores.withdrawn.remove(&request.key) && failure == Some(FailureKind::Cancelled);
+            let is_aborted = self.restores.withdrawn.remove(&request.key)
+                && failure == Some(FailureKind::Cancelled);
             let is_withdrawn = *batch == self.head.batch
-                && (is_aborted || self.restores.on_trial.remove(&request.key) && (failure.is_some() || rolled_back.contains(&request.key)));
+                && (is_aborted
+                    || self.restores.on_trial.remove(&request.key)
+                        && (failure.is_some() || rolled_back.contains(&request.key)));
             if is_withdrawn {
                 self.keys.forget(request.key);
             }

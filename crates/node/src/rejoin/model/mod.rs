@@ -273,7 +273,8 @@ impl Scenario {
         (self.exceeds_minority || self.spares_one) && group.replicas().any(is_shut) && {
             let mut recovered = self.recover(&group);
             let installed = recovered.replica(0).saved.entries.clone();
-            Healing { halted: None, ..healing }.succeeds(&mut recovered) && recovered.committed.starts_with(&installed)
+            Healing { halted: None, ..healing }.succeeds(&mut recovered)
+                && recovered.committed.starts_with(&installed)
         }
     }
 
@@ -282,7 +283,8 @@ impl Scenario {
         let logs = group.replicas().map(|it| &it.saved.entries);
         let entries = logs.max_by_key(|it| end_of(it)).cloned().unwrap_or_default();
         let (term, committed) = (last_of(&entries).term, entries.len());
-        let saved = replica::Saved { term, vote: None, entries, committed, disk: super::Disk::Whole };
+        let saved =
+            replica::Saved { term, vote: None, entries, committed, disk: super::Disk::Whole };
         let mut recovered = Group::blank(&self.plan, self.broken);
         group.seats().for_each(|seat| recovered.act(seat, |it| it.restart(Some(saved.clone()))));
         recovered

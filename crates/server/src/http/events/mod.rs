@@ -110,7 +110,9 @@ async fn open(
         api.await_commits(kernel, Subject::Events).await?;
     }
     let (since, retractions) = match since {
-        Since::After(given) => resume_events(&api, kernel, given).await.map(|(it, text)| (Since::After(it), text))?,
+        Since::After(given) => {
+            resume_events(&api, kernel, given).await.map(|(it, text)| (Since::After(it), text))?
+        }
         other => (other, Bytes::new()),
     };
     let first = Page::read(&api, kernel, since, Freshness::Linearizable).await?;
@@ -140,7 +142,11 @@ async fn open(
 }
 
 impl Listener {
-    async fn relay(mut self, Page { frames, end, .. }: Page, retractions: Bytes) -> Result<(), ApiError> {
+    async fn relay(
+        mut self,
+        Page { frames, end, .. }: Page,
+        retractions: Bytes,
+    ) -> Result<(), ApiError> {
         if !retractions.is_empty() {
             self.send(retractions).await;
         }
