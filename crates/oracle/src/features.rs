@@ -64,6 +64,8 @@ pub enum Feature {
     Quotas,
     /// Kernels whose clocks differ.
     Skews,
+    /// Workflows that move amounts, and may fail and undo that.
+    Sagas,
 }
 
 /// A set of them.

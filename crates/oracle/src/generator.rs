@@ -14,6 +14,8 @@ use crate::{Feature, Features, Kind, Request};
 const KEYS: u8 = 4;
 /// How deeply calls nest.
 const DEPTH_MAX: u8 = 4;
+/// Beside reads, sagas are so many requests apart. The judge must guess which of their steps each read has seen.
+const SAGA_SPACING: u64 = 12;
 /// The longest timer, timeout and wait for funds.
 pub(crate) const WAIT_MS_MAX: u64 = 256;
 
@@ -32,6 +34,8 @@ pub struct Generator {
     features: Features,
     population: Population,
     drawn: u64,
+    /// The number of the first request that may be a saga again.
+    next_saga: u64,
     /// How many more calls and messages the request that is being drawn may have.
     calls_left: u8,
 }
@@ -92,7 +96,7 @@ impl Generator {
                 population.purses.insert(format!("p{number}"), amount);
             }
         }
-        Self { random, features, population, drawn: 0, calls_left: 0 }
+        Self { random, features, population, drawn: 0, next_saga: 0, calls_left: 0 }
     }
 
     /// The features that this seed uses.
@@ -120,12 +124,60 @@ impl Generator {
             (if self.one_in(3) { Kind::Merge } else { Kind::Split }, Program::default())
         } else if !is_purse(&actor) && self.draws(Feature::Plain, 5) {
             (Kind::Plain, self.program(place(Method::Plain, false)))
-        } else if self.hosts_workflows(&actor) && self.one_in(3) {
+        } else if self.hosts_sagas(&actor) && self.one_in(2) {
+            (Kind::Saga, self.saga())
+        } else if self.hosts_workflows(&actor) && self.draws(Feature::Workflows, 3) {
             (Kind::Flow, Program((0..self.random.u8(1..=3)).map(|_| self.stage()).collect()))
         } else {
             (Kind::Run, self.program(place(Method::Transaction, true)))
         };
         Request { path: format!("r{}", self.drawn), kind, actor, program }
+    }
+
+    fn saga(&mut self) -> Program {
+        if self.features.contains(&Feature::Reads) {
+            self.next_saga = self.drawn + SAGA_SPACING;
+        }
+        let mut steps = Vec::new();
+        for _ in 0..self.random.u8(1..=3) {
+            steps.push(match self.draws(Feature::Joins, 2) {
+                true => {
+                    let arms = (0..self.random.u8(2..=3)).map(|_| self.movement()).collect();
+                    Step::new(Op::Arms, Program(arms))
+                }
+                false => self.movement(),
+            });
+        }
+        steps.extend(self.one_in(2).then(|| Step::new(Op::Fail, Program::default())));
+        Program(steps)
+    }
+
+    /// One step of a saga, which is made whole or not at all: its own transfer, a workflow at a purse, or a transaction there.
+    fn movement(&mut self) -> Step {
+        let bare = |op| Step::new(op, Program::default());
+        let (op, body) = match self.random.u8(..5) {
+            0 | 1 => (self.transfer(), Vec::new()),
+            2 | 3 => {
+                let (change, wait_ms) = (self.change(), self.wait(Feature::Waits));
+                let op = [Op::Add, Op::Hold][self.random.usize(..2)](change, wait_ms);
+                (Op::Call(Method::Workflow, self.purse()), vec![bare(op)])
+            }
+            _ => {
+                let add = bare(Op::Add(self.change(), self.wait(Feature::Waits)));
+                let transfer = self.one_in(2).then(|| bare(self.transfer()));
+                (Op::Call(Method::Nearest, self.purse()), [add].into_iter().chain(transfer).collect())
+            }
+        };
+        Step { is_caught: true, ..Step::new(op, Program(body)) }
+    }
+
+    fn transfer(&mut self) -> Op {
+        let legs = (0..self.random.u8(1..=3)).map(|_| self.leg()).collect();
+        Op::Transfer(legs, self.wait(Feature::Waits))
+    }
+
+    fn change(&mut self) -> i64 {
+        self.amount().cast_signed() * if self.one_in(2) { 1 } else { -1 }
     }
 
     fn stage(&mut self) -> Step {
@@ -198,14 +250,8 @@ impl Generator {
                     Program(calls),
                 ));
             }
-            27..=28 if may_wait && has(Feature::Transfers) => {
-                let legs = (0..self.random.u8(1..=3)).map(|_| self.leg()).collect();
-                Op::Transfer(legs, self.wait(Feature::Waits))
-            }
-            29.. if !is_cell => {
-                let amount = self.amount().cast_signed() * if self.one_in(2) { 1 } else { -1 };
-                Op::Add(amount, self.wait(Feature::Waits))
-            }
+            27..=28 if may_wait && has(Feature::Transfers) => self.transfer(),
+            29.. if !is_cell => Op::Add(self.change(), self.wait(Feature::Waits)),
             _ => return None,
         };
         let is_caught =
@@ -295,7 +341,17 @@ impl Generator {
     /// A workflow fails once its actor has been destroyed, so a cell has either workflows or destroys.
     fn hosts_workflows(&self, id: &str) -> bool {
         let mut hosts = self.population.cells.iter().step_by(2);
-        self.features.contains(&Feature::Workflows) && hosts.any(|it| it == id)
+        let has_any = [Feature::Workflows, Feature::Sagas].iter().any(|it| self.features.contains(it));
+        has_any && hosts.any(|it| it == id)
+    }
+
+    /// Beside a purse that is nearly full, the undo of a cancel could overflow.
+    fn hosts_sagas(&self, id: &str) -> bool {
+        self.features.contains(&Feature::Sagas)
+            && !self.features.contains(&Feature::Overflows)
+            && self.drawn >= self.next_saga
+            && self.has_purses()
+            && self.hosts_workflows(id)
     }
 
     fn has_purses(&self) -> bool {

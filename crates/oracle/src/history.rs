@@ -11,6 +11,7 @@ use serde_json::Value;
 use crate::model::{Ending, Model};
 use crate::reader::{open_work, read};
 use crate::refusals::{self, Attempt};
+use crate::saga::Saga;
 use crate::search::{Search, Transaction, Work};
 use crate::{Kind, Population, Request};
 
@@ -118,6 +119,11 @@ impl History {
                 self.add_stages(&request, span, told, &mut transactions, &mut attempts);
                 continue;
             }
+            if request.kind == Kind::Saga {
+                let Some(result) = told else { continue };
+                Saga::new(&request, span, result)?.add_to(&mut self.handled, &mut transactions, &mut attempts)?;
+                continue;
+            }
             attempts.push(Attempt::new(&request.actor, &request.job(), span));
             if let Some(ending) = told.and_then(|result| self.ending(&request, result)) {
                 let work = match request.kind {
@@ -129,7 +135,7 @@ impl History {
                     work,
                     ending,
                     span,
-                    after: None,
+                    after: Vec::new(),
                 });
             }
         }
@@ -137,7 +143,7 @@ impl History {
             let began = path.split('.').next().and_then(|root| beginnings.get(root));
             let span =
                 Span { began: began.copied().unwrap_or(0), ended: span.ended.min(rest), ..span };
-            transactions.push(Transaction { path, work: Work::Message, ending, span, after: None });
+            transactions.push(Transaction { path, work: Work::Message, ending, span, after: Vec::new() });
         }
         self.violation.map_or(Ok(()), Err)?;
 
@@ -238,7 +244,7 @@ impl History {
                     work: Work::Stage(actor, job),
                     ending,
                     span,
-                    after,
+                    after: Vec::from_iter(after),
                 });
                 after = if told == UNCERTAIN { after } else { Some(transactions.len() - 1) };
             }

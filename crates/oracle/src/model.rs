@@ -18,6 +18,8 @@ pub(crate) struct Model {
     lanes: BTreeMap<(String, String), VecDeque<Job>>,
     /// By path, each with its cell.
     timers: BTreeMap<String, (String, Job)>,
+    /// By an undo's path, what it has to take back at each purse, or nothing once it has been made.
+    owed: BTreeMap<String, Option<BTreeMap<String, i128>>>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -114,6 +116,28 @@ impl<'a> Run<'a> {
         Self { model: before.clone(), events, refusals, passed, before, witness }
     }
 
+    /// Runs a step of a saga, and notes what this undo then owes. Gives nothing if that has been made already.
+    pub fn undoable(&mut self, actor: &str, job: &Job, undo: &str) -> Option<Ending> {
+        let mut owed = self.model.owed.get(undo).cloned().unwrap_or(Some(BTreeMap::new()))?;
+        let ending = self.method(actor, job);
+        if self.model.purses != self.before.purses {
+            for (purse, amount) in &self.model.purses {
+                *owed.entry(purse.clone()).or_default() += self.before.purses[purse] - amount;
+            }
+            self.model.owed.insert(undo.into(), Some(owed));
+        }
+        Some(ending)
+    }
+
+    /// Takes back all that an undo owes, or nothing.
+    pub fn undo(&mut self, path: &str) -> Ending {
+        let owed = self.model.owed.insert(path.into(), None).flatten().unwrap_or_default();
+        match self.change(path, owed.iter().map(|(purse, sum)| (&**purse, *sum)).collect()) {
+            None => Ending::Returned(String::new()),
+            Some(_) => Ending::Failed(self.witness.into()),
+        }
+    }
+
     /// Runs a method, which leaves nothing if it fails or rolls back.
     pub fn method(&mut self, actor: &str, job: &Job) -> Ending {
         let savepoint = (self.model.clone(), self.events.clone());
@@ -200,7 +224,7 @@ impl<'a> Run<'a> {
                 let timer = self.cell(actor)?.timer.take();
                 notes.note_option(path, timer.map(|it| self.model.timers.remove(&it).is_some()));
             }
-            Op::Add(amount, _) => {
+            Op::Add(amount, _) | Op::Hold(amount, _) => {
                 let refusal = self.change(path, BTreeMap::from([(actor, i128::from(*amount))]));
                 is_good = refusal.is_none();
                 notes.note(path, refusal.map_or("done", |(why, _)| why));

@@ -7,7 +7,7 @@ use crank_kernel::{
 };
 use serde_json::Value;
 
-use crate::Request;
+use crate::{Request, is_refused_undo};
 
 /// How often a view may ask for its branches at one moment.
 const READ_PASSES_MAX: usize = 4;
@@ -40,7 +40,7 @@ pub(crate) fn open_work(kernel: &Kernel) -> Option<String> {
     [Query::Tasks(filter), Query::Stalled { after: 0 }].iter().find_map(|query| {
         match kernel.query(query) {
             Ok(Answer::Tasks(tasks)) if tasks.is_empty() => None,
-            Ok(Answer::Stalled(tasks)) if tasks.is_empty() => None,
+            Ok(Answer::Stalled(all)) if all.iter().all(|it| is_refused_undo(&it.failure)) => None,
             open => Some(format!("{open:?}")),
         }
     })

@@ -10,7 +10,7 @@ use crank_kernel::{
 use serde_json::Value;
 
 use crate::reader::{decode, encode, read};
-use crate::{History, Population, Request, Span, Violation};
+use crate::{History, Population, Request, Span, Violation, is_refused_undo};
 
 /// What an input is for.
 #[derive(Debug, Clone)]
@@ -166,6 +166,7 @@ impl Recorder {
                     Outcome::Failed(failure) | Outcome::Compensated(failure) => {
                         Err(failure.clone())
                     }
+                    Outcome::Stalled(failure) if is_refused_undo(failure) => Err(failure.clone()),
                     Outcome::Stalled(failure) => {
                         self.history.violate("a request has stalled", format!("{path}: {failure}"));
                         Err(failure.clone())

@@ -26,10 +26,19 @@ impl Attempt {
         attempt
     }
 
+    /// The undo of some of these, which has this path and this span.
+    pub fn undo_of(steps: &[Self], path: String, span: Span) -> Self {
+        let mut undo = Self { path, span, reach: BTreeMap::new() };
+        for (purse, (debits, credits)) in steps.iter().flat_map(|it| &it.reach) {
+            [debits, credits].into_iter().for_each(|change| undo.add_change(purse, -change));
+        }
+        undo
+    }
+
     fn add_program(&mut self, actor: &str, program: &Program) {
         for step in &program.0 {
             match &step.op {
-                Op::Add(amount, _) => self.add_change(actor, i128::from(*amount)),
+                Op::Add(amount, _) | Op::Hold(amount, _) => self.add_change(actor, i128::from(*amount)),
                 Op::Transfer(legs, _) => {
                     net(legs).iter().for_each(|it| self.add_change(it.0, *it.1))
                 }

@@ -28,6 +28,8 @@ pub enum Kind {
     Plain,
     /// A workflow.
     Flow,
+    /// A workflow that moves amounts, and may fail.
+    Saga,
     /// Splits a purse.
     Split,
     /// Merges a purse.

@@ -23,8 +23,8 @@ pub(crate) struct Transaction {
     /// How it has really ended.
     pub ending: Ending,
     pub span: Span,
-    /// The index of one that it must follow.
-    pub after: Option<usize>,
+    /// The indices of those that it must follow.
+    pub after: Vec<usize>,
 }
 
 /// What a transaction does, and at which actor.
@@ -33,10 +33,21 @@ pub(crate) enum Work {
     Request(String, Job),
     /// A step of a workflow.
     Stage(String, Job),
+    /// A step of a saga, which the undo with this path takes back. If nobody `has_heard` of it, it may have ended
+    /// in any way, and it has not been made if it comes after that undo.
+    Undoable { actor: String, job: Job, undo: String, has_heard: bool },
+    /// Such an undo.
+    Undo,
     /// A message or a timer, whose job is the one that the model has under its path.
     Message,
     /// A read of a purse.
     Amount(String),
+}
+
+impl Work {
+    fn is_unheard(&self) -> bool {
+        matches!(self, Self::Undoable { has_heard: false, .. })
+    }
 }
 
 /// A transaction in its place.
@@ -117,7 +128,7 @@ impl<'a> Search<'a> {
         let mut objections = Vec::new();
         for index in open {
             let Transaction { span, after, path, .. } = &self.transactions[index];
-            if span.began > first_end || after.is_some_and(|it| !self.is_placed[it]) {
+            if span.began > first_end || after.iter().any(|it| !self.is_placed[*it]) {
                 continue;
             }
             self.tries += 1;
@@ -137,7 +148,7 @@ impl<'a> Search<'a> {
             self.is_placed[index] = false;
             self.order.pop();
             // One that changes nothing stands in nobody's way, so a later place for it is no better.
-            if next == *model {
+            if next == *model && !self.transactions[index].work.is_unheard() {
                 return false;
             }
         }
@@ -158,6 +169,10 @@ impl<'a> Search<'a> {
         let expected = match (work, &delivered) {
             (Work::Request(actor, job) | Work::Stage(actor, job), _)
             | (_, Some((_, actor, job))) => run.method(actor, job),
+            (Work::Undoable { actor, job, undo, has_heard }, _) => {
+                run.undoable(actor, job, undo).filter(|_| *has_heard).unwrap_or(ending.clone())
+            }
+            (Work::Undo, _) => run.undo(path),
             (Work::Amount(purse), _) => Ending::Returned(model.purses()[purse].to_string()),
             (Work::Message, None) => unreachable!("it was delivered"),
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crank_kernel::Outcome;
-use crank_oracle::{Feature, Generator, History, Request, Span, dead_letters};
+use crank_oracle::{Feature, Generator, History, Request, Span, dead_letters, is_refused_undo};
 
 use crate::{
     Action, Aftermath, App, Call, Chance, Ended, Fault, Optimize, Reading, Simulator, Times,
@@ -71,6 +71,7 @@ impl Workload for Programs {
             let Some(request) = self.request(call) else { continue };
             let result = result.clone().map_err(|outcome| match outcome {
                 Outcome::Failed(failure) | Outcome::Compensated(failure) => failure,
+                Outcome::Stalled(failure) if is_refused_undo(&failure) => failure,
                 other => panic!("{call:?} has ended as {other:?}"),
             });
             history.answer(request, span(*times), result);

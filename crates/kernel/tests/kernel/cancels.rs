@@ -3,7 +3,7 @@
 use bank_actors::Op::{self, *};
 use bank_actors::{End, Target};
 use crank_abi::FailureKind;
-use crank_kernel::{Answer, Code, Command, Directive, Input, KernelId, Key, Query, RequestId};
+use crank_kernel::{Answer, Awaited, Code, Command, Directive, Input, KernelId, Key, Query, RequestId, TaskFilter};
 use rand::RngExt;
 use serde_json::json;
 
@@ -425,4 +425,32 @@ fn callees_that_are_open_transactions_or_still_queued_agree() {
         bank.cluster.assert_no_incidents();
         bank.cluster.assert_replays(3);
     }
+}
+
+/// The lock's holder could itself be waiting behind a reply that the cancel keeps back.
+#[test]
+fn a_task_whose_reply_waits_for_a_lock_agrees() {
+    let mut bank = Bank::new();
+    let locked = bank.call(1, vec![bank.call(0, vec![Sleep(500)]), Field(1, false)]);
+    let other = bank.call(0, vec![Row(1, true), Sleep(LONG_MS)]);
+    let request = bank.begin(&[Join(vec![vec![locked], vec![other]])]);
+    let locks = [Atomically(bank.to(2), vec![bank.to(1)])];
+    bank.cluster.start(&format!("ledger/{}", bank.ids[2]), "run", &locks);
+    let filter = TaskFilter { principal: None, from: Default::default(), most: 9 };
+    bank.cluster.run_until(|it| {
+        let Answer::Tasks(tasks) = it.query(1, &Query::Tasks(filter.clone())) else { panic!() };
+        tasks.iter().any(|task| task.waits[0].0 == Awaited::Decision(KernelId(2)))
+    });
+    bank.cluster.network.cut_off = Some(KernelId(2));
+    (0..600).for_each(|_| bank.cluster.step());
+    let cancel = bank.cluster.begin_cancel(request);
+    (0..100).for_each(|_| bank.cluster.step());
+    let name = &format!("ledger/{}", bank.ids[0]);
+    let books: ([i64; 3], u64) = bank.cluster.combined(name, "books");
+    assert_eq!(books.0[1], 0, "the cancel has not been decided");
+
+    bank.cluster.network.cut_off = None;
+    assert_eq!(bank.cluster.wait(cancel), Fate::Done);
+    bank.cluster.drain();
+    assert_eq!(bank.books()[1].0[0], 1, "only the transaction's change stays");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crankworks::{Answer, Context, FailureKind, Map, Refusal, Result, Timer};
+use crankworks::{Answer, Context, Error, FailureKind, Map, Refusal, Result, Timer, join_all};
 
 use crate::interpreter::{ASSET, Host, Interpreter, Stop};
 use crate::{GIVEN_UP, HANDLED, Job, Notes, Op, Program, SCAN_ROWS, Step, UNCERTAIN};
@@ -83,6 +83,25 @@ impl Cell {
         }
         endings
     }
+
+    /// A workflow that moves amounts, and whose failure takes all of that back. It publishes each step's notes as it hears them.
+    #[public]
+    #[overlapping]
+    async fn saga(ctx: Context<Self>, job: Job) -> Result<String> {
+        let program: Program = job.program.parse().expect("that is a program");
+        let take = async |step: Job| {
+            let notes = Interpreter::new(ctx, &step).run(&step).await.map(value_of)?;
+            ctx.keep_on_failure(|| ctx.emit(HANDLED, &(&step.path, &notes)));
+            Ok::<_, Error>(notes)
+        };
+        let mut all = Notes::new(&job);
+        for group in program.groups(&job.path) {
+            for notes in join_all(group.into_iter().map(&take)).await {
+                all.append(&notes?);
+            }
+        }
+        if program.fails() { Err(Error::new(all.as_failure())) } else { Ok(all.text().into()) }
+    }
 }
 
 #[crankworks::actor(split, moved_by(Cell, Purse))]
@@ -95,6 +114,12 @@ impl Purse {
 
     #[public]
     async fn run(ctx: Context<Self>, job: Job) -> Result<Answer<String>> {
+        Interpreter::new(ctx, &job).run(&job).await
+    }
+
+    #[internal]
+    #[overlapping]
+    async fn work(ctx: Context<Self>, job: Job) -> Result<Answer<String>> {
         Interpreter::new(ctx, &job).run(&job).await
     }
 
@@ -159,7 +184,7 @@ impl Host for Cell {
         Ok(())
     }
 
-    async fn add(_: Context<Self>, _: i64, _: Option<u64>) -> Result<(), Refusal> {
+    async fn add(_: Context<Self>, _: (i64, Option<u64>), _: bool) -> Result<(), Refusal> {
         unreachable!("a cell has no escrow")
     }
 }
@@ -169,11 +194,20 @@ impl Host for Purse {
         unreachable!("a purse cannot `{}`", step.op)
     }
 
-    async fn add(ctx: Context<Self>, amount: i64, wait_ms: Option<u64>) -> Result<(), Refusal> {
-        match wait_ms {
-            Some(ms) => ctx.escrow().until(ctx.now_ms() + ms).apply([(ASSET, amount)]).await,
-            None => ctx.escrow().apply([(ASSET, amount)]).await,
-        }
+    async fn add(
+        ctx: Context<Self>,
+        (amount, wait_ms): (i64, Option<u64>),
+        by_hold: bool,
+    ) -> Result<(), Refusal> {
+        let (escrow, changes) = (ctx.escrow(), [(ASSET, amount)]);
+        let hold = match (wait_ms.map(|ms| escrow.until(ctx.now_ms() + ms)), by_hold) {
+            (Some(escrow), false) => return escrow.apply_undoable(changes).await,
+            (None, false) => return escrow.apply_undoable(changes).await,
+            (Some(escrow), true) => escrow.hold(changes).await?,
+            (None, true) => escrow.hold(changes).await?,
+        };
+        hold.commit_undoable().await;
+        Ok(())
     }
 }
 

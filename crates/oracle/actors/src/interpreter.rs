@@ -14,7 +14,7 @@ pub(crate) const ASSET: &str = "cash";
 pub(crate) trait Host: Actor + Sized {
     fn step(ctx: Context<Self>, notes: &mut Notes, path: &str, step: &Step) -> Result<(), Stop>;
 
-    async fn add(ctx: Context<Self>, amount: i64, wait_ms: Option<u64>) -> Result<(), Refusal>;
+    async fn add(ctx: Context<Self>, change: (i64, Option<u64>), by_hold: bool) -> Result<(), Refusal>;
 }
 
 /// Why a program ends before its last step.
@@ -94,8 +94,8 @@ impl<A: Host> Interpreter<A> {
                 }
                 is_good
             }
-            Op::Add(amount, wait_ms) => {
-                let refusal = A::add(ctx, *amount, *wait_ms).await.err();
+            Op::Add(amount, wait_ms) | Op::Hold(amount, wait_ms) => {
+                let refusal = A::add(ctx, (*amount, *wait_ms), matches!(step.op, Op::Hold(..))).await.err();
                 self.notes.note(path, refusal.as_ref().map_or("done", name_of));
                 refusal.is_none()
             }
@@ -151,6 +151,7 @@ impl<A: Host> Interpreter<A> {
         let (ctx, job) = (self.ctx, self.notes.job(path, &step.body));
         match &step.op {
             Op::Call(Method::Nearest, id) => ctx.nearest::<Purse>(id).run(job),
+            Op::Call(Method::Workflow, id) => ctx.nearest::<Purse>(id).work(job),
             Op::Call(_, id) if is_purse(id) => ctx.actor::<Purse>(id).run(job),
             Op::Call(Method::Transaction, id) => ctx.actor::<Cell>(id).run(job),
             Op::Call(Method::Plain, id) => ctx.actor::<Cell>(id).plain(job),

@@ -4,6 +4,8 @@ use std::fmt;
 use std::iter::Peekable;
 use std::str::{FromStr, SplitWhitespace};
 
+use crate::Job;
+
 /// Steps that run in order.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Program(pub Vec<Step>);
@@ -70,6 +72,8 @@ pub enum Op {
     Arms,
     /// Changes the purse's amount, and may wait so many milliseconds for funds.
     Add(i64, Option<u64>),
+    /// In a workflow: holds such a change, and commits that.
+    Hold(i64, Option<u64>),
     /// Moves amounts among purses, and may wait likewise.
     Transfer(Vec<Leg>, Option<u64>),
     /// In a workflow: calls a transaction of a cell, perhaps with a timeout in milliseconds.
@@ -83,6 +87,8 @@ pub enum Method {
     Transaction,
     /// The same at the nearest part of a purse.
     Nearest,
+    /// A workflow at the nearest part of a purse.
+    Workflow,
     /// A method of a cell that never waits.
     Plain,
     /// A view of a cell.
@@ -106,6 +112,23 @@ impl Program {
     /// Each step with its path, in a run that has this one.
     pub fn steps<'a>(&'a self, path: &'a str) -> impl Iterator<Item = (String, &'a Step)> {
         self.0.iter().enumerate().map(move |(place, step)| (format!("{path}.{place}"), step))
+    }
+
+    /// The steps of a saga that move amounts, each as a job of its own. Those of one group run side by side.
+    pub fn groups(&self, path: &str) -> Vec<Vec<Job>> {
+        let job = |(path, step): (String, &Step)| {
+            Job { path, program: Self(vec![step.clone()]).to_string(), ..Job::default() }
+        };
+        let group = |(path, step): (String, &Step)| match step.op {
+            Op::Arms => step.body.steps(&path).map(job).collect(),
+            _ => vec![job((path, step))],
+        };
+        self.steps(path).filter(|it| it.1.op != Op::Fail).map(group).collect()
+    }
+
+    /// Whether it ends with `fail`.
+    pub fn fails(&self) -> bool {
+        self.0.last().is_some_and(|step| step.op == Op::Fail)
     }
 
     fn parse(words: &mut Words<'_>) -> Result<Self, String> {
@@ -155,6 +178,7 @@ impl Op {
             "open" => Self::Open(value(words)?),
             "call" => Self::Call(Method::Transaction, value(words)?),
             "near" => Self::Call(Method::Nearest, value(words)?),
+            "work" => Self::Call(Method::Workflow, value(words)?),
             "plain" => Self::Call(Method::Plain, value(words)?),
             "view" => Self::Call(Method::View, value(words)?),
             "forward" => Self::Forward(value(words)?),
@@ -164,6 +188,7 @@ impl Op {
             "join" => Self::Join,
             "arms" => Self::Arms,
             "add" => Self::Add(value(words)?, wait(words)?),
+            "hold" => Self::Hold(value(words)?, wait(words)?),
             "transfer" => {
                 let mut legs = Vec::new();
                 while words.next_if_eq(&"leg").is_some() {
@@ -235,6 +260,7 @@ impl fmt::Display for Op {
             Self::Open(id) => write!(out, "open {id}"),
             Self::Call(Method::Transaction, id) => write!(out, "call {id}"),
             Self::Call(Method::Nearest, id) => write!(out, "near {id}"),
+            Self::Call(Method::Workflow, id) => write!(out, "work {id}"),
             Self::Call(Method::Plain, id) => write!(out, "plain {id}"),
             Self::Call(Method::View, id) => write!(out, "view {id}"),
             Self::Forward(id) => write!(out, "forward {id}"),
@@ -244,6 +270,7 @@ impl fmt::Display for Op {
             Self::Join => write!(out, "join"),
             Self::Arms => write!(out, "arms"),
             Self::Add(amount, _) => write!(out, "add {amount}"),
+            Self::Hold(amount, _) => write!(out, "hold {amount}"),
             Self::Transfer(legs, _) => {
                 write!(out, "transfer")?;
                 legs.iter()
@@ -252,7 +279,7 @@ impl fmt::Display for Op {
             Self::Stage(id, _) => write!(out, "stage {id}"),
         }?;
         match self {
-            Self::Add(_, Some(ms)) | Self::Transfer(_, Some(ms)) | Self::Stage(_, Some(ms)) => {
+            Self::Add(_, Some(ms)) | Self::Hold(_, Some(ms)) | Self::Transfer(_, Some(ms)) | Self::Stage(_, Some(ms)) => {
                 write!(out, " wait {ms}")
             }
             _ => Ok(()),

@@ -23,7 +23,7 @@ fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
         };
         let ending =
             if program.ends_with("fail") { Ending::Failed } else { Ending::Returned }(notes.into());
-        transactions.push(Transaction { path, work, ending, span, after: None });
+        transactions.push(Transaction { path, work, ending, span, after: Vec::new() });
     }
     let (model, events) = (Model::new(&population), BTreeSet::new());
     let order = Search::new(&transactions, &events).find_order(&model);

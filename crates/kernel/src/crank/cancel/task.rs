@@ -254,9 +254,8 @@ impl Crank<'_> {
 /// The calls whose callees have neither agreed nor answered. An undo goes on in any case.
 fn pending_calls<'t>(task: &'t Task, poll: &Poll) -> impl Iterator<Item = &'t OpenCall> {
     let calls = if task.phase.is_undoing() { &[] } else { &task.calls[..] };
-    calls
-        .iter()
-        .filter(|call| call.wait.is_for_call() && !poll.has_agreed(call.id) && !call.is_kept_back())
+    let is_open = |call: &&OpenCall| call.wait.is_for_call() && call.purpose != Purpose::HeldBack;
+    calls.iter().filter(is_open).filter(|call| !poll.has_agreed(call.id))
 }
 
 /// Any other task is ending a hold or its whole request, and is left to answer.
