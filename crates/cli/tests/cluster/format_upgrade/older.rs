@@ -15,9 +15,8 @@ fn setup(program: PathBuf) -> Setup {
     Setup::new(program).inside(env!("CARGO_TARGET_TMPDIR")).shape(1, 2, 1)
 }
 
-pub(super) fn start_format_5() -> Cluster {
-    let first = OldRelease::of_format_5().unwrap();
-    setup(first.crank()).app(first.app("probe")).start().unwrap()
+pub(super) fn format_5() -> Setup {
+    setup(OldRelease::of_format_5().unwrap().crank())
 }
 
 /// Starts what a stopped cluster of format 5 has left.
@@ -32,7 +31,8 @@ pub(super) fn upgrade_to_format_6(oldest: &Cluster) -> Cluster {
 
 #[test]
 fn a_task_of_format_5_ends_after_two_upgrades_and_the_whole_history_replays() {
-    let (first, mut oldest) = (OldRelease::of_format_5().unwrap(), start_format_5());
+    let first = OldRelease::of_format_5().unwrap();
+    let mut oldest = format_5().app(first.app("probe")).start().unwrap();
     let [caller, paused] = [0, 1].map(|kernel| oldest.id_on(kernel, "puppet", "p").unwrap());
     crank(&oldest, &["vat", "pause", &format!("puppet/{paused}")]);
     let script = json!([{"Add": 30}, {"Call": [paused, [{"Add": 7}, "Count"]]}, "Count"]);

@@ -1,11 +1,12 @@
 //! An undo from before version 3 of the rules names no life, and must still tell its actor from a successor.
 
 use std::path::Path;
+use std::process::Command;
 
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use super::older::{start_format_5, upgrade_to_format_6};
+use super::older::{format_5, upgrade_to_format_6};
 use super::{OLD, new_setup, passes, upgrade};
 use crate::events::perform;
 use crate::stage::{crank, post};
@@ -33,7 +34,7 @@ fn count(cluster: &Cluster, id: &str) -> Value {
 #[test]
 fn an_old_undo_reaches_its_own_actor_and_no_successor() {
     // A cluster that comes from format 5 runs under the first rules.
-    let mut oldest = start_format_5();
+    let mut oldest = format_5().start().unwrap();
     oldest.close().unwrap();
     let mut old = upgrade_to_format_6(&oldest);
     crank(&old, &["deploy", OLD.app("probe").to_str().unwrap()]);
@@ -45,6 +46,9 @@ fn an_old_undo_reaches_its_own_actor_and_no_successor() {
         old.wait_for("the booking", |old| (count(old, id) == "8").then_some(())).unwrap();
         play(&old, id, before);
     }
+    let mut rules = Command::new(OLD.crank());
+    let rules = passes(rules.args(["rules", "--json", "--url", &old.node(1).url]));
+    assert!(rules["kernels"][0]["rules"].as_u64().unwrap() < 3, "{rules}");
     old.close().unwrap();
 
     let prepare = |folder: &Path| _ = passes(&mut upgrade(&old, old.folder(), folder));

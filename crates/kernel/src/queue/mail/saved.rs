@@ -11,7 +11,6 @@ impl Part for Mail {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.run_queue.checkpoint(delta);
         self.aside.checkpoint(delta);
-        self.calls.checkpoint(delta);
         self.suspects.checkpoint(delta);
         self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
         self.streams.checkpoint(delta);
@@ -20,6 +19,7 @@ impl Part for Mail {
         self.silence.checkpoint(delta);
         self.waits.checkpoint(delta);
         self.levers.checkpoint(delta);
+        self.calls.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -48,7 +48,6 @@ impl Part for Mail {
         } = self;
         run_queue.list(listing);
         aside.list(listing);
-        calls.list(listing);
         suspects.list(listing);
         for peer in (0..slots.kernels).map(KernelId).filter(|peer| peer != id) {
             // An outbox that was never used has no records, and must be like none.
@@ -60,6 +59,7 @@ impl Part for Mail {
         waits.list(listing);
         backpressure.list(listing);
         levers.list(listing);
+        calls.list(listing);
         listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));
         listing.unsaved("Mail::unsettled", || BTreeMap::from_iter(unsettled.unordered(0).copied()));
         listing.unsaved("Mail::backlog", || backlog.describe());
