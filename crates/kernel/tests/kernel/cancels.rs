@@ -3,7 +3,7 @@
 use bank_actors::Op::{self, *};
 use bank_actors::{End, Target};
 use crank_abi::FailureKind;
-use crank_kernel::{Answer, Awaited, Code, Command, Directive, Input, KernelId, Key, Query, RequestId, TaskFilter};
+use crank_kernel::{Answer, Code, Command, Directive, Input, KernelId, Key, Query, RequestId};
 use rand::RngExt;
 use serde_json::json;
 
@@ -213,7 +213,7 @@ fn a_request_that_never_sleeps_is_cancelled_between_two_calls() {
 
 #[test]
 fn a_trade_can_be_cancelled_until_its_second_firm_has_been_asked() {
-    let typescript = build_project("../../../apps/tidewater/typescript");
+    let typescript = build_project("../../../apps/tidewater/five/typescript");
     for wasm in [crank_forge::app("tidewater-five").to_vec(), typescript] {
         let mut cluster = Cluster::new(3, &[], Calm, 0);
         cluster.deploy(&wasm).unwrap();
@@ -434,13 +434,9 @@ fn a_task_whose_reply_waits_for_a_lock_agrees() {
     let locked = bank.call(1, vec![bank.call(0, vec![Sleep(500)]), Field(1, false)]);
     let other = bank.call(0, vec![Row(1, true), Sleep(LONG_MS)]);
     let request = bank.begin(&[Join(vec![vec![locked], vec![other]])]);
+    // Its root never hears the vote of the part that has the lock.
     let locks = [Atomically(bank.to(2), vec![bank.to(1)])];
     bank.cluster.start(&format!("ledger/{}", bank.ids[2]), "run", &locks);
-    let filter = TaskFilter { principal: None, from: Default::default(), most: 9 };
-    bank.cluster.run_until(|it| {
-        let Answer::Tasks(tasks) = it.query(1, &Query::Tasks(filter.clone())) else { panic!() };
-        tasks.iter().any(|task| task.waits[0].0 == Awaited::Decision(KernelId(2)))
-    });
     bank.cluster.network.cut_off = Some(KernelId(2));
     (0..600).for_each(|_| bank.cluster.step());
     let cancel = bank.cluster.begin_cancel(request);
