@@ -44,6 +44,8 @@ pub struct History {
     requests: Vec<(Request, Span, Told)>,
     /// How each message, timer and call of a workflow has ended, by its path.
     handled: BTreeMap<String, (Ending, Span)>,
+    /// The paths of the calls that have timed out, and are said to have been withdrawn.
+    withdrawn: Vec<String>,
     events: BTreeSet<String>,
     violation: Option<Violation>,
 }
@@ -54,8 +56,8 @@ type Told = Option<Result<Value, Failure>>;
 impl History {
     /// The history of a cluster in which these actors have just been opened.
     pub fn new(population: Population) -> Self {
-        let (requests, handled, events, violation) = Default::default();
-        Self { population, requests, handled, events, violation }
+        let (requests, handled, withdrawn, events, violation) = Default::default();
+        Self { population, requests, handled, withdrawn, events, violation }
     }
 
     /// A request has ended, or a linearizable read was answered.
@@ -96,6 +98,9 @@ impl History {
                 let crank = incident.delivery.position;
                 self.handle(job.path, ending, Span { began: 0, decided, crank, ended })
             }
+            (Ok(job), None) if incident.failure.kind == FailureKind::Cancelled => {
+                self.withdrawn.push(job.path)
+            }
             // The caller of a call that has timed out need not wait for its failure.
             _ if incident.invocation.is_none() => {}
             _ => self.violate("a failure has no cause in the program", format!("{incident:?}")),
@@ -110,6 +115,9 @@ impl History {
     /// Looks for a serial order that ends in the state of these kernels, which have been at rest since that time.
     pub fn judge(mut self, kernels: &[&Kernel], rest: u64) -> Result<(), Violation> {
         self.add_final_state(kernels, rest + 1);
+        if let Some(path) = self.withdrawn.iter().find(|it| self.handled.contains_key(*it)) {
+            self.violate("a call that was withdrawn has taken effect", path.clone());
+        }
         let (mut transactions, mut attempts) = (Vec::new(), Vec::new());
         let mut beginnings = BTreeMap::new();
         for (request, mut span, told) in std::mem::take(&mut self.requests) {

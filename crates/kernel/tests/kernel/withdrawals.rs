@@ -103,12 +103,12 @@ fn withdraws(backlog: u64, ahead: usize, op: impl Fn(&dyn Fn(&str) -> Target) ->
         assert_eq!(cluster.combined::<([i64; 3], u64)>(&name(stem), "books").0, [0; 3], "{stem}");
     }
     cluster.assert_no_incidents();
-    cluster.assert_replays(5);
+    cluster.assert_replays(100);
 }
 
 #[test]
 fn a_call_is_found_deep_in_a_lane_and_in_an_outbox() {
-    for (backlog, ahead) in [(100_000, 12_000), (500, 12_000)] {
+    for (backlog, ahead) in [(100_000, 11_000), (500, 6_000)] {
         withdraws(backlog, ahead, |to| Call(to("paused"), 1000, vec![Field(1, false)]));
     }
 }
