@@ -165,7 +165,10 @@ impl Generator {
             _ => {
                 let add = bare(Op::Add(self.change(), self.wait(Feature::Waits)));
                 let transfer = self.one_in(2).then(|| bare(self.transfer()));
-                (Op::Call(Method::Nearest, self.purse()), [add].into_iter().chain(transfer).collect())
+                (
+                    Op::Call(Method::Nearest, self.purse()),
+                    [add].into_iter().chain(transfer).collect(),
+                )
             }
         };
         Step { is_caught: true, ..Step::new(op, Program(body)) }
@@ -341,7 +344,8 @@ impl Generator {
     /// A workflow fails once its actor has been destroyed, so a cell has either workflows or destroys.
     fn hosts_workflows(&self, id: &str) -> bool {
         let mut hosts = self.population.cells.iter().step_by(2);
-        let has_any = [Feature::Workflows, Feature::Sagas].iter().any(|it| self.features.contains(it));
+        let has_any =
+            [Feature::Workflows, Feature::Sagas].iter().any(|it| self.features.contains(it));
         has_any && hosts.any(|it| it == id)
     }
 

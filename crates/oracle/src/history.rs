@@ -129,7 +129,11 @@ impl History {
             }
             if request.kind == Kind::Saga {
                 let Some(result) = told else { continue };
-                Saga::new(&request, span, result)?.add_to(&mut self.handled, &mut transactions, &mut attempts)?;
+                Saga::new(&request, span, result)?.add_to(
+                    &mut self.handled,
+                    &mut transactions,
+                    &mut attempts,
+                )?;
                 continue;
             }
             attempts.push(Attempt::new(&request.actor, &request.job(), span));
@@ -151,7 +155,13 @@ impl History {
             let began = path.split('.').next().and_then(|root| beginnings.get(root));
             let span =
                 Span { began: began.copied().unwrap_or(0), ended: span.ended.min(rest), ..span };
-            transactions.push(Transaction { path, work: Work::Message, ending, span, after: Vec::new() });
+            transactions.push(Transaction {
+                path,
+                work: Work::Message,
+                ending,
+                span,
+                after: Vec::new(),
+            });
         }
         self.violation.map_or(Ok(()), Err)?;
 

@@ -41,7 +41,9 @@ impl Attempt {
     fn add_program(&mut self, actor: &str, program: &Program) {
         for step in &program.0 {
             match &step.op {
-                Op::Add(amount, _) | Op::Hold(amount, _) => self.add_change(actor, i128::from(*amount)),
+                Op::Add(amount, _) | Op::Hold(amount, _) => {
+                    self.add_change(actor, i128::from(*amount))
+                }
                 Op::Transfer(legs, _) => {
                     net(legs).iter().for_each(|it| self.add_change(it.0, *it.1))
                 }

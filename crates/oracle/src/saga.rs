@@ -20,7 +20,8 @@ pub fn is_refused_undo(failure: &Failure) -> bool {
 
 /// That refusal, as a program would have noted it. An undo at one purse does not name that.
 fn refusal_in(failure: &Failure) -> Option<String> {
-    let why = failure.message.split_once(UNDO_FAILED)?.1.strip_suffix("there is too little cash")?;
+    let why =
+        failure.message.split_once(UNDO_FAILED)?.1.strip_suffix("there is too little cash")?;
     let purse = why.split_once("purse/").and_then(|it| it.1.split_once(':'));
     Some(purse.map_or("short".into(), |(purse, _)| format!("short:{purse}")))
 }
@@ -108,7 +109,11 @@ impl<'r> Saga<'r> {
     }
 
     /// The crank that fails takes its event with it, so the last step may be known from the answer alone.
-    fn ending_of(&self, step: &str, published: Option<Ending>) -> Result<Option<Ending>, Violation> {
+    fn ending_of(
+        &self,
+        step: &str,
+        published: Option<Ending>,
+    ) -> Result<Option<Ending>, Violation> {
         let Some(notes) = &self.notes else { return Ok(published) };
         let own = notes.split(' ').filter(|word| word.starts_with(&format!("{step}.")));
         let told = Ending::Returned(Vec::from_iter(own).join(" "));
@@ -147,7 +152,8 @@ mod tests {
 
     #[test]
     fn a_saga_that_fails_or_is_cancelled_leaves_nothing_and_stalls_only_for_want_of_funds() {
-        let failed = |words: &str| Failure::new(FailureKind::Error, format!("<<r.0.0=done>>{words}"));
+        let failed =
+            |words: &str| Failure::new(FailureKind::Error, format!("<<r.0.0=done>>{words}"));
         for failure in [failed(""), Failure::new(FailureKind::Cancelled, "")] {
             assert_eq!(judge(failure.clone(), 1), Ok(()));
             assert_eq!(judge(failure, 0), Err("no serial order explains the history"));

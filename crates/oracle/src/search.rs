@@ -35,7 +35,12 @@ pub(crate) enum Work {
     Stage(String, Job),
     /// A step of a saga, which the undo with this path takes back. If nobody `has_heard` of it, it may have ended
     /// in any way, and it has not been made if it comes after that undo.
-    Undoable { actor: String, job: Job, undo: String, has_heard: bool },
+    Undoable {
+        actor: String,
+        job: Job,
+        undo: String,
+        has_heard: bool,
+    },
     /// Such an undo.
     Undo,
     /// A message or a timer, whose job is the one that the model has under its path.

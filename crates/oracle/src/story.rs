@@ -64,7 +64,9 @@ impl Story {
                 let steps = random.u64(1..=256) >> random.u8(..5);
                 (random.u8(..times) == 0 && features.contains(&feature)).then_some(steps)
             };
-            if let Some(steps) = draws(Feature::Cancels, 4).filter(|_| matches!(request.kind, Kind::Run | Kind::Saga)) {
+            if let Some(steps) = draws(Feature::Cancels, 4)
+                .filter(|_| matches!(request.kind, Kind::Run | Kind::Saga))
+            {
                 actions.push((now + steps / 4, Action::Cancel(request.path.clone())));
             }
             actions.extend(

@@ -14,7 +14,11 @@ pub(crate) const ASSET: &str = "cash";
 pub(crate) trait Host: Actor + Sized {
     fn step(ctx: Context<Self>, notes: &mut Notes, path: &str, step: &Step) -> Result<(), Stop>;
 
-    async fn add(ctx: Context<Self>, change: (i64, Option<u64>), by_hold: bool) -> Result<(), Refusal>;
+    async fn add(
+        ctx: Context<Self>,
+        change: (i64, Option<u64>),
+        by_hold: bool,
+    ) -> Result<(), Refusal>;
 }
 
 /// Why a program ends before its last step.
@@ -95,7 +99,8 @@ impl<A: Host> Interpreter<A> {
                 is_good
             }
             Op::Add(amount, wait_ms) | Op::Hold(amount, wait_ms) => {
-                let refusal = A::add(ctx, (*amount, *wait_ms), matches!(step.op, Op::Hold(..))).await.err();
+                let refusal =
+                    A::add(ctx, (*amount, *wait_ms), matches!(step.op, Op::Hold(..))).await.err();
                 self.notes.note(path, refusal.as_ref().map_or("done", name_of));
                 refusal.is_none()
             }

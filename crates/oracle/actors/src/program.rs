@@ -116,8 +116,10 @@ impl Program {
 
     /// The steps of a saga that move amounts, each as a job of its own. Those of one group run side by side.
     pub fn groups(&self, path: &str) -> Vec<Vec<Job>> {
-        let job = |(path, step): (String, &Step)| {
-            Job { path, program: Self(vec![step.clone()]).to_string(), ..Job::default() }
+        let job = |(path, step): (String, &Step)| Job {
+            path,
+            program: Self(vec![step.clone()]).to_string(),
+            ..Job::default()
         };
         let group = |(path, step): (String, &Step)| match step.op {
             Op::Arms => step.body.steps(&path).map(job).collect(),
@@ -279,7 +281,10 @@ impl fmt::Display for Op {
             Self::Stage(id, _) => write!(out, "stage {id}"),
         }?;
         match self {
-            Self::Add(_, Some(ms)) | Self::Hold(_, Some(ms)) | Self::Transfer(_, Some(ms)) | Self::Stage(_, Some(ms)) => {
+            Self::Add(_, Some(ms))
+            | Self::Hold(_, Some(ms))
+            | Self::Transfer(_, Some(ms))
+            | Self::Stage(_, Some(ms)) => {
                 write!(out, " wait {ms}")
             }
             _ => Ok(()),
