@@ -62,6 +62,21 @@ export class Cell {
     return endings;
   }
 
+  /** A workflow that moves amounts, and whose failure takes all of that back. It publishes each step's notes as it hears them. */
+  @method @overlapping async saga(job: Job): Promise<string> {
+    const all = new Notes(job);
+    const take = async (step: Step) => {
+      const notes = await new Interpreter(job, this).run([{ ...step, path: `${step.path}.0` }]);
+      return ctx.keepOnFailure(() => publish(step.path, notes));
+    };
+    for (const step of parse(job.program, job.path)) {
+      if (step.op === "fail") throw new Failure(all.asFailure());
+      const group = step.op === "arms" ? parse(step.body, step.path) : [step];
+      for (const notes of await Promise.all(group.map(take))) all.append(notes);
+    }
+    return all.text;
+  }
+
   /** Takes a step that uses its state. */
   take(step: Step, notes: Notes): void {
     const { op } = step, key = Number(step.operand), value = notes.value(step);
@@ -91,6 +106,10 @@ export class Purse {
   }
 
   @method static async run(job: Job): Promise<Answer> {
+    return await new Interpreter(job).run();
+  }
+
+  @internal @overlapping static async work(job: Job): Promise<Answer> {
     return await new Interpreter(job).run();
   }
 
