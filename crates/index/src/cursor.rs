@@ -53,6 +53,14 @@ impl Place {
         Self { time, kernel: KernelId(0), batch: BatchIndex(0), position: 0 }
     }
 
+    /// The first after it.
+    pub fn next(self) -> Self {
+        match self.position.checked_add(1) {
+            Some(position) => Self { position, ..self },
+            None => Self { batch: self.batch.next(), position: 0, ..self },
+        }
+    }
+
     /// Whether a client gave it as a time, and not as `0` or as a cursor that it was sent.
     pub(crate) fn is_chosen_time(self) -> bool {
         self != Self::START && self == Self::before(self.time)
@@ -77,6 +85,16 @@ impl Cursor {
     /// How far it has come.
     pub fn place(&self) -> Place {
         self.place
+    }
+
+    /// Whether it was given out with this stamp.
+    pub fn has_stamp(&self, stamp: u32) -> bool {
+        self.stamp == Some(stamp)
+    }
+
+    /// The same, but before all events of a time or later.
+    pub fn no_later_than(self, time: Time) -> Self {
+        Self { place: self.place.min(Place::before(time)), ..self }
     }
 
     pub(crate) fn fits(&self, stamp: u32) -> bool {

@@ -235,6 +235,18 @@ pub mod custody {
     pub const PACKING_TIME: Duration = Duration::from_secs(1);
 }
 
+/// For `succession.rs`.
+pub mod succession {
+    use super::Duration;
+
+    /// For a node that is said to be dead to take a connection, or to answer through the store. It looks there every second.
+    pub const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+    /// How long a node that starts waits to hear from its store whether its generation has ended.
+    pub const FIRST_LOOK_LIMIT: Duration = Duration::from_secs(2);
+    /// Between tries to tell an earlier generation's store that it has ended.
+    pub const ANNOUNCE_PAUSE: Duration = Duration::from_secs(5);
+}
+
 /// For `http/author.rs`.
 pub mod http_author {
     use super::Duration;
@@ -315,6 +327,34 @@ pub mod http_gathering {
     pub const TIMER_LAG: Duration = Duration::from_millis(1);
 }
 
+/// For `tracer`.
+pub mod tracer {
+    use super::Duration;
+
+    /// How long a sampled call waits for all nodes to hear of it. A node that is paused costs it this much.
+    pub const ANNOUNCEMENT_WAIT: Duration = Duration::from_millis(20);
+    /// How long their answers are awaited in the background.
+    pub const ANNOUNCEMENT_LIMIT: Duration = Duration::from_secs(1);
+    /// How long a request's deliveries get spans.
+    pub const FOLLOWED_FOR: Duration = Duration::from_secs(600);
+    /// How long a node that stops waits for the collector.
+    pub const FLUSH_LIMIT: Duration = Duration::from_secs(1);
+}
+
+/// For `http/guard/issuer.rs`.
+pub mod http_guard_issuer {
+    use super::Duration;
+
+    /// How often an issuer's keys are fetched, and so how long a withdrawn one goes on working.
+    pub const REFRESH: Duration = Duration::from_secs(60);
+    /// The least time between two fetches.
+    pub const FETCH_SPACING: Duration = Duration::from_secs(1);
+    /// For each of an issuer's documents.
+    pub const FETCH_LIMIT: Duration = Duration::from_secs(10);
+    /// How long a request waits for a key that its token names.
+    pub const KEY_WAIT: Duration = Duration::from_secs(5);
+}
+
 /// For `http/guard/pass.rs`.
 pub mod http_guard_pass {
     use super::Duration;
@@ -353,6 +393,8 @@ pub mod indexer {
     pub const EXPIRY_PAUSE: Duration = Duration::from_secs(5);
     /// After the index's disk has failed.
     pub const FAILURE_PAUSE: Duration = Duration::from_secs(2);
+    /// How long a peer is given to write the runs that are wanted of it.
+    pub const PEER_WRITE_PAUSE: Duration = Duration::from_millis(100);
     /// The longest between two tries at a gap whose history cannot be had.
     pub const BACKFILL_PAUSE_MAX: Duration = Duration::from_secs(30);
 

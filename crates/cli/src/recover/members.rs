@@ -12,10 +12,10 @@ use crank_client::{Endpoint, Method};
 use crank_control::Map;
 use crank_kernel::{Generation, KernelId};
 use crank_node::{Entry, NodeId};
-use crank_server::{FIRST_MAP, Holding, NodeState};
-use crank_storage::Store;
-use futures_util::future::join_all;
-use tokio::net::TcpStream;
+use crank_server::{FIRST_MAP, Holding, NodeState, first_listener};
+use crank_storage::{Liveness, Store};
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
@@ -23,8 +23,12 @@ use crate::export::Nodes;
 use crate::remote::Remote;
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
-/// For a node to say where it stands, or for its port to take a connection.
+/// For a node to say where it stands.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+/// For the kernels to serve once all nodes answer, before they count as unable to.
+const START_LIMIT: Duration = Duration::from_secs(30);
+/// How many files are on their way at once.
+const UPLOADS: usize = 16;
 /// For one file to reach a node's disk.
 const UPLOAD_LIMIT: Duration = Duration::from_secs(120);
 /// For the nodes to load the new history, unless the user has set a limit.
@@ -64,12 +68,9 @@ impl<'a> Members<'a> {
             let member =
                 members.map().node(node).with_context(|| format!("there is no node {node}"))?;
             if members.map().nodes().any(|it| it.0 == node) {
-                // A process that is paused answers nothing, but its port still takes connections. It would confirm requests as it woke.
                 let address = &member.profile.peer;
-                let connected = runtime
-                    .block_on(async { timeout(ANSWER_LIMIT, TcpStream::connect(address)).await });
                 ensure!(
-                    !matches!(connected, Ok(Ok(_))),
+                    runtime.block_on(first_listener([&**address].into_iter())).is_none(),
                     "node {node} is not dead: something listens at {address}; stop it for good, or leave it out of --dead"
                 );
             }
@@ -121,6 +122,25 @@ impl<'a> Members<'a> {
         Ok(members)
     }
 
+    /// Fails if the store shows that one of the dead only is cut off, or that this generation has a successor already.
+    pub fn check_store(&self, dead: &BTreeSet<NodeId>) -> Result<()> {
+        let store = self.stores().first().map(|&it| it.to_owned());
+        let dead = Vec::from_iter(dead.iter().copied());
+        match crank_server::ask_of(&crank_server::whereabouts(self.map(), store), &dead) {
+            Ok(Liveness::Alive(node)) => bail!(
+                "node {node} is not dead: it answers through the shared store; stop it for good, or leave it out of --dead"
+            ),
+            Ok(Liveness::Succeeded(next)) => bail!(
+                "these nodes were given up, and generation {} of {} has taken their place",
+                next.generation,
+                next.cluster
+            ),
+            Ok(Liveness::Silent) => {}
+            Err(error) => eprintln!("warning: cannot ask the shared store who still runs: {error}"),
+        }
+        Ok(())
+    }
+
     /// The newest that any of them has.
     pub fn map(&self) -> &Map {
         self.maps().max_by_key(|map| map.version()).expect("a node has answered")
@@ -147,8 +167,26 @@ impl<'a> Members<'a> {
         MembersOrigin { nodes, all: self.endpoints.keys().copied().collect() }
     }
 
+    /// Whether every kernel serves. A cluster that has only just started is given some time if `is_patient`, unless a kernel is shut.
+    pub fn comes_to_serve(&self, is_patient: bool) -> Result<bool> {
+        let began = Instant::now();
+        while !self.is_serving()? {
+            let cluster = survey(self.remote, self.runtime)?;
+            let mut reasons =
+                cluster.all_kernels().flat_map(|it| &it.replicas).flat_map(|it| &it.reason);
+            if !is_patient
+                || began.elapsed() > START_LIMIT
+                || reasons.any(|it| it.starts_with("shut"))
+            {
+                return Ok(false);
+            }
+            std::thread::sleep(POLL_PAUSE);
+        }
+        Ok(true)
+    }
+
     /// Whether every kernel has a leader that serves, and the control plane has too.
-    pub fn is_serving(&self) -> Result<bool> {
+    fn is_serving(&self) -> Result<bool> {
         let cluster = survey(self.remote, self.runtime)?;
         Ok(cluster.all_kernels().all(|kernel| {
             let serving = Vec::from_iter(
@@ -169,27 +207,28 @@ impl<'a> Members<'a> {
         let generation = map.generation();
         let mut files = vec![(None, "index.json".to_owned()), (None, "report.json".to_owned())];
         for (kernel, _) in map.groups() {
-            for folder in ["kernels", "dropped"] {
-                files.extend(
-                    export
-                        .list(&format!("{folder}/{kernel}"))?
-                        .into_iter()
-                        .map(|name| (Some(kernel), name)),
-                );
-            }
+            let names = export.list(&format!("kernels/{kernel}"))?;
+            files.extend(names.into_iter().map(|name| (Some(kernel), name)));
         }
         eprintln!("sending {} files to {} nodes", files.len(), self.endpoints.len());
-        for (kernel, name) in files {
+        let upload = async |(kernel, name): (Option<KernelId>, String)| {
             let file = export.get(&name)?.context("the new history has lost a file")?;
-            let needs = |node| kernel.is_none_or(|kernel| map.held_by(node).any(|it| it == kernel));
+            let needs = |node: &&NodeId| {
+                kernel.is_none_or(|kernel| map.held_by(**node).any(|it| it == kernel))
+            };
             let path = format!("files/export/{name}");
-            self.each(async |node| match needs(node) {
-                true => self.order(node, generation, &path, file.clone()).await,
-                false => Ok(()),
-            })?;
-        }
+            let orders = self
+                .endpoints
+                .keys()
+                .filter(needs)
+                .map(|&node| self.order(node, generation, &path, file.clone()));
+            try_join_all(orders).await.map(drop)
+        };
+        self.runtime
+            .block_on(stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload))?;
         let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));
         self.each(async |node| self.order(node, generation, &path, file.clone()).await)?;
+        eprintln!("installing");
         let install = async |node| self.order(node, generation, "install", Bytes::new()).await;
         let first = *self.endpoints.keys().next().expect("a node has answered");
         self.runtime.block_on(install(first))?;

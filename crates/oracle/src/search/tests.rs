@@ -23,7 +23,7 @@ fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
         };
         let ending =
             if program.ends_with("fail") { Ending::Failed } else { Ending::Returned }(notes.into());
-        transactions.push(Transaction { path, work, ending, span, after: None });
+        transactions.push(Transaction { path, work, ending, span, after: Vec::new() });
     }
     let (model, events) = (Model::new(&population), BTreeSet::new());
     let order = Search::new(&transactions, &events).find_order(&model);
@@ -80,6 +80,12 @@ fn only_a_hold_beside_it_explains_a_refusal() {
         judge(&[holder, (6, 7, "p", "try add -1", "r1.0=short")]),
         Err("a refusal is untrue")
     );
+}
+
+#[test]
+fn two_refusals_do_not_excuse_each_other() {
+    let both = [(0, 5, "p", "try add -1", "r0.0=short"), (0, 5, "p", "try add -1", "r1.0=short")];
+    assert_eq!(judge(&both), Err("a refusal is untrue"));
 }
 
 #[test]

@@ -80,6 +80,7 @@ pub fn settings() -> Settings {
         explaining: Default::default(),
         outbound: crate::Allowed::default(),
         secrets: crate::Secrets::default(),
+        otlp: None,
         allow_faults: false,
         security: Default::default(),
     }
@@ -181,7 +182,8 @@ impl Member {
             let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
             let routes = Arc::default();
-            let (indexer, _) = crate::indexer::Indexer::new(&settings, me, inbox.clone());
+            let (indexer, _) =
+                crate::indexer::Indexer::new(&settings, me, inbox.clone(), Default::default());
             let desk = Desk {
                 proofs: Default::default(),
                 me,

@@ -92,6 +92,8 @@ struct Docket {
     histories: BTreeMap<NodeId, BatchIndex>,
     /// A segment that has been taken from every replica, and that none is therefore held to.
     gap: Option<Span>,
+    /// The last batch that a recovery has installed.
+    inherited: BatchIndex,
 }
 
 impl Judge {
@@ -104,6 +106,7 @@ impl Judge {
             sealed: BTreeMap::new(),
             histories: BTreeMap::new(),
             gap: None,
+            inherited: BatchIndex(0),
         };
         Self {
             clients: Attempts::default(),
@@ -120,6 +123,13 @@ impl Judge {
             referrals: BTreeMap::new(),
             calls: BTreeMap::new(),
         }
+    }
+
+    /// A kernel begins with the history that a recovery has made. Each batch comes with when it was cut.
+    pub fn inherit(&mut self, kernel: KernelId, history: impl Iterator<Item = (Duration, Bytes)>) {
+        let docket = self.docket(kernel);
+        docket.ledger.inherit(history);
+        docket.inherited = docket.ledger.frontier();
     }
 
     /// The last batch of a kernel that could be committed by now.
@@ -233,12 +243,13 @@ impl Judge {
             self.note_news(now, &input);
             match input {
                 Input::Request(_) | Input::Command(_) | Input::Directive(_) => assert!(
-                    self.contact.may_have_majority(node, members),
+                    self.contact
+                        .may_have_majority(node, &self.dockets[&kernel].ledger.counted(members)),
                     "promise 5: n{node} takes input for kernel {kernel} long after it last heard \
                      from a majority"
                 ),
                 Input::Fetched(_) => {}
-                Input::Redo(_) => panic!("only a recovery redoes a request"),
+                Input::Redo(_) | Input::Recovery(_) => panic!("only a recovery redoes a request"),
                 // It has left its kernel, so all that it says must be in that one's durable log.
                 Input::Packet(packet) => {
                     assert_eq!(packet.to, kernel, "a packet is in the wrong kernel's log");
@@ -261,7 +272,11 @@ impl Judge {
                     self.last_news = now;
                 }
             }
-            Input::Redo(_) | Input::Request(_) | Input::Command(_) | Input::Directive(_) => {}
+            Input::Redo(_)
+            | Input::Recovery(_)
+            | Input::Request(_)
+            | Input::Command(_)
+            | Input::Directive(_) => {}
         }
     }
 
@@ -344,6 +359,11 @@ impl Judge {
         self.docket(kernel).claim(batch, Claim { at: now, by: node, statement });
     }
 
+    /// An operator has given up a node's disk.
+    pub fn give_up(&mut self, node: NodeId) {
+        self.dockets.values_mut().for_each(|docket| docket.ledger.give_up(node));
+    }
+
     /// Checks what a machine's replicas say of themselves.
     pub fn inspect(&mut self, at: Duration, machine: &Machine, probes: &mut Probes) {
         for status in machine.statuses() {
@@ -377,7 +397,7 @@ impl Judge {
     /// Replays every kernel's true log, and checks all that was said against it.
     pub fn audit(&self, app: &App, shape: &Shape, probes: &mut Probes) -> Vec<Replay> {
         let replays = self.dockets.iter().map(|(&kernel, docket)| {
-            let mut replay = Replay::new(kernel, app, shape);
+            let mut replay = Replay::new(kernel, app, shape, docket.inherited);
             let check = |replay: &Replay| {
                 let claims = docket.claims.get(&replay.batch()).into_iter().flatten();
                 claims.for_each(|claim| replay.check(claim));

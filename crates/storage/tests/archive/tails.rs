@@ -228,11 +228,37 @@ fn another_history_replaces_nothing_and_is_written_beside_the_first() {
         let mut round = || tails.uploaders[1].round(true, || other.clone());
         assert!((0..ROUNDS_A_TURN).any(|_| round().is_err()));
         assert!(matches!(round(), Err(UploaderError::RivalTail)));
-        assert_eq!(stored(&tails.shared), SCRIPT[..3]);
         let folder = tails.shared.kernel(KERNEL);
-        let beside = folder.get(&folder.list("beside").unwrap()[0]).unwrap().unwrap();
+        let [name] = &folder.list("beside").unwrap()[..] else { panic!("it has one part") };
+        let beside = folder.get(name).unwrap().unwrap();
         assert_eq!(Segment::decode(KERNEL, &beside).unwrap().batches().unwrap(), other);
         assert_eq!(tails.shared.reach(KERNEL).unwrap(), Default::default());
+        folder.delete(name).unwrap();
+        assert_eq!(stored(&tails.shared), SCRIPT[..3]);
+    }
+}
+
+#[test]
+fn a_store_with_two_histories_gives_neither_until_one_is_moved_away() {
+    for (moved, until) in [("tail", 2), ("tail", 4), ("beside", 4)] {
+        let mut tails = Tails::new();
+        tails.turn(0, true, &SCRIPT[..3]);
+        let other = diverging(1, &SCRIPT[..until]);
+        for _ in 0..2 * ROUNDS_A_TURN {
+            let _ = tails.uploaders[1].round(true, || other.clone());
+        }
+        let refusal = tails.shared.inventory(KERNEL).map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("two histories"), "{refusal}");
+
+        let folder = tails.shared.kernel(KERNEL);
+        let files = if moved == "tail" { vec![moved.into()] } else { folder.list(moved).unwrap() };
+        files.iter().for_each(|name| folder.delete(name).unwrap());
+        let tail = tails.shared.inventory(KERNEL).unwrap().tail.unwrap();
+        let batches = Segment::decode(KERNEL, &tail).unwrap().batches().unwrap();
+        assert_eq!(
+            (batches.len(), batches == other),
+            if moved == "tail" { (until, true) } else { (3, false) }
+        );
     }
 }
 

@@ -85,7 +85,10 @@ impl Crank<'_> {
         self.state.actors.set_journal_aside(&mut journal);
         mem::swap(&mut self.work.effects, &mut *effects);
         let result = work(self)?;
-        self.commit_effects()?;
+        match self.work.scope.run.is_rehearsal {
+            true => self.roll_back(),
+            false => self.commit_effects()?,
+        }
         self.state.actors.swap_journal(&mut journal);
         mem::swap(&mut self.work.effects, &mut *effects);
         self.work.scope.spare.keep_journal(journal);

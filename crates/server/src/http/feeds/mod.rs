@@ -30,6 +30,7 @@ use super::error::ApiError;
 use super::events::frame;
 use super::events::stream::{self, EVENT_STREAM};
 use super::guard::{Outbox, Places, STREAM_PLACES};
+use super::lost_events::resume_feed;
 use super::readership::Readership;
 use super::route::{Route, text};
 use super::{ApiState, Pass, Shared};
@@ -52,6 +53,7 @@ struct Listener {
     api: Arc<ApiState>,
     pass: Pass,
     outbox: Outbox,
+    readership: Readership,
     actor: ActorId,
     topic: Option<String>,
     /// How far it has read, and how far the client knows that it has.
@@ -94,10 +96,11 @@ async fn open(
     let (is_now, follows) = (after.as_deref() == Some("now"), follow != Some(false));
     let given = after.as_deref().filter(|_| !is_now).map(str::parse::<Cursor>).transpose();
     let given = given.map_err(|error| Problem::new(Code::BadCursor, error.to_string()))?;
-    api.kernel_of_named(&actor).await?;
+    let kernel = api.kernel_of_named(&actor).await?;
     let mut places = Places::default();
     pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
-    Readership::require(&api, &pass, &actor).await?;
+    let from = given.map_or(if is_now { Place::END } else { Place::START }, |it| it.place());
+    Readership::require(&api, &pass, &actor, from).await?;
 
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
     let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
@@ -111,6 +114,10 @@ async fn open(
         let detail = "`after` lies in the future, or is of another cluster";
         return Err(Problem::new(Code::BadCursor, detail).into());
     }
+    let (given, retractions) = match given {
+        Some(given) => resume_feed(&api, kernel, given).await.map(|(it, text)| (Some(it), text))?,
+        None => Default::default(),
+    };
     let start = if is_now { Some(Cursor::starting_after(end)) } else { given };
     let mut reader =
         Reader::new(Arc::clone(&api), Audience::of([&actor]), start).charged_to(outbox.clone());
@@ -123,6 +130,7 @@ async fn open(
             api,
             pass,
             outbox,
+            readership: Readership::default(),
             actor,
             topic,
             cursor,
@@ -131,6 +139,9 @@ async fn open(
             last_sent,
             _places: places,
         };
+        if !retractions.is_empty() {
+            listener.send(retractions).await;
+        }
         listener.pass_on(first.into_frames(), reader.cursor()).await?;
         listener.mark_progress().await;
         if follows { listener.follow(reader).await } else { listener.read_to(reader, &ends).await }
@@ -204,16 +215,29 @@ impl Listener {
     ) -> Result<(), ApiError> {
         self.api.guard.ready().await;
         self.pass.check()?;
-        let mut chunk = Vec::new();
+        let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             let frame = frame?;
-            if frame.cursor.place() > self.cursor.place() && self.wants(&frame) {
-                chunk.extend_from_slice(&frame.text);
-                self.told = Some(frame.cursor);
+            match self.is_shown(&frame).await {
+                Ok(true) => {
+                    chunk.extend_from_slice(&frame.text);
+                    self.told = Some(frame.cursor);
+                }
+                Ok(false) => {}
+                Err(error) => {
+                    ending = Err(error);
+                    break;
+                }
             }
             if chunk.len() >= CHUNK_BYTES {
                 self.send(self.outbox.chunk(std::mem::take(&mut chunk))?).await;
             }
+        }
+        if ending.is_err() {
+            if !chunk.is_empty() {
+                self.send(self.outbox.chunk(chunk)?).await;
+            }
+            return ending;
         }
         if through.place() >= self.cursor.place() {
             self.cursor = through;
@@ -226,10 +250,22 @@ impl Listener {
         Ok(())
     }
 
+    async fn is_shown(&mut self, frame: &Frame) -> Result<bool, ApiError> {
+        let place = frame.cursor.place();
+        if frame.event.is_end() && frame.event.feeds().contains(&self.actor) {
+            self.readership = Readership::default();
+        }
+        if place <= self.cursor.place() || frame.event.is_end() || !self.wants(frame) {
+            return Ok(false);
+        }
+        self.readership.verdict(&self.api, &self.pass, (&self.actor, place)).await?.admits_to_feed()
+    }
+
     fn wants(&self, Frame { event, .. }: &Frame) -> bool {
+        let subject = crank_kernel::Event::subject(&event.topic);
         event.feeds().contains(&self.actor)
-            && self.topic.as_ref().is_none_or(|topic| *topic == event.topic)
-            && self.pass.hears(&self.actor, &event.topic)
+            && self.topic.as_ref().is_none_or(|topic| topic == subject || *topic == event.topic)
+            && self.pass.hears(&self.actor, subject)
     }
 
     /// Or else the cursor of a quiet feed would grow old, and expire.
