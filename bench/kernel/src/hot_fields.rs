@@ -30,7 +30,8 @@ pub fn run(mut exchange: Exchange, trades: usize) -> Result<()> {
                 let seller = if other == buyer { (buyer + 1) % FIRMS } else { other };
                 (cash[buyer], cash[seller]) = (cash[buyer] - 10 - FEE, cash[seller] + 10 - FEE);
                 let [buyer, seller] = [buyer, seller].map(|firm| format!("f{firm}"));
-                let terms = json!({"buyer": buyer, "seller": seller, "symbol": "S", "qty": 1, "price": 10});
+                let terms =
+                    json!({"buyer": buyer, "seller": seller, "symbol": "S", "qty": 1, "price": 10});
                 exchange.call("trade", &format!("t{open}-{sent}"), "execute", &terms)?;
                 sent += 1;
             }

@@ -44,6 +44,8 @@ pub struct Ran {
     pub events: EventLog,
     pub observed: Observed,
     pub values: Vec<(RequestTag, FirstValues)>,
+    /// The requests that have moved here and were committed, each with how many notices came before.
+    pub decided: Vec<(RequestTag, usize)>,
 }
 
 /// Where a packet came from.
@@ -87,6 +89,7 @@ impl FirstRun {
                 events: outputs.emitted,
                 observed,
                 values: std::mem::take(&mut kernel.handler_log().values),
+                decided: std::mem::take(&mut kernel.handler_log().decided),
             });
             progress.advance(1);
         }
@@ -112,6 +115,7 @@ impl FirstRun {
             calls.extend(log.calls.drain(..).map(|call| (ran.time, call)));
             log.runs.clear();
             log.values.clear();
+            log.decided.clear();
         }
         Ok(calls)
     }

@@ -89,14 +89,15 @@ impl Script {
             script.under_way.extend(reader.under_way);
             script.answers.extend(reader.answers);
             script.refused.extend(reader.refused);
-            batches.push(reader.steps.into_iter());
+            batches.push(reader.steps.into_iter().zip(reader.decided));
             undecided.extend(reader.undecided);
         }
         let mut reached = vec![0; batches.len()];
         let order = Vec::from_iter(cut.causal_order().into_iter().map(|kernel| {
             let place = kernel.0 as usize;
             reached[place] += 1;
-            (&cut.beyond(kernel)[reached[place] - 1], batches[place].next().unwrap_or_default())
+            let (steps, decided) = batches[place].next().unwrap_or_default();
+            order::Batch { ran: &cut.beyond(kernel)[reached[place] - 1], steps, decided }
         }));
         script.steps = order::merge(order);
         undecided.sort_by_key(|step| step.time);

@@ -88,7 +88,8 @@ impl Journal {
             #[inline(always)]
             |pen| path.spell(pen).optional(after),
         );
-        let weight = |size: Option<usize>| size.map_or(0, |size| VALUE_ENTRY_BYTES as i32 + size as i32);
+        let weight =
+            |size: Option<usize>| size.map_or(0, |size| VALUE_ENTRY_BYTES as i32 + size as i32);
         let growth = weight(after.map(<[u8]>::len)) - weight(before.map(|it| it.value().size()));
         let before = match before {
             None => Before::Nothing,
@@ -102,7 +103,13 @@ impl Journal {
                 Before::Large(self.large.len() - 1)
             }
         };
-        self.changes.push(Change { at, actor: self.actor.clone(), before, growth, is_timer: path.is_timer() });
+        self.changes.push(Change {
+            at,
+            actor: self.actor.clone(),
+            before,
+            growth,
+            is_timer: path.is_timer(),
+        });
     }
 
     #[inline(never)]

@@ -16,6 +16,8 @@ pub struct HandlerLog {
     pub runs: Vec<HandlerRun>,
     /// What was given to each run of a transaction's root, and to each run outside a transaction.
     pub values: Vec<(RequestTag, FirstValues)>,
+    /// The requests of other kernels that have moved here and were committed, each with how many notices its batch had by then.
+    pub decided: Vec<(RequestTag, usize)>,
     /// The events that a redo has muted.
     pub muted: EventLog,
     /// The requests whose calls are to be described.

@@ -53,7 +53,7 @@ impl Crank<'_> {
     #[inline]
     pub fn fix_values_of_attempt(&mut self, lineage: Lineage, task: &Task, actor: Address<'_>) {
         let recalled = self.recalled(lineage, task, actor);
-        let Record { terms, tape, .. } = &mut self.work.scope.record;
+        let Record { terms, tape, .. } = &mut *self.work.scope.record;
         if tape.len() == 0 {
             (terms.now, terms.seed) = recalled.unwrap_or((self.state.head.time, self.work.seed));
         }
@@ -72,6 +72,20 @@ impl Crank<'_> {
     #[cold]
     fn log_values(&mut self, account: Account, run: u64, (time, seed): (Time, u64)) {
         self.log().values.push((account.tag(), FirstValues { run, time, seed }));
+    }
+
+    /// Logs what a moved request's own method is given. A redo runs that at this kernel.
+    #[cold]
+    pub fn log_moved_values(&mut self, task: &Task, actor: Address<'_>) {
+        let values = (self.work.scope.record.terms.now, self.work.scope.record.terms.seed);
+        self.log_values(task.origin.account, name_of_run(task.lineage, task, actor), values);
+    }
+
+    /// Logs that a moved request is committed here.
+    #[cold]
+    pub fn log_decision(&mut self, account: Account) {
+        let notices = self.work.notices.len();
+        self.log().decided.push((account.tag(), notices));
     }
 
     /// Logs a view that a workflow has called.

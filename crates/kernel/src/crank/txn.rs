@@ -61,7 +61,10 @@ impl State {
     /// Sends a message in the name of an earlier crank, so that it is part of that crank's trace.
     fn signal_for(&mut self, source: (Source, Account), to: VatId, message: &TxnMessage<'_>) {
         let from = side_vat(self.mail.slots.vat_on(self.id));
-        let encoded = self.txn_message((from, side_vat(to)), source, &mut Vec::with_capacity(128), |bytes| message.write(bytes));
+        let encoded =
+            self.txn_message((from, side_vat(to)), source, &mut Vec::with_capacity(128), |bytes| {
+                message.write(bytes)
+            });
         if message.is_prompt() { self.mail.post_prompt(encoded) } else { self.mail.post(encoded) }
     }
 }
@@ -77,7 +80,12 @@ impl Crank<'_> {
 
     /// A message from the running vat to this lane's end.
     fn txn_message(&mut self, to: VatId, message: &TxnMessage<'_>) -> Message {
-        let encoded = self.state.txn_message(self.lane_to(to), self.source(), &mut self.work.scratch, |bytes| message.write(bytes));
+        let encoded = self.state.txn_message(
+            self.lane_to(to),
+            self.source(),
+            &mut self.work.scratch,
+            |bytes| message.write(bytes),
+        );
         self.fuel += BYTE_FUEL * encoded.letter.len() as u64;
         encoded
     }
@@ -110,7 +118,9 @@ impl Crank<'_> {
     ) {
         let (lane, source) =
             ((side_vat(self.vat), side_vat(to)), (Source::Delivery(cause), Account::default()));
-        let message = self.state.txn_message(lane, source, &mut self.work.scratch, |bytes| message.write(bytes));
+        let message = self
+            .state
+            .txn_message(lane, source, &mut self.work.scratch, |bytes| message.write(bytes));
         self.work.effects.messages.push(message);
     }
 

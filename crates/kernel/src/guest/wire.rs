@@ -117,7 +117,8 @@ pub(crate) fn read_usual_ask(question: &[u8]) -> Option<Ask<'_>> {
         ESCROW => match rest.0 {
             [0, kind @ 0..3, list @ ..] => {
                 rest.0 = list;
-                let kind = [ChangeKind::Apply, ChangeKind::ApplyUndoable, ChangeKind::Hold][usize::from(*kind)];
+                let kind = [ChangeKind::Apply, ChangeKind::ApplyUndoable, ChangeKind::Hold]
+                    [usize::from(*kind)];
                 whole!(Ask::Escrow(EscrowAsk::Change(kind, rest.bytes().ok()?)))
             }
             [3] => Ask::Escrow(EscrowAsk::Standing),

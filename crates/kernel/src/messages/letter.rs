@@ -19,7 +19,9 @@ use serde_bytes::ByteArray;
 use crate::api::id::{ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{NUMBER_BYTES_MAX, Pen, Reader, append, decode, put, write_within};
+use crate::collections::encoding::{
+    NUMBER_BYTES_MAX, Pen, Reader, append, decode, put, write_within,
+};
 use crate::guest::wire::{caller_bytes, read_address, read_envelope, write_caller};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
@@ -135,9 +137,11 @@ impl<'a> Letter<'a> {
                     pen.bytes(result).bytes(handover.undos)
                 })
             }
-            Body::Txn(account, message) => write_within(bytes, FIXED_BYTES_MAX + message.len(), |pen| {
-                head(TXN).write(pen).raw(&account_bytes(*account)).raw(message)
-            }),
+            Body::Txn(account, message) => {
+                write_within(bytes, FIXED_BYTES_MAX + message.len(), |pen| {
+                    head(TXN).write(pen).raw(&account_bytes(*account)).raw(message)
+                })
+            }
             other => {
                 write_within(bytes, FIXED_BYTES_MAX, |pen| head(OTHER).write(pen));
                 append(bytes, other);

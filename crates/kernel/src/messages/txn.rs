@@ -330,7 +330,14 @@ impl TxnMessage<'_> {
         use TxnMessage::{Adopt, Calls, FailMoved, Probe, Replies, Retry, Rights, Wake};
         !matches!(
             self,
-            Calls(_) | Replies(_) | Retry(_) | Rights(_) | Wake(_) | Probe(..) | Adopt(_) | FailMoved(..)
+            Calls(_)
+                | Replies(_)
+                | Retry(_)
+                | Rights(_)
+                | Wake(_)
+                | Probe(..)
+                | Adopt(_)
+                | FailMoved(..)
         )
     }
 }

@@ -349,10 +349,14 @@ impl Streams {
             return false;
         }
         if let Frame::Prompt(_) = frame {
-            return Letter::txn_message(letter).and_then(TxnMessage::read).is_some_and(|it| it.is_prompt());
+            return Letter::txn_message(letter)
+                .and_then(TxnMessage::read)
+                .is_some_and(|it| it.is_prompt());
         }
         if let Some(bytes) = Letter::txn_message(letter) {
-            first_callee(bytes).into_iter().for_each(|callee| needs.note_actor(side_vat(vat), callee));
+            first_callee(bytes)
+                .into_iter()
+                .for_each(|callee| needs.note_actor(side_vat(vat), callee));
             return true;
         }
         if let Some(start) = &Start::read(letter) {

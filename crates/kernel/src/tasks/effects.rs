@@ -76,8 +76,21 @@ impl Effects {
             };
         }
         swap!(
-            fetches, offspring, calls, party, undos, claims, has_no_guest, is_undone, answer, forwarded_to,
-            sent_before_answer, draws, access, life, conditions
+            fetches,
+            offspring,
+            calls,
+            party,
+            undos,
+            claims,
+            has_no_guest,
+            is_undone,
+            answer,
+            forwarded_to,
+            sent_before_answer,
+            draws,
+            access,
+            life,
+            conditions
         );
     }
 

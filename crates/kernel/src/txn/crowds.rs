@@ -61,7 +61,8 @@ impl Crowds {
     fn entry(&mut self, vat: VatId) -> &mut Crowd {
         let place = self.all.iter().position(|it| it.vat == vat).unwrap_or_else(|| {
             if self.all.len() >= VATS_MAX {
-                let least = (0..VATS_MAX).min_by_key(|at| (self.all[*at].uses, self.all[*at].until));
+                let least =
+                    (0..VATS_MAX).min_by_key(|at| (self.all[*at].uses, self.all[*at].until));
                 self.all.swap_remove(least.expect("it is not empty"));
             }
             self.all.push(Crowd { uses: 0, vat, until: Time(0) });

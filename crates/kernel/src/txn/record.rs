@@ -110,7 +110,8 @@ pub(crate) enum Told {
 impl Record {
     /// Makes it blank, but keeps the room of its tape and its locks.
     pub fn clear(&mut self) {
-        let (mut tape, mut locks) = (std::mem::take(&mut self.tape), std::mem::take(&mut self.locks));
+        let (mut tape, mut locks) =
+            (std::mem::take(&mut self.tape), std::mem::take(&mut self.locks));
         tape.clear();
         locks.clear();
         *self = Self { tape, locks, ..Self::default() };
@@ -178,7 +179,9 @@ impl Wait {
                 Some(vat)
             }
             Self::Messages(lane) => Some(lane.to),
-            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn | Self::Moved(_) => None,
+            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn | Self::Moved(_) => {
+                None
+            }
         }
     }
 }

@@ -28,7 +28,9 @@ impl Spare {
     }
 
     pub fn keep_record(&mut self, mut record: Box<Record>) {
-        if self.records.len() < RECORDS_MAX && record.locks.capacity().max(record.tape.capacity()) <= 64 {
+        if self.records.len() < RECORDS_MAX
+            && record.locks.capacity().max(record.tape.capacity()) <= 64
+        {
             record.clear();
             self.records.push(record);
         }

@@ -7,6 +7,7 @@ use serde_json::json;
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
+use crate::recovery::Logs;
 
 /// Runs [the oracle's programs](../../../../docs/internals/oracle.md#programs) on three kernels.
 pub struct Stage {
@@ -86,9 +87,9 @@ fn a_root_whose_callee_waits_for_a_dead_branch_lets_others_use_its_actor() {
     stage.cluster.wait(waiting).bytes();
 }
 
-/// A cell on kernel 2 that kernel 0 has found to be crowded.
-fn crowded_cell(stage: &mut Stage) -> String {
-    let (hot, firsts) = (stage.cell(2), [0; 6].map(|kernel| stage.cell(kernel)));
+/// A cell on kernel 2 that another has found to be crowded.
+fn crowded_cell(stage: &mut Stage, kernel: usize) -> String {
+    let (hot, firsts) = (stage.cell(2), [kernel; 6].map(|kernel| stage.cell(kernel)));
     let tickets = firsts.map(|first| stage.start(&first, &format!("call {hot} {{ set }}")));
     tickets.into_iter().for_each(|ticket| _ = stage.cluster.wait(ticket).bytes());
     stage.cluster.drain();
@@ -98,7 +99,7 @@ fn crowded_cell(stage: &mut Stage) -> String {
 #[test]
 fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
     let mut stage = Stage::new();
-    let hot = crowded_cell(&mut stage);
+    let hot = crowded_cell(&mut stage, 0);
     let firsts = [0; 100].map(|kernel| stage.cell(kernel));
     let tickets = firsts.map(|first| stage.start(&first, &format!("emit call {hot} {{ set }}")));
     // One at a time, they would take over 600.
@@ -112,7 +113,7 @@ fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
 #[test]
 fn a_request_that_has_moved_can_fail_and_be_cancelled() {
     let mut stage = Stage::new();
-    let hot = crowded_cell(&mut stage);
+    let hot = crowded_cell(&mut stage, 0);
     let [first, away] = [0, 1].map(|kernel| stage.cell(kernel));
     let failing = stage.start(&first, &format!("call {hot} {{ set }} fail"));
     stage.cluster.wait(failing).failure();
@@ -139,4 +140,23 @@ fn those_who_read_a_field_and_write_a_row_before_it_do_not_wound_each_other() {
     stage.cluster.drain();
     assert_eq!(stage.cluster.events().count(), 20);
     assert!(stage.cluster.deliveries() - before <= 20 * 9);
+}
+
+#[test]
+fn a_recovery_redoes_requests_that_have_moved_in_the_order_in_which_they_were_decided() {
+    let mut stage = Stage::new();
+    let hot = crowded_cell(&mut stage, 1);
+    let (lost, firsts) = (stage.cell(0), [1; 30].map(|kernel| stage.cell(kernel)));
+    let survive = stage.cluster.members[0].log.len();
+    stage.start(&lost, &format!("send {} {{ }}", firsts[0]));
+    stage.cluster.drain();
+    // Each answers with what the one before it has written.
+    for first in &firsts {
+        stage.start(first, &format!("call {hot} {{ set }}"));
+        stage.start(&hot, "set");
+        stage.steps(2);
+    }
+    stage.cluster.drain();
+    let report = Logs::losing(&stage.cluster, survive).recover().1;
+    assert!(report.redone >= 60 && report.changed.is_empty(), "{report:?}");
 }

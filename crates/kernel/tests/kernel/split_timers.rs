@@ -59,7 +59,9 @@ fn a_workflows_cancel_of_another_parts_timer_commits_or_fails_with_its_crank() {
     stage.run("split");
     let timer = promise(&mut stage, 2);
     stage.cluster.call(&stage.purse(), "cancel_later", &(timer, true)).failure();
-    assert!(decode::<bool>(stage.cluster.call(&stage.purse(), "cancel_later", &(timer, false)).bytes()));
+    assert!(decode::<bool>(
+        stage.cluster.call(&stage.purse(), "cancel_later", &(timer, false)).bytes()
+    ));
     stage.cluster.pass_time(60_000);
     assert_eq!(stage.coins(), (0, 0));
 }

@@ -1,9 +1,9 @@
 //! One order for the steps of all batches.
 //!
-//! A request stands where it was decided. But a workflow moves up to where it first moved an amount, since others may have spent
+//! A request stands where it was decided, which is another kernel than its own if it has moved. But a workflow moves up to where it first moved an amount, since others may have spent
 //! that before it ended.
 
-use crank_kernel::Time;
+use crank_kernel::{RequestTag, Time};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -11,19 +11,42 @@ use super::Step;
 use crate::first_run::Ran;
 
 /// A batch's place in the causal order, a place within that, and its time.
-type Place = (usize, usize, Time);
+type Place = (usize, Within, Time);
 
-/// Takes each batch with its steps, in the causal order. The times of the result never go back.
-pub fn merge(batches: Vec<(&Ran, Vec<Option<Step>>)>) -> Vec<Step> {
+/// First come the workflows by their runs, and then the steps by their places. Each step follows the requests that have moved here and were decided before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Within {
+    Run(usize),
+    Step { place: usize, decision: usize },
+}
+
+/// What a reader has found in one batch.
+pub struct Batch<'a> {
+    pub ran: &'a Ran,
+    pub steps: Vec<Option<Step>>,
+    pub decided: Vec<(RequestTag, usize)>,
+}
+
+/// Takes the batches in the causal order. The times of the result never go back.
+pub fn merge(batches: Vec<Batch<'_>>) -> Vec<Step> {
     let (mut first_moves, mut steps) = (FxHashMap::default(), Vec::new());
-    for (place, (ran, own)) in batches.into_iter().enumerate() {
-        for step in own.into_iter().flatten() {
-            let moved = step.running().and_then(|it| first_moves.remove(&it));
-            steps.push((moved.unwrap_or((place, usize::MAX, step.time)), step));
+    let mut decisions = FxHashMap::default();
+    for (batch, Batch { ran, decided, .. }) in batches.iter().enumerate() {
+        for (decision, &(request, place)) in decided.iter().enumerate() {
+            decisions.insert(request, (batch, Within::Step { place, decision }, ran.time));
+        }
+    }
+    for (batch, Batch { ran, steps: own, .. }) in batches.into_iter().enumerate() {
+        for (place, step) in own.into_iter().enumerate().filter_map(|(at, it)| Some((at, it?))) {
+            let elsewhere = step
+                .running()
+                .and_then(|it| decisions.remove(&it).or_else(|| first_moves.remove(&it)));
+            let here = (batch, Within::Step { place, decision: usize::MAX }, step.time);
+            steps.push((elsewhere.unwrap_or(here), step));
         }
         for (nth, run) in ran.observed.other_runs.iter().enumerate() {
             if run.uses.changes_amounts && run.leaves_more {
-                first_moves.entry(run.request).or_insert((place, nth, ran.time));
+                first_moves.entry(run.request).or_insert((batch, Within::Run(nth), ran.time));
             }
         }
     }

@@ -29,6 +29,8 @@ const KEPT_BATCHES_MAX: usize = 64;
 pub struct Reader {
     /// For each batch. A request that has moved to a later place leaves a gap.
     pub steps: Vec<Vec<Option<Step>>>,
+    /// For each batch: the other kernels' requests that it has decided, each with how many of its steps came before.
+    pub decided: Vec<Vec<(RequestTag, usize)>>,
     /// The transactions that were never decided. Nothing can rest on those.
     pub undecided: Vec<Step>,
     pub under_way: BTreeMap<RequestId, Outcome>,
@@ -54,6 +56,7 @@ impl Reader {
         let last_kept = cut.ends(kernel).cut;
         for ran in cut.beyond(kernel) {
             reader.steps.push(Vec::new());
+            reader.decided.push(Vec::new());
             reader.read_commands(&mut finder, ran)?;
             reader.read_requests(&mut finder, (ran, last_kept), evidence)?;
         }
@@ -68,8 +71,12 @@ impl Reader {
         reader.steps.iter_mut().flatten().for_each(|step| _ = step.take_if(is_needless));
         // Where batches are lost, those may have decided it.
         if !cut.has_lost(kernel) {
-            let is_transaction =
-                |step: &mut Step| step.running().is_some_and(|it| evidence.0.is_transaction(it));
+            let decided = cut.all_beyond().flat_map(|ran| &ran.decided).map(|it| it.0);
+            let decided = rustc_hash::FxHashSet::from_iter(decided);
+            let is_transaction = |step: &mut Step| {
+                step.running()
+                    .is_some_and(|it| evidence.0.is_transaction(it) && !decided.contains(&it))
+            };
             let mut places = Vec::from_iter(reader.running.values().copied());
             places.sort_unstable();
             let steps = places
@@ -109,7 +116,13 @@ impl Reader {
     ) -> Result<(), Error> {
         // A repeat of a key in the same batch has notices too.
         let mut ended = rustc_hash::FxHashSet::default();
-        for notice in &ran.notices {
+        let mut decided = ran.decided.iter().peekable();
+        for nth in 0..=ran.notices.len() {
+            while let Some(&(tag, _)) = decided.next_if(|it| it.1 <= nth) {
+                let batch = self.steps.len() - 1;
+                self.decided[batch].push((tag, self.steps[batch].len()));
+            }
+            let Some(notice) = ran.notices.get(nth) else { break };
             match notice {
                 // It may have been queued long before, even ahead of the floor.
                 &Notice::Saved(attempt, id)

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use crank_abi::{
-    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, Progress, TimerId, home_id, parse_branch_id,
+    Address, Ask, ChangeKind, Envelope, EscrowAsk, Failure, Progress, TimerId, home_id,
+    parse_branch_id,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

@@ -4,8 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use crank_abi::{
-    Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState,
-    VatId,
+    Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
 };
 use smallvec::SmallVec;
 
@@ -20,16 +19,16 @@ use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;
 use crate::crank::txn::write_set::Beginning;
+use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
 use crate::messages::message::{Handover, Lane, Letter, Manner, Message, Sender, Start};
+use crate::messages::txn::wire::write_calls;
 use crate::messages::txn::{
     Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
     side_vat,
 };
-use crate::crank::work::Work;
-use crate::messages::txn::wire::write_calls;
 use crate::parts::ESCROW;
 use crate::tasks::undo::Status;
 use crate::txn::prepared::start_of_dropped;
@@ -84,7 +83,8 @@ impl Writer<'_, '_> {
         let root = root.map(|stored| lens.show(None, stored, converted)).transpose()?;
         let own_state =
             if is_touched { OwnState::Touched(root.as_deref()) } else { OwnState::Untouched };
-        let reply = |outcome| Outcome::as_ref(outcome).map(|it| serde_bytes::Bytes::new(&it.result));
+        let reply =
+            |outcome| Outcome::as_ref(outcome).map(|it| serde_bytes::Bytes::new(&it.result));
         // These are the bytes of a `Called`.
         append(answer, &(own_state, outcomes.len()));
         outcomes.iter().for_each(|outcome| append(answer, &reply(outcome)));
@@ -408,6 +408,9 @@ impl Crank<'_> {
         (run.frame, self.vat) = (Frame { role, depth: call.depth, ..Frame::default() }, name.vat());
         self.work.effects.life = self.work.scope.life_of(name);
         self.note_callee(call, name)?;
+        if call.depth == 0 && self.state.handler_log.is_some() {
+            self.log_moved_values(&task, actor);
+        }
         let writer = Writer { crank: self, task: &task, program, actor, name };
         let end = match (role, call.caller) {
             (Role::Escrow, Caller::Actor(asker)) => writer.change_for(asker, argument)?,

@@ -261,7 +261,8 @@ impl Crank<'_> {
             let rest = &mut Reader(bytes.read().ok()?);
             let (_, _, count) = rest.value::<(Path, bool, usize)>()?;
             let next = |_| Some((VatId(u64::from_le_bytes(rest.fixed()?)), Call::read(rest)?));
-            let (vat, call) = (0..count).map_while(next).find(|it| self.kernel_of(it.0) == kernel)?;
+            let (vat, call) =
+                (0..count).map_while(next).find(|it| self.kernel_of(it.0) == kernel)?;
             Some((actor_id(call.envelope.to), vat))
         };
         (0..tape.len()).rev().find_map(find)

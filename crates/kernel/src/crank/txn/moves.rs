@@ -117,13 +117,19 @@ impl Crank<'_> {
         self.vat = vat;
         let end = self.end_as_root(end).and_then(|()| {
             let lacks_room = !self.work.scope.is_interrupted() && self.may_lack_room();
-            lacks_room.then(|| self.shortage(&task, None)).flatten().map_or(Ok(()), |it| Err(it.failure))
+            lacks_room
+                .then(|| self.shortage(&task, None))
+                .flatten()
+                .map_or(Ok(()), |it| Err(it.failure))
         });
         if let Err(failure) = end {
             self.set_back(Setback::Failed(failure));
         }
         if self.is_taken_back() {
             return Ok(());
+        }
+        if self.state.handler_log.is_some() {
+            self.log_decision(task.origin.account);
         }
         self.decide_to_commit(&mut task, None, true)?;
         self.count_footprint(&task)?;
@@ -144,7 +150,8 @@ impl Crank<'_> {
 
     /// Has the root that a request has moved to fail, unless it has ended. Either way, its first record will hear.
     pub(super) fn fail_moved(&mut self, first: AttemptId, failure: Failure) -> Result<(), Fault> {
-        let is_it = |it: &&Record| it.root.is_some() && it.terms.placing == Placing::MovedFrom(first);
+        let is_it =
+            |it: &&Record| it.root.is_some() && it.terms.placing == Placing::MovedFrom(first);
         let found = self.state.txns.unordered().find(is_it).map(Record::id);
         match found.is_some_and(|txn| self.load(txn, |_| true)) {
             true => self.start_again(Setback::Failed(failure)),
@@ -161,7 +168,8 @@ impl Crank<'_> {
     /// Answers a moved request, if the part in the scope is its own and has just been committed.
     pub(super) fn answer_moved(&mut self) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
-        let (Some(answer), Placing::MovedFrom(first)) = (record.answer.take(), record.terms.placing)
+        let (Some(answer), Placing::MovedFrom(first)) =
+            (record.answer.take(), record.terms.placing)
         else {
             return Ok(());
         };

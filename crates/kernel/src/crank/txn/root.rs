@@ -14,7 +14,9 @@ use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
-use crate::messages::txn::{Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{
+    Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
+};
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
@@ -72,7 +74,8 @@ impl Crank<'_> {
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
         if matches!(start.manner, Manner::Request(..)) && scope.record.root.is_none() {
             // A recovery redoes transactions in an order of its own.
-            terms.placing = if self.state.restores.is_redoing { Placing::Fixed } else { Placing::Free };
+            terms.placing =
+                if self.state.restores.is_redoing { Placing::Fixed } else { Placing::Free };
         }
         // Each run must make its calls under the same names.
         let first = Attempt { batch: Default::default(), position: 0 };
@@ -99,7 +102,9 @@ impl Crank<'_> {
         let scope = &self.work.scope;
         match scope.run.interrupt {
             Some(Interrupt::Wait(Wait::Replies { .. }))
-            | Some(Interrupt::Setback(Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_))) => true,
+            | Some(Interrupt::Setback(
+                Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_),
+            )) => true,
             // A copy of the request would otherwise run beside it, and could be refused for what this holds.
             Some(Interrupt::Wait(_)) => !scope.record.holds.is_empty(),
             _ => false,
@@ -148,7 +153,8 @@ impl Crank<'_> {
             if blocks_lane {
                 self.state.mail.block(message.lane, Some(message.sent()));
             }
-            record.root = Some(Root { handle, is_admitted, blocks_lane, ..Root::new(message.clone()) });
+            record.root =
+                Some(Root { handle, is_admitted, blocks_lane, ..Root::new(message.clone()) });
         }
         Ok(record.root.as_mut().expect("it has one now"))
     }
@@ -217,7 +223,8 @@ impl Crank<'_> {
         }
         self.end_attempt()?;
         let record = &mut self.work.scope.record;
-        let (root, txn, since) = (record.root.take(), record.id(), record.terms.lessons.in_line_since);
+        let (root, txn, since) =
+            (record.root.take(), record.id(), record.terms.lessons.in_line_since);
         self.work.scope.end_record();
         let Some(root) = root else { return Ok(()) };
         if root.blocks_lane {

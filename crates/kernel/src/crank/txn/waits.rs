@@ -187,9 +187,7 @@ impl Crank<'_> {
                 record.flushed.push(*asset);
             }
             // The rights may be at a branch that is down.
-            Wait::Rights { .. } => {
-                self.let_others_pass(&mut record)
-            }
+            Wait::Rights { .. } => self.let_others_pass(&mut record),
             _ => {}
         }
         // A callee that is down must not keep others waiting for what this has locked or held.

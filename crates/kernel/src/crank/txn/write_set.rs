@@ -70,9 +70,15 @@ impl Crank<'_> {
     }
 
     /// The task in whose name a callee runs. It never waits, and so is never kept.
-    pub(super) fn callee_task(&mut self, vat: VatId, origin: Origin, lineage: Lineage) -> Box<Task> {
+    pub(super) fn callee_task(
+        &mut self,
+        vat: VatId,
+        origin: Origin,
+        lineage: Lineage,
+    ) -> Box<Task> {
         let mut task = self.work.scope.spare.task().unwrap_or_else(blank_task);
-        (task.id, task.start.lane.to, task.origin, task.lineage) = (TaskId(0), vat, origin, lineage);
+        (task.id, task.start.lane.to, task.origin, task.lineage) =
+            (TaskId(0), vat, origin, lineage);
         task
     }
 
@@ -81,7 +87,8 @@ impl Crank<'_> {
         &mut self,
         work: impl FnOnce(&mut Self) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        let (mut journal, mut effects) = (self.work.scope.spare.journal(), self.work.scope.spare.effects());
+        let (mut journal, mut effects) =
+            (self.work.scope.spare.journal(), self.work.scope.spare.effects());
         self.state.actors.set_journal_aside(&mut journal);
         mem::swap(&mut self.work.effects, &mut *effects);
         let result = work(self)?;

@@ -74,7 +74,8 @@ impl<'a> Calls<'a> {
         let rest = &mut Reader(bytes.strip_prefix(&[CALLS])?);
         let id = read_attempt(rest)?;
         let (terms, thread) = (read_terms(rest, id)?, read_thread(rest)?);
-        let ((number, are_side_by_side, count), mut calls) = (rest.value::<(_, _, u32)>()?, SmallVec::new());
+        let ((number, are_side_by_side, count), mut calls) =
+            (rest.value::<(_, _, u32)>()?, SmallVec::new());
         for _ in 0..count {
             calls.push(Call::read(rest)?);
         }
@@ -119,7 +120,14 @@ impl<'a> Call<'a> {
             0 => Caller::Actor(read_address(rest)?),
             _ => Caller::Client(rest.text().ok()?),
         };
-        Some(Self { caller, caller_vat, envelope: read_envelope(rest)?, written_for, lineage, depth })
+        Some(Self {
+            caller,
+            caller_vat,
+            envelope: read_envelope(rest)?,
+            written_for,
+            lineage,
+            depth,
+        })
     }
 }
 
@@ -154,9 +162,11 @@ fn read_word(rest: &mut Reader<'_>) -> Option<u64> {
 }
 
 fn write_attempt(bytes: &mut Vec<u8>, kind: u8, AttemptId { txn, attempt }: AttemptId) {
-    write_within(bytes, 21, |pen| {
-        put!(pen, 21: [kind], txn.vat.0.to_le_bytes(), txn.number.to_le_bytes(), attempt.to_le_bytes())
-    });
+    write_within(
+        bytes,
+        21,
+        |pen| put!(pen, 21: [kind], txn.vat.0.to_le_bytes(), txn.number.to_le_bytes(), attempt.to_le_bytes()),
+    );
 }
 
 #[inline(always)]
@@ -167,19 +177,33 @@ fn read_attempt(rest: &mut Reader<'_>) -> Option<AttemptId> {
 
 #[inline(always)]
 fn write_terms(bytes: &mut Vec<u8>, terms: &Terms) {
-    let Terms { id: _, began, now, seed, origin, fuel_factor, is_from_message, keeps_undos, placing, lessons } = terms;
+    let Terms {
+        id: _,
+        began,
+        now,
+        seed,
+        origin,
+        fuel_factor,
+        is_from_message,
+        keeps_undos,
+        placing,
+        lessons,
+    } = terms;
     let Origin { account, is_undo, trail, mark } = origin;
-    let has_rare =
-        trail.is_some() || matches!(placing, Placing::MovedFrom(_)) || *lessons != Lessons::default();
+    let has_rare = trail.is_some()
+        || matches!(placing, Placing::MovedFrom(_))
+        || *lessons != Lessons::default();
     let flags = (HAS_RARE * u8::from(has_rare))
         | (IS_FROM_MESSAGE * u8::from(*is_from_message))
         | (KEEPS_UNDOS * u8::from(*keeps_undos))
         | (IS_UNDO * u8::from(*is_undo))
         | (IS_FREE * u8::from(*placing == Placing::Free));
     let account = ByteArray::from(*account).into_array();
-    write_within(bytes, 42, |pen| {
-        put!(pen, 42: began.0.to_le_bytes(), now.0.to_le_bytes(), seed.to_le_bytes(), account, mark.to_le_bytes(), [*fuel_factor, flags])
-    });
+    write_within(
+        bytes,
+        42,
+        |pen| put!(pen, 42: began.0.to_le_bytes(), now.0.to_le_bytes(), seed.to_le_bytes(), account, mark.to_le_bytes(), [*fuel_factor, flags]),
+    );
     if has_rare {
         append(bytes, &(trail, placing, lessons));
     }
@@ -187,22 +211,42 @@ fn write_terms(bytes: &mut Vec<u8>, terms: &Terms) {
 
 #[inline(always)]
 fn read_terms(rest: &mut Reader<'_>, id: AttemptId) -> Option<Terms> {
-    let (began, now, seed) = (LogicalTime(read_word(rest)?), Time(read_word(rest)?), read_word(rest)?);
+    let (began, now, seed) =
+        (LogicalTime(read_word(rest)?), Time(read_word(rest)?), read_word(rest)?);
     let (account, mark) = (ByteArray::new(rest.fixed()?).into(), u32::from_le_bytes(rest.fixed()?));
     let [fuel_factor, flags] = rest.fixed()?;
     let has = |flag: u8| flags & flag != 0;
     let (trail, placing, lessons) = match has(HAS_RARE) {
         true => rest.value()?,
-        false => (None, if has(IS_FREE) { Placing::Free } else { Placing::Fixed }, Lessons::default()),
+        false => {
+            (None, if has(IS_FREE) { Placing::Free } else { Placing::Fixed }, Lessons::default())
+        }
     };
     let origin = Origin { account, is_undo: has(IS_UNDO), trail, mark };
     let (is_from_message, keeps_undos) = (has(IS_FROM_MESSAGE), has(KEEPS_UNDOS));
-    Some(Terms { id, began, now, seed, origin, fuel_factor, is_from_message, keeps_undos, placing, lessons })
+    Some(Terms {
+        id,
+        began,
+        now,
+        seed,
+        origin,
+        fuel_factor,
+        is_from_message,
+        keeps_undos,
+        placing,
+        lessons,
+    })
 }
 
 #[inline(always)]
 fn write_thread(bytes: &mut Vec<u8>, thread: &Thread) {
-    let Thread { path: Path { calls, dropped, branches, waits }, visited, fuel, deadline, has_sent } = thread;
+    let Thread {
+        path: Path { calls, dropped, branches, waits },
+        visited,
+        fuel,
+        deadline,
+        has_sent,
+    } = thread;
     let has_rare = !dropped.0.is_empty() || *waits > 0 || deadline.is_some();
     let flags = (HAS_RARE * u8::from(has_rare)) | (HAS_SENT * u8::from(*has_sent));
     write_within(bytes, 9 + (3 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
@@ -248,18 +292,26 @@ mod tests {
             depth: 4,
         };
         let mut messages = vec![TxnMessage::Abort(id), TxnMessage::Check(id.txn)];
-        for (placing, dropped) in [(Placing::Free, vec![]), (Placing::MovedFrom(id), vec![(1, 3)])] {
+        for (placing, dropped) in [(Placing::Free, vec![]), (Placing::MovedFrom(id), vec![(1, 3)])]
+        {
             let (dropped, visited) = (Dropped(dropped), [KernelId(1), KernelId(200)][..].into());
             let path = Path { calls: 130, dropped: dropped.clone(), branches: 1 << 63, waits: 0 };
             let thread = Thread { path, visited, fuel: 1 << 40, deadline: None, has_sent: true };
             let terms = Terms { id, seed: 77, keeps_undos: true, placing, ..Terms::default() };
             let calls = [Caller::Actor(to), Caller::Client("ada")].map(call)[..].into();
             let returned = Returned { result: b"yes", handover: Default::default() };
-            let replies = [Ok(returned), Err(Failure::new(FailureKind::Error, "no"))].into_iter().collect();
+            let replies =
+                [Ok(returned), Err(Failure::new(FailureKind::Error, "no"))].into_iter().collect();
             messages.extend([
                 TxnMessage::Commit(Commit { id, dropped, is_leg: true }),
                 TxnMessage::Replies(Replies { id, thread: thread.clone(), number: 1, replies }),
-                TxnMessage::Calls(Calls { terms, thread, number: 1, are_side_by_side: true, calls }),
+                TxnMessage::Calls(Calls {
+                    terms,
+                    thread,
+                    number: 1,
+                    are_side_by_side: true,
+                    calls,
+                }),
             ]);
         }
         for message in messages {
