@@ -8,7 +8,7 @@ A crank that meets a lock, or calls another kernel, is rolled back, and its mess
 That needs an image for each wait, and uncommitted writes in the store or beside it. Delivering again needs neither, and whatever was true of a request, a call or a timer stays true: keys, quotas,
 held-back messages, deploys. The price is that a root runs twice for one remote call, and n times for n calls in turn.
 
-The crank still runs on `Task` and `Writer`, and nothing is tuned. `bench/kernel/tests/budget.rs` counts these instructions for a settlement:
+As first built, nothing was tuned. `bench/kernel/tests/budget.rs` counts these instructions for a settlement:
 
 | | On one kernel | Across kernels |
 |---|---|---|
@@ -48,6 +48,4 @@ The reads of split actors already fence other kernels to get one moment. So a ro
 
 ## Not done
 
-- Deciding at the hot kernel is untried.
-- TypeScript cannot call inside a transaction.
 - A transaction that waits behind a held-back message keeps its locks.
