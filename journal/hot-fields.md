@@ -33,6 +33,7 @@ BASELINE
 - **That the ranking was at fault.** Two rewrites of it gained nothing. The cause was older than moving: a handler reads its fields, writes rows, and stores the fields last. When the lock came free, each waiter
   took it to read, locked its rows, and then waited for the others to let go. The oldest wounded them all, and roots that met one of those locks after another began to lock the hottest actor themselves.
 - **That moved requests cannot deadlock,** since each waits for an ever busier actor. Rankings of similar firms differ between kernels often enough, and one circle stops everybody until it is wounded.
+- **That a root which holds nothing need not wound,** since nobody can wait for it. Others wait for its claim. The oracle found that deadlock in 5 of 1,500 seeds. All rows above but the first still had that rule.
 
 ## What limits it now
 

@@ -226,8 +226,7 @@ impl Crank<'_> {
         }
         for holder in self.state.txns.locks.holders(lock).to_vec() {
             self.fuel += GLANCE_FUEL;
-            let wounds = holder > waiter.age() && waiter.may_be_awaited();
-            let told = if wounds { Told::Wounded } else { Told::Awaited };
+            let told = if holder > waiter.age() { Told::Wounded } else { Told::Awaited };
             // The waiter's own record is out of the table.
             if self.state.txns.get(holder.txn).is_none_or(|it| it.told_root >= told) {
                 continue;
@@ -250,14 +249,6 @@ impl Crank<'_> {
 }
 
 impl Record {
-    /// Whether another may be waiting for it. If not, it is in no circle of waits, and a wound would only waste the holder's work.
-    fn may_be_awaited(&self) -> bool {
-        self.root.as_ref().is_none_or(|root| root.blocks_lane)
-            || self.takes_locks
-            || self.tape.len() > 0
-            || self.terms.began == LogicalTime(0)
-    }
-
     /// What is sent for it by another's crank still belongs in its own trace.
     pub(super) fn source(&self) -> (Source, crate::api::origin::Account) {
         let crank = self.last_crank.expect("a record is kept by a crank");
