@@ -130,7 +130,15 @@ fn no_key_runs_again_while_any_replica_may_have_the_history_that_the_indexes_lac
     let answer = |it: &Cluster| Some(call(it)).filter(|it| it.status < 500);
     let first = body(&cluster.wait_for("the call", answer).unwrap(), 200);
     wait_until_forgotten(&mut cluster, &first);
-    cluster.wait_until_serving().and_then(|_| cluster.terminate(&cluster.all())).unwrap();
+    cluster.wait_until_serving().and_then(|_| cluster.kill(&[1])).unwrap();
+    // Only then can the others restart without it. Kernel 1 is the control kernel.
+    let is_demoted = |it: &Cluster| {
+        let logs = it.log(2).ok()? + &it.log(3).ok()?;
+        let line = |kernel| format!("kernel {kernel}: ends the change: voters 2 3, demoted 1");
+        (logs.contains(&line(0)) && logs.contains(&line(1))).then_some(())
+    };
+    cluster.wait_for("node 1 to be demoted", is_demoted).unwrap();
+    cluster.terminate(&[2, 3]).unwrap();
     for node in [2, 3] {
         let folder = cluster.node(node).data_dir.clone();
         fs::remove_dir_all(folder.join("index")).unwrap();
