@@ -119,7 +119,7 @@ fn an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good()
     body(&post(&cluster, 1, "drill/d/nap", &[("idempotency-key", "new")], r#"{"ms": 1}"#), 200);
 }
 
-/// A replica that lacks history which a peer has is only about to fetch it.
+/// An index that lacks history which another replica has is only about to get it.
 #[test]
 fn no_key_runs_again_while_any_replica_may_have_the_history_that_the_indexes_lack() {
     let flags =
@@ -130,32 +130,27 @@ fn no_key_runs_again_while_any_replica_may_have_the_history_that_the_indexes_lac
     let answer = |it: &Cluster| Some(call(it)).filter(|it| it.status < 500);
     let first = body(&cluster.wait_for("the call", answer).unwrap(), 200);
     wait_until_forgotten(&mut cluster, &first);
-    cluster.wait_until_serving().and_then(|_| cluster.kill(&[1])).unwrap();
-    // Only then can the others restart without it. Kernel 1 is the control kernel.
-    let is_demoted = |it: &Cluster| {
-        let logs = it.log(2).ok()? + &it.log(3).ok()?;
-        let line = |kernel| format!("kernel {kernel}: ends the change: voters 2 3, demoted 1");
-        (logs.contains(&line(0)) && logs.contains(&line(1))).then_some(())
-    };
-    cluster.wait_for("node 1 to be demoted", is_demoted).unwrap();
-    cluster.terminate(&[2, 3]).unwrap();
-    for node in [2, 3] {
+    cluster.wait_until_serving().and_then(|_| cluster.terminate(&cluster.all())).unwrap();
+    for node in cluster.all() {
         let folder = cluster.node(node).data_dir.clone();
-        fs::remove_dir_all(folder.join("index")).unwrap();
+        _ = fs::remove_dir_all(folder.join("index"));
         let files = fs::read_dir(folder.join("kernels/0/history")).unwrap().map(Result::unwrap);
         let begins_by = |it: &fs::DirEntry| {
             it.file_name().to_str().unwrap()[..16].parse().ok() <= first["batch"].as_u64()
         };
         fs::remove_file(files.filter(begins_by).map(|it| it.path()).max().unwrap()).unwrap();
     }
-    cluster.restart(&[2, 3]).unwrap();
-    cluster.wait_for("node 2 to listen", |it| it.get(2, "/healthz").ok()).unwrap();
-    let serves = |it: &Cluster| {
-        (post(it, 2, "drill/e/nap", &[], r#"{"ms": 1}"#).status == 200).then_some(())
+    cluster.restart(&cluster.all()).and_then(|()| cluster.wait_until_serving()).unwrap();
+    let look_up = |it: &Cluster| it.get(2, "/v1/keys/drill/d/k").ok();
+    let is_lost = |it: &Cluster| look_up(it).filter(|it| it.status == 410);
+    cluster.wait_for("all replicas to say that it is lost", is_lost).unwrap();
+
+    // It keeps no index. The others cannot know what its history has by now.
+    cluster.kill(&[1]).unwrap();
+    let is_in_doubt = |it: &Cluster| {
+        let answer = look_up(it).filter(|it| it.status == 503)?;
+        String::from_utf8_lossy(&answer.body).contains("not indexed yet").then_some(())
     };
-    cluster.wait_for("two nodes to serve", serves).unwrap();
-    (0..2).for_each(|_| assert_eq!(call(&cluster).status, 503));
-    cluster.restart(&[1]).unwrap();
-    let repeat = cluster.wait_for("the index", answer);
-    assert_eq!(problem(&repeat.unwrap(), 409, Refused).code, "key_expired");
+    cluster.wait_for("the indexes to doubt that", is_in_doubt).unwrap();
+    assert_eq!(call(&cluster).status, 503);
 }
