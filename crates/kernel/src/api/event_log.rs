@@ -7,7 +7,7 @@ use crank_abi::Address;
 use serde_bytes::Bytes;
 
 use crate::collections::encoding::{append, decode, take};
-use crate::{Event, RequestId};
+use crate::{Event, RecordedEvent, RequestId};
 
 /// The emitter of an [end](crate::crank::last_state). No actor has an empty type.
 pub(crate) const ENDS: Address<'static> = Address { actor_type: "", id: "" };
@@ -69,6 +69,14 @@ impl EventLog {
     pub(crate) fn add_encoded(&mut self, crank: u64, bytes: &[u8], is_addressed: bool) {
         self.bytes.extend_from_slice(bytes);
         self.entries.push(Entry { length: bytes.len(), is_addressed, crank, request: None });
+    }
+
+    /// Adds one that a recovery has recorded, unless that is malformed.
+    pub(crate) fn add_recorded(&mut self, RecordedEvent { bytes, origin }: &RecordedEvent) {
+        let Some(event) = decode::<Event>(bytes) else { return };
+        let ((crank, request), is_addressed) = (*origin, !event.recipients.is_empty());
+        self.bytes.extend_from_slice(bytes);
+        self.entries.push(Entry { length: bytes.len(), is_addressed, crank, request });
     }
 
     /// Keeps only the first so many.

@@ -13,8 +13,8 @@ export interface Step {
   body: string;
 }
 
-const WITH_OPERAND = new Set("row swap insert remove scan open call near plain view forward send timer add stage".split(" "));
-const WAITING = new Set("open call near plain view join arms add transfer".split(" "));
+const WITH_OPERAND = new Set("row swap insert remove scan open call near plain view forward send timer add hold work stage".split(" "));
+const WAITING = new Set("open call near plain view join arms add hold work transfer".split(" "));
 
 /** The steps of a run that has this path. */
 export function parse(program: string, path: string): Step[] {
