@@ -143,8 +143,10 @@ final class Transport {
       String cluster = headers.firstValue(CLUSTER).orElse("");
       return new Response(response.statusCode(), cluster, MAY_REPEAT || !isDirect, body);
     } catch (IOException error) {
+      // At the request's own deadline, the JDK only infers from its connection that nothing was sent.
+      boolean isEarly = Effort.nowMs() < deadlineMs - 1;
       boolean isUnsent =
-          error instanceof ConnectException || error instanceof HttpConnectTimeoutException;
+          error instanceof ConnectException || (error instanceof HttpConnectTimeoutException && isEarly);
       String detail = url + ": " + error;
       throw new Setback(isUnsent && !MAY_REPEAT ? Problem.unsent(detail) : Problem.unanswered(detail));
     } catch (InterruptedException interrupted) {
