@@ -58,6 +58,7 @@ mod open_parts;
 mod operations;
 mod outbound;
 mod packaging;
+mod recoveries;
 mod refusals;
 mod restores;
 mod security;
