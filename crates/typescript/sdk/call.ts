@@ -9,7 +9,7 @@ import { scene } from "./runtime/scene.ts";
 import { saveForCallee } from "./runtime/state.ts";
 import { awaitReply, listen, newWaiter, readReply, type Waiter } from "./runtime/task.ts";
 import { isTransaction, requireWorkflow } from "./runtime/transaction.ts";
-import { Ask, at, begin, closeCount, cut, openLength, paste, seek, tell, writeByte, writeString, writeVarint } from "./runtime/wire.ts";
+import { Ask, at, begin, closeCount, cut, openLength, paste, seek, tell, writeByte, writeNames, writeString, writeVarint } from "./runtime/wire.ts";
 
 /** A transaction's calls are put to the host in groups of about this size, which is well below the most that one ask can hold. */
 const GROUP_BYTES = 256 << 10;
@@ -175,9 +175,9 @@ export class Call<T> implements PromiseLike<T> {
   /** In a transaction, makes a call unless that has been done, and says whether it has failed. */
   static make(call: Call<unknown>): boolean {
     if (call.hasFailed !== undefined) return call.hasFailed;
-    call.checkUnsent();
+    if (call.argument === undefined) call.checkUnsent();
     saveForCallee();
-    callNow(call.dispatch(Ask.CallNow), () => call.hear());
+    callNow(call.dispatch(Ask.CallNow), [call], Call.hear);
     return call.hasFailed!;
   }
 
@@ -190,7 +190,7 @@ export class Call<T> implements PromiseLike<T> {
   static makeTogether(items: unknown[]): boolean {
     let areMade = true;
     for (let next = 0; next < items.length; ) {
-      if (items.some((item) => item instanceof Call)) saveForCallee();
+      if (items[next] instanceof Call || items.some((item) => item instanceof Call)) saveForCallee();
       const start = begin(Ask.CallAllNow), list = openLength(), group: Call<unknown>[] = [];
       for (; next < items.length; next++) {
         const item = items[next];
@@ -203,7 +203,7 @@ export class Call<T> implements PromiseLike<T> {
         group.push(item);
       }
       closeCount(list, group.length);
-      if (group.length > 0) callNow(start, (nth) => group[nth].hear());
+      if (group.length > 0) callNow(start, group, Call.hear);
       else seek(start);
     }
     return areMade;
@@ -216,9 +216,8 @@ export class Call<T> implements PromiseLike<T> {
 
   /** Writes the bare message, for the uses in which nobody here waits for its reply. */
   static writeEnvelope(call: Call<unknown>): void {
-    writeString(call.target.actorType);
-    writeString(call.id);
-    Call.writeMethod(call);
+    call.checkUntimed();
+    call.spend();
   }
 
   /** The same without its address, which must be this one. */
@@ -226,16 +225,17 @@ export class Call<T> implements PromiseLike<T> {
     if (call.target.actorType !== actorType || call.id !== id) {
       throw new TypeError("a timer's message goes to the actor that sets it: use `ctx.me(..)`");
     }
-    Call.writeMethod(call);
+    call.checkUntimed();
+    writeString(call.target.name);
+    call.spendArgument();
   }
 
-  private static writeMethod(call: Call<unknown>): void {
-    if (call.timeoutMs !== undefined) throw new TypeError("a forward, an undo or a timer takes a new call, with no timeout");
-    call.spend();
+  private checkUntimed(): void {
+    if (this.timeoutMs !== undefined) throw new TypeError("a forward, an undo or a timer takes a new call, with no timeout");
   }
 
-  private hear(): void {
-    this.hasFailed = (this.outcome = readReply(this.target.result)) instanceof Failure;
+  private static hear(call: Call<unknown>): void {
+    call.hasFailed = (call.outcome = readReply(call.target.result)) instanceof Failure;
   }
 
   /** Its reply, after which some code goes on. */
@@ -258,15 +258,17 @@ export class Call<T> implements PromiseLike<T> {
   /** Begins the ask that sends this. */
   private dispatch(ask: Ask): number {
     const start = begin(ask);
-    writeString(this.target.actorType);
-    writeString(this.id);
     this.spend();
     return start;
   }
 
   private spend(): void {
-    this.checkUnsent();
-    writeString(this.target.name);
+    writeNames(this.target.actorType, this.id, this.target.name);
+    this.spendArgument();
+  }
+
+  private spendArgument(): void {
+    if (this.argument === undefined) this.checkUnsent();
     paste(this.argument!);
     this.argument = undefined;
   }

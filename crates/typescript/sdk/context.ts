@@ -6,14 +6,14 @@ import { fetch, type FetchOptions, type FetchResponse } from "./fetch.ts";
 import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
 import { branchId, homeId } from "./runtime/branch.ts";
-import { ANYTHING, writeValue } from "./runtime/codec.ts";
+import { EVENT, writeValue } from "./runtime/codec.ts";
 import { noteRead, peek } from "./runtime/isolation.ts";
 import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitCondition, awaitSleep } from "./runtime/task.ts";
 import { isTransaction, requireWorkflow, rollBack } from "./runtime/transaction.ts";
-import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeString, writeVarint } from "./runtime/wire.ts";
+import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeNames, writeString, writeVarint } from "./runtime/wire.ts";
 import { transfer } from "./transfer.ts";
 import { keepOnFailure, undoBy } from "./undo.ts";
 
@@ -227,7 +227,7 @@ export const ctx = {
   emit(topic: string, data: unknown): void {
     const start = begin(Ask.Emit);
     writeString(topic);
-    writeValue(ANYTHING, data, "event");
+    writeValue(EVENT, data, "event");
     tell(start);
   },
 
@@ -244,7 +244,7 @@ export const ctx = {
     writeVarint(ids.length);
     for (let at = 0; at < ids.length; at++) writeString(ids[at]);
     writeString(topic);
-    writeValue(ANYTHING, data, "event");
+    writeValue(EVENT, data, "event");
     tell(start);
   },
 };
@@ -270,8 +270,7 @@ function look(condition: () => unknown, deadlineMs: number): boolean | number {
 
 function locate(type: Class, id: string): { location: Location; partId: string } {
   const name = checkName(type, id), start = begin(Ask.Locate);
-  writeString(name);
-  writeString(id);
+  writeNames(name, id);
   ask(start);
   const location = LOCATIONS[readByte()];
   const partId = location === "branch" ? branchId(id, readVarint()) : id;

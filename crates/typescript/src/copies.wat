@@ -3,16 +3,34 @@
 ;;
 ;; `sdk/runtime/changes.ts` could do without these, but the interpreter takes many times their fuel for each member.
 
-;; A copy in depth, or `undefined` for a value with a getter, a function or a cycle in it.
-(func $js_clone (param $context i32) (param i64 i32) (param $arguments i32) (result i64)
-  (local $bytes i32) (local $copy i64)
-  (local.set $copy (global.get $EXCEPTION))
-  (if (local.tee $bytes (call $JS_WriteObject (local.get $context) (global.get $SCRATCH) (i64.load (local.get $arguments)) (i32.const 0))) (then
-    (local.set $copy (call $JS_ReadObject (local.get $context) (local.get $bytes) (i32.load (global.get $SCRATCH)) (i32.const 0)))
-    (call $js_free (local.get $context) (local.get $bytes))))
-  (if (i64.ne (local.get $copy) (global.get $EXCEPTION)) (then (return (local.get $copy))))
-  (call $release (call $JS_GetException (local.get $context)))
-  (global.get $UNDEFINED))
+;; A copy in depth, or `undefined` for a value with anything but plain objects and arrays in it, or with a getter or a cycle.
+(func $js_clone (param i32 i64 i32) (param $arguments i32) (result i64)
+  (local $copy i64)
+  (local.set $copy (call $clone (i64.load (local.get $arguments)) (i32.const 0)))
+  (select (global.get $UNDEFINED) (local.get $copy) (i64.eq (local.get $copy) (global.get $EXCEPTION))))
+
+;; It gives $EXCEPTION to give up, as `$own` does.
+(func $clone (param $value i64) (param $depth i32) (result i64)
+  (local $copy i64) (local $names i32) (local $count i32) (local $index i32) (local $name i32) (local $member i64) (local $own i64)
+  (if (i32.ne (call $tag (local.get $value)) (i32.const -1)) (then (return (call $JS_DupValue (call $context) (local.get $value)))))
+  (if (i32.gt_u (local.get $depth) (i32.const 64)) (then (return (global.get $EXCEPTION))))
+  (local.set $copy (if (result i64) (call $JS_IsArray (local.get $value))
+    (then (call $JS_NewArray (call $context)))
+    (else
+      (if (i32.eqz (call $is_ordinary (local.get $value))) (then (return (global.get $EXCEPTION))))
+      (call $JS_NewObject (call $context)))))
+  (local.set $names (call $list_names (local.get $value)))
+  (local.set $count (i32.load offset=4 (global.get $SCRATCH)))
+  (loop $each (if (local.tee $name (call $nth_name (local.get $names) (local.get $count) (local.get $index))) (then
+    (local.set $index (i32.add (local.get $index) (i32.const 1)))
+    (local.set $member (call $clone (local.tee $own (call $own (local.get $value) (local.get $name))) (i32.add (local.get $depth) (i32.const 1))))
+    (call $release (local.get $own))
+    (if (i64.ne (local.get $member) (global.get $EXCEPTION)) (then
+      (br_if $each (call $define (local.get $copy) (local.get $name) (local.get $member)))))
+    (call $release (local.get $copy))
+    (local.set $copy (global.get $EXCEPTION)))))
+  (call $JS_FreePropertyEnum (call $context) (local.get $names) (local.get $count))
+  (local.get $copy))
 
 ;; Whether a copy differs from a value. It puts the names that lead to the first difference into the third argument.
 (func $js_differs (param i32 i64 i32) (param $arguments i32) (result i64)

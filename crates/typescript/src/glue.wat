@@ -1,5 +1,5 @@
 ;; What joins QuickJS to the sandbox: the two entry points, an allocator, and the few functions that the
-;; SDK cannot write in JavaScript. `link.rs` makes one module of this, `plain.wat`, `copies.wat` and the engine.
+;; SDK cannot write in JavaScript. `link.rs` makes one module of this, `plain.wat`, `copies.wat`, `wire.wat` and the engine.
 ;;
 ;;   0          1 MiB            $RUNTIME $WIRE              $HEAP
 ;;   | stack <- | engine's data | ours   | entries and asks | JavaScript's heap -> |
@@ -30,12 +30,10 @@
 (import "engine" "JS_NewUint8Array" (func $JS_NewUint8Array (param i32 i32 i32 i32 i32 i32) (result i64)))
 (import "engine" "JS_NewStringLen" (func $JS_NewStringLen (param i32 i32 i32) (result i64)))
 (import "engine" "JS_ToCStringLen2" (func $JS_ToCStringLen2 (param i32 i32 i64 i32) (result i32)))
-(import "engine" "JS_WriteObject" (func $JS_WriteObject (param i32 i32 i64 i32) (result i32)))
-(import "engine" "JS_ReadObject" (func $JS_ReadObject (param i32 i32 i32 i32) (result i64)))
+(import "engine" "JS_GetClassProto" (func $JS_GetClassProto (param i32 i32) (result i64)))
 (import "engine" "JS_GetProperty" (func $JS_GetProperty (param i32 i64 i32) (result i64)))
 (import "engine" "JS_GetOwnPropertyNames" (func $JS_GetOwnPropertyNames (param i32 i32 i32 i64 i32) (result i32)))
 (import "engine" "JS_FreePropertyEnum" (func $JS_FreePropertyEnum (param i32 i32 i32)))
-(import "engine" "js_free" (func $js_free (param i32 i32)))
 (import "engine" "JS_FreeCString" (func $JS_FreeCString (param i32 i32)))
 (import "engine" "JS_NewArrayBufferCopy" (func $JS_NewArrayBufferCopy (param i32 i32 i32) (result i64)))
 (import "engine" "JS_GetArrayBuffer" (func $JS_GetArrayBuffer (param i32 i32 i64) (result i32)))
@@ -70,6 +68,7 @@
 (global $NO_NAME i32 (i32.const 0x120078))  ;; an empty C string
 (global $LISTS i32 (i32.const 0x120080))    ;; the first free block of each size
 (global $LISTS_BYTES i32 (i32.const 448))
+(global $DEPTH i32 (i32.const 0x120240))    ;; how deep `plain.wat` is in a value of any type
 (global $AT i32 (i32.const 0x120070))       ;; where `plain.wat` is reading
 (global $END i32 (i32.const 0x120074))      ;; and how far it may read or write
 
@@ -92,16 +91,16 @@
 (global $BIG_TAG i64 (i64.const 0xfffffff700000000)) ;; the lowest tag, that of a `bigint` on the heap
 
 ;; C's function pointers. They follow the engine's own.
-(table 1048 funcref)
+(table 1051 funcref)
 (elem (i32.const 1024) $calloc $malloc $free $realloc $usable_size)
 (elem (i32.const 1029) $js_ask $js_read_text $js_write_text $js_same $js_drain $js_run_job $js_layout $js_read_plain $js_write_plain
   $js_copy_out $js_copy_in $js_find_long_integer $js_tell_copy $js_clone $js_differs $js_promise_state $js_promise_result
-  $js_take_answer)
-(elem (i32.const 1047) $on_rejection)
+  $js_take_answer $js_read_entry $js_write_names $js_write_amounts)
+(elem (i32.const 1050) $on_rejection)
 (global $ALLOCATOR i32 (i32.const 1024))
 (global $NATIVES i32 (i32.const 1029))
-(global $NATIVES_COUNT i32 (i32.const 18))
-(global $TRACKER i32 (i32.const 1047))
+(global $NATIVES_COUNT i32 (i32.const 21))
+(global $TRACKER i32 (i32.const 1050))
 
 ;; ---- Entry points ----
 

@@ -16,6 +16,7 @@ mod build;
 mod link;
 mod outline;
 mod patches;
+mod shortcuts;
 mod tools;
 
 pub use build::{Error, build, lay_sdk, tests};

@@ -15,6 +15,7 @@ use wasm_encoder::{
 use wasmparser::Operator;
 
 use crate::outline::Outline;
+use crate::shortcuts::{self, Shortcuts};
 use crate::{Error, patches};
 
 const GLUE: &str = concat!(
@@ -22,6 +23,7 @@ const GLUE: &str = concat!(
     include_str!("glue.wat"),
     include_str!("plain.wat"),
     include_str!("copies.wat"),
+    include_str!("wire.wat"),
     ")"
 );
 const EXPORT_BOOT: &str = "crank_boot";
@@ -199,26 +201,58 @@ impl<'a> Linker<'a> {
         entries.into_iter().map(|(place, source)| Ok((place, self.number(source)?))).collect()
     }
 
-    /// A function's code, with its patches made, its calls numbered anew and the glue's named constants written out.
+    /// A function's code, with its patches and shortcuts made, its calls numbered anew and the glue's named constants written out.
     fn body(&mut self, source: Source) -> Result<Vec<u8>, Error> {
-        let (outline, index) = self.home(source);
-        let Some(index) = index.checked_sub(outline.imports.len()) else { return Ok(TRAP.into()) };
+        let (outline, function) = self.home(source);
+        let Some(index) = function.checked_sub(outline.imports.len()) else {
+            return Ok(TRAP.into());
+        };
         let body = outline.bodies[index].clone();
         let (bytes, start) = (body.as_bytes(), body.range().start);
-        let mut operators = body.get_operators_reader()?;
-        let mut out = bytes[..operators.original_position() - start].to_vec();
-        while !operators.eof() {
-            let (operator, at) = operators.read_with_offset()?;
-            if let (Source::QuickJs(_), Some(patch)) = (source, patches::replacement(at)) {
-                for mut instruction in patch {
+        let mut reader = body.get_operators_reader()?;
+        let (mut operators, mut places) = (Vec::new(), Vec::new());
+        while !reader.eof() {
+            places.push(reader.original_position());
+            operators.push(reader.read()?);
+        }
+        places.push(reader.original_position());
+
+        let is_engine = matches!(source, Source::QuickJs(_));
+        let has_more_locals = is_engine && operators.iter().any(shortcuts::needs_locals);
+        let added = if has_more_locals { &shortcuts::LOCALS[..] } else { &[] };
+        let mut locals = body.get_locals_reader()?;
+        let mut out = Vec::new();
+        (locals.get_count() + added.len() as u32).encode(&mut out);
+        out.extend(&bytes[locals.original_position() - start..places[0] - start]);
+        for (count, value_type) in added {
+            count.encode(&mut out);
+            value_type.encode(&mut out);
+        }
+        let mut first_local = outline.parameter_counts[outline.function_types[function] as usize];
+        for _ in 0..locals.get_count() {
+            first_local += locals.read()?.0;
+        }
+        let data = self.quickjs.data.clone();
+        let shortcuts = Shortcuts { first_local, data: &data };
+
+        let mut next = 0;
+        while let Some(operator) = operators.get(next) {
+            let at = places[next];
+            let patch = || Some((1, patches::replacement(at)?));
+            if is_engine
+                && let Some((length, code)) = patch().or_else(|| shortcuts.find(&operators[next..]))
+            {
+                for mut instruction in code {
                     if let Instruction::Call(function) = &mut instruction {
                         *function = self.number(Source::QuickJs(*function))?;
                     }
                     instruction.encode(&mut out);
                 }
+                next += length;
                 continue;
             }
-            let replacement = match (source, operator) {
+            next += 1;
+            let replacement = match (source, operator.clone()) {
                 (Source::QuickJs(_), Operator::Call { function_index }) => {
                     Instruction::Call(self.number(Source::QuickJs(function_index))?)
                 }
@@ -235,7 +269,7 @@ impl<'a> Linker<'a> {
                 // The C library's allocator is never called, and would take pages from under ours.
                 (Source::QuickJs(_), Operator::MemoryGrow { .. }) => Instruction::Unreachable,
                 _ => {
-                    out.extend(&bytes[at - start..operators.original_position() - start]);
+                    out.extend(&bytes[at - start..places[next] - start]);
                     continue;
                 }
             };

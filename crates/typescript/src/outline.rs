@@ -15,6 +15,8 @@ pub struct Outline<'a> {
     pub type_count: u32,
     /// The types, still encoded.
     pub types: &'a [u8],
+    /// How many parameters each of them has.
+    pub parameter_counts: Vec<u32>,
     /// The module and name of each imported function.
     pub imports: Vec<(&'a str, &'a str)>,
     /// The type of each function, imported ones first.
@@ -49,6 +51,9 @@ impl<'a> Outline<'a> {
             Payload::TypeSection(types) => {
                 self.type_count = types.count();
                 self.types = &wasm[types.original_position()..types.range().end];
+                for function in types.into_iter_err_on_gc_types() {
+                    self.parameter_counts.push(function?.params().len() as u32);
+                }
             }
             Payload::ImportSection(imports) => {
                 for import in imports.into_imports() {

@@ -15,6 +15,7 @@
 (global $ARRAY i32 (i32.const 6))
 (global $OBJECT i32 (i32.const 7))
 (global $WORD i32 (i32.const 8))
+(global $ANY i32 (i32.const 10))
 
 ;; What becomes of a member that is left out.
 (global $REQUIRED i32 (i32.const 0))
@@ -293,6 +294,7 @@
       (return (call $write (i32.load offset=4 (local.get $layout)) (local.get $value) (local.get $at)))))
     (if (i32.eq (local.get $kind) (global.get $ARRAY)) (then
       (return (call $write_array (i32.load offset=4 (local.get $layout)) (local.get $value) (local.get $at)))))
+    (if (i32.eq (local.get $kind) (global.get $ANY)) (then (return (call $write_any (local.get $layout) (local.get $value) (local.get $at)))))
     (local.set $left (i32.load offset=4 (local.get $layout)))
     (loop $each
       (if (local.tee $end (call $write (i32.load offset=8 (local.get $layout)) (local.get $value) (local.get $at))) (then (return (local.get $end))))
@@ -325,19 +327,14 @@
   (local.get $end))
 
 (func $write_number (param $layout i32) (param $value i64) (param $at i32) (result i32)
-  (local $tag i32) (local $number i64) (local $again i64) (local $is_same i32)
+  (local $tag i32) (local $number i64)
   (local.set $tag (call $tag (local.get $value)))
   (local.set $number (i64.extend32_s (local.get $value)))
   (block $unusual
     (if (i32.eq (i32.load (local.get $layout)) (global.get $BIGINT))
-      ;; One of 32 bits has the tag 7. The engine cuts a larger one to 64 bits without a word.
-      (then (if (i32.ne (local.get $tag) (i32.const 7)) (then
-        (br_if $unusual (i32.ne (local.get $tag) (call $tag (global.get $BIG_TAG))))
-        (br_if $unusual (call $JS_ToBigInt64 (call $context) (global.get $SCRATCH) (local.get $value)))
-        (local.set $again (call $JS_NewBigInt64 (call $context) (local.tee $number (i64.load (global.get $SCRATCH)))))
-        (local.set $is_same (call $JS_IsStrictEqual (call $context) (local.get $value) (local.get $again)))
-        (call $release (local.get $again))
-        (br_if $unusual (i32.eqz (local.get $is_same))))))
+      (then
+        (br_if $unusual (i32.or (i32.eqz (local.get $tag)) (i32.eqz (call $is_i64 (local.get $value)))))
+        (local.set $number (i64.load (global.get $SCRATCH))))
       ;; A float has any tag but those from -9 to 7.
       (else (if (local.get $tag) (then
         (br_if $unusual (i32.lt_u (i32.add (local.get $tag) (i32.const 9)) (i32.const 17)))
@@ -349,6 +346,19 @@
       (return (call $write_head (i32.const 0x20) (i64.sub (i64.const -1) (local.get $number)) (local.get $at)))))
     (return (call $write_head (i32.const 0) (local.get $number) (local.get $at))))
   (i32.const 0))
+
+;; Whether a value is a 32-bit integer, or a `bigint` that fits an `i64`. If so, that is left in $SCRATCH.
+(func $is_i64 (param $value i64) (result i32)
+  (local $again i64) (local $is_same i32)
+  ;; A `bigint` of 32 bits has the tag 7. The engine cuts a larger one to 64 bits without a word.
+  (i64.store (global.get $SCRATCH) (i64.extend32_s (local.get $value)))
+  (if (i32.or (i32.eqz (call $tag (local.get $value))) (i32.eq (call $tag (local.get $value)) (i32.const 7))) (then (return (i32.const 1))))
+  (if (i32.ne (call $tag (local.get $value)) (call $tag (global.get $BIG_TAG))) (then (return (i32.const 0))))
+  (if (call $JS_ToBigInt64 (call $context) (global.get $SCRATCH) (local.get $value)) (then (return (i32.const 0))))
+  (local.set $again (call $JS_NewBigInt64 (call $context) (i64.load (global.get $SCRATCH))))
+  (local.set $is_same (call $JS_IsStrictEqual (call $context) (local.get $value) (local.get $again)))
+  (call $release (local.get $again))
+  (local.get $is_same))
 
 ;; An object's own member: $ABSENT if it has none, and $EXCEPTION unless it is an enumerable value.
 (func $own (param $object i64) (param $atom i32) (result i64)
@@ -408,5 +418,39 @@
     (local.set $present (i32.add (local.get $present) (i32.const 1)))
     (local.set $at (call $write_text (i32.add (local.get $name) (i32.const 8)) (i32.load offset=4 (local.get $name)) (local.get $at)))
     (br_if $each (local.tee $at (call $write_own (i32.load offset=12 (local.get $member)) (local.get $value) (local.get $at)))))))
+  (i32.store8 (local.get $start) (i32.or (global.get $MAP_HEAD) (local.get $present)))
+  (local.get $at))
+
+(func $write_any (param $layout i32) (param $value i64) (param $at i32) (result i32)
+  (if (i32.ne (call $tag (local.get $value)) (i32.const -1)) (then
+    (return (call $write (i32.load offset=4 (local.get $layout)) (local.get $value) (local.get $at)))))
+  (if (i32.ge_u (i32.load (global.get $DEPTH)) (i32.const 16)) (then (return (i32.const 0))))
+  (i32.store (global.get $DEPTH) (i32.add (i32.load (global.get $DEPTH)) (i32.const 1)))
+  (local.set $at (if (result i32) (call $JS_IsArray (local.get $value))
+    (then (call $write_array (local.get $layout) (local.get $value) (local.get $at)))
+    (else (call $write_literal (local.get $layout) (local.get $value) (local.get $at)))))
+  (i32.store (global.get $DEPTH) (i32.sub (i32.load (global.get $DEPTH)) (i32.const 1)))
+  (local.get $at))
+
+;; An object of no class, whose head fits one byte.
+(func $write_literal (param $layout i32) (param $object i64) (param $start i32) (result i32)
+  (local $prototype i64) (local $plain i64) (local $names i32) (local $count i32) (local $index i32) (local $name i32) (local $at i32)
+  (local $present i32) (local $value i64) (local $key i64)
+  (if (i32.eqz (call $is_ordinary (local.get $object))) (then (return (i32.const 0))))
+  (call $release (local.tee $prototype (call $JS_GetPrototype (call $context) (local.get $object))))
+  (call $release (local.tee $plain (call $JS_GetClassProto (call $context) (i32.const 1))))
+  (if (i64.ne (local.get $prototype) (local.get $plain)) (then (return (i32.const 0))))
+  (local.set $names (call $list_names (local.get $object)))
+  (local.set $count (i32.load offset=4 (global.get $SCRATCH)))
+  (if (i32.lt_u (local.get $count) (i32.const 24)) (then
+    (local.set $at (i32.add (local.get $start) (i32.const 1)))
+    (loop $each (if (local.tee $name (call $nth_name (local.get $names) (local.get $count) (local.get $index))) (then
+      (local.set $index (i32.add (local.get $index) (i32.const 1)))
+      (br_if $each (i64.eq (local.tee $value (call $own (local.get $object) (local.get $name))) (global.get $UNDEFINED)))
+      (local.set $present (i32.add (local.get $present) (i32.const 1)))
+      (local.set $at (call $write (local.get $layout) (local.tee $key (call $JS_AtomToString (call $context) (local.get $name))) (local.get $at)))
+      (call $release (local.get $key))
+      (br_if $each (local.tee $at (call $write_own (local.get $layout) (local.get $value) (local.get $at)))))))))
+  (call $JS_FreePropertyEnum (call $context) (local.get $names) (local.get $count))
   (i32.store8 (local.get $start) (i32.or (global.get $MAP_HEAD) (local.get $present)))
   (local.get $at))

@@ -8,7 +8,7 @@ import * as cbor from "./cbor.ts";
 import { Major, Marker, Misfit } from "./cbor.ts";
 import { checkNothingIsLeft, deeper, hidesData, keyCheck, rangeOf, TOO_DEEP, unfit, within } from "./checks.ts";
 import { bytes, readPlain, writePlain } from "./engine.ts";
-import { layoutOf, tagOf } from "./layout.ts";
+import { layoutOf, layoutOfAnything, tagOf } from "./layout.ts";
 import { scene } from "./scene.ts";
 import type { Schema } from "./schema.ts";
 import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MAX, writeByte } from "./wire.ts";
@@ -444,6 +444,9 @@ export const ANYTHING: Codec = {
     codec.write(value, depth);
   },
 };
+
+/** The same for what is only written. */
+export const EVENT: Codec = { ...ANYTHING, layout: layoutOfAnything() };
 
 const UNKNOWN = marking(ANYTHING);
 const ANY_ARRAY = array(ANYTHING);

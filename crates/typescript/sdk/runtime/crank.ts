@@ -6,7 +6,7 @@ import { fail, failWith } from "./blame.ts";
 import { Marker, Major, Misfit } from "./cbor.ts";
 import { readValue, writeValue } from "./codec.ts";
 import { beginMigration } from "./defaults.ts";
-import { bytes, drain } from "./engine.ts";
+import { bytes, drain, readEntry } from "./engine.ts";
 import { hearIfOvertaken, isMarked, isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
@@ -14,7 +14,7 @@ import * as state from "./state.ts";
 import { forgetReads, readStored, writeStored } from "./stored.ts";
 import { deliver, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
 import { beginMethod, isRolledBack, isTransaction } from "./transaction.ts";
-import { Ask, begin, cut, ENTRY, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, view, wipe, writeBytes } from "./wire.ts";
+import { Ask, begin, cut, ENTRY, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, wipe, writeBytes } from "./wire.ts";
 
 const enum Entry {
   Deliver = 1,
@@ -57,20 +57,23 @@ class Held extends Ending {
 
 export function onCrank(entryLength: number): Status {
   try {
-    seek(ENTRY);
     const end = ENTRY + entryLength;
-    const entry = readByte();
-    if (entry === Entry.Migrate) return migrate(end);
-    if (entry !== Entry.Deliver) fail("violation", "this app was built by an older `crank`: build it again");
-
-    scene.type = typeNamed(readString());
-    scene.id = readString();
-    view.setFloat64(0, (scene.nowMs = readVarint()), true);
+    if (bytes[ENTRY] !== Entry.Deliver) {
+      seek(ENTRY + 1);
+      return bytes[ENTRY] === Entry.Migrate ? migrate(end) : fail("violation", "this app was built by an older `crank`: build it again");
+    }
+    const entry = readEntry(), name = entry[7];
+    scene.type = types.get(entry[0]) ?? typeNamed(entry[0]);
+    scene.id = entry[1];
     hearIfOvertaken(end);
-    state.notice();
-    if (readByte() === 0) {
-      start(end);
+    state.notice(entry[2], entry[3], entry[4]);
+    if (name !== undefined) {
+      scene.callerType = entry[5];
+      scene.callerName = entry[6]!;
+      seek(entry[8]!);
+      start(name, end);
     } else {
+      seek(entry[4] + 1);
       deliver();
       seek(end);
       state.reload();
@@ -87,10 +90,7 @@ function typeNamed(name: string) {
   return types.get(name) ?? fail("unknown_type", `this app has no type \`${name}\``);
 }
 
-function start(end: number): void {
-  if (readByte() === 1) scene.callerType = readString();
-  scene.callerName = readString();
-  const name = readString();
+function start(name: string, end: number): void {
   method = scene.type.methods.get(name) ?? fail("unknown_method", `${scene.type.name} has no method \`${name}\``);
   const argument = readArgument();
   seek(end);

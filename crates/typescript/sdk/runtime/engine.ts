@@ -20,6 +20,22 @@ declare const __engine: [
   promiseState: (value: unknown) => PromiseState,
   promiseResult: (promise: unknown) => unknown,
   takeAnswer: (into: ArrayBuffer) => void,
+  readEntry: () => Entry,
+  writeShort: (start: number, ...names: string[]) => number,
+  writeUsualAmounts: (start: number, amounts: object) => number,
+];
+
+/** The numbers are places in the wire. Only a start has the last four. */
+export type Entry = [
+  type: string,
+  id: string,
+  storedAt: number,
+  storedLength: number,
+  causeAt: number,
+  callerType?: string,
+  callerName?: string,
+  method?: string,
+  argumentAt?: number,
 ];
 
 /** QuickJS's own numbers. */
@@ -61,7 +77,7 @@ export const copyIn = __engine[11];
 export const findLongInteger = __engine[12];
 /** Puts an ask that was copied out of the wire, and has no answer. */
 export const tellCopy = __engine[13];
-/** A copy in depth, or `undefined` for a value with a getter, a function or a cycle in it. */
+/** A copy in depth, or `undefined` for a value with a getter, a cycle or anything but plain objects and arrays in it. */
 export const clone = __engine[14];
 /** Whether such a copy differs from a value, if only in order. It puts the names that lead to the first difference into `path`. */
 export const differs = __engine[15];
@@ -71,5 +87,11 @@ export const promiseState = __engine[16];
 export const promiseResult = __engine[17];
 /** Copies the answer for which the wire had no room into a buffer of its length. */
 export const takeAnswer = __engine[18];
+/** Reads the entry of a delivery, and puts its time at the start of the wire. */
+export const readEntry = __engine[19];
+/** Writes short strings, each with its length, and returns where they end, or gives up and returns 0. */
+export const writeShort = __engine[20];
+/** The same for an escrow's amounts. */
+export const writeUsualAmounts = __engine[21];
 
 export const sourceLines = __sourceLines();

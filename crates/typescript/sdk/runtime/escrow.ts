@@ -4,12 +4,13 @@ import { milliseconds } from "../call.ts";
 import { type Amounts, type Escrow, type Hold, Refusal, type Waiting } from "../escrow.ts";
 import { Failure } from "../failure.ts";
 import { fail } from "./blame.ts";
+import { bytes, writeUsualAmounts } from "./engine.ts";
 import { Progress, Question } from "./escrow-wire.ts";
 import { types } from "./registry.ts";
 import * as state from "./state.ts";
 import { awaitCall } from "./task.ts";
 import { requireWorkflow } from "./transaction.ts";
-import { Ask, ask, begin, readBigVarint, readByte, readString, readVarint, seek, writeAmounts, writeByte, writeString, writeVarint } from "./wire.ts";
+import { Ask, ask, begin, closeLength, cut, openLength, paste, readBigVarint, readByte, readString, readVarint, seek, writeAmounts, writeByte, writeString, writeVarint } from "./wire.ts";
 
 const enum ChangeKind {
   Apply,
@@ -23,6 +24,8 @@ const enum HoldEnd {
   Release,
 }
 
+const DONE = Promise.resolve();
+
 /** Gives a type that was just registered its escrow. */
 export function addEscrow(actorType: string): void {
   const type = types.get(actorType)!;
@@ -32,15 +35,9 @@ export function addEscrow(actorType: string): void {
 }
 
 const escrow: Escrow = {
-  async apply(amounts, waiting) {
-    const stage = change(ChangeKind.Apply, amounts, waiting);
-    if (typeof stage !== "number") await stage;
-  },
+  apply: (amounts, waiting) => apply(ChangeKind.Apply, amounts, waiting),
 
-  async applyUndoable(amounts, waiting) {
-    const stage = change(ChangeKind.ApplyUndoable, amounts, waiting);
-    if (typeof stage !== "number") await stage;
-  },
+  applyUndoable: (amounts, waiting) => apply(ChangeKind.ApplyUndoable, amounts, waiting),
 
   async hold(amounts, waiting) {
     requireWorkflow("hold amounts");
@@ -118,12 +115,31 @@ class OpenHold implements Hold {
   }
 }
 
+/** The usual change is made at once, and so needs no promise of its own. */
+function apply(kind: ChangeKind, amounts: Amounts, waiting: Waiting | undefined): Promise<void> {
+  try {
+    const stage = change(kind, amounts, waiting);
+    return typeof stage === "number" ? DONE : stage.then(() => {});
+  } catch (error) {
+    return Promise.reject(error);
+  }
+}
+
 function change(kind: ChangeKind, amounts: Amounts, waiting: Waiting | undefined): number | Promise<number> {
-  const list = checked(amounts), until = waiting?.until === undefined ? undefined : milliseconds(waiting.until);
+  const until = waiting?.until === undefined ? undefined : milliseconds(waiting.until);
   const start = open(until === undefined ? Question.Change : Question.ChangeUntil);
   writeByte(kind);
   if (until !== undefined) writeVarint(until);
-  writeAmounts(list);
+  const list = openLength(), end = writeUsualAmounts(list, amounts);
+  if (end !== 0) {
+    seek(end);
+    closeLength(list);
+    return put(start);
+  }
+  seek(list - 3);
+  const head = cut(start), unusual = checked(amounts);
+  paste(head);
+  writeAmounts(unusual);
   return put(start);
 }
 
@@ -160,9 +176,7 @@ function wait(call: number): Promise<number> {
 function standing() {
   const start = open(Question.Standing);
   ask(start);
-  const found = { isDestroyed: readByte() === 1, isSplit: readByte() === 1, hasHolds: readByte() === 1 };
-  seek(start);
-  return found;
+  return { isDestroyed: bytes[start] === 1, isSplit: bytes[start + 1] === 1, hasHolds: bytes[start + 2] === 1 };
 }
 
 /** The kernel would refuse the same, but a handler could not catch that. */

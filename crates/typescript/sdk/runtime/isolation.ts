@@ -9,9 +9,10 @@
 // A transaction is isolated by the kernel alone, but it too says when it first reads its fields.
 
 import { fail } from "./blame.ts";
+import { bytes } from "./engine.ts";
 import { noteChanges } from "./state.ts";
 import { isTransaction } from "./transaction.ts";
-import { Ask, begin, tell, view } from "./wire.ts";
+import { Ask, begin, tell } from "./wire.ts";
 
 const enum Stage {
   Overlapping,
@@ -32,7 +33,7 @@ export let isOvertaken = false;
 
 /** Hears that from the entry that ends at this place in the wire. */
 export function hearIfOvertaken(end: number): void {
-  isOvertaken = view.getUint8(end - 1) === 1;
+  isOvertaken = bytes[end - 1] === 1;
 }
 
 /** Isolates the rest of the task. */

@@ -44,6 +44,7 @@ const STRING: KeyCodec = {
   read() {
     const start = wire.at;
     let end = bytes.indexOf(0, start);
+    if (bytes[end + 1] === 0) return readText(wire.skip(end + 2 - start), end - start);
     while (bytes[end + 1] !== 0) end = bytes.indexOf(0, end + 1);
     wire.skip(end + 2 - start);
     return readText(start, end - start).replaceAll("\0\x01", "\0");
@@ -91,7 +92,11 @@ function integer(format: string | undefined): KeyCodec {
 function tuple(parts: KeyCodec[]): KeyCodec {
   const writers = parts.map((part) => part.write), { length } = parts;
   return {
-    read: () => parts.map((part) => part.read()),
+    read() {
+      const key = [];
+      for (let index = 0; index < length; index++) key[index] = parts[index].read();
+      return key;
+    },
     write(key, place, count) {
       for (let index = 0, end = count ?? length; index < end; index++) place = writers[index](key[index], place);
       return place;

@@ -26,6 +26,8 @@ const enum Kind {
   Word,
   /** How many types, and those. No value fits two of them. */
   Union,
+  /** The type of whatever is no object. This is only written. */
+  Any,
 }
 
 const enum Absence {
@@ -68,6 +70,11 @@ export function layoutOf(root: Schema): number {
     if (thrown === NOT_PLAIN) return 0;
     throw thrown;
   }
+}
+
+/** Where the engine keeps the layout for writing whatever JSON can say. */
+export function layoutOfAnything(): number {
+  return keep([Kind.Any, [Kind.Nullable, [Kind.Union, 4, [Kind.String], [Kind.Number], integer("int64"), [Kind.Boolean]], 0]]);
 }
 
 type Words = (number | string | Words)[];

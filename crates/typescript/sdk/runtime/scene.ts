@@ -1,12 +1,14 @@
 // What the host said about the crank that is running.
 
 import type { ActorType } from "./registry.ts";
-import { outsideDelivery } from "./wire.ts";
+import { outsideDelivery, view } from "./wire.ts";
 
 export const scene = {
   type: undefined as unknown as ActorType,
   id: "",
-  nowMs: 0,
+  get nowMs(): number {
+    return view.getFloat64(0, true);
+  },
   /** The caller's type if it is an actor, and its id or its principal. */
   callerType: undefined as string | undefined,
   callerName: "",

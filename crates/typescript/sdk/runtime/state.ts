@@ -65,10 +65,10 @@ export function noteChange(): void {
   changes++;
 }
 
-/** Passes over the root value in the entry. */
-export function notice(): void {
-  stored = readByte() === 1 ? at : 0;
-  if (stored !== 0) beforeStart = skip((beforeLength = readVarint()));
+/** Hears where the entry has the root value: its length, or zero if there is none, and its end. */
+export function notice(lengthAt: number, length: number, end: number): void {
+  stored = lengthAt;
+  beforeStart = end - (beforeLength = length);
 }
 
 export function isStored(): boolean {
@@ -101,7 +101,7 @@ export function load(method: Method): object {
   const actor = stored === 0 && standing === Standing.Live ? watched(initial(method.use === "reads")) : scene.type.blank;
   fields = actor.fields;
   if (stored !== 0) read();
-  if (standing === Standing.Live) guardIfOvertaken();
+  if (isOvertaken && standing === Standing.Live) guardIfOvertaken();
   return (self = method.use === "reads" && standing === Standing.Live ? fields : actor.proxy);
 }
 
@@ -136,8 +136,8 @@ export function create(construct: () => object): void {
 
 /** Stores the fields as a crank ends. */
 export function save(waits: boolean): void {
-  noteChanges(false);
-  store(waits);
+  if (copies !== undefined) noteChanges(false);
+  if (standing !== Standing.Absent) store(waits);
 }
 
 /** Stores them before a transaction's call, since the callee may call back. The cursor may move. */
@@ -145,7 +145,7 @@ export function saveForCallee(): void {
   if (isCreating || cover !== Cover.None) {
     fail("violation", "a call cannot be awaited inside a constructor, `ctx.undoBy` or `ctx.keepOnFailure`: await it before or after");
   }
-  noteChanges();
+  if (copies !== undefined) noteChanges();
   if (stored !== 0 && !isTouched) return;
   const length = store(true);
   if (length >= 0) keepAsStored(at + 4, length);

@@ -5,7 +5,7 @@
 // One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
 // so a getter that asks while a value is being written does no harm.
 
-import { askHost, bytes, copyIn, copyOut, readText, writeText } from "./engine.ts";
+import { askHost, bytes, copyIn, copyOut, readText, writeShort, writeText } from "./engine.ts";
 import type { KeyCodec } from "./key.ts";
 
 /** In the order of `crank_abi::Ask`. */
@@ -126,17 +126,20 @@ export function readString(): string {
   return readText(at - length, length);
 }
 
-/** Most texts are short, so we guess that one byte will hold the length. */
 export function writeString(text: string): void {
+  const end = writeShort(at, text);
+  if (end !== 0) return void (at = end);
   const length = writeText(at + 1, text);
   if (length !== text.length) checkWellFormed(text);
-  if (length < 0x80) {
-    bytes[at] = length;
-    at += 1 + length;
-  } else {
-    writeVarint(length);
-    writeText(skip(length), text);
-  }
+  writeVarint(length);
+  writeText(skip(length), text);
+}
+
+/** Writes two or three strings, for little more than one costs. */
+export function writeNames(first: string, second: string, third?: string): void {
+  const end = third === undefined ? writeShort(at, first, second) : writeShort(at, first, second, third);
+  if (end !== 0) at = end;
+  else for (const name of [first, second, third]) if (name !== undefined) writeString(name);
 }
 
 export function checkWellFormed(text: string): void {
@@ -162,7 +165,7 @@ export function checkRoom(start: number): void {
 }
 
 export function closeLength(start: number): void {
-  checkRoom(start);
+  if (at > WIRE_BYTES) checkRoom(start);
   closeCount(start, at - start);
 }
 
@@ -255,7 +258,7 @@ export function askForLength(start: number): number {
 
 /** Puts an ask that has no answer. */
 export function tell(start: number): void {
-  checkRoom(start);
+  if (at > WIRE_BYTES) checkRoom(start);
   askHost(start, at - start);
   if (at > reached) reached = at;
   at = start;
