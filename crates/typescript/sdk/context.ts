@@ -7,6 +7,7 @@ import type { u64 } from "./integers.ts";
 import { fail } from "./runtime/blame.ts";
 import { branchId, homeId } from "./runtime/branch.ts";
 import { EVENT, writeValue } from "./runtime/codec.ts";
+import { bytes } from "./runtime/engine.ts";
 import { noteRead, peek } from "./runtime/isolation.ts";
 import { checkName, refer } from "./runtime/registry.ts";
 import { current } from "./runtime/scene.ts";
@@ -35,6 +36,7 @@ export type Location = "here" | "absent" | "elsewhere" | "branch";
 
 /** In the order of `crank_abi::Location`. */
 const LOCATIONS: Location[] = ["here", "absent", "elsewhere", "branch"];
+const BRANCH = 3;
 
 /**
  * Everything that a handler can reach besides its own state.
@@ -103,12 +105,13 @@ export const ctx = {
    * only methods that use no field and no table.
    */
   nearest<C extends Class>(type: C, id: string): Ref<C> {
-    return refer(type, locate(type, id).partId);
+    const branch = locate(type, id) - BRANCH;
+    return refer(type, branch < 0 ? id : branchId(id, branch));
   },
 
   /** Where {@link nearest} leads. A call to a part on this kernel needs no further commit. */
   locate(type: Class, id: string): Location {
-    return locate(type, id).location;
+    return LOCATIONS[Math.min(locate(type, id), BRANCH)];
   },
 
   /** This actor, to be called like any other. Name its class. */
@@ -268,12 +271,13 @@ function look(condition: () => unknown, deadlineMs: number): boolean | number {
   return Boolean(holds);
 }
 
-function locate(type: Class, id: string): { location: Location; partId: string } {
+/** Gives a place in {@link LOCATIONS}, to which a branch adds the number of its kernel. */
+function locate(type: Class, id: string): number {
   const name = checkName(type, id), start = begin(Ask.Locate);
   writeNames(name, id);
   ask(start);
-  const location = LOCATIONS[readByte()];
-  const partId = location === "branch" ? branchId(id, readVarint()) : id;
+  if (bytes[start] !== BRANCH) return bytes[start];
+  const found = readByte() + readVarint();
   seek(start);
-  return { location, partId };
+  return found;
 }

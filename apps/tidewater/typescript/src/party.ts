@@ -11,9 +11,9 @@ export function callingFirm(): string | undefined {
 }
 
 /** Refuses every client but the exchange and these firms. */
-export function requireFirm(...firms: string[]): void {
+export function requireFirm(one?: string, other?: string): void {
   const { caller } = ctx;
   if (caller.kind !== "client" || EXCHANGE.includes(caller.principal)) return;
   const firm = callingFirm();
-  if (firm === undefined || !firms.includes(firm)) ctx.forbid(`this is not for \`${caller.principal}\``);
+  if (firm === undefined || (firm !== one && firm !== other)) ctx.forbid(`this is not for \`${caller.principal}\``);
 }

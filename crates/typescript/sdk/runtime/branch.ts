@@ -18,7 +18,7 @@ export function branchOf(id: string): number | undefined {
 
 /** The id of the actor that an id belongs to: the id itself, unless it is a branch's. */
 export function homeId(id: string): string {
-  return branchOf(id) === undefined ? id : id.slice(0, id.lastIndexOf(MARK));
+  return !id.includes(MARK) || branchOf(id) === undefined ? id : id.slice(0, id.lastIndexOf(MARK));
 }
 
 /** An id may have come from a client, who must not reach a branch by naming it. */

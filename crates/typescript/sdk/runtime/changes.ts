@@ -21,28 +21,37 @@ const DEPTH_MAX = 64;
 
 const { hasOwn } = Object, { isArray } = Array;
 
-/** Copies of the fields that the handler could have changed: those that it has assigned to, or whose objects it has in hand. */
-export let copies: Record<string, unknown> | undefined;
+/** The fields that the handler could have changed: those that it has assigned to, or whose objects it has in hand. */
+const names: string[] = [];
+/** A copy of each, in the same order. */
+const copies: unknown[] = [];
+export let hasCopies = false;
+/** Where the engine says which members lead to a difference. */
+const path: string[] = [];
 
 /** Precedes any change to a field, which has this value. */
 export function remember(name: string, value: unknown): void {
-  if (!(name in (copies ??= { __proto__: null }))) copies[name] = isObject(value) ? copied(value) : value;
+  if (hasCopies && names.includes(name)) return;
+  hasCopies = true;
+  copies[names.length] = typeof value === "object" ? copied(value) : value;
+  names[names.length] = name;
 }
 
 export function forgetCopies(): void {
-  copies = undefined;
+  hasCopies = false;
+  names.length = copies.length = path.length = 0;
 }
 
 /** How the fields have changed since this last looked. Unless it `looksAgain`, the copies are not renewed. */
 export function takeChange(fields: any, looksAgain: boolean): Change {
   let most = Change.None;
-  for (const name in copies) {
-    const before = copies[name], after = fields[name];
+  for (let nth = 0; nth < names.length; nth++) {
+    const name = names[nth], before = copies[nth], after = fields[name];
     if (before === after) continue;
-    const path: string[] = [];
-    if (isObject(before) && isObject(after) && !differs(before, after, path)) continue;
-    if (most !== Change.OfValue) most = isCertain(name, before, after, path) || !encodeAlike(name, before, after) ? Change.OfValue : Change.OfForm;
-    if (looksAgain) copies[name] = copied(after);
+    if (path.length > 0) path.length = 0;
+    if (typeof before === "object" && !differs(before, after, path)) continue;
+    if (most !== Change.OfValue) most = isCertain(name, before, after) || !encodeAlike(name, before, after) ? Change.OfValue : Change.OfForm;
+    if (looksAgain) copies[nth] = copied(after);
     else if (most === Change.OfValue) break;
   }
   return most;
@@ -59,8 +68,8 @@ function copied(value: any, holders?: object[]): any {
   return members;
 }
 
-/** Whether the difference at the end of this path is one of values, in a member that is stored whatever the others hold. */
-function isCertain(field: string, before: any, after: any, path: string[]): boolean {
+/** Whether the difference at the end of the path is one of values, in a member that is stored whatever the others hold. */
+function isCertain(field: string, before: any, after: any): boolean {
   let type: Schema | undefined = scene.type.stateSchema.properties![field];
   for (let depth = 0; isObject(before) && isObject(after); depth++) {
     if (isArray(before) && isArray(after) && before.length !== after.length) return true;

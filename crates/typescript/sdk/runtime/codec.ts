@@ -27,14 +27,7 @@ export interface Codec {
 const UNUSUAL = Symbol();
 
 /** How many items and members a reader visits, in every alternative that it tries. The engine's own work is not counted. */
-let cost = 0;
-
-/** The cost of reading what has been read or written since this was last called. */
-export function takeCost(): number {
-  const taken = cost;
-  cost = 0;
-  return taken;
-}
+export let cost = 0;
 
 /** Reads a value that has its length before it. */
 export function readValue(codec: Codec, into?: object): any {

@@ -12,7 +12,7 @@ import { type Method, types } from "./registry.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
 import { forgetReads, readStored, writeStored } from "./stored.ts";
-import { deliver, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
+import { deliver, hasWaited, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
 import { beginMethod, isRolledBack, isTransaction } from "./transaction.ts";
 import { Ask, begin, cut, ENTRY, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, wipe, writeBytes } from "./wire.ts";
 
@@ -79,7 +79,7 @@ export function onCrank(entryLength: number): Status {
       state.reload();
     }
     do drain();
-    while (lookAgain());
+    while (hasWaited && lookAgain());
     return finish();
   } catch (thrown) {
     failWith(thrown);
@@ -136,7 +136,7 @@ function finish(): Status {
   // Work that failed unseen would leave the rest of this crank half done.
   if (awaits.unhandled.size > 0) failWith(awaits.unhandled.values().next().value);
   // Whatever the handler began runs to its end, as it would anywhere else, and only then is the caller answered.
-  const waits = !hasEnded || hasWorkLeft();
+  const waits = !hasEnded || (hasWaited && hasWorkLeft());
   if (method.use !== "reads" && !isRolledBack) state.save(waits);
   if (waits) {
     if (!isWaiting()) fail("panic", "the handler would wait for ever: only calls and sleeps can be awaited");

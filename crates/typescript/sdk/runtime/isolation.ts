@@ -14,13 +14,9 @@ import { noteChanges } from "./state.ts";
 import { isTransaction } from "./transaction.ts";
 import { Ask, begin, tell } from "./wire.ts";
 
-const enum Stage {
-  Overlapping,
-  Unread,
-  Read,
-}
-
-let stage = Stage.Overlapping;
+/** Whether the handler is isolated and has not read its actor yet, and whether it has. */
+export let isUnread = false;
+let isRead = false;
 
 /** Whether the task is isolated by a method's mark. */
 export let isMarked = false;
@@ -38,7 +34,7 @@ export function hearIfOvertaken(end: number): void {
 
 /** Isolates the rest of the task. */
 export function isolate(): void {
-  if (stage === Stage.Overlapping) stage = Stage.Unread;
+  isUnread = !isRead;
 }
 
 /** The same for a method that says so, and does not merely lack a mark. */
@@ -56,8 +52,9 @@ export function watchForForward(): void {
 
 /** The handler is about to read its actor. */
 export function noteRead(): void {
-  if (stage !== Stage.Unread) return;
-  stage = Stage.Read;
+  if (!isUnread) return;
+  isUnread = false;
+  isRead = true;
   if (isTransaction) watch();
 }
 
@@ -81,14 +78,15 @@ export function checkNoOpenAwait(): void {
 
 /** Reads the actor, in a way that does not count unless it throws or `noteRead` follows. */
 export function peek<T>(look: () => T): T {
-  const before = stage, seen = look();
-  stage = before;
+  const wasUnread = isUnread, wasRead = isRead, seen = look();
+  isUnread = wasUnread;
+  isRead = wasRead;
   return seen;
 }
 
 /** Has the kernel watch the actor, if the handler has read it. */
 export function watch(): void {
-  if (stage === Stage.Read) tell(begin(Ask.Watch));
+  if (isRead) tell(begin(Ask.Watch));
 }
 
 /** The handler is about to change something. This ends the crank if that is a conflict. */

@@ -145,7 +145,7 @@ export function checkName(actorClass: Class, id: string): string {
   const name = references.get(actorClass)?.name;
   if (name === undefined) throw new TypeError(`${actorClass.name} is not an actor: mark it \`@actor\``);
   if (typeof id !== "string") throw new TypeError(`an actor's id is a string, not a \`${typeof id}\``);
-  refuseBranch(name, id);
+  if (id.includes("@")) refuseBranch(name, id);
   return name;
 }
 

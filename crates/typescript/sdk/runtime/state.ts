@@ -8,12 +8,12 @@
 import { Failure } from "../failure.ts";
 import { fail } from "./blame.ts";
 import { branchOf } from "./branch.ts";
-import { Change, copies, forgetCopies, remember, takeChange } from "./changes.ts";
+import { Change, forgetCopies, hasCopies, remember, takeChange } from "./changes.ts";
 import { writeValue } from "./codec.ts";
 import type { Draft } from "./draft.ts";
 import { bytes, same } from "./engine.ts";
 import { checkPlain, freeze } from "./freeze.ts";
-import { checkConflict, checkNoOpenAwait, guarded, isOvertaken, noteRead } from "./isolation.ts";
+import { checkConflict, checkNoOpenAwait, guarded, isMarked, isOvertaken, isUnread, noteRead } from "./isolation.ts";
 import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { readStored, writeStored } from "./stored.ts";
@@ -136,7 +136,7 @@ export function create(construct: () => object): void {
 
 /** Stores the fields as a crank ends. */
 export function save(waits: boolean): void {
-  if (copies !== undefined) noteChanges(false);
+  if (hasCopies) noteChanges(false);
   if (standing !== Standing.Absent) store(waits);
 }
 
@@ -145,7 +145,7 @@ export function saveForCallee(): void {
   if (isCreating || cover !== Cover.None) {
     fail("violation", "a call cannot be awaited inside a constructor, `ctx.undoBy` or `ctx.keepOnFailure`: await it before or after");
   }
-  if (copies !== undefined) noteChanges();
+  if (hasCopies) noteChanges();
   if (stored !== 0 && !isTouched) return;
   const length = store(true);
   if (length >= 0) keepAsStored(at + 4, length);
@@ -176,16 +176,12 @@ function keepAsStored(value: number, length: number): void {
   bytes.copyWithin((beforeStart = skip(length)), value, value + length);
 }
 
-function isLive(): boolean {
-  return standing === Standing.Live && !isOvertaken;
-}
-
 /** Returns the length of the value that it has stored, which is still in the wire, or -1. The changes must have been noted. */
 function store(goesOn: boolean): number {
   if (standing === Standing.Destroyed && hasBareChange && scene.type.escrow === undefined) destroyBare();
-  if (!isLive()) return -1;
+  if (standing !== Standing.Live || isOvertaken) return -1;
   // The fields that a crank is given may be a migration's result, which is not what is stored.
-  const mayBeUnstored = scene.type.migratesFields && copies !== undefined;
+  const mayBeUnstored = scene.type.migratesFields && hasCopies;
   // To store what it has not changed would only lock the fields.
   if (isTransaction && stored !== 0 && !isTouched && !mayBeUnstored) return -1;
   const start = begin(Ask.SetRoot);
@@ -225,8 +221,8 @@ function destroyBare(): void {
 
 /** Gives a test of whether the fields are still as they are now. Nothing if the handler has not touched them in this crank. */
 export function rememberTouched(): (() => boolean) | undefined {
-  if (copies === undefined) return undefined;
-  const write = () => isLive() && tryWrite(fields);
+  if (!hasCopies) return undefined;
+  const write = () => standing === Standing.Live && !isOvertaken && tryWrite(fields);
   const first = begin(), seen = write() ? cut(first) : undefined;
   return () => {
     const start = begin();
@@ -285,9 +281,9 @@ export function noteMade(made: unknown): boolean {
 /** Whether a value has changed since this last looked. The stored bytes cannot tell, since other code may have written them. */
 function takeOwnChange(looksAgain: boolean): boolean {
   // A handler that is overtaken has changed nothing, or it would have met a conflict.
-  const change = copies !== undefined && isLive() ? takeChange(fields, looksAgain) : Change.None;
+  const change = hasCopies && standing === Standing.Live && !isOvertaken ? takeChange(fields, looksAgain) : Change.None;
   if (change === Change.None) return false;
-  checkNoOpenAwait();
+  if (isMarked) checkNoOpenAwait();
   isTouched = true;
   return change === Change.OfValue;
 }
@@ -314,8 +310,9 @@ export function destroy(): void {
 
 /** Fails if what is about to be written would belong to no actor, or is a conflict. A table may have been kept across a wait. */
 export function checkAlive(): void {
-  checkConflict();
-  checkNoOpenAwait();
+  if (isOvertaken) checkConflict();
+  if (isMarked) checkNoOpenAwait();
+  if (standing === Standing.Live) return;
   if (self !== undefined) beginIfAbsent();
   if (standing === Standing.Destroyed) throw new TypeError("this actor was destroyed: write to it in a later message, or clear it without `destroy`");
 }
@@ -330,7 +327,8 @@ const WATCH: ProxyHandler<any> = {
     if (!use(name)) return Reflect.set(target, name, value, receiver);
     checkAlive();
     remember(name, target[name]);
-    return Reflect.set(target, name, value);
+    target[name] = value;
+    return true;
   },
   defineProperty: (target, name: string, property) => (use(name) && assumeWrite(), Reflect.defineProperty(target, name, property)),
   deleteProperty: (target, name: string) => (use(name) && assumeWrite(), Reflect.deleteProperty(target, name)),
@@ -353,7 +351,7 @@ function use(name: string): boolean {
   const isField = scene.type.isField[name];
   if (isField === undefined) return false;
   // A transaction locks each row by itself.
-  if (isField || !isTransaction) noteRead();
+  if (isUnread && (isField || !isTransaction)) noteRead();
   if (standing === Standing.Absent) beginIfAbsent();
   const value = isField && fields[name];
   if (typeof value === "object" && value !== null && !isOvertaken) remember(name, value);

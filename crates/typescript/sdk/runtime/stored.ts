@@ -4,7 +4,7 @@
 // crank can afford, the write fails with it.
 
 import { Misfit } from "./cbor.ts";
-import { type Codec, readValue, takeCost, writeSlowly } from "./codec.ts";
+import { type Codec, cost as costSoFar, readValue, writeSlowly } from "./codec.ts";
 import { writePlain } from "./engine.ts";
 import { at, seek, skip } from "./wire.ts";
 
@@ -25,8 +25,7 @@ export function forgetReads(): void {
 /** Reads what this actor stored, which only a change to its types can make fail. */
 export function readStored(codec: Codec, what: string, into?: object): any {
   try {
-    takeCost();
-    const value = readValue(codec, into), cost = takeCost();
+    const before = costSoFar, value = readValue(codec, into), cost = costSoFar - before;
     if (cost > CHEAP_COST) affordable.set(codec, cost * SAFE_GROWTH);
     return value;
   } catch (error) {
@@ -41,9 +40,9 @@ export function writeStored(codec: Codec, value: unknown, what: string, wasRead?
     skip(end - start);
     if (end - start <= CHEAP_BYTES || typeof value === "string") return;
   } else {
-    takeCost();
+    const before = costSoFar;
     writeSlowly(codec, value, what);
-    const cost = takeCost();
+    const cost = costSoFar - before;
     if (cost === 0 ? at - start <= CHEAP_BYTES : cost <= CHEAP_COST || cost <= (affordable.get(codec) ?? 0)) return;
   }
   if (wasRead?.(start + 3)) return;

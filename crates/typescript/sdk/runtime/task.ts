@@ -25,6 +25,8 @@ export interface Waiter {
 
 /** By the id of the call or sleep. */
 const waiters = new Map<number, Waiter>();
+/** Whether there has ever been one. */
+export let hasWaited = false;
 /** How many races with a sleep in them are undecided. */
 let openRaces = 0;
 /** The waits whose conditions have seen, in this crank, fields that the kernel may never see. */
@@ -46,6 +48,7 @@ export function listen(waiter: Waiter): void {
 
 function open(call: number, waiter: Waiter): void {
   waiters.set(call, waiter);
+  hasWaited = true;
   waiter.isOpen = true;
   if (waiter.isAwaited) beginAwait();
 }
