@@ -31,6 +31,5 @@ Two models that wrote none of the changes read this list and the others of forma
 | `lost_disks` | A returning disk with batches that were given up, a checkpoint beyond the surviving log, a log without its checkpoint, and given-up batches in the store |
 | The simulator's refusals | An earlier attempt of a refused trade may explain a refusal, with no evidence that it held anything. [No two excuse each other](replaced-tests-identity.md#checks-that-were-made-strict-again) any more |
 | The oracle's refusals | They are bounded by what overlapping programs could take, not by what they held |
-| Chaos's kernels of a read | One distant contract lets a whole firm's read name any kernel. One such read is unexplained |
 | `old_successors` | Deleted. The code for old successors has no test |
 | `cancels::such_a_handler..` | The final balance |
