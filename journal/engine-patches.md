@@ -29,6 +29,8 @@ the places again with `wasm-objdump -d`. The file has no names, so go by constan
 | `js_parse_object_literal` | It uses the address of the text "duplicate __proto__ property name" |
 | `js_Date_parse` | It compares a character with 8722, the minus sign |
 
+`shortcuts.rs` needs three more. `JS_FreeValue` is exported. `set_value` swaps a word and calls it, and `js_poll_interrupts` counts down in the first call that the interpreter makes.
+
 ## test262
 
 Its `test/language` at 3bdf15a6e2 was run once in the sandbox, each test as an indirect `eval` in a delivery. Tests of modules, tail calls,

@@ -31,6 +31,34 @@ So allocations are dear, and calls are not. The app's own code, with its promise
 
 In three alternating runs on eight busy cores, a settlement took 1,829, 1,989 and 2,397 µs before, and 360, 325 and 401 after.
 
+## As a transaction
+
+`bench-kernel small`, in three alternating runs on a busy machine. The first row is the workflow as 66738c85 builds it, on today's kernel.
+
+| A settlement | Fuel | µs |
+|---|---|---|
+| The workflow, in five deliveries | 2,083,000 | 723 to 789 |
+| [One transaction](typescript-transactions.md) | 1,497,000 | 533 to 602 |
+| With the changes below | 819,000 | 271 to 318 |
+
+That is 2.5 times as fast, where the aim was 3. Counters in each of the engine's functions showed 1,206,000 instructions in 22,400 calls, and afterwards 688,000 in 8,800, before the last row below.
+The changes were measured in groups, by the fuel of the handlers alone:
+
+| Change | A settlement | A trade of `clearing-typescript`, in five handlers |
+|---|---|---|
+| None | 1,458,000 | 2,635,000 |
+| Shortcuts in the engine (`shortcuts.rs`), and natives for entries, names, amounts, events and copies | 844,000 | 1,860,000 |
+| Fewer calls for a field's use, an id's check and a value's read | 780,000 | 1,727,000 |
+| Keeping the shapes of the usual objects alive in the snapshot. Taken out | 778,000 | 1,720,000 |
+
+- The released engine is compiled for size. It made 4,600 calls to let go of a value, most of which have no count, and 1,500 to ask for an interrupt. Before each bytecode it looked at a debugging flag.
+  The linker now writes the first out, and drops the others. In a handler that uses no new native, such as the one that adds to the house's fees, this and the native entry took 188,000 to 135,000.
+- The engine's own serializer clears a table of all names each time, so to copy three strings took 80,000. The copy is now made in `copies.wat`.
+- An event has no type, so the interpreter encoded it, for about 170,000.
+
+Half of what is left is the interpreter's own loop: about 280 calls of JavaScript functions, and their bytecodes. To inline the SDK's smallest functions by hand might gain a tenth.
+A sale's scan of its lots is a fifth of the clearing trade, since it decodes a first page of four rows. The clearing house had no version in TypeScript before, so there is nothing to compare it with.
+
 ## The native codec
 
 The interpreter's closures still define what is right, and give every error. The native code runs none of the app's code: it gives up at a getter, a proxy, a hole, a fraction, an

@@ -40,6 +40,41 @@ fn tidewater_settles_and_rejects_the_same_in_both_languages() {
 }
 
 #[test]
+fn tidewaters_transaction_replaces_its_workflow_while_a_trade_is_under_way() {
+    let mut cluster = Cluster::new(3, &[], Calm, 0);
+    cluster.deploy(&build_project("../../../apps/tidewater/five/typescript")).unwrap();
+    let buyer = cluster.open_firm(1, (100, 0), false);
+    let seller = cluster.open_firm(2, (0, 10), false);
+    let contract = cluster.open_contract(0, &buyer, &seller);
+    let earlier = cluster.offer(&contract, 2, 10);
+    cluster.id_of(earlier);
+    cluster.deploy(&build_project("../../../apps/tidewater/typescript")).unwrap();
+    let later = cluster.offer(&contract, 3, 10);
+    for trade in [earlier, later] {
+        assert_eq!(cluster.wait(trade).result::<Value>()["status"], "settled");
+    }
+    cluster.drain();
+    assert_eq!([&buyer, &seller].map(|firm| cluster.books(firm)), [(50, 5, 0), (50, 5, 0)]);
+}
+
+#[test]
+fn the_engine_writes_events_and_amounts_as_the_sdk_does() {
+    let mut cluster = Cluster::new(1, &[], Calm, 0);
+    cluster.deploy(&build_project("tellers")).unwrap();
+    cluster.call("crier/a", "cry", &()).bytes();
+    let events = cluster.outputs().flat_map(|it| it.emitted.iter()).map(|it| it.decode().data);
+    let events = Vec::from_iter(events);
+    assert_eq!(events.len(), 20);
+    events.chunks(2).for_each(|both| assert_eq!(both[0], both[1]));
+
+    cluster.call("crier/a", "gain", &()).bytes();
+    let mut amounts = json!({"small": 5, "short": 10, "long": 5, "é": 15, "한": 4, "getter": 6});
+    amounts["float"] = json!(1_u64 << 40);
+    amounts["x".repeat(200)] = json!(5);
+    assert_eq!(cluster.view::<Value>("crier/a", "amounts", &()), amounts);
+}
+
+#[test]
 fn the_fuel_of_calls_that_are_awaited_together_grows_with_their_number() {
     let mut cluster = Cluster::new(1, &[], Calm, 0);
     cluster.deploy(&build_project("probe")).unwrap();
