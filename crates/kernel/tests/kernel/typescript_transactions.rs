@@ -157,8 +157,8 @@ fn a_method_of_the_wrong_kind_fails_whole_and_is_told_what_to_do() {
 #[test]
 fn the_method_that_begins_a_transaction_can_ask_for_more_fuel() {
     Tellers::anywhere(|it, other| {
-        assert_eq!(it.call("spin", json!(2_000_000)).failure().kind, FailureKind::OutOfFuel);
-        it.call("spinLonger", json!([other, 2_000_000])).bytes();
+        assert_eq!(it.call("spin", json!(4_000_000)).failure().kind, FailureKind::OutOfFuel);
+        it.call("spinLonger", json!([other, 4_000_000])).bytes();
         assert_eq!(it.books(), [[0; 3], [1, 0, 0]]);
     });
 }
