@@ -41,6 +41,7 @@ use crate::runtimes::Runtimes;
 use crate::timeouts::server::{
     CHECKPOINT_LIMIT, FAREWELL_LIMIT, HANDOVER_LIMIT, HANDOVER_POLL, LOG_CLOSE_LIMIT,
 };
+use crate::tracer::Tracer;
 use crate::{Settings, listen, succession};
 
 /// Why a server did not start. It has changed nothing that was on its disk.
@@ -200,6 +201,9 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         log.close().await;
     };
     let _ = timeout(LOG_CLOSE_LIMIT, close).await;
+    if let Some(tracer) = Tracer::get() {
+        tracer.flush().await;
+    }
     tracing::info!("stopped");
     // Other threads use the folder until the process ends, so its lock must last as long.
     std::mem::forget(folder);
@@ -214,6 +218,10 @@ fn start(
     (peer_listener, greetings): (TcpListener, [Handle; 2]),
     trust: Option<Arc<Trust>>,
 ) -> Result<(Arc<ApiState>, LogWriter, Rounds), StartError> {
+    if let Some(otlp) = &settings.otlp {
+        let unfit = |why| StartError::Settings(format!("--otlp: {why}"));
+        Tracer::install(otlp, membership.me).map_err(unfit)?;
+    }
     let placement = control::placement(&membership.map);
     let hosted: Vec<KernelId> = membership.map.held_by(membership.me).collect();
     // A lone replica has no peer to get back what a damaged log has lost.
@@ -329,7 +337,8 @@ fn start(
     let guard = match &trust {
         Some(trust) => {
             let vigil = Vigil::start(Arc::clone(&control), Arc::clone(trust.witnesses()));
-            Guard::closed(trust.secret.tokens(), (control.watch_kept(), vigil), &settings.security)
+            Guard::closed(trust.secret.tokens(), (control.watch_kept(), vigil), &settings)
+                .map_err(StartError::Settings)?
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),
     };
