@@ -17,8 +17,8 @@ export class Interpreter {
     this.steps = parse(job.program, job.path);
   }
 
-  async run(): Promise<Answer> {
-    for (const step of this.steps) {
+  async run(steps = this.steps): Promise<Answer> {
+    for (const step of steps) {
       if (step.isConditional && !this.notes.isOdd) continue;
       if (waits(step)) {
         if (!(await this.wait(step)) && !step.isCaught) throw new Failure(this.notes.asFailure());
@@ -53,7 +53,8 @@ export class Interpreter {
     }
     try {
       if (step.op === "open") await ctx.actor(Cell, step.operand).open(notes.value(step));
-      else if (step.op === "add") await ctx.escrow.apply({ [ASSET]: BigInt(step.operand) }, waiting);
+      else if (step.op === "add") await ctx.escrow.applyUndoable({ [ASSET]: BigInt(step.operand) }, waiting);
+      else if (step.op === "hold") await (await ctx.escrow.hold({ [ASSET]: BigInt(step.operand) }, waiting)).commitUndoable();
       else if (step.op === "transfer") await ctx.transfer(step.legs.map((leg) => ({ type: Purse, asset: ASSET, ...leg })), waiting);
       else notes.append(await this.call(step));
     } catch (reason) {
@@ -62,7 +63,7 @@ export class Interpreter {
       else this.noteReply(step, { status: "rejected", reason });
       return false;
     }
-    if (step.op === "add" || step.op === "transfer") notes.note(step, "done");
+    if (step.op === "add" || step.op === "hold" || step.op === "transfer") notes.note(step, "done");
     return true;
   }
 
@@ -90,6 +91,7 @@ export class Interpreter {
   private call(step: Step): Call<string> {
     const { op, operand: id } = step, job = this.notes.job(step);
     if (op === "near") return ctx.nearest(Purse, id).run(job);
+    if (op === "work") return ctx.nearest(Purse, id).work(job);
     if (id.startsWith("p")) return ctx.actor(Purse, id).run(job);
     const cell = ctx.actor(Cell, id);
     return op === "call" ? cell.run(job) : op === "plain" ? cell.plain(job) : cell.look(job);
