@@ -140,6 +140,7 @@ fn step_printing(code: &[Operator<'_>]) -> Option<usize> {
         return None;
     };
     let end = body.iter().position(|it| matches!(it, Op::End))?;
-    let is_block = |it: &Op<'_>| matches!(it, Op::Block { .. } | Op::Loop { .. } | Op::If { .. } | Op::Else);
+    let is_block =
+        |it: &Op<'_>| matches!(it, Op::Block { .. } | Op::Loop { .. } | Op::If { .. } | Op::Else);
     ((memarg.offset, *value) == STEP_FLAG && !body[..end].iter().any(is_block)).then_some(6 + end)
 }
