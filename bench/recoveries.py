@@ -13,7 +13,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from rig import Cluster, Job, Node, Rig, RigError, sleep_until, wait_for
+from meter import RigError
+from rig import Cluster, Job, Node, Rig, sleep_until, wait_for
 from trading import MARKET, Workload, load_options
 
 Figures = dict[str, Any]
@@ -77,7 +78,9 @@ def open_market(cluster: Cluster, settings: Figures, *more: str) -> tuple[Job, s
     return job, job.when_it_says("load: ready, with prefix", patience_s=3600)[1].strip()
 
 
-def after_a_loss(rig: Rig, settings: Figures, fall_behind: Callable[..., None], *more: str) -> Figures:
+def after_a_loss(
+    rig: Rig, settings: Figures, fall_behind: Callable[..., None], *more: str
+) -> Figures:
     """Trades, has `fall_behind` choose what the second node keeps, wipes the first and the third, and recovers."""
     with rig.cluster(settings | {"nodes": NODES}) as cluster:
         job, prefix = open_market(cluster, settings, *more)
@@ -119,7 +122,9 @@ def after_a_loss(rig: Rig, settings: Figures, fall_behind: Callable[..., None], 
             "serving_s": round(accepting.wall_s, 1),
             "report_cpu_s": round(sealing.cpu_s, 1),
             "accept_cpu_s": round(accepting.cpu_s, 1),
-            "nodes_cpu_s": round(sum(it.cpu_s_between(began, time.time()) for it in cluster.meters), 1),
+            "nodes_cpu_s": round(
+                sum(it.cpu_s_between(began, time.time()) for it in cluster.meters), 1
+            ),
             "command_mib": accepting.peak_mib,
         }
 
@@ -166,7 +171,9 @@ def tail_lost(rig: Rig, settings: Figures) -> Figures:
 
 def lags_s(node: Node) -> dict[int, float]:
     with urllib.request.urlopen(f"{node.url}/metrics", timeout=15) as page:
-        found = re.findall(r'^crank_archive_lag_seconds\{kernel="(\d+)"\} (\S+)', page.read().decode(), re.M)
+        found = re.findall(
+            r'^crank_archive_lag_seconds\{kernel="(\d+)"\} (\S+)', page.read().decode(), re.M
+        )
     return {int(kernel): float(lag) for kernel, lag in found}
 
 
@@ -221,13 +228,32 @@ def table(rig: Rig, settings: Figures) -> Figures:
     return figures | {"ok": is_ok, "met": is_met}
 
 
-SETTINGS = MARKET | {"kernels": 30, "skew": "clearing", "rate": 100_000, "seconds": 60, "settle_only": True}
+SETTINGS = MARKET | {
+    "kernels": 30,
+    "skew": "clearing",
+    "rate": 100_000,
+    "seconds": 60,
+    "settle_only": True,
+}
 KEY_FIGURES = "redone changed passes report_s serving_s met".split()
 
 WORKLOADS = {
-    "recover": Workload("all rows about recoveries, and the redo of ten times as long", table, SETTINGS, ["met"]),
-    "recover-nothing-lost": Workload("most disks are lost, but the survivor has all", nothing_lost, SETTINGS, KEY_FIGURES),
-    "recover-cut-back": Workload("the whole run is redone, and no request is lost", cut_back, SETTINGS, KEY_FIGURES),
-    "recover-tail-lost": Workload("the survivor lacks the last second", tail_lost, SETTINGS, KEY_FIGURES),
-    "recover-store-only": Workload("what the shared store lacks when all nodes die", store_only, SETTINGS, ["missing_s", "lag_s", "met"]),
+    "recover": Workload(
+        "all rows about recoveries, and the redo of ten times as long", table, SETTINGS, ["met"]
+    ),
+    "recover-nothing-lost": Workload(
+        "most disks are lost, but the survivor has all", nothing_lost, SETTINGS, KEY_FIGURES
+    ),
+    "recover-cut-back": Workload(
+        "the whole run is redone, and no request is lost", cut_back, SETTINGS, KEY_FIGURES
+    ),
+    "recover-tail-lost": Workload(
+        "the survivor lacks the last second", tail_lost, SETTINGS, KEY_FIGURES
+    ),
+    "recover-store-only": Workload(
+        "what the shared store lacks when all nodes die",
+        store_only,
+        SETTINGS,
+        ["missing_s", "lag_s", "met"],
+    ),
 }

@@ -19,23 +19,24 @@ On three busy local nodes with eight kernels it answered 143 a second, where Pos
 
 | | 64 open | 200 open | 800 open |
 |---|---|---|---|
-BASELINE
+| Deciding at the first kernel, with the fixes below | 1.57 | 1.47 | 1.39 |
 | Moving, as first built | 1.28 | 1.04 | 0.83 |
 | A root counts only waits since its last call, before it takes locks | 1.38 | 1.26 | 0.80 |
 | A failed write gives back that one lock | 1.51 | 1.31 | 0.90 |
 | Moved requests wound only after four of their own round trips | 0.14 | 0.07 | 0.04 |
 | The same after two, with a better ranking | 0.31 | 0.08 | 0.05 |
 | A failed write gives back all that the handler has locked since, and wounds wait as before | 5.07 | 1.41 | 0.69 |
-| **The same with wounds at once** | 5.20 | 5.05 | 4.46 |
+| The same with wounds at the next batch | 5.20 | 5.05 | 4.46 |
+| **Every waiter wounds at once** | 4.28 | 3.90 | 3.73 |
 
 ## Wrong guesses
 
 - **That the ranking was at fault.** Two rewrites of it gained nothing. The cause was older than moving: a handler reads its fields, writes rows, and stores the fields last. When the lock came free, each waiter
   took it to read, locked its rows, and then waited for the others to let go. The oldest wounded them all, and roots that met one of those locks after another began to lock the hottest actor themselves.
 - **That moved requests cannot deadlock,** since each waits for an ever busier actor. Rankings of similar firms differ between kernels often enough, and one circle stops everybody until it is wounded.
-- **That a root which holds nothing need not wound,** since nobody can wait for it. Others wait for its claim. The oracle found that deadlock in 5 of 1,500 seeds. All rows above but the first still had that rule.
+- **That a root which holds nothing need not wound,** since nobody can wait for it. Others wait for its claim. The oracle found that deadlock in 5 of 1,500 seeds. All rows but the first and the last still had that rule.
 
 ## What limits it now
 
 The second firm is locked by the 2.9% of trades that it has with the first, for three rounds each, and so are the next few. That allows about eleven trades a round if nobody ever waited.
-A moved request takes seven batches and about 17 deliveries under that load, against three and six.
+A moved request takes seven batches, and a trade takes about 16 deliveries with 200 open, against 12 if none moves.

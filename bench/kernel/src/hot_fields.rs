@@ -21,6 +21,7 @@ pub fn run(mut exchange: Exchange, trades: usize) -> Result<()> {
     }
     let firms = WeightedIndex::new((1..=FIRMS).map(|rank| 1.0 / rank as f64))?;
     let (mut random, mut cash) = (SmallRng::seed_from_u64(1), vec![CASH; FIRMS]);
+    crate::callgrind::start();
     for open in [8, 64, 200, 800] {
         let (mut sent, mut answered, mut rounds) = (0, 0, 0);
         exchange.spent = Spent::default();
