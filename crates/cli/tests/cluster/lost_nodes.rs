@@ -66,6 +66,17 @@ fn a_kernel_whose_voter_has_died_while_another_member_was_demoted_says_what_ends
 }
 
 #[test]
+fn no_kernel_waits_for_a_node_that_was_removed_by_force() {
+    let mut cluster = start(3, 1);
+    let firm = open_firm_on(&cluster, 0);
+    cluster.wait_until_serving().and_then(|_| cluster.kill(&[3])).unwrap();
+    let expel = (crank_client::Method::POST, "/v1/nodes/3/expel");
+    assert_eq!(cluster.http(1, expel, &[], "").unwrap().status, 200);
+    cluster.terminate(&[1, 2]).and_then(|()| cluster.restart(&[1, 2])).unwrap();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
 fn no_node_that_answers_is_given_up_nor_most_of_a_kernel() {
     let mut cluster = start(3, 1);
     let is_refused = |cluster: &Cluster, nodes: &[&str], reason: &str| {
