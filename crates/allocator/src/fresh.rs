@@ -5,11 +5,13 @@
 //! grows upwards, so when a block comes from a huge page for the first time, another thread maps the next ones.
 
 use std::cell::Cell;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
+
+use mimalloc::sys::mi_option_arena_purge_min_size;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How many huge pages are mapped ahead of each place where the heap grows.
@@ -29,6 +31,8 @@ static USED: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
 static USED_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Huge pages whose followers are still to be mapped, or zero. If the thread is behind, one is overwritten.
 static WANTED: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; _];
+/// Held while the least that mimalloc gives back is changed.
+static PIECE_SIZE: Mutex<()> = Mutex::new(());
 static MAPPER: OnceLock<Thread> = OnceLock::new();
 
 thread_local! {
@@ -52,7 +56,17 @@ pub fn start_memory_thread() -> std::io::Result<()> {
 
 /// From now on, free memory goes back to the system even if that splits a huge page. Until then one live block keeps 2 MiB.
 pub fn give_back_in_small_pieces() {
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
+    let _setting = PIECE_SIZE.lock();
+    mimalloc::option_set(mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
+}
+
+/// The same for what is free now, and only once. It is for threads that have ended, and have left a few blocks in each huge page.
+pub fn give_back_scraps() {
+    let _setting = PIECE_SIZE.lock();
+    let usual = mimalloc::option_get(mi_option_arena_purge_min_size);
+    mimalloc::option_set(mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
+    mimalloc::collect(true);
+    mimalloc::option_set(mi_option_arena_purge_min_size, usual);
 }
 
 /// Notes a block that mimalloc has handed out, and passes it on. It must not allocate.
