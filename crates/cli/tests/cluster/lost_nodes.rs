@@ -1,5 +1,6 @@
 //! Kernels that wait for a dead node, and the command that ends that.
 
+use crank_client::Method;
 use crank_harness::Cluster;
 
 use crate::stage::{crank, is_open, open_firm_on, replica, setup, start};
@@ -69,9 +70,16 @@ fn a_kernel_whose_voter_has_died_while_another_member_was_demoted_says_what_ends
 fn no_kernel_waits_for_a_node_that_was_removed_by_force() {
     let mut cluster = start(3, 1);
     let firm = open_firm_on(&cluster, 0);
-    cluster.wait_until_serving().and_then(|_| cluster.kill(&[3])).unwrap();
-    let expel = (crank_client::Method::POST, "/v1/nodes/3/expel");
-    assert_eq!(cluster.http(1, expel, &[], "").unwrap().status, 200);
+    let post = |cluster: &Cluster, path, body| {
+        assert_eq!(cluster.http(1, (Method::POST, path), &[], body).unwrap().status, 200);
+    };
+    // A removal needs a fourth node. That is down, so node 3 keeps its seats.
+    post(&cluster, "/v1/policy", r#"{"balance": false}"#);
+    let spare = cluster.add_node(&[]).unwrap();
+    let has_joined = |it: &Cluster| it.describe().ok().filter(|it| it.nodes.len() == 4);
+    cluster.wait_for("the fourth node", has_joined).unwrap();
+    cluster.wait_until_serving().and_then(|_| cluster.kill(&[3, spare])).unwrap();
+    post(&cluster, "/v1/nodes/3/expel", "");
     cluster.terminate(&[1, 2]).and_then(|()| cluster.restart(&[1, 2])).unwrap();
     assert!(is_open(&cluster, &firm));
 }
