@@ -31,8 +31,6 @@ static USED: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
 static USED_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Huge pages whose followers are still to be mapped, or zero. If the thread is behind, one is overwritten.
 static WANTED: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; _];
-/// Held while the least that mimalloc gives back is changed.
-static PIECE_SIZE: Mutex<()> = Mutex::new(());
 static MAPPER: OnceLock<Thread> = OnceLock::new();
 
 thread_local! {
@@ -47,6 +45,10 @@ pub fn start_memory_thread() -> std::io::Result<()> {
             let wanted = WANTED.iter().map(|page| page.swap(0, Acquire)).filter(|&page| page != 0);
             wanted.for_each(|page| (page + 1..=page + AHEAD).for_each(map));
             mimalloc::collect(false);
+            set_pieces(|pieces| match pieces {
+                Pieces::SmallUntil(end) if end < Instant::now() => Pieces::Usual,
+                other => other,
+            });
             thread::park_timeout(COLLECT_PAUSE);
         }
     })?;
@@ -56,17 +58,33 @@ pub fn start_memory_thread() -> std::io::Result<()> {
 
 /// From now on, free memory goes back to the system even if that splits a huge page. Until then one live block keeps 2 MiB.
 pub fn give_back_in_small_pieces() {
-    let _setting = PIECE_SIZE.lock();
-    mimalloc::option_set(mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
+    set_pieces(|_| Pieces::Small);
 }
 
-/// The same for what is free now, and only once. It is for threads that have ended, and have left a few blocks in each huge page.
-pub fn give_back_scraps() {
-    let _setting = PIECE_SIZE.lock();
-    let usual = mimalloc::option_get(mi_option_arena_purge_min_size);
-    mimalloc::option_set(mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
-    mimalloc::collect(true);
-    mimalloc::option_set(mi_option_arena_purge_min_size, usual);
+/// The same for a while. It is for threads that come and go, each of which leaves a few blocks in huge pages of its own.
+pub fn give_back_in_small_pieces_for(time: Duration) {
+    set_pieces(|pieces| match pieces {
+        Pieces::Small => Pieces::Small,
+        _ => Pieces::SmallUntil(Instant::now() + time),
+    });
+}
+
+/// The least free memory that goes back to the system.
+#[derive(Clone, Copy)]
+enum Pieces {
+    Usual,
+    SmallUntil(Instant),
+    Small,
+}
+
+fn set_pieces(change: impl FnOnce(Pieces) -> Pieces) {
+    static PIECES: Mutex<Pieces> = Mutex::new(Pieces::Usual);
+    static USUAL_KIB: OnceLock<std::ffi::c_long> = OnceLock::new();
+    let mut pieces = PIECES.lock().expect("nothing panics under it");
+    let usual_kib = *USUAL_KIB.get_or_init(|| mimalloc::option_get(mi_option_arena_purge_min_size));
+    *pieces = change(*pieces);
+    let kib = if matches!(*pieces, Pieces::Usual) { usual_kib } else { SMALL_PIECE_KIB };
+    mimalloc::option_set(mi_option_arena_purge_min_size, kib);
 }
 
 /// Notes a block that mimalloc has handed out, and passes it on. It must not allocate.
