@@ -93,14 +93,11 @@ impl State {
 
     /// Whether a request under an unknown key may have called the outside in lost batches, as far as an operator has not ruled that out.
     pub fn may_have_lost_key(&self, claim: Claim) -> bool {
-        let (restored, window_ms) = (self.restores.restored_by, self.keys.window_ms());
-        // A key without a date may be repeated for a whole window.
-        let is_recent = || {
-            self.head.time.0.saturating_sub(restored.0)
-                <= window_ms.saturating_add(crate::delay_max_ms(window_ms))
-        };
+        // A key without a date may be repeated at any later time, and no look-up finds one that is lost.
         self.restores.withholding != Withholding::Off
-            && claim.made.map_or_else(is_recent, |made| !self.keys.is_too_far_ahead(made, restored))
+            && claim
+                .made
+                .is_none_or(|made| !self.keys.is_too_far_ahead(made, self.restores.restored_by))
     }
 
     /// Whether lost batches may have touched an incident's request, so that any repair may repeat what they did.

@@ -130,6 +130,8 @@ pub enum Query {
         /// The data of its [end](crate::Event::is_end).
         last_state: Bytes,
     },
+    /// Where do the events end that came before each recovery?
+    EndedEras,
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -204,6 +206,8 @@ pub enum Answer {
     LastCommit(Option<u64>),
     /// The result of a whole actor's view, and [the roots](crate::Kernel::name_roots) of the transactions that have voted there.
     ViewOfWhole(Result<Bytes, Failure>, BTreeSet<KernelId>),
+    /// One for each recovery, oldest first.
+    EndedEras(Vec<crate::EndedEra>),
 }
 
 /// What has become of a request.
