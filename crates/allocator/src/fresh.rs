@@ -5,9 +5,9 @@
 //! grows upwards, so when a block comes from a huge page for the first time, another thread maps the next ones.
 
 use std::cell::Cell;
-use std::sync::{Mutex, OnceLock};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Mutex, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
