@@ -157,7 +157,7 @@ impl State {
                     return Ok(None);
                 };
                 let Some(call) = calls.first() else { return Ok(None) };
-                (Caller::Actor(call.caller), call.envelope)
+                (call.caller, call.envelope)
             }
             // A workflow's crank waits for a lock, and its task is listed.
             _ => return Ok(None),
@@ -169,6 +169,7 @@ impl State {
         let awaited = match &record.wait {
             TxnWait::Wake => awaited_funds(record).map_or(Awaited::Callee, |it| it.0),
             TxnWait::Replies { missing, .. } => Awaited::Kernels(missing.to_vec()),
+            TxnWait::Moved(vat) => Awaited::Decision(self.mail.slots.owner(*vat)),
             TxnWait::Decision => Awaited::Decision(self.mail.slots.owner(record.id().vat)),
             TxnWait::Lock { .. } | TxnWait::Messages(_) | TxnWait::Turn => Awaited::Lock,
             TxnWait::Flush { .. } | TxnWait::Rights { .. } => Awaited::Escrow,

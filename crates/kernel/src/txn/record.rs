@@ -4,6 +4,8 @@ use crank_abi::{Failure, VatId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::api::rules::WAITS_BEFORE_LOCKING;
+use crate::checkpoint::stored::Stored;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
@@ -41,6 +43,17 @@ pub(crate) struct Record {
     /// The earliest deadline of its transfers that is known here.
     pub deadline: Option<Box<Deadline>>,
     pub told_root: Told,
+    /// Whether it has replied to a call.
+    pub has_served: bool,
+    /// At the own kernel of a request that has moved.
+    pub answer: Option<Answer>,
+}
+
+/// What a request is answered with if its transaction commits.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub result: Stored,
+    pub has_rolled_back: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -52,8 +65,10 @@ pub(crate) struct Root {
     pub is_admitted: bool,
     /// Whether the messages behind it wait.
     pub blocks_lane: bool,
-    /// How often it has waited for a lock.
+    /// For how many locks it has waited in turn, since it last made a call.
     pub waits: u8,
+    /// Where a part has met a crowd. Its own calls may not show that vat.
+    pub crowded: Option<VatId>,
     /// What it is to fail with.
     pub doom: Option<Box<Failure>>,
     /// The parties in whose lines it has places.
@@ -76,6 +91,8 @@ pub(crate) enum Wait {
     Rights { ticket: u64, vat: VatId },
     /// At a root that holds nothing: for funds, or for a callee that is paused or down.
     Wake,
+    /// At a root that holds nothing: for the end of the transaction that this vat's kernel now runs for its request.
+    Moved(VatId),
     /// It is in the queue.
     #[default]
     Turn,
@@ -91,6 +108,15 @@ pub(crate) enum Told {
 }
 
 impl Record {
+    /// Makes it blank, but keeps the room of its tape and its locks.
+    pub fn clear(&mut self) {
+        let (mut tape, mut locks) =
+            (std::mem::take(&mut self.tape), std::mem::take(&mut self.locks));
+        tape.clear();
+        locks.clear();
+        *self = Self { tape, locks, ..Self::default() };
+    }
+
     pub fn id(&self) -> TxnId {
         self.terms.id.txn
     }
@@ -102,6 +128,19 @@ impl Record {
     /// The workflow's call that it is to answer.
     pub fn caller(&self) -> Option<Handle> {
         self.root.as_ref()?.handle.filter(|it| !matches!(it.waiter, Waiter::Client(_)))
+    }
+
+    /// Precedes a root's next wait. One that waits for lock after lock begins to keep them, or that could go on for ever.
+    pub fn count_wait(&mut self, wait: &Wait) {
+        let Some(root) = &mut self.root else { return };
+        root.waits = match (&self.wait, wait) {
+            // Its claim has let only older ones pass.
+            (Wait::Lock { lock: last, .. }, Wait::Lock { lock, .. }) if last == lock => root.waits,
+            (_, Wait::Lock { .. }) => root.waits.saturating_add(1),
+            (_, Wait::Replies { .. }) => 0,
+            _ => root.waits,
+        };
+        self.takes_locks |= root.waits >= WAITS_BEFORE_LOCKING;
     }
 
     pub fn add_peer(&mut self, kernel: KernelId) {
@@ -119,7 +158,16 @@ impl Record {
 
     pub fn check(&self) -> Result<(), Fault> {
         self.root.iter().try_for_each(|root| root.message.letter.check())?;
+        self.answer.iter().try_for_each(|answer| answer.result.check())?;
         self.tape.check().and_then(|()| self.prepared.check())
+    }
+}
+
+impl Root {
+    /// One that nobody waits for, and that has not waited yet.
+    pub fn new(message: Message) -> Self {
+        let (handle, blocks_lane, waits, crowded, doom, needs) = Default::default();
+        Self { message, handle, is_admitted: true, blocks_lane, waits, crowded, doom, needs }
     }
 }
 
@@ -131,7 +179,9 @@ impl Wait {
                 Some(vat)
             }
             Self::Messages(lane) => Some(lane.to),
-            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn => None,
+            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn | Self::Moved(_) => {
+                None
+            }
         }
     }
 }

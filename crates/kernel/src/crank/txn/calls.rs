@@ -4,8 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use crank_abi::{
-    Address, Ask, Called, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState,
-    VatId,
+    Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
 };
 use smallvec::SmallVec;
 
@@ -20,10 +19,12 @@ use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;
 use crate::crank::txn::write_set::Beginning;
+use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
-use crate::messages::message::{Body, Handover, Lane, Manner, Message, Sender, Start};
+use crate::messages::message::{Handover, Lane, Letter, Manner, Message, Sender, Start};
+use crate::messages::txn::wire::write_calls;
 use crate::messages::txn::{
     Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
     side_vat,
@@ -38,7 +39,7 @@ use crate::{ActorId, Fault, KernelId};
 
 /// What a callee that has succeeded gives its caller.
 pub(super) struct Success {
-    pub result: Vec<u8>,
+    pub result: SmallVec<[u8; 32]>,
     /// Its undos are apart.
     handover: Handover<'static>,
     undos: Vec<u8>,
@@ -51,9 +52,9 @@ pub(super) type Outcome = Result<Success, Failure>;
 pub(super) type Outcomes = SmallVec<[Outcome; 1]>;
 
 impl Success {
-    fn new(result: Vec<u8>, handover: Handover<'_>) -> Self {
+    fn new(result: &[u8], handover: Handover<'_>) -> Self {
         Self {
-            result,
+            result: SmallVec::from_slice(result),
             undos: handover.undos.to_vec(),
             handover: Handover { undos: &[], ..handover },
         }
@@ -83,8 +84,10 @@ impl Writer<'_, '_> {
         let own_state =
             if is_touched { OwnState::Touched(root.as_deref()) } else { OwnState::Untouched };
         let reply =
-            |outcome| Outcome::as_ref(outcome).map(|it| &it.result[..]).map_err(Failure::clone);
-        append(answer, &Called { own_state, replies: outcomes.iter().map(reply).collect() });
+            |outcome| Outcome::as_ref(outcome).map(|it| serde_bytes::Bytes::new(&it.result));
+        // These are the bytes of a `Called`.
+        append(answer, &(own_state, outcomes.len()));
+        outcomes.iter().for_each(|outcome| append(answer, &reply(outcome)));
         Ok(CALL_FUEL * envelopes.len() as u64)
     }
 
@@ -112,7 +115,7 @@ impl Writer<'_, '_> {
         let calls = SmallVec::<[_; 2]>::from_iter(envelopes.iter().map(|&envelope| {
             let offspring = &mut self.crank.work.effects.offspring;
             Call {
-                caller: self.actor,
+                caller: Caller::Actor(self.actor),
                 caller_vat: self.name.vat(),
                 envelope,
                 written_for: apps.written_for(program, envelope.to),
@@ -124,13 +127,14 @@ impl Writer<'_, '_> {
                 depth,
             }
         }));
-        let own = (
-            self.crank.work.effects.begin_callee(),
-            mem::take(&mut self.crank.work.scope.run.frame),
-        );
+        let Work { effects, scope, .. } = self.crank.work;
+        let (mut aside, frame) = (scope.spare.effects(), mem::take(&mut scope.run.frame));
+        effects.swap_own(&mut aside);
         let outcomes = self.crank.call_all(&calls);
-        self.crank.work.effects.end_callee(own.0);
-        (self.crank.work.scope.run.frame, self.crank.vat) = (own.1, self.name.vat());
+        let Work { effects, scope, .. } = self.crank.work;
+        effects.swap_own(&mut aside);
+        scope.spare.keep_effects(aside);
+        (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
         outcomes
     }
 
@@ -215,7 +219,7 @@ impl Crank<'_> {
         let result = run.frame.rolled_back.take().ok_or(failure)?;
         run.frame.undos = Default::default();
         run.has_rolled_back = run.frame.depth == 0;
-        drop(self.work.effects.begin_callee());
+        self.work.effects.clear_own();
         self.answer_instead(&result);
         Ok(())
     }
@@ -248,11 +252,12 @@ impl Crank<'_> {
     }
 
     /// Has the result of making the calls one after another.
-    fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
+    pub(super) fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
         // One for an unknown type fails here.
         let vats =
             calls.iter().map(|it| self.state.apps.vat_of(it.envelope.to).unwrap_or(it.caller_vat));
         let vats = SmallVec::<[_; 2]>::from_iter(vats);
+        self.consider_move(&vats)?;
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
         let bytes = || calls.iter().map(|it| it.envelope.argument.len() + 256).sum::<usize>();
@@ -301,18 +306,29 @@ impl Crank<'_> {
             return Err(self.fail_whole(FailureKind::Violation, words));
         }
         let (program, role, vat) = match self.find_callee(call, left.is_some())? {
+            // A deploy has changed the method since its request moved, so its own kernel must run it.
+            found if call.depth == 0 && !matches!(found, Ok((_, Role::Atomic, _))) => {
+                let vat = self.state.mail.slots.vat_on(self.state.id);
+                return Err(self.stuck_at(Obstacle { vat, code: None }, to));
+            }
             Ok(found) => found,
             Err(failure) => return Ok(Err(failure)),
         };
         self.work.effects.located.push(vat);
-        if self.state.mail.is_suspended(vat) {
+        let is_suspended = self.state.mail.is_suspended(vat);
+        if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
         if self.is_past_tape() {
             self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, left)?;
         }
+        let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
         self.pass_on_interrupt()?;
+        // A vat is parked so that it sends no more. Its messages' own handlers may have to call it before they can end.
+        if is_suspended && self.work.effects.messages.len() > sent {
+            return Err(self.stuck_at(Obstacle { vat, code: None }, to));
+        }
         match outcome {
             Err(Failure { kind: FailureKind::Migration, message }) => {
                 Err(self.fail_whole(FailureKind::Error, named(&format!("cannot run: {message}"))))
@@ -335,10 +351,12 @@ impl Crank<'_> {
         is_from_afar: bool,
     ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
-        let start = Start::new(Caller::Actor(call.caller), call.envelope, Manner::OneWay);
+        let start = Start::new(call.caller, call.envelope, Manner::OneWay);
         let start = Start { written_for: call.written_for, ..start };
-        if is_from_afar && self.state.lacks_code(call.caller, &start).is_some() {
-            let code = Some((actor_id(call.caller), actor_id(to), call.written_for));
+        if let (true, Caller::Actor(caller)) = (is_from_afar, call.caller)
+            && self.state.lacks_code(caller, &start).is_some()
+        {
+            let code = Some((actor_id(caller), actor_id(to), call.written_for));
             let vat =
                 self.state.apps.vat_of(to).unwrap_or(self.state.mail.slots.vat_on(self.state.id));
             return Err(self.stuck_at(Obstacle { vat, code }, to));
@@ -382,7 +400,7 @@ impl Crank<'_> {
         name: &ActorName,
     ) -> Result<Outcome, Fault> {
         let Envelope { to: actor, method, argument } = call.envelope;
-        let task = &self.callee_task(name.vat(), self.work.scope.record.terms.origin, call.lineage);
+        let task = self.callee_task(name.vat(), self.work.scope.record.terms.origin, call.lineage);
         let run = &mut self.work.scope.run;
         if !matches!(role, Role::View | Role::Escrow) {
             run.callers.iter_mut().filter(|it| it.0 == *name).for_each(|it| it.1 = true);
@@ -390,14 +408,13 @@ impl Crank<'_> {
         (run.frame, self.vat) = (Frame { role, depth: call.depth, ..Frame::default() }, name.vat());
         self.work.effects.life = self.work.scope.life_of(name);
         self.note_callee(call, name)?;
-        let writer = Writer { crank: self, task, program, actor, name };
-        let end = match role {
-            Role::Escrow => writer.change_for(call.caller, argument)?,
-            _ => writer.run_whole(&Cause::Start {
-                caller: Caller::Actor(call.caller),
-                method,
-                argument,
-            })?,
+        if call.depth == 0 && self.state.handler_log.is_some() {
+            self.log_moved_values(&task, actor);
+        }
+        let writer = Writer { crank: self, task: &task, program, actor, name };
+        let end = match (role, call.caller) {
+            (Role::Escrow, Caller::Actor(asker)) => writer.change_for(asker, argument)?,
+            (_, caller) => writer.run_whole(&Cause::Start { caller, method, argument })?,
         };
         let mut buffer = Vec::new();
         let mut handover = Handover::default();
@@ -405,10 +422,14 @@ impl Crank<'_> {
             self.collect_undos();
             handover = self.work.scope.run.frame.undos.hand_over(Some(&mut buffer));
         }
-        let own = self.work.effects.begin_callee();
-        let result =
-            || read_result(&own.answer).expect("a handler that ends well has returned").to_vec();
+        let answer = &self.work.effects.answer;
+        let result = || read_result(answer).expect("a handler that ends well has returned");
         let outcome = end.map(|()| Success::new(result(), handover));
+        self.work.effects.clear_own();
+        self.work.scope.spare.keep_task(task);
+        if let (Ok(success), 0) = (&outcome, call.depth) {
+            self.keep_answer(&success.result);
+        }
         self.note_callee_end(outcome.as_ref().map(|it| &it.result[..]));
         Ok(outcome)
     }
@@ -445,22 +466,27 @@ impl Crank<'_> {
         let number = path.calls;
         path.calls = path.calls.saturating_add(1);
         let around = self.work.scope.run.awaited.replace((number, kernels.clone()));
-        if self.leave(&(calls, are_side_by_side))? {
+        let write = |bytes: &mut Vec<u8>| {
+            append(bytes, &(are_side_by_side, calls.len()));
+            for (call, vat) in calls {
+                bytes.extend_from_slice(&vat.0.to_le_bytes());
+                call.write(bytes);
+            }
+        };
+        if self.leave(write)? {
             self.name_transaction();
             for &kernel in &kernels {
-                let own = calls.iter().filter(|it| self.kernel_of(it.1) == kernel);
-                let vat = own.clone().next().expect("it has a call").1;
-                let (terms, thread) =
-                    (self.work.scope.record.terms.clone(), self.work.scope.run.thread.clone());
-                let calls = Calls {
-                    terms,
-                    thread,
-                    number,
-                    are_side_by_side,
-                    calls: own.map(|it| it.0).collect(),
-                };
-                self.vat = calls.calls[0].caller_vat;
-                let message = self.txn_message(side_vat(vat), &TxnMessage::Calls(calls));
+                let slots = self.state.mail.slots;
+                let own = calls.iter().filter(|it| slots.owner(it.1) == kernel);
+                let &(first, vat) = own.clone().next().expect("it has a call");
+                self.vat = first.caller_vat;
+                let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
+                let Work { scope, scratch, .. } = self.work;
+                let message = self.state.txn_message(lane, source, scratch, |bytes| {
+                    let control = (&scope.record.terms, &scope.run.thread);
+                    write_calls(bytes, control, (number, are_side_by_side), own.map(|it| &it.0))
+                });
+                self.fuel += BYTE_FUEL * message.letter.len() as u64;
                 self.work.scope.run.outgoing.push(message);
                 self.work.scope.record.add_peer(kernel);
             }
@@ -477,10 +503,12 @@ impl Crank<'_> {
             .ok_or_else(|| self.fail_whole(FailureKind::Violation, "a reply is malformed".into()))
     }
 
-    /// Notes on the tape that control leaves with this, and says whether that is news. Otherwise it has left just so before.
-    fn leave(&mut self, what: &impl serde::Serialize) -> Result<bool, Halt> {
+    /// Notes on the tape that control leaves with what `write` encodes, and says whether that is news. Otherwise it has left just so before.
+    fn leave(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<bool, Halt> {
         let scope = &mut self.work.scope;
-        let bytes = encode(&mut self.work.scratch, &(&scope.run.thread.path, what));
+        encode(&mut self.work.scratch, &scope.run.thread.path);
+        write(&mut self.work.scratch);
+        let bytes = &self.work.scratch[..];
         self.fuel += BYTE_FUEL * bytes.len() as u64;
         scope.run.cursor += 1;
         match scope.record.tape.get(scope.run.cursor - 1) {
@@ -525,7 +553,7 @@ impl Crank<'_> {
                 true => self.take_control(thread),
                 false => self.work.scope.run.thread.merge(thread, fuel),
             }
-            let own = |it: Ended<'_>| it.map(|it| Success::new(it.result.to_vec(), it.handover));
+            let own = |it: Ended<'_>| it.map(|it| Success::new(it.result, it.handover));
             let sender = message.lane.from.kernel(self.state.mail.slots).unwrap_or(self.state.id);
             all.push((sender, replies.into_iter().rev().map(own).collect()));
         }
@@ -543,11 +571,9 @@ impl Crank<'_> {
 
     /// Runs the calls of a message on the tape, and replies. One that has replies itself is given back.
     pub(super) fn serve<'m>(&mut self, message: &'m Message) -> Result<Option<Replies<'m>>, Halt> {
-        let Body::Txn(_, bytes) = message.open()?.body else { return Err(not_for_a_tape()) };
-        let Calls { thread, number, are_side_by_side, calls, .. } = match TxnMessage::read(bytes) {
-            Some(TxnMessage::Calls(calls)) => calls,
-            Some(TxnMessage::Replies(replies)) => return Ok(Some(replies)),
-            _ => return Err(not_for_a_tape()),
+        let bytes = Letter::txn_message(message.letter.read()?).ok_or_else(not_for_a_tape)?;
+        let Some(Calls { thread, number, are_side_by_side, calls, .. }) = Calls::read(bytes) else {
+            return Replies::read(bytes).map(Some).ok_or_else(not_for_a_tape);
         };
         let record = &mut self.work.scope.record;
         if record.terms.keeps_undos && !record.takes_locks {
@@ -571,18 +597,21 @@ impl Crank<'_> {
         run.served.push((number, savepoint));
         run.thread.has_sent |= effects.messages.len() + effects.alarms.len() > 0;
 
-        let results = Vec::from_iter(
-            outcomes.iter().map(|it| it.as_ref().map(|it| serde_bytes::Bytes::new(&it.result))),
-        );
+        let results = |bytes: &mut Vec<u8>| {
+            for outcome in &outcomes {
+                append(bytes, &outcome.as_ref().map(|it| serde_bytes::Bytes::new(&it.result)));
+            }
+        };
         let bytes = outcomes.iter().map(|it| {
             it.as_ref().map_or_else(|it| it.message.len(), |it| it.result.len() + it.undos.len())
         });
         if are_side_by_side && bytes.sum::<usize>() > SIDE_BY_SIDE_BYTES_MAX {
             return Err(self.set_back(Setback::NotALeaf));
         }
-        if !self.leave(&results)? {
+        if !self.leave(results)? {
             return Ok(None);
         }
+        self.work.scope.record.has_served = true;
         let returned = |it| {
             let success = Outcome::as_ref(it).map_err(Failure::clone)?;
             Ok(Returned { result: &success.result, handover: success.handover() })

@@ -3,9 +3,9 @@
 //! An `Abort` can pass a call that still waits for its turn, so an attempt may go on for a while after it has ended. That needs no
 //! care: whoever finds that nobody expects a message answers `Abort`, and so does a root that is told of an attempt which it has ended.
 
-use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
+use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX, VatId};
 
-use crate::collections::encoding::decode;
+use crate::collections::encoding::Reader;
 use crate::crank::Crank;
 use crate::crank::txn::calls::actor_id;
 use crate::crank::writer::check_envelope;
@@ -37,6 +37,8 @@ impl Crank<'_> {
                 .map_or(Ok(()), |txn| self.run_if(txn, |_| true)),
             TxnMessage::Wake(txn) => self.run_if(txn, |wait| matches!(wait, Wait::Wake)),
             TxnMessage::Probe(txn, obstacle) => self.take_probe(txn, &obstacle),
+            TxnMessage::Adopt(adoption) => self.adopt(adoption.0, adoption.1),
+            TxnMessage::FailMoved(first, failure) => self.fail_moved(first, failure),
             TxnMessage::Commit(commit) => {
                 let has_voted = |it: &Record| it.terms.id == commit.id && it.root.is_none();
                 if self.load(commit.id.txn, has_voted) { self.commit_part(&commit) } else { Ok(()) }
@@ -63,14 +65,14 @@ impl Crank<'_> {
     }
 
     /// Takes a record into the scope, if it is there and `is_wanted`.
-    fn load(&mut self, txn: TxnId, is_wanted: impl Fn(&Record) -> bool) -> bool {
+    pub(super) fn load(&mut self, txn: TxnId, is_wanted: impl Fn(&Record) -> bool) -> bool {
         if !self.state.txns.get(txn).is_some_and(is_wanted) {
             return false;
         }
         let record = self.state.take_record(txn).expect("just found");
         self.work.account = record.terms.origin.account;
         self.note_resumed(&record);
-        self.work.scope.record = record;
+        self.work.scope.load(record);
         true
     }
 
@@ -107,7 +109,7 @@ impl Crank<'_> {
             if !is_first_visit {
                 return self.abort_at(thread.visited.into_iter().chain([sender]), id);
             }
-            self.work.scope.record = Record { terms, takes_locks: true, ..Record::default() };
+            (self.work.scope.record.terms, self.work.scope.record.takes_locks) = (terms, true);
         }
         self.note_arrival(message, &thread);
         self.run_loaded()
@@ -235,7 +237,8 @@ impl Crank<'_> {
             (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
             _ => {
                 missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));
-                let record = self.work.scope.take_record();
+                let mut record = self.work.scope.take_record();
+                self.let_others_pass(&mut record);
                 if record.root.is_none() {
                     self.signal(txn.vat, &TxnMessage::Awaited(id))?;
                 }
@@ -251,13 +254,15 @@ impl Crank<'_> {
     }
 
     /// An actor on that kernel which the record in the scope has called, with its vat.
-    fn callee_on(&self, kernel: KernelId) -> Option<(crate::ActorId, crank_abi::VatId)> {
-        type Sent<'a> = (Path, (Vec<(Call<'a>, crank_abi::VatId)>, bool));
+    fn callee_on(&self, kernel: KernelId) -> Option<(crate::ActorId, VatId)> {
         let tape = &self.work.scope.record.tape;
         let find = |place| {
             let Entry::Left(bytes) = tape.get(place)? else { return None };
-            let (_, (calls, _)) = decode::<Sent<'_>>(bytes.read().ok()?)?;
-            let (call, vat) = calls.into_iter().find(|it| self.kernel_of(it.1) == kernel)?;
+            let rest = &mut Reader(bytes.read().ok()?);
+            let (_, _, count) = rest.value::<(Path, bool, usize)>()?;
+            let next = |_| Some((VatId(u64::from_le_bytes(rest.fixed()?)), Call::read(rest)?));
+            let (vat, call) =
+                (0..count).map_while(next).find(|it| self.kernel_of(it.0) == kernel)?;
             Some((actor_id(call.envelope.to), vat))
         };
         (0..tape.len()).rev().find_map(find)
@@ -270,7 +275,9 @@ fn is_open_root(record: &Record, id: AttemptId) -> bool {
 
 fn is_valid(Call { caller, envelope, .. }: &Call<'_>) -> bool {
     let method = if envelope.method == ESCROW { "" } else { envelope.method };
-    [envelope.to, *caller]
+    let caller = if let Caller::Actor(actor) = caller { Some(*actor) } else { None };
+    caller
         .into_iter()
+        .chain([envelope.to])
         .all(|to| check_envelope(Envelope { to, method, argument: &[] }).is_ok())
 }

@@ -28,6 +28,9 @@ impl Crank<'_> {
                         Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
                     }
                 }
+                Interrupt::Wait(wait) => {
+                    self.avoid_crowd(&wait).map_or(Interrupt::Wait(wait), Interrupt::Setback)
+                }
                 other => other,
             };
             self.roll_back();
@@ -101,14 +104,16 @@ impl Crank<'_> {
         }
         let task = self.callee_task(self.vat, origin, Default::default());
         self.count_footprint(&task)?;
+        self.work.scope.spare.keep_task(task);
         self.commit_effects()?;
+        self.answer_moved()?;
         self.drop_part()
     }
 
     /// Lets go of all that the part in the scope still has, and leaves the scope blank.
     pub(super) fn drop_part(&mut self) -> Result<(), Fault> {
         self.end_attempt()?;
-        self.work.scope.take_record();
+        self.work.scope.end_record();
         self.work.scope.run.clear();
         Ok(())
     }
