@@ -5,13 +5,11 @@
 //! grows upwards, so when a block comes from a huge page for the first time, another thread maps the next ones.
 
 use std::cell::Cell;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Mutex, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-
-use mimalloc::sys::mi_option_arena_purge_min_size;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How many huge pages are mapped ahead of each place where the heap grows.
@@ -45,10 +43,6 @@ pub fn start_memory_thread() -> std::io::Result<()> {
             let wanted = WANTED.iter().map(|page| page.swap(0, Acquire)).filter(|&page| page != 0);
             wanted.for_each(|page| (page + 1..=page + AHEAD).for_each(map));
             mimalloc::collect(false);
-            set_pieces(|pieces| match pieces {
-                Pieces::SmallUntil(end) if end < Instant::now() => Pieces::Usual,
-                other => other,
-            });
             thread::park_timeout(COLLECT_PAUSE);
         }
     })?;
@@ -58,33 +52,7 @@ pub fn start_memory_thread() -> std::io::Result<()> {
 
 /// From now on, free memory goes back to the system even if that splits a huge page. Until then one live block keeps 2 MiB.
 pub fn give_back_in_small_pieces() {
-    set_pieces(|_| Pieces::Small);
-}
-
-/// The same for a while. It is for threads that come and go, each of which leaves a few blocks in huge pages of its own.
-pub fn give_back_in_small_pieces_for(time: Duration) {
-    set_pieces(|pieces| match pieces {
-        Pieces::Small => Pieces::Small,
-        _ => Pieces::SmallUntil(Instant::now() + time),
-    });
-}
-
-/// The least free memory that goes back to the system.
-#[derive(Clone, Copy)]
-enum Pieces {
-    Usual,
-    SmallUntil(Instant),
-    Small,
-}
-
-fn set_pieces(change: impl FnOnce(Pieces) -> Pieces) {
-    static PIECES: Mutex<Pieces> = Mutex::new(Pieces::Usual);
-    static USUAL_KIB: OnceLock<std::ffi::c_long> = OnceLock::new();
-    let mut pieces = PIECES.lock().expect("nothing panics under it");
-    let usual_kib = *USUAL_KIB.get_or_init(|| mimalloc::option_get(mi_option_arena_purge_min_size));
-    *pieces = change(*pieces);
-    let kib = if matches!(*pieces, Pieces::Usual) { usual_kib } else { SMALL_PIECE_KIB };
-    mimalloc::option_set(mi_option_arena_purge_min_size, kib);
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
 }
 
 /// Notes a block that mimalloc has handed out, and passes it on. It must not allocate.

@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 
 use crate::cluster::desk::Question;
 use crate::peer::Peers;
-use crate::timeouts::compiler::{CLEARING_UP, HANDOVER};
+use crate::timeouts::compiler::HANDOVER;
 
 /// Compiles one module at a time, off every thread that anything waits for.
 pub struct Compiler {
@@ -32,7 +32,6 @@ impl Compiler {
     /// Returns once it has begun.
     pub async fn begin(&self, module: Bytes) {
         let (turn, sandbox) = (Arc::clone(&self.at_work).lock_owned().await, self.sandbox.clone());
-        crank_allocator::give_back_in_small_pieces_for(CLEARING_UP);
         // If it is refused, the kernels will say why.
         tokio::task::spawn_blocking(move || drop((sandbox.load(&module), turn)));
     }

@@ -205,8 +205,6 @@ pub mod restraint {
 pub mod compiler {
     use super::Duration;
 
-    /// For how long after a deploy has begun the memory that it frees goes back to the system in small pieces.
-    pub const CLEARING_UP: Duration = Duration::from_secs(60);
     /// A node that has not taken the module in this time is taken to be down.
     pub const HANDOVER: Duration = Duration::from_secs(1);
 }

@@ -1,0 +1,18 @@
+# Each deploy leaves memory behind
+
+**Fixed in part.** A node that took one small TypeScript app again and again grew by 16 MiB a deploy, with no end, although its cache of modules is bounded.
+
+## What was found
+
+The machine code stays at about eleven modules. The heap grows, and about half of it is pages of zeros, scattered over the allocator's arenas. That fits the compiler's threads, which are new for each module and each begin somewhere else.
+
+| Tried, one run each on a busy machine | MiB a deploy |
+|---|---|
+| No huge page is mapped ahead for a thread that is under ten seconds old, and the cache keeps 16 MiB of idle code instead of 48. This was kept | 7 to 13 |
+| That, with `MIMALLOC_ARENA_PURGE_MIN_SIZE=64` | 1, over 36 deploys |
+| That size only for one collection after each compilation | 6 |
+| That size for a minute after each deploy has begun | 13 |
+
+Why the last did not do what the variable does is not known. The variable splits huge pages, and its cost was not measured. Compiler threads that outlive a module were not tried.
+
+**Test.** None.
