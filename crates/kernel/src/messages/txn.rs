@@ -104,6 +104,13 @@ pub(crate) struct Deadline {
     pub lacks: Option<String>,
 }
 
+impl Deadline {
+    /// When to stop waiting. An attempt may still commit at the deadline itself, but funds must have come before it.
+    pub fn ends_at(&self) -> Time {
+        Time(self.at.0.saturating_add(self.lacks.is_none().into()))
+    }
+}
+
 /// What travels with the one thread of control.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Thread {

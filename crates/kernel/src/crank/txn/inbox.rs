@@ -231,7 +231,7 @@ impl Crank<'_> {
             deadline.party = callee.clone();
         }
         let why = match (deadline, callee.filter(|_| gone.is_some())) {
-            (Some(deadline), _) if deadline.at < now => Setback::Late(deadline),
+            (Some(deadline), _) if deadline.ends_at() <= now => Setback::Late(deadline),
             (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
             _ => {
                 missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));

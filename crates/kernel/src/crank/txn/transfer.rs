@@ -83,7 +83,7 @@ impl Writer<'_, '_> {
     ) -> Result<Outcome, Halt> {
         let (beginning, now) = (self.crank.beginning(), self.crank.work.scope.record.terms.now);
         match &deadline {
-            Some(Deadline { at, party, lacks: Some(asset), .. }) if *at < now => {
+            Some(Deadline { at, party, lacks: Some(asset), .. }) if *at <= now => {
                 return Ok(Outcome::Refused(party.clone(), Some(Refusal::Short(asset.clone()))));
             }
             Some(late) if is_strict && late.at < now => {

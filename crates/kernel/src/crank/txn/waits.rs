@@ -185,7 +185,7 @@ impl Crank<'_> {
 
     /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
     pub(super) fn keep_record(&mut self, mut record: Record, checks_callees: bool) {
-        let deadline = record.deadline.as_ref().map(|it| Time(it.at.0.saturating_add(1)));
+        let deadline = record.deadline.as_ref().map(|it| it.ends_at());
         let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
         (record.check_at, record.last_crank) =
             (deadline.into_iter().chain(soon).min(), Some(self.id));
