@@ -11,6 +11,7 @@ mod withdrawal;
 use crank_abi::{CallId, Failure, FailureKind, VatId};
 
 pub(crate) use self::withdrawal::is_withdrawal;
+use crate::api::id::Due;
 use crate::api::rules::{CANCEL_SEARCH_MS, EFFECT_FUEL};
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
@@ -125,11 +126,11 @@ impl Crank<'_> {
     /// Only one ask at a time may decide, so those that go to all kernels do not.
     fn seek(&mut self, ballot: Ballot) -> Result<(), Fault> {
         self.send_everywhere(ballot, Step::Ask { decides: false, route: Route::Everywhere })?;
-        self.remind(ballot, Step::AskAgain, CANCEL_SEARCH_MS)
+        self.remind(ballot, Step::AskAgain, CANCEL_SEARCH_MS).map(drop)
     }
 
     /// Has this vat take a step after so long.
-    fn remind(&mut self, ballot: Ballot, step: Step, after_ms: u64) -> Result<(), Fault> {
+    fn remind(&mut self, ballot: Ballot, step: Step, after_ms: u64) -> Result<Due, Fault> {
         let head = &mut self.state.head;
         let due = (Time(head.time.0.saturating_add(after_ms)), head.next_number());
         let again = self.alarm(Body::Cancel(Cancel::Step(ballot, step)));
@@ -138,7 +139,7 @@ impl Crank<'_> {
             trace.alarms.push(Alarm::of(due, &again)?);
         }
         self.state.alarms.insert(due, again);
-        Ok(())
+        Ok(due)
     }
 
     /// The vat that takes the steps for a vat's kernel. It has no actor, and so is never paused.

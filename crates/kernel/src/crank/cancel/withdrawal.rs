@@ -20,7 +20,7 @@ const WITHDRAWN: &str = "the call timed out, and was withdrawn before it took ef
 
 impl Crank<'_> {
     /// Follows a call's timeout.
-    pub fn withdraw_call(&mut self, task: &Task, call: CallId) -> Result<(), Fault> {
+    pub fn withdraw_call(&mut self, task: &mut Task, call: CallId) -> Result<(), Fault> {
         // The handler's run may have been taken back, and will then hear of the timeout again.
         let Some(call @ OpenCall { callee: Some(callee), .. }) = timed_out(task, call) else {
             return Ok(());
@@ -34,18 +34,27 @@ impl Crank<'_> {
         if !task.waits() {
             return Ok(());
         }
-        self.remind(ballot, Step::WithdrawAgain(CANCEL_SEARCH_MS), CANCEL_SEARCH_MS)
+        self.withdraw_later(task, call, CANCEL_SEARCH_MS)
     }
 
     pub(super) fn withdraw_again(&mut self, ballot: Ballot, waited_ms: u64) -> Result<(), Fault> {
         let Waiter::Task(id, call) = ballot.call.waiter else { return Ok(()) };
-        let task = self.state.tasks.get(&InVat(id, self.vat));
-        let Some(task) = task.filter(|it| timed_out(it, call.id).is_some()) else { return Ok(()) };
-        if task.phase.has_failed() {
-            self.send_everywhere(ballot, Step::Withdraw)?;
-        }
-        let after_ms = waited_ms.saturating_mul(2).min(WITHDRAWAL_SEARCH_MS_MAX);
-        self.remind(ballot, Step::WithdrawAgain(after_ms), after_ms)
+        self.with_asked_task(InVat(id, self.vat), |crank, task| {
+            let Some(call) = timed_out(task, call.id) else { return Ok(()) };
+            if task.phase.has_failed() {
+                crank.send_everywhere(ballot, Step::Withdraw)?;
+            }
+            let after_ms = waited_ms.saturating_mul(2).min(WITHDRAWAL_SEARCH_MS_MAX);
+            crank.withdraw_later(task, call, after_ms)
+        })
+    }
+
+    /// The alarm is the call's own, so its reply cancels that.
+    fn withdraw_later(&mut self, task: &mut Task, call: OpenCall, after_ms: u64) -> Result<(), Fault> {
+        let ballot = Ballot { call: task.handle_for(&call), number: 0 };
+        let alarm = Some(self.remind(ballot, Step::WithdrawAgain(after_ms), after_ms)?);
+        task.reopen(OpenCall { alarm, ..call });
+        Ok(())
     }
 
     pub(super) fn take_withdrawal(&mut self, call: Handle) -> Result<(), Fault> {
