@@ -32,8 +32,17 @@ pub(crate) struct Account {
 }
 
 /// A short hash of a request, which the messages that it causes carry. Two requests may share one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RequestTag(pub [u8; 8]);
+
+impl RequestTag {
+    /// The first four bytes of its key's digest, with which the last part of the request's id begins.
+    pub fn digest_start(self) -> u32 {
+        u64::from_be_bytes(self.0) as u32
+    }
+}
 
 impl crate::Request {
     /// What an [`Observer`](crate::Observer) can know its deliveries by.

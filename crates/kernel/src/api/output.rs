@@ -150,6 +150,14 @@ pub struct Event {
 }
 
 impl Event {
+    /// The [crank](Self::crank) of one that a recovery has published at its end.
+    pub const NO_CRANK: u64 = u64::MAX;
+
+    /// The topic by which filters and scopes go: its own, or that of the event which it [takes back](crate::RETRACTED).
+    pub fn subject(topic: &str) -> &str {
+        topic.strip_prefix(crate::RETRACTED).unwrap_or(topic)
+    }
+
     /// Whether it is the kernel's own note that its recipient was destroyed. No client is shown one.
     pub fn is_end(&self) -> bool {
         self.actor.address() == crate::api::event_log::ENDS
@@ -170,7 +178,7 @@ impl Event {
 pub struct Mark {
     /// The last batch that it has run.
     pub batch: BatchIndex,
-    /// Its time.
+    /// Its time, as feeds have it. During a recovery's redo, that is ahead of the time that actors see.
     pub time: Time,
     /// Its chain hash.
     pub hash: Hash,

@@ -168,7 +168,9 @@ impl Crank<'_> {
             self.work.rolled_back.push(key);
         }
         if is_atomic {
-            self.decide_to_commit(task, run.name, is_first_step)?;
+            self.decide_to_commit(task, Some(run.name), is_first_step)?;
+        } else if self.work.scope.record.tape.len() > 0 {
+            self.work.scope.run.committed_as_leg = Some(false);
         }
         self.account(task);
         if run.program.is_old {
@@ -460,7 +462,7 @@ impl Writer<'_, '_> {
             return halt.into_failure().map(Err);
         }
         let Self { program, actor, name, .. } = self;
-        let now = self.crank.handlers_time();
+        let now = self.crank.handlers_time(self.task, actor);
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(
             &mut self.crank.work.entry,
@@ -474,6 +476,9 @@ impl Writer<'_, '_> {
         }
         let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {
+            _ if self.crank.state.handler_log.is_some() => {
+                self.run_logged((&entry, cause), memory)?
+            }
             true => adapter::run_method(&entry, memory, &mut self)?,
             false => run_guest(&program.module, &entry, memory, &mut self)?,
         };

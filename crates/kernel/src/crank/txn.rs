@@ -8,6 +8,8 @@
 //! | [`calls`] | A call: nested on this kernel, or by way of the tape |
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
+//! | [`moves`] | Deciding at the kernel of a crowded actor |
+//! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
 //! | [`reads`] | What a client's read shows of open parts |
 //! | [`write_set`] | Savepoints, and saving or committing what several actors have written |
@@ -16,9 +18,11 @@ pub mod amounts;
 pub mod asks;
 pub mod calls;
 pub mod inbox;
+pub mod moves;
 pub mod part;
 pub mod reads;
 pub mod root;
+pub mod timers;
 pub mod transfer;
 pub mod waits;
 pub mod write_set;
@@ -28,7 +32,7 @@ use crank_abi::{Failure, FailureKind, VatId};
 use crate::api::origin::Account;
 use crate::api::rules::BYTE_FUEL;
 use crate::checkpoint::chain::Link;
-use crate::collections::encoding::append;
+use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::message::{Body, Lane, Letter, Message, Sender};
@@ -38,35 +42,50 @@ use crate::txn::scope::Interrupt;
 use crate::{DeliveryId, Fault, KernelId, Sent, Source};
 
 impl State {
-    /// Encodes a message of a transaction, from one of this kernel's vats.
+    /// A message of a transaction from one of this kernel's vats, which `write` encodes.
     fn txn_message(
         &mut self,
         (from, to): (VatId, VatId),
         (source, account): (Source, Account),
-        message: &TxnMessage<'_>,
+        scratch: &mut Vec<u8>,
+        write: impl FnOnce(&mut Vec<u8>),
     ) -> Message {
-        let (mut bytes, mut scratch) = (Vec::with_capacity(256), Vec::new());
-        append(&mut bytes, message);
-        let (letter, lane) = (
-            Letter { source, body: Body::Txn(account, &bytes) },
-            Lane { to, from: Sender::Vat(from) },
-        );
-        Message::sent_at(lane, &letter, self.txns.tick(self.head.time), &mut scratch)
+        scratch.clear();
+        Letter { source, body: Body::Txn(account, &[]) }.write(scratch);
+        write(scratch);
+        Letter::add_time(scratch, self.txns.tick(self.head.time));
+        let lane = Lane { to, from: Sender::Vat(from) };
+        Message { lane, letter: Stored::new(&scratch[..]), is_urgent: false }
     }
 
     /// Sends a message in the name of an earlier crank, so that it is part of that crank's trace.
     fn signal_for(&mut self, source: (Source, Account), to: VatId, message: &TxnMessage<'_>) {
         let from = side_vat(self.mail.slots.vat_on(self.id));
-        let encoded = self.txn_message((from, side_vat(to)), source, message);
+        let encoded =
+            self.txn_message((from, side_vat(to)), source, &mut Vec::with_capacity(128), |bytes| {
+                message.write(bytes)
+            });
         if message.is_prompt() { self.mail.post_prompt(encoded) } else { self.mail.post(encoded) }
     }
 }
 
 impl Crank<'_> {
+    fn lane_to(&self, to: VatId) -> (VatId, VatId) {
+        (side_vat(self.vat), to)
+    }
+
+    fn source(&self) -> (Source, Account) {
+        (Source::Delivery(self.id), self.work.account)
+    }
+
     /// A message from the running vat to this lane's end.
     fn txn_message(&mut self, to: VatId, message: &TxnMessage<'_>) -> Message {
-        let source = (Source::Delivery(self.id), self.work.account);
-        let encoded = self.state.txn_message((side_vat(self.vat), to), source, message);
+        let encoded = self.state.txn_message(
+            self.lane_to(to),
+            self.source(),
+            &mut self.work.scratch,
+            |bytes| message.write(bytes),
+        );
         self.fuel += BYTE_FUEL * encoded.letter.len() as u64;
         encoded
     }
@@ -99,7 +118,9 @@ impl Crank<'_> {
     ) {
         let (lane, source) =
             ((side_vat(self.vat), side_vat(to)), (Source::Delivery(cause), Account::default()));
-        let message = self.state.txn_message(lane, source, message);
+        let message = self
+            .state
+            .txn_message(lane, source, &mut self.work.scratch, |bytes| message.write(bytes));
         self.work.effects.messages.push(message);
     }
 

@@ -8,7 +8,7 @@ import * as cbor from "./cbor.ts";
 import { Major, Marker, Misfit } from "./cbor.ts";
 import { checkNothingIsLeft, deeper, hidesData, keyCheck, rangeOf, TOO_DEEP, unfit, within } from "./checks.ts";
 import { bytes, readPlain, writePlain } from "./engine.ts";
-import { layoutOf, tagOf } from "./layout.ts";
+import { layoutOf, layoutOfAnything, tagOf } from "./layout.ts";
 import { scene } from "./scene.ts";
 import type { Schema } from "./schema.ts";
 import { at, closeLength, openLength, readByte, readVarint, seek, VALUE_BYTES_MAX, writeByte } from "./wire.ts";
@@ -27,14 +27,7 @@ export interface Codec {
 const UNUSUAL = Symbol();
 
 /** How many items and members a reader visits, in every alternative that it tries. The engine's own work is not counted. */
-let cost = 0;
-
-/** The cost of reading what has been read or written since this was last called. */
-export function takeCost(): number {
-  const taken = cost;
-  cost = 0;
-  return taken;
-}
+export let cost = 0;
 
 /** Reads a value that has its length before it. */
 export function readValue(codec: Codec, into?: object): any {
@@ -444,6 +437,9 @@ export const ANYTHING: Codec = {
     codec.write(value, depth);
   },
 };
+
+/** The same for what is only written. */
+export const EVENT: Codec = { ...ANYTHING, layout: layoutOfAnything() };
 
 const UNKNOWN = marking(ANYTHING);
 const ANY_ARRAY = array(ANYTHING);

@@ -11,7 +11,7 @@ use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage};
 use crate::state::State;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Kernels, Record, Told, Wait};
-use crate::txn::scope::Interrupt;
+use crate::txn::scope::{Interrupt, Scope};
 use crate::{Fault, Source, Time, escrow};
 
 impl Crank<'_> {
@@ -66,10 +66,30 @@ impl Crank<'_> {
         }
         self.fuel += LOCK_FUEL;
         match self.state.txns.locks.take(lock, mode, record.age()) {
-            Ok(news) => record.locks.extend(news.map(|mode| (lock, mode))),
-            Err(mode) => return Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false })),
+            Ok(None) => {}
+            Ok(Some(mode)) => {
+                record.locks.push((lock, mode));
+                self.work.scope.run.new_locks += 1;
+            }
+            Err(mode) => {
+                self.give_back_if_new(lock);
+                return Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false }));
+            }
         }
         Ok(())
+    }
+
+    /// Releases a lock that this run has taken to read, and cannot have to write, and those of the data that it has used since.
+    /// Nothing that has left rests on them.
+    ///
+    /// Otherwise all who wait to read and then write would each get the lock, and wound each other for it.
+    #[cold]
+    fn give_back_if_new(&mut self, lock: Lock) {
+        let Scope { record, run, .. } = &mut self.work.scope;
+        let first = record.locks.iter().position(|it| it.0 == lock);
+        if let Some(first) = first.filter(|it| it + run.new_locks >= record.locks.len()) {
+            self.state.txns.release_data_locks(record, first);
+        }
     }
 
     fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
@@ -151,9 +171,9 @@ impl Crank<'_> {
     /// Keeps the record of a run that has been rolled back, and sends what it waits for.
     pub(super) fn suspend(&mut self, wait: Wait) -> Result<(), Fault> {
         self.remember_asks_for_rights()?;
-        for message in std::mem::take(&mut self.work.scope.run.outgoing) {
-            self.post(message)?;
-        }
+        let mut outgoing = std::mem::take(&mut self.work.scope.run.outgoing);
+        outgoing.drain(..).try_for_each(|message| self.post(message))?;
+        self.work.scope.run.outgoing = outgoing;
         let (thread, mut record) =
             (std::mem::take(&mut self.work.scope.run.thread), self.work.scope.take_record());
         match &wait {
@@ -166,10 +186,8 @@ impl Crank<'_> {
                 }
                 record.flushed.push(*asset);
             }
-            // The rights may be at a branch that is down. A root runs again on the present state, so it can let others pass meanwhile.
-            Wait::Rights { .. } if record.root.is_some() => {
-                self.state.txns.release_data_locks(&mut record)
-            }
+            // The rights may be at a branch that is down.
+            Wait::Rights { .. } => self.let_others_pass(&mut record),
             _ => {}
         }
         // A callee that is down must not keep others waiting for what this has locked or held.
@@ -183,8 +201,16 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// Has a root that may wait long release its fields and rows. It runs again on the present state, so it does not rest on them,
+    /// unless it has replied to a call with undos that it computed from them.
+    pub(super) fn let_others_pass(&mut self, record: &mut Record) {
+        if record.root.is_some() && !(record.terms.keeps_undos && record.has_served) {
+            self.state.txns.release_data_locks(record, 0);
+        }
+    }
+
     /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
-    pub(super) fn keep_record(&mut self, mut record: Record, checks_callees: bool) {
+    pub(super) fn keep_record(&mut self, mut record: Box<Record>, checks_callees: bool) {
         let deadline = record.deadline.as_ref().map(|it| it.ends_at());
         let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
         (record.check_at, record.last_crank) =
@@ -231,13 +257,13 @@ impl Record {
 }
 
 impl State {
-    pub(super) fn take_record(&mut self, txn: TxnId) -> Option<Record> {
+    pub(super) fn take_record(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.txns.take(txn)?;
         record.wait.vat().inspect(|vat| self.count_waiting(*vat));
         Some(record)
     }
 
-    pub(super) fn put_record(&mut self, record: Record) {
+    pub(super) fn put_record(&mut self, record: Box<Record>) {
         let vat = record.wait.vat();
         self.txns.put(record);
         vat.inspect(|vat| self.count_waiting(*vat));
