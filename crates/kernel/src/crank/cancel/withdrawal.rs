@@ -50,7 +50,12 @@ impl Crank<'_> {
     }
 
     /// The alarm is the call's own, so its reply cancels that.
-    fn withdraw_later(&mut self, task: &mut Task, call: OpenCall, after_ms: u64) -> Result<(), Fault> {
+    fn withdraw_later(
+        &mut self,
+        task: &mut Task,
+        call: OpenCall,
+        after_ms: u64,
+    ) -> Result<(), Fault> {
         let ballot = Ballot { call: task.handle_for(&call), number: 0 };
         let alarm = Some(self.remind(ballot, Step::WithdrawAgain(after_ms), after_ms)?);
         task.reopen(OpenCall { alarm, ..call });
