@@ -35,6 +35,8 @@ Retrying the refused ones without any order would be wrong: a later debit can ta
 **Old events are published again, and new ones muted.** Telling readers to rewind to the cut would have been simpler, but a reader that ignored it would book every redone trade twice. With an echo in the place of each batch that is given up,
 no cursor, index or client had to change. Feeds give the redo a time that is ahead of the kernel's own, which must go back for timers. Nobody knows the events of lost batches, so a reader whose cursor has passed those gets one notice for all of them as it resumes.
 
+**A text key's calls are withheld until an operator ends that.** The withholding used to end after one key window. But a look-up cannot find a key whose batch is lost, so a later repeat paid outside again. The simulator found that as soon as it went on after a recovery, on a seed whose cluster was then off for a long time.
+
 **The echo holds the old batch.** The old batches used to lie in a folder beside the first export, which no later export had. In the history, any auditor can check an old receipt by running them. That about doubles the size of the redone stretch.
 
 **Times and seeds are recalled by name.** Each run of a handler is named by its task's lineage and progress, which a redo gives again. That serves transactions, plain methods, workflows and timers alike. A run in a lost batch has nothing to recall.
@@ -62,21 +64,43 @@ A paused process still takes connections, so `--dead` tries the port and not the
 | Answers that change | Trades as transactions | Trades as workflows |
 |---|---|---|
 | Every request survives, ample funds | None | None |
-| Every request survives, thin funds, five seeds | None | Some, from the first seed on |
+| Every request survives, thin funds, five seeds | None | 0, 8, 13, 1 and 0 of about 204 |
 | A third of the requests are lost, ample funds | 0 of 144 | 0 of 140 |
-| The same with thin funds, three seeds | 42 of 134, 46 of 130, 28 of 144 | 70 of 129, 63 of 131, 63 of 136 |
+| The same with thin funds, three seeds | 41 of 134, 46 of 130, 28 of 144 | 49 of 129, 50 of 131, 23 of 136 |
 
-Thin means ten shares and ten in cash for each firm, with trades of one to six. The books were exact in every run that was checked to its end. Nothing checks that each revoked trade truly rests on a lost one.
+Thin means ten shares and ten in cash for each firm, with trades of one to six. The books are exact in every run, and the final books cannot pay for any transaction that is revoked.
 
-No recovery was timed under a heavy load.
+The workflows in the last row were 70, 63 and 63 while rejected ones ran again. In the second row, one seed went from 22 to 8 once a workflow stood where it first moved an amount, and a pass that changed fewer no longer counted as a try.
+What is left there is work in lost batches, whose order nothing shows. Placing such a workflow at the call that led to the lost kernel seemed a good guess, and gave 18.
+
+### Real clusters
+
+`bench/run recover` has the rows. These are small runs of an unoptimised build, on a machine with twice as much work as cores, so only CPU times mean anything: 10 kernels, 5,000 trades a second for 10 s, clearing skew, one run each.
+
+| Row | Redone | Answers changed | Passes | CPU of `--accept` | CPU of the nodes | Its memory |
+|---|---|---|---|---|---|---|
+| The survivor has everything; no kernel moves back | 0 | 0 | 1 | 9.8 s | 18 s | 257 MiB |
+| Cut back to the start, ample funds | 50,304 | 0 | 2 | 21.6 s | 25 s | 495 MiB |
+| The same at 10,000 a second for 15 s, on a larger market | 149,815 | 0 | 1 | 32.4 s | 58 s | 965 MiB |
+| Cut back, thin funds | 49,922 | 0 | 2 | 25.9 s | 35 s | 531 MiB |
+| The last second is lost, ample funds; 685 lost requests are named | 4,093 | 0 | 2 | 19.1 s | 20 s | 307 MiB |
+| The same with thin funds; 540 are named | 4,240 | 11 | 2 | 18.7 s | 22 s | 324 MiB |
+
+The books were exact in all. With only the shared store left, 0.82 s were missing, and each kernel lacked no more than its `crank_archive_lag_seconds` had said, which was at most 0.72.
+
+A redo of 240,000 trades on five kernels took about 2,800 batches on each, and 43 s of CPU in 16 s on six threads. Its profile is that of ordinary batches. Each round is a barrier, so under heavier load from others the same work took 40 s.
+
+The full size of six million trades has not been run. The command holds about 5 KB for each request beyond the cut, which is 30 GB for that minute, and too much for ten such minutes on one machine.
 
 ## What is left
 
 - The furthest log may end in a deposed leader's batches. If no peer has heard from the committed batches of the same numbers, nothing shows that. A reader who has had their events is then not told to take them back.
 - A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
 - An operator cannot add lost requests from clients' records before the redo.
+- With thin funds, a workflow whose steps ran in lost batches may be revoked although no request is lost.
 - A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
 - Requests that change one actor's fields, or a scarce actor's amounts, are redone one wave each.
+- The command keeps every request beyond the cut in memory.
 - The install copies all history, and every replica runs the redo again. The report and the install each work it out from the start.
 
 ## Requests that are left waiting

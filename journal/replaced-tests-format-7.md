@@ -27,8 +27,6 @@ Two models that wrote none of the changes read this list and the others of forma
 
 | Check | No longer checks |
 |---|---|
-| The simulator, the rejoin model and `demotions` | Faults, new trades or healing after a recovery |
-| `lost_disks` | A returning disk with batches that were given up, a checkpoint beyond the surviving log, a log without its checkpoint, and given-up batches in the store |
 | The simulator's refusals | An earlier attempt of a refused trade may explain a refusal, with no evidence that it held anything. [No two excuse each other](replaced-tests-identity.md#checks-that-were-made-strict-again) any more |
 | The oracle's refusals | They are bounded by what overlapping programs could take, not by what they held |
 | `old_successors` | Deleted. The code for old successors has no test |
