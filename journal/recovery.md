@@ -35,7 +35,7 @@ Retrying the refused ones without any order would be wrong: a later debit can ta
 **Old events are published again, and new ones muted.** Telling readers to rewind to the cut would have been simpler, but a reader that ignored it would book every redone trade twice. With an echo in the place of each batch that is given up,
 no cursor, index or client had to change. Feeds give the redo a time that is ahead of the kernel's own, which must go back for timers. Nobody knows the events of lost batches, so a reader whose cursor has passed those gets one notice for all of them as it resumes.
 
-**A text key's calls are withheld until an operator ends that.** The withholding used to end after one key window. But a look-up cannot find a key whose batch is lost, so a later repeat paid outside again. The simulator found that as soon as it went on after a recovery, on a seed whose cluster was then off for a long time.
+**A text key's calls are withheld until an operator ends that.** The withholding used to end after one key window. But a look-up cannot find a key whose batch is lost, so a later repeat paid outside again. The simulator found that as soon as it went on after a recovery, on a seed with long absences.
 
 **The echo holds the old batch.** The old batches used to lie in a folder beside the first export, which no later export had. In the history, any auditor can check an old receipt by running them. That about doubles the size of the redone stretch.
 
