@@ -35,6 +35,9 @@ const WINDOW_MS: u64 = 100;
 /// How often the transactions that have failed their trials are tried again, while each time some more succeed.
 const RETRIALS_MAX: usize = 256;
 
+/// How many more timers than batches survive the redo stops at, between two steps, before it begins to pass over some.
+const SPARE_STOPS: usize = 1024;
+
 /// With fewer inputs than this, a round is over before other threads could wake.
 const SHARED_INPUTS_MIN: usize = 8;
 
@@ -48,6 +51,8 @@ pub struct Stage {
     /// All seeds follow from this, and so from the surviving history.
     salt: Hash,
     answers: BTreeMap<FetchKey, Fetched>,
+    /// At how many timers it stops between two steps, before it begins to pass over some.
+    stops_max: usize,
 }
 
 /// What has come of one run through the whole script.
@@ -80,7 +85,9 @@ impl Stage {
         });
         let members = members.collect::<Result<Vec<_>, _>>()?;
         let time = members.iter().map(|it| it.kernel.pressure().time).min().unwrap_or_default();
-        Ok(Self { members, time, salt, answers: script.answers.clone() })
+        let stops_max = runs.iter().map(|run| survivors.tail(run.id).len()).sum::<usize>();
+        let (answers, stops_max) = (script.answers.clone(), stops_max + SPARE_STOPS);
+        Ok(Self { members, time, salt, answers, stops_max })
     }
 
     /// Runs the script, with so many steps in a window at most.
@@ -187,11 +194,16 @@ impl Stage {
         windows: &mut Vec<Window>,
     ) -> Result<(), Error> {
         let outcomes = Vec::from_iter(self.members.iter().map(|it| &it.results.outcomes));
+        // A withdrawal may have ended only after the request's turn.
         let is_open = |it: &&Retry| {
-            it.redo.is_on_trial && !outcomes[it.id.kernel.0 as usize].contains_key(&it.id)
+            (it.redo.is_on_trial || it.is_under_way)
+                && !outcomes[it.id.kernel.0 as usize].contains_key(&it.id)
         };
         let open: Vec<_> = script.par_requests().filter(is_open).collect();
         let mut failed = self.withdrawn(open)?;
+        for Retry { id, .. } in failed.iter().filter(|it| it.is_under_way) {
+            self.member(id.kernel).results.withdrawn.insert(*id);
+        }
         if failed.is_empty() {
             return Ok(());
         }
@@ -312,12 +324,16 @@ impl Stage {
         Ok(())
     }
 
-    /// Moves on to a time, and stops at each timer on the way.
+    /// Moves on to a time, and stops at each timer on the way. Where that is far more often than the kernels stopped at first, as
+    /// when clocks have jumped, it takes ever longer strides.
     fn pass_time(&mut self, until: Time) -> Result<(), Error> {
-        let mut reached = Time::default();
-        loop {
+        let (mut reached, mut stride) = (Time::default(), 1_u64);
+        for stops in 0.. {
+            if stops > self.stops_max {
+                stride = stride.saturating_mul(2);
+            }
             let dues = self.members.iter().filter_map(|member| member.kernel.pressure().next_due);
-            match dues.min().map(|due| due.max(Time(reached.0 + 1))) {
+            match dues.min().map(|due| due.max(Time(reached.0.saturating_add(stride)))) {
                 Some(due) if due <= until => {
                     (self.time, reached) = (due.max(self.time), due.max(self.time))
                 }
@@ -353,7 +369,7 @@ impl Stage {
 
     /// No kernel hears anything of the same round, so the result does not depend on which runs first.
     fn run_round(&mut self, has_work: &[bool]) -> Result<(), Error> {
-        let Self { members, time, salt, answers } = self;
+        let Self { members, time, salt, answers, .. } = self;
         let busy =
             Vec::from_iter(members.iter_mut().zip(has_work).filter(|it| *it.1).map(|it| it.0));
         let is_small = busy.len() == 1
