@@ -12,20 +12,22 @@
 //!
 //! This folder is the state. [`crank::txn`](crate::crank::txn) runs it, and [`messages::txn`](crate::messages::txn) has what the parts say.
 
+pub mod crowds;
 pub mod decisions;
 pub mod holds;
 pub mod locks;
 pub mod prepared;
 pub mod record;
 pub mod scope;
+pub mod spare;
 pub mod tape;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::sync::Arc;
 
 use crank_abi::VatId;
 
+use self::crowds::Crowds;
 use self::decisions::Decisions;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
@@ -39,8 +41,9 @@ use crate::{BatchIndex, Fault, KernelId, Time};
 
 /// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
-    records: HashedTable<TxnId, Arc<Record>>,
+    records: HashedTable<TxnId, Box<Record>>,
     clock: Register<(), LogicalTime>,
+    pub crowds: Register<(), Crowds>,
     pub locks: Locks,
     pub decisions: Decisions,
     index: Index,
@@ -65,9 +68,11 @@ struct Index {
 impl Transactions {
     pub fn restore(saved: &mut Saved, streams: &Streams) -> Result<Self, Fault> {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
+        let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
+            crowds: Register::new(Section::Crowds, (), crowds),
             locks: Locks::default(),
             decisions: Decisions::of(streams)?,
             index: Index::default(),
@@ -121,38 +126,40 @@ impl Transactions {
     }
 
     /// Takes a record out. It keeps its locks, and no longer waits.
-    pub fn take(&mut self, txn: TxnId) -> Option<Record> {
+    pub fn take(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.records.remove(&txn)?;
         self.index.remove(&record, &mut self.locks);
         if let Wait::Lock { lock, .. } = record.wait {
             self.freed.push(lock);
         }
-        Some(Arc::unwrap_or_clone(record))
+        Some(record)
     }
 
-    pub fn put(&mut self, record: Record) {
+    pub fn put(&mut self, record: Box<Record>) {
         self.index.add(&record, &mut self.locks);
-        self.records.add(&record.id(), Arc::new(record));
+        self.records.add(&record.id(), record);
     }
 
     pub fn release_locks(&mut self, record: &mut Record) {
-        self.release_those(record, |_| true);
-    }
-
-    /// Releases the locks of fields and rows, and keeps those that guard holds.
-    pub fn release_data_locks(&mut self, record: &mut Record) {
-        self.release_those(record, Lock::is_of_data);
-    }
-
-    fn release_those(&mut self, record: &mut Record, is_meant: impl Fn(Lock) -> bool) {
         let (age, is_awaited) = (record.age(), self.locks.has_claims());
-        record.locks.retain(|it| {
-            if is_meant(it.0) {
-                self.locks.release(it.0, age);
-                self.freed.extend(is_awaited.then_some(it.0));
+        for (lock, _) in record.locks.drain(..) {
+            self.locks.release(lock, age);
+            self.freed.extend(is_awaited.then_some(lock));
+        }
+    }
+
+    /// Releases the locks of fields and rows that it had not yet at this place of its list. It keeps those that guard holds.
+    pub fn release_data_locks(&mut self, record: &mut Record, first: usize) {
+        let (age, later) = (record.age(), record.locks.split_off(first));
+        let earlier = BTreeSet::from_iter(record.locks.iter().map(|it| it.0));
+        for (lock, mode) in later {
+            if lock.is_of_data() && !earlier.contains(&lock) {
+                self.locks.release(lock, age);
+                self.freed.push(lock);
+            } else {
+                record.locks.push((lock, mode));
             }
-            !is_meant(it.0)
-        });
+        }
     }
 
     #[inline(always)]
@@ -232,7 +239,7 @@ impl Index {
                 self.for_flushes.extend(kernels.iter().map(|kernel| (*kernel, *batch, txn)))
             }
             &Wait::Rights { ticket, .. } => _ = self.for_rights.insert(ticket, txn),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn => {}
+            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
         }
         record.wait.vat().inspect(|vat| *self.waiting_at.entry(*vat).or_default() += 1);
         self.checks.extend(record.check_at.map(|time| (time, txn)));
@@ -249,7 +256,7 @@ impl Index {
                 kernels.iter().for_each(|it| _ = self.for_flushes.remove(&(*it, *batch, txn)))
             }
             Wait::Rights { ticket, .. } => _ = self.for_rights.remove(ticket),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn => {}
+            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
         }
         if let Some(vat) = record.wait.vat()
             && let Some(count) = self.waiting_at.remove(&vat).filter(|count| *count > 1)
@@ -265,12 +272,14 @@ impl Part for Transactions {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.records.checkpoint(delta);
         self.clock.checkpoint(delta);
+        self.crowds.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { records, clock, locks, decisions, index, freed } = self;
+        let Self { records, clock, crowds, locks, decisions, index, freed } = self;
         records.list(listing);
         clock.list(listing);
+        crowds.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::index", || (index, freed));

@@ -172,10 +172,7 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.undos.note_effect();
                 append(answer, &timer);
             }
-            Ask::CancelTimer(timer) => {
-                self.crank.check_cancel(self.actor, timer)?;
-                append(answer, &self.cancel_timer(timer)?);
-            }
+            Ask::CancelTimer(timer) => append(answer, &self.cancel_at_its_part(timer)?),
             Ask::Random => {
                 self.crank.work.effects.draws += 1;
                 let (_, seed) = self.crank.values_of_run(self.task, self.actor);
@@ -473,7 +470,7 @@ impl<'a> Writer<'a, '_> {
     }
 
     /// A timer that is already in its lane is dropped when its turn comes, for want of this entry.
-    fn cancel_timer(&mut self, timer: TimerId) -> Result<bool, Fault> {
+    pub(super) fn cancel_timer(&mut self, timer: TimerId) -> Result<bool, Fault> {
         let Some(due) = self.crank.state.actors.write(self.name, Place::Timer(timer), None) else {
             return Ok(false);
         };

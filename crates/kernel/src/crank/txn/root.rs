@@ -8,12 +8,15 @@ use crank_abi::{Address, Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKin
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
-use crate::api::rules::{OPEN_BYTES_MAX, WAITS_BEFORE_LOCKING};
+use crate::api::origin::Origin;
+use crate::api::rules::OPEN_BYTES_MAX;
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
-use crate::messages::txn::{Commit, Deadline, Obstacle, Setback, TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{
+    Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
+};
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
@@ -47,9 +50,16 @@ impl Crank<'_> {
             deadline.iter_mut().for_each(|it| it.lacks = None);
             self.set_back(Setback::Stuck(Obstacle { vat, code: None }, deadline));
         } else {
-            self.dispatch(message)?;
+            self.run_root(message)?;
         }
         self.end_run(message)
+    }
+
+    fn run_root(&mut self, message: &Message) -> Result<(), Fault> {
+        match self.work.scope.record.terms.placing {
+            Placing::MovedFrom(_) => self.run_adopted(message),
+            _ => self.dispatch(message),
+        }
     }
 
     /// Says what kind of method the crank is about to start.
@@ -62,9 +72,23 @@ impl Crank<'_> {
         let terms = &mut scope.record.terms;
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
+        if matches!(start.manner, Manner::Request(..)) && scope.record.root.is_none() {
+            // A recovery redoes transactions in an order of its own.
+            terms.placing =
+                if self.state.restores.is_redoing { Placing::Fixed } else { Placing::Free };
+        }
         // Each run must make its calls under the same names.
         let first = Attempt { batch: Default::default(), position: 0 };
         task.lineage = start.lineage.or(|| Lineage::fresh(terms.seed, first, terms.began.0));
+    }
+
+    /// Lets a crank that is no transaction's handler make a call with no guest. It then is a root like any other.
+    pub(super) fn allow_calls(&mut self, origin: Origin) {
+        let (run, terms) = (&mut self.work.scope.run, &mut self.work.scope.record.terms);
+        if !run.is_atomic {
+            (run.is_used, run.frame.fuel_given) = (true, run.frame.fuel_left);
+            (terms.origin, terms.fuel_factor) = (origin, 1);
+        }
     }
 
     /// Whether the request that is being delivered has spent its key in an earlier run.
@@ -78,7 +102,9 @@ impl Crank<'_> {
         let scope = &self.work.scope;
         match scope.run.interrupt {
             Some(Interrupt::Wait(Wait::Replies { .. }))
-            | Some(Interrupt::Setback(Setback::Short(..) | Setback::Stuck(..))) => true,
+            | Some(Interrupt::Setback(
+                Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_),
+            )) => true,
             // A copy of the request would otherwise run beside it, and could be refused for what this holds.
             Some(Interrupt::Wait(_)) => !scope.record.holds.is_empty(),
             _ => false,
@@ -127,16 +153,8 @@ impl Crank<'_> {
             if blocks_lane {
                 self.state.mail.block(message.lane, Some(message.sent()));
             }
-            let message = message.clone();
-            record.root = Some(Root {
-                message,
-                handle,
-                is_admitted,
-                blocks_lane,
-                waits: 0,
-                doom: None,
-                needs: Vec::new(),
-            });
+            record.root =
+                Some(Root { handle, is_admitted, blocks_lane, ..Root::new(message.clone()) });
         }
         Ok(record.root.as_mut().expect("it has one now"))
     }
@@ -148,15 +166,13 @@ impl Crank<'_> {
             match self.work.scope.run.interrupt.take() {
                 Some(Interrupt::Again) => {
                     self.work.scope.run.clear();
-                    self.dispatch(message)?;
+                    self.run_root(message)?;
                     continue;
                 }
                 Some(Interrupt::Wait(wait)) => {
-                    let root = self.root(message)?;
-                    root.waits =
-                        root.waits.saturating_add(matches!(wait, Wait::Lock { .. }).into());
-                    // It could otherwise wait for one lock after another, for ever.
-                    self.work.scope.record.takes_locks |= root.waits >= WAITS_BEFORE_LOCKING;
+                    self.root(message)?;
+                    self.avoid_crowd(&wait);
+                    self.work.scope.record.count_wait(&wait);
                     self.suspend(wait)?;
                 }
                 Some(Interrupt::Setback(why)) => {
@@ -195,27 +211,28 @@ impl Crank<'_> {
             return Ok(());
         }
         if let Some(is_leg) = scope.run.committed_as_leg {
-            let thread = mem::take(&mut scope.run.thread);
+            let mut thread = mem::take(&mut scope.run.thread);
             let commit = Commit { id: scope.record.terms.id, dropped: thread.path.dropped, is_leg };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
-            for kernel in
-                thread.visited.into_iter().filter(|it| self.state.is_peer(*it)).collect::<Vec<_>>()
-            {
+            thread.visited.retain(|it| self.state.is_peer(*it));
+            for kernel in thread.visited {
                 self.signal_kernel(kernel, &TxnMessage::Commit(commit.clone()))?;
                 let frame = self.state.mail.streams.position_with(kernel).sent;
                 self.state.txns.decisions.add(kernel, frame, commit.clone());
             }
         }
         self.end_attempt()?;
-        let record = self.work.scope.take_record();
-        let Some(root) = record.root else { return Ok(()) };
+        let record = &mut self.work.scope.record;
+        let (root, txn, since) =
+            (record.root.take(), record.id(), record.terms.lessons.in_line_since);
+        self.work.scope.end_record();
+        let Some(root) = root else { return Ok(()) };
         if root.blocks_lane {
             self.state.mail.block(root.message.lane, None);
         }
         for need in root.needs {
-            let since = record.terms.lessons.in_line_since.unwrap_or_default();
             if let Some(vat) = self.state.apps.vat_of(need.party.address()) {
-                self.signal(vat, &TxnMessage::LeaveLines(record.terms.id.txn, since, need))?;
+                self.signal(vat, &TxnMessage::LeaveLines(txn, since.unwrap_or_default(), need))?;
             }
         }
         Ok(())
@@ -227,6 +244,7 @@ impl Crank<'_> {
         let (id, peers, holds) =
             (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
         record.tape.clear();
+        (record.has_served, record.answer) = (false, None);
         (record.prepared, record.flushed, record.deadline, record.told_root) =
             (Default::default(), Vec::new(), None, Told::Nothing);
         self.state.txns.release_locks(record);
@@ -246,6 +264,9 @@ impl Crank<'_> {
     pub(super) fn start_again(&mut self, why: Setback) -> Result<(), Fault> {
         self.end_attempt()?;
         let mut record = self.work.scope.take_record();
+        if let (Placing::MovedFrom(first), true) = (record.terms.placing, why.is_for_first_root()) {
+            return self.signal(first.txn.vat, &TxnMessage::Report(first, why));
+        }
         let (txn, terms) = (record.id(), &mut record.terms);
         let (root, lessons) = (record.root.as_mut().expect("it is a root"), &mut terms.lessons);
         terms.id.attempt = terms.id.attempt.saturating_add(1);
@@ -257,6 +278,8 @@ impl Crank<'_> {
         };
         record.wait = Wait::Turn;
         match why {
+            // It was cancelled while it was away.
+            Setback::Stuck(..) | Setback::Short(..) if root.doom.is_some() => {}
             Setback::Wounded => {}
             Setback::Diverged => record.takes_locks = true,
             Setback::AtBranch => lessons.avoids_branches = true,
@@ -265,6 +288,14 @@ impl Crank<'_> {
                 lessons.renewed_for.push(lane);
                 terms.began = self.state.txns.tick(self.state.head.time);
             }
+            Setback::Crowded(vat) => {
+                self.state.txns.crowds.hear_of(vat, self.state.head.time);
+                root.crowded = Some(vat);
+            }
+            Setback::Moves(vat) if terms.placing == Placing::Free && root.is_admitted => {
+                self.move_to(vat, &mut record)?
+            }
+            Setback::Moves(_) => {}
             Setback::Late(deadline) => keep_deadline(&deadline),
             Setback::StandsStill(deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));
@@ -280,6 +311,7 @@ impl Crank<'_> {
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
+                terms.placing = Placing::Fixed;
                 // The message that brings the funds may be the next in its lane.
                 if mem::take(&mut root.blocks_lane) {
                     self.state.mail.block(root.message.lane, None);
@@ -302,7 +334,8 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Fails the open transaction that is to answer a request or a call, and says whether there is one. Its root has not decided, so it leaves nothing.
+    /// Fails the open transaction that is to answer a request or a call, and says whether there is one. It leaves nothing,
+    /// unless it is a request that has moved, and has been decided there meanwhile.
     pub fn fail_transaction(
         &mut self,
         handle: Handle,
@@ -314,7 +347,10 @@ impl Crank<'_> {
         };
         self.note_resumed(&record);
         let own = mem::replace(&mut self.work.scope.record, record);
-        self.start_again(Setback::Failed(failure()))?;
+        match self.work.scope.record.wait {
+            Wait::Moved(vat) => self.doom_moved(vat, failure())?,
+            _ => self.start_again(Setback::Failed(failure()))?,
+        }
         self.work.scope.record = own;
         Ok(true)
     }
@@ -344,18 +380,22 @@ impl Writer<'_, '_> {
             return Ok(crank.end_as_root(end).map(|()| None));
         }
         let end = Writer { crank, task, program, actor, name }.run(cause, memory)?;
-        Ok(match end {
+        if !crank.work.scope.run.is_used {
+            return Ok(end);
+        }
+        let end = match end {
             Err(failure) if crank.work.scope.run.frame.rolled_back.is_some() => {
                 crank.take_back(Default::default(), failure).map(|()| None)
             }
             end => end,
-        })
+        };
+        Ok(crank.end_as_root(end))
     }
 }
 
 impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
-    pub fn end_as_root(&mut self, end: Result<(), Failure>) -> Result<(), Failure> {
+    pub fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
         let scope = &mut self.work.scope;
         let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
@@ -375,7 +415,7 @@ impl Crank<'_> {
     pub fn decide_to_commit(
         &mut self,
         task: &mut Task,
-        own: &ActorName,
+        own: Option<&ActorName>,
         is_alone: bool,
     ) -> Result<(), Fault> {
         if self.work.scope.record.terms.keeps_undos {
@@ -387,7 +427,7 @@ impl Crank<'_> {
         let goes_on = self.work.scope.run.thread.has_sent
             || effects.has_fallible_send
             || !effects.alarms.is_empty();
-        let is_leg = self.settle_callees(Some(own))? || goes_on || !is_alone;
+        let is_leg = self.settle_callees(own)? || goes_on || !is_alone;
         self.work.scope.run.committed_as_leg = Some(is_leg);
         if is_leg { self.add_to_imbalance() } else { Ok(()) }
     }
