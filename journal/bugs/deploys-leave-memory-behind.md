@@ -11,8 +11,8 @@ The machine code stays at about eleven modules. The heap grows, and about half o
 | No huge page is mapped ahead for a thread that is under ten seconds old, and the cache keeps 16 MiB of idle code instead of 48. This was kept | 7 to 13 |
 | That, with `MIMALLOC_ARENA_PURGE_MIN_SIZE=64` | 1, over 36 deploys |
 | That size only for one collection after each compilation | 6 |
-| That size for a minute after each deploy has begun | 13 |
+| That size for a minute after each deploy has begun | 13 over the first 24, but in another run 1 from the 12th to the 48th |
 
-Why the last did not do what the variable does is not known. The variable splits huge pages, and its cost was not measured. Compiler threads that outlive a module were not tried.
+So the last may end the growth, but at 400 MiB where the variable stayed under 270. It was taken out, as those runs do not settle that. The variable splits huge pages, and its cost was not measured. Compiler threads that outlive a module were not tried.
 
 **Test.** None.
