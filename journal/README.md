@@ -165,6 +165,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Breaking in](break-in.md): an independent attempt, what held and what did not.
 - [Did the fixed bugs stay fixed?](rerunning-reproductions.md): every reproduction run again, and those that passed for the wrong reason.
 - [Replaced tests](replaced-tests.md): fault tests that were changed after they failed, and the checks of those changes. [The early ones](replaced-tests-early.md) and [those of the first fixes](replaced-tests-first-fixes.md) have pages of their own. So has [one of clean stops](replaced-tests-clean-stops.md).
+- [A second reading of the changed tests](second-reading-of-the-tests.md): which are weaker, and which assumptions had no proof.
 - [The load generator](load-and-checker.md): timing without flattery, and checking every answer.
 - [Small machines on one large one](rig.md): a share of a core and a delay for each node, and what that shows.
 - [The first ten minutes](first-ten-minutes.md): two apps written from the docs alone, and every stumble.

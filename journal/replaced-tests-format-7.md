@@ -23,11 +23,5 @@
 
 ## The second reading
 
-Two models that wrote none of the changes read this list and the others of format 7, but for the last two rows. They found these checks weaker than before, and that is still so:
-
-| Check | No longer checks |
-|---|---|
-| The simulator's refusals | An earlier attempt of a refused trade may explain a refusal, with no evidence that it held anything. [No two excuse each other](replaced-tests-identity.md#checks-that-were-made-strict-again) any more |
-| The oracle's refusals | They are bounded by what overlapping programs could take, not by what they held |
-| `old_successors` | Deleted. The code for old successors has no test |
-| `cancels::such_a_handler..` | The final balance |
+Two models that wrote none of the changes read this list and the others of format 7, but for the last two rows. They found these checks weaker than before: the simulator, the rejoin model and `demotions` after a recovery, `lost_disks`, `leave_a_disk_out`, the simulator's and the oracle's refusals, chaos's kernels of a read, `closes`, `builds`, `halts`, the two copies of a disk, `old_successors`, `cancels` and `audit`.
+[A later reading](second-reading-of-the-tests.md) says which are restored.

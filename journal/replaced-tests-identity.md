@@ -1,6 +1,6 @@
 # Tests that changed when identity stopped being inferred
 
-See [the design](identity.md). Nobody but their author has read these changes yet.
+See [the design](identity.md). Those since `f55db3ac` have had [a second reading](second-reading-of-the-tests.md).
 
 | Test | It demanded | It demands |
 |---|---|---|

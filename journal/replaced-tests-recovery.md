@@ -1,6 +1,6 @@
 # Tests that went with the vouch
 
-None of this has had a second reader yet.
+What was restored has had [a second reading](second-reading-of-the-tests.md).
 
 ## Replaced
 

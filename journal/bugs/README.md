@@ -542,7 +542,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k2-copy-drops-new-field](k2-copy-drops-new-field.md): Old code's copy of a row lacks its new fields.
 - [k20-credit-before-debit](k20-credit-before-debit.md): A close missed a credit that was arranged before its debit.
 - [k21-final-transfer-taken-back](k21-final-transfer-taken-back.md): A transfer is taken back after `point_of_no_return`.
-- [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Now a stated assumption.**
+- [k22-incident-omits-undos](k22-incident-omits-undos.md): An incident omits undos that were dropped for want of room. **Fixed in part.**
 - [k23-debit-refunded-credit-stays](k23-debit-refunded-credit-stays.md): A stalled request refunds its debit and keeps its credit.
 - [k24-change-taken-back-twice](k24-change-taken-back-twice.md): A change that its caller reverses by hand is taken back again when that caller fails.
 - [k25-ts-call-is-overtaken](k25-ts-call-is-overtaken.md): In TypeScript, a later message overtakes an earlier call, if their list is typed `unknown[]` or goes to a combinator of the app's own.
@@ -599,7 +599,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
 - [k74-hot-actor-slows-neighbours](k74-hot-actor-slows-neighbours.md): K74: a hot actor slows its neighbours. **No bug.**
 - [k75-old-tasks-lose-their-undos](k75-old-tasks-lose-their-undos.md): A task from format 5 sends no undo after the upgrade, and a large kernel cannot be converted. **Now a stated assumption.**
-- [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed.**
+- [k76-earlier-key-has-no-look-up](k76-earlier-key-has-no-look-up.md): A key from before the upgrade from format 5 could not be looked up (K76). **Fixed in part.**
 - [k77-retry-of-chained-undos](k77-retry-of-chained-undos.md): An operator's `retry` of a stalled chain of transfers takes back only one link, though the funds for all are there.
 - [k78-idle-request-stalls](k78-idle-request-stalls.md): A request that changed nothing ends as `stalled`.
 - [k79-running-calls-count-as-ok](k79-running-calls-count-as-ok.md): Calls that were stuck counted as `ok` in the metrics.
@@ -795,7 +795,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [standing-order-is-never-undone-again](standing-order-is-never-undone-again.md): After a forced recovery, every later failure of a standing order stalls. **Open.**
 - [stateless-actor-cannot-refuse](stateless-actor-cannot-refuse.md): An actor that stored nothing could not shut an open stream out.
 - [stuck-cancel-hangs-request](stuck-cancel-hangs-request.md): A request that ends by itself in 3 s never ends once a client has tried to cancel it: it is neither cancelled nor finished, in a healthy cluster.
-- [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Now a stated assumption.**
+- [successor-made-after-switch-is-hit](successor-made-after-switch-is-hit.md): Work for an actor that was destroyed before `crank rules 3` changes a successor that is made afterwards. **Fixed in part.**
 - [successor-reads-old-feed](successor-reads-old-feed.md): A new actor's guard opens the events of the destroyed actor that had its name. **No bug.**
 - [suspended-node-runs-old-key-again](suspended-node-runs-old-key-again.md): A node that had been suspended ran a text key a second time.
 - [switch-after-loss-withholds-nothing](switch-after-loss-withholds-nothing.md): A payment was made twice if the loss came before the switch of rules.

@@ -1,0 +1,45 @@
+# A second reading of the changed tests
+
+A model that wrote none of the changes read every test, judge and check that lost lines between `f55db3ac` and `6f354447`. It also read `checks/promises` and the simulator's `combined`, `survivors`, `too_old` and `reopening` against `66738c85`. It ran nothing.
+
+## Weaker
+
+| Check | No longer checks |
+|---|---|
+| `recovery::no_answer_changes_if_every_request_survives` | It is as strict for transactions. Its new runs of workflows let answers change when funds are thin, against its name |
+| `checks/promises`, `purses.refusals` | That a transfer of plentiful funds is not refused as `Short`. Any refusal after the deadline passes, since a purse does not note the reason. Nor does it check that none is made late |
+| `escrow/model/transfers.rs` | The order of lines and freedom from livelock in every interleaving. Its protocol is gone, but those promises stand, and the new one has no such model |
+| `old_successors` | Old handlers, a destroy that is undone after its successor's, and retries of old incidents and timers. `format_upgrade::successors` restores four cases of old undos |
+| The simulator's and the oracle's refusals | That whatever explains a refusal really held funds. No two refusals excuse each other any more |
+| The simulator after a recovery | The workloads' final checks, in a seed that has lost a call which set them up. Its new check of published events skips a deposed leader's log |
+| `kept_replies::one_cancel_does_not_wait_for_another` | The early end of the second cancel. No document promised it, and the order of messages rules it out |
+| `memory::the_waiting_transfers_of_one_request..` | A party's kernel, when transfers from 15 others wait there |
+| `feeds::a_restore_keeps_the_cursors..` | A second kernel's event after the restore. The order that it demanded was not promised, but it could have allowed either |
+| The Python and TypeScript clients | A cancel's note, and that a whole actor's read has no `batches` |
+| `undo::an_incident_lists_even_those` | It was expected to fail, and now demands less. K22 has no reproduction |
+
+## Not weaker
+
+| Verdict | Checks |
+|---|---|
+| At least as strict | The simulator's `combined`, books, payments and recovery; chaos's kernels of a read; the oracle, where only a saga may stall, and its refused undo is judged; `closes`, `cuts`, `split_timers`, `readers`, `candidates`, `tails`, `lost_nodes`, `format_upgrade`, `packages`; four tests that moved to `redone.rs`; the rest of `checks/promises`, whose scenes of recovery have not been run |
+| Follows an agreed change | `kept_fields`, `exact_undos`, `lost_updates`, `lines`, `assert_all_is_free`, `unmarked.ts`; D21 and D132 |
+| Follows a new rule, and still needs two disks | The simulator's judges of commits and archives, once a voter is given up |
+| Gone with its mechanism | `survivors.rs`, `too_old.rs`, the vouch in `reopening.rs`, `unproved`, the unit tests of `consents.rs` and `readership.rs`, and the reproductions of fixed bugs |
+
+One more promise has changed. D138 said that a cursor which a recovery had lost gets 410, and now says that it resumes. That is weaker where a recovery ends in a deposed leader's batches, which the README lists.
+
+Of [the earlier findings](replaced-tests-format-7.md#the-second-reading), these are restored: the rejoin model, `demotions`, `lost_disks`, `leave_a_disk_out`, chaos's reads, `closes`, `builds`, `halts`, the two copies of a disk, `cancels` and `audit`. The simulator's recovery, the refusals and `old_successors` are restored in part, as above.
+
+## Known issues that became assumptions
+
+Only a proof that no fix exists allows that.
+
+| Issue | Verdict |
+|---|---|
+| K6, K33, K44, K61, K75, K120, K121, K128, a cloned majority, old disks of two builds | Proved: two runs look the same, and need different answers |
+| K63, K65, K70 | Proved, given the other promises: each way out breaks one |
+| [K22](bugs/k22-incident-omits-undos.md) | **Put back.** It shows that a kernel cannot keep the dropped undos, but not that they cannot be listed from the history |
+| [K45](bugs/k45-one-crank-holds-its-kernel.md) | **Put back.** It shows that no count is exact. Counting the chases that it names was rejected for its cost, and the optimiser's seconds are not covered |
+| [An old handler's successor](bugs/successor-made-after-switch-is-hit.md) | **Put back.** The history has the destroys, and an old undo beyond the bound could stall instead of changing another actor |
+| [K76](bugs/k76-earlier-key-has-no-look-up.md) | **Put back.** It was called fixed, but is so only for format 6. For format 5 it argues only from cost |
