@@ -3,7 +3,7 @@
 **Problem.** The clearing example keeps money in fields, and one firm is in three of ten trades. A part holds its locks until its root's `Commit` comes, so that firm made one trade for each round trip at best.
 On three busy local nodes with eight kernels it answered 143 a second, where Postgres made 562 in the same minute.
 
-`bench-kernel hot-fields` shows this without a clock. Eight bare kernels each run one batch in a *round*, and a packet takes one round. Postgres, whose house row is locked through each commit, would make one trade a round.
+`bench-kernel hot-fields --kernels 8` shows this without a clock. Eight bare kernels each run one batch in a *round*, and a packet takes one round. Postgres, whose house row is locked through each commit, would make one trade a round.
 
 ## Options
 

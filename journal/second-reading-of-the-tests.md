@@ -7,7 +7,7 @@ A model that wrote none of the changes read every test, judge and check that los
 | Check | No longer checks |
 |---|---|
 | `recovery::no_answer_changes_if_every_request_survives` | It is as strict for transactions. Its new runs of workflows let answers change when funds are thin, against its name |
-| `checks/promises`, `purses.refusals` | That a transfer of plentiful funds is not refused as `Short`. Any refusal after the deadline passes, since a purse does not note the reason. Nor does it check that none is made late |
+| `checks/promises`, `purses.refusals` | That no transfer is made late. It had also let any refusal after the deadline pass. A purse now notes when the reason is `Late`, and only that is excused |
 | `escrow/model/transfers.rs` | The order of lines and freedom from livelock in every interleaving. Its protocol is gone, but those promises stand, and the new one has no such model |
 | `old_successors` | Old handlers, a destroy that is undone after its successor's, and retries of old incidents and timers. `format_upgrade::successors` restores four cases of old undos |
 | The simulator's and the oracle's refusals | That whatever explains a refusal really held funds. No two refusals excuse each other any more |

@@ -40,6 +40,19 @@ The reads of split actors already fence other kernels to get one moment. So a ro
 - **Locks are hashes.** Names would take most of a record's bytes, and a collision is only a wait.
 - **A join goes side by side only if its callees call no further kernel.** Kernels share no state, so that has the result of program order.
 
+## Cheaper messages between kernels
+
+Under callgrind, a trade across kernels spent most of its extra instructions on `postcard` and on the allocator. So the usual messages are laid out by hand (`messages/txn/wire.rs`), and records are used again (`txn/spare.rs`).
+The two were measured only together, in a release build.
+
+| Instructions a trade | Before | After |
+|---|---|---|
+| On one kernel | 78,500 | 73,600 |
+| On four kernels | 215,800 | 189,500 |
+| The whole market | 124,000 | 115,000 |
+
+That is a trim. What is left is spread over the letter, the lane and the task that each request still gets, and only leaving those out can reach 25,000.
+
 ## What the oracle found
 
 - An old waiter passed a lane's lock without keeping it, and so took turns with two younger ones for ever.

@@ -98,9 +98,10 @@ def refusals(history: History) -> Verdicts:
             is_right = not is_made
         elif is_made:
             is_right = "nothing" not in needs
+        elif f"{step['tag']} late" in plan.result:
+            is_right = step["ms"] is not None and ended_ms >= began_ms + wait_ms
         else:
-            is_late = step["legs"] and step["ms"] is not None and ended_ms > began_ms + wait_ms
-            is_right = is_late or (bool(needs - {"plenty"}) and ended_ms >= began_ms + wait_ms)
+            is_right = bool(needs - {"plenty"}) and ended_ms >= began_ms + wait_ms
         note = plan.result[step["tag"]]
         yield None if is_right else f"{step} ended as {note}: {history.tell(plan.answer)}"
 

@@ -123,7 +123,13 @@ export class Pouch {
         return true;
       case "transfer": {
         const named = legs.map((leg) => ({ type: Pouch, from: leg[0], to: leg[1], asset: leg[2], amount: leg[3] }));
-        return await ctx.transfer(named, waiting).then(() => true, refused);
+        try {
+          await ctx.transfer(named, waiting);
+          return true;
+        } catch (error) {
+          if (error instanceof TransferRefusal && error.reason === "late") notes[`${tag} late`] = [true, 0n, 0n];
+          return refused(error);
+        }
       }
       case "pay":
         if ((await ctx.escrow.applyUndoable({ [asset]: -amount }, waiting).catch(refused)) === false) return false;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::time::Duration;
 
-use crankworks::{Answer, Context, Leg, Map, Result, bail, join_all};
+use crankworks::{Answer, Context, Leg, Map, PartyRefusal, Result, bail, join_all};
 
 const MARKS_PER_PAGE: usize = 200;
 
@@ -41,6 +41,7 @@ struct Step {
 }
 
 /// By tag: whether the step got what it wanted, and when it began and ended.
+/// A transfer that was refused as late has a second note, under `"<tag> late"`.
 type Notes = BTreeMap<String, (bool, u64, u64)>;
 
 #[crankworks::data]
@@ -157,10 +158,14 @@ async fn take(ctx: Context<Purse>, step: Step, notes: &mut Notes) -> Result<bool
             let transfer = ctx.transfer(legs.iter().map(|(from, to, asset, amount)| {
                 Leg::new::<Purse>(from, to, asset, (*amount).into())
             }));
-            return Ok(match deadline_ms {
-                Some(deadline_ms) => transfer.until(deadline_ms).await.is_ok(),
-                None => transfer.await.is_ok(),
-            });
+            let outcome = match deadline_ms {
+                Some(deadline_ms) => transfer.until(deadline_ms).await,
+                None => transfer.await,
+            };
+            if outcome.as_ref().is_err_and(|why| why.refusal == Some(PartyRefusal::Late)) {
+                notes.insert(format!("{tag} late"), (true, 0, 0));
+            }
+            return Ok(outcome.is_ok());
         }
         "pay" => {
             let debited = match deadline_ms {
