@@ -34,3 +34,5 @@ Three of those in `fetches` showed that a call to the outside keeps its key when
 | `lost_disks` | A returning disk with given-up batches, soon, late and without its log, never shows them. A checkpoint beyond the log is kept. A log without its checkpoint has its requests named. Batches in the store are kept, or not mixed with new ones. A shut kernel answers 503, and streams go on both ways |
 
 The old tests demanded that a returning disk halts. It is now set aside, so they demand that it catches up, and that it shows nothing given up on the way.
+
+`recovery::no_answer_changes_if_every_request_survives` was for a while weakened to let thinly funded workflows change. Its first demand is back, on the same seeds: no answer changes. For those workflows it is expected to fail.

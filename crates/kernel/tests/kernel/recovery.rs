@@ -247,37 +247,31 @@ fn no_kernel_moves_back_if_nothing_is_lost() {
 }
 
 /// Kernel 0 has firms, but no contract.
+fn keep_every_answer(app: &str, seed: u64, funds: u64) {
+    let mut cluster = Cluster::new(3, &[app], Stormy, seed);
+    let survive = trade(&mut cluster, funds, &[1, 2]);
+    let Report { redone, changed, .. } = check(&cluster, survive, funds);
+    assert!(redone > 100);
+    assert!(
+        changed.is_empty(),
+        "{app}, seed {seed}: {} of {redone} answers change, such as {:?}",
+        changed.len(),
+        changed.first()
+    );
+}
+
 #[test]
 fn no_answer_changes_if_every_request_survives() {
-    for app in APPS {
-        for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10, 10, 10]) {
-            let mut cluster = Cluster::new(3, &[app], Stormy, seed);
-            let survive = trade(&mut cluster, funds, &[1, 2]);
-            let Report { redone, changed, .. } = check(&cluster, survive, funds);
-            println!("{app}, seed {seed}: {} of {redone} answers change", changed.len());
-            // Nothing shows what a workflow did on the lost kernel, or in which order. So with thin funds, only one that was rejected
-            // among the others is sure to keep its answer.
-            let settled =
-                Some(Outcome::Returned(crate::cluster::encode(&json!({"status": "settled"}))));
-            let may_change = |it: &crank_redo::Changed| {
-                let terms =
-                    cluster.view::<Value>(&it.call.as_ref().unwrap().0.to_string(), "summary", &());
-                let is_lost = |side| {
-                    cluster.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap()))
-                        == 0
-                };
-                app != "tidewater"
-                    && funds == 10
-                    && (it.before == settled || is_lost("buyer") || is_lost("seller"))
-            };
-            assert!(
-                redone > 100 && changed.iter().all(may_change),
-                "{app}, seed {seed}: {} of {redone} change, such as {:?}",
-                changed.len(),
-                changed.first()
-            );
-        }
+    for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10, 10, 10]) {
+        keep_every_answer("tidewater", seed, funds);
     }
+    keep_every_answer("tidewater-five", 0, 1_000_000);
+}
+
+#[test]
+#[should_panic(expected = "answers change")]
+fn no_answer_of_a_thinly_funded_workflow_changes_if_every_request_survives() {
+    (1..6).for_each(|seed| keep_every_answer("tidewater-five", seed, 10));
 }
 
 #[test]
