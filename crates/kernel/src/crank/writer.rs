@@ -82,7 +82,7 @@ impl Answers for Writer<'_, '_> {
                 }
                 Some(Ask::Return(result)) => return self.give_result(result, question),
                 Some(Ask::Locate(actor)) => return self.locate(actor, answer),
-                Some(Ask::Escrow(ask)) => return self.ask_escrow(ask, answer),
+                Some(Ask::Escrow(ask)) if !only_reads(ask) => return self.ask_escrow(ask, answer),
                 Some(Ask::UndoByHand) => return Ok(self.promise_undo()),
                 _ => {}
             }
@@ -104,11 +104,8 @@ impl Answers for Writer<'_, '_> {
         conditions::check(self, &ask)?;
         conflicts::check(self, &ask)?;
         match ask {
-            Ask::Get { .. }
-            | Ask::Range { .. }
-            | Ask::Log { .. }
-            | Ask::Fail(_)
-            | Ask::Escrow(EscrowAsk::Standing | EscrowAsk::Total(_) | EscrowAsk::Totals(_)) => {
+            Ask::Escrow(ask) if !only_reads(ask) => return self.ask_escrow(ask, answer),
+            Ask::Get { .. } | Ask::Range { .. } | Ask::Log { .. } | Ask::Fail(_) | Ask::Escrow(_) => {
                 let Self { program, actor, name, .. } = *self;
                 if let Ask::Log { level, text } = ask {
                     let state = &mut *self.crank.state;
@@ -118,7 +115,6 @@ impl Answers for Writer<'_, '_> {
                 let logs = self.crank.trace.as_mut().map(|trace| &mut trace.logs);
                 return Reader { lens, logs, branches: None }.read(ask, answer, converted);
             }
-            Ask::Escrow(ask) => return self.ask_escrow(ask, answer),
             Ask::SetRoot(value) => return self.set_root(value),
             Ask::Put { map, key, value } => return self.put((map, key), value),
             Ask::Destroy => {
@@ -537,4 +533,8 @@ pub(crate) fn check_envelope(Envelope { to, method, argument }: Envelope<'_>) ->
         return Err(Halt::violation(format!("only the kernel may send `{ESCROW}`")));
     }
     check_size("an argument", argument, VALUE_BYTES_MAX)
+}
+
+fn only_reads(ask: EscrowAsk<'_>) -> bool {
+    matches!(ask, EscrowAsk::Standing | EscrowAsk::Total(_) | EscrowAsk::Totals(_))
 }
