@@ -105,7 +105,11 @@ impl Answers for Writer<'_, '_> {
         conflicts::check(self, &ask)?;
         match ask {
             Ask::Escrow(ask) if !only_reads(ask) => return self.ask_escrow(ask, answer),
-            Ask::Get { .. } | Ask::Range { .. } | Ask::Log { .. } | Ask::Fail(_) | Ask::Escrow(_) => {
+            Ask::Get { .. }
+            | Ask::Range { .. }
+            | Ask::Log { .. }
+            | Ask::Fail(_)
+            | Ask::Escrow(_) => {
                 let Self { program, actor, name, .. } = *self;
                 if let Ask::Log { level, text } = ask {
                     let state = &mut *self.crank.state;
