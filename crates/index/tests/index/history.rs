@@ -136,6 +136,7 @@ impl History {
             _ => {
                 let request = RequestId { kernel: self.kernel, batch: attempt.batch, key };
                 outputs.notices.push(Notice::Saved(attempt, request));
+                outputs.admitted.add(key, firm(0).address(), "call");
                 self.keys.insert(key, KeyState::Running(request, hash));
                 self.running.push(request);
             }
