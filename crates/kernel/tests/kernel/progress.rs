@@ -101,7 +101,9 @@ fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
     let mut stage = Stage::new();
     let hot = crowded_cell(&mut stage, 0);
     let firsts = [0; 100].map(|kernel| stage.cell(kernel));
-    let tickets = firsts.map(|first| stage.start(&first, &format!("emit call {hot} {{ set }}")));
+    // A callee whose answer depends on the call before it would still need a round trip each.
+    let program = format!("emit call {hot} {{ insert 1 }}");
+    let tickets = firsts.map(|first| stage.start(&first, &program));
     // One at a time, they would take over 600.
     stage.steps(200);
     for ticket in tickets {
