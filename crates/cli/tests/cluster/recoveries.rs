@@ -208,6 +208,18 @@ fn it_can_be_killed_at_every_step_and_run_again() {
 }
 
 #[test]
+fn a_sealed_node_that_restarts_still_gives_all_that_it_has() {
+    let mut loss = Loss::new();
+    let sealed = try_to_recover(&loss.cluster, &[]).unwrap();
+    loss.cluster.kill(&[2, 4]).unwrap();
+    loss.cluster.restart(&[2, 4]).unwrap();
+    let again = try_to_recover(&loss.cluster, &[]).unwrap();
+    assert_eq!((&again["kernels"][0], &again["changed"]), (&sealed["kernels"][0], &sealed["changed"]));
+    recover(&mut loss.cluster, &[]);
+    loss.check_recovered_once();
+}
+
+#[test]
 fn two_at_once_give_one_report_and_one_recovery() {
     let mut loss = Loss::new();
     let both = |flags: &[&str]| {

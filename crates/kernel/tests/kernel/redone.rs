@@ -8,6 +8,7 @@ use crate::cluster::{Cluster, encode};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::recovery::Logs;
+use crate::transfers::Market;
 
 fn puppets() -> (Cluster, [String; 2]) {
     let cluster = Cluster::new(2, &["probe"], Calm, 1);
@@ -218,4 +219,24 @@ fn a_request_that_lost_batches_may_have_answered_is_listed() {
     lose_from_here(&mut cluster, &names);
     let report = Logs::losing(&cluster, survive).recover().1;
     assert!(report.in_doubt.iter().map(|it| it.request).eq([first.request]), "{report:?}");
+}
+
+/// Its first time lies before its deadline, so it must not go by that once the deadline has passed.
+#[test]
+fn a_transfer_whose_funds_are_lost_gives_up_at_its_deadline() {
+    let mut market = Market::new(2, Calm, 0);
+    let survive = market.cluster.members[0].log.len();
+    let ticket = market.start(1, &[(0, 1, "cash", 150)], Some(1000), "answer");
+    market.cluster.drain();
+    market.cluster.pass_time(10);
+    market.deposit(0, "cash", 100);
+    assert_eq!(market.cluster.wait(ticket).result::<Option<String>>(), None);
+    market.cluster.pass_time(1500);
+    market.deposit(1, "cash", 1);
+
+    let (after, report) = Logs::losing(&market.cluster, survive).recover();
+    let batches = after.members[1].log.len();
+    assert!(report.changed.len() == 1 && batches < 200, "{batches} batches: {report:?}");
+    market.cluster = after;
+    assert_eq!(market.amounts("cash"), [100, 101]);
 }
