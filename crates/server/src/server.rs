@@ -256,6 +256,10 @@ fn start(
     let control =
         Arc::new(Control::new(map, incarnations, inbox.clone(), settings.request_timeout));
     let generations = crate::generations::Generations::open(&settings.data_dir, inbox.clone())?;
+    // The replicas of a sealed node load nothing, but a recovery must still find all that they have.
+    if generations.is_sealed() {
+        hosted.iter().chain(saved.keys()).for_each(|&kernel| histories.set_is_here(kernel, true));
+    }
     control.generations.get_or_init(|| generations);
     let log = LogWriter::start(
         (log, folder.space()),

@@ -55,7 +55,12 @@ impl Crank<'_> {
         let recalled = self.recalled(lineage, task, actor);
         let Record { terms, tape, .. } = &mut *self.work.scope.record;
         if tape.len() == 0 {
-            (terms.now, terms.seed) = recalled.unwrap_or((self.state.head.time, self.work.seed));
+            let now = self.state.head.time;
+            (terms.now, terms.seed) = recalled.unwrap_or((now, self.work.seed));
+            // At its first time, no attempt would ever see that a deadline has passed since.
+            if terms.lessons.deadlines.iter().any(|it| (terms.now..=now).contains(&it.at)) {
+                terms.now = now;
+            }
         }
         if self.state.handler_log.is_some() && lineage != Lineage::default() {
             let values = (terms.now, terms.seed);

@@ -51,6 +51,11 @@ impl Histories {
         let (reader, is_here) = self.0.get(&kernel)?;
         is_here.load(Relaxed).then(|| reader.clone())
     }
+
+    /// Says whether this node has a replica of a kernel.
+    pub fn set_is_here(&self, kernel: KernelId, is_here: bool) {
+        self.0[&kernel].1.store(is_here, Relaxed);
+    }
 }
 
 /// Invariant: while the archive is here, no order is.
@@ -111,7 +116,7 @@ impl Archives {
     /// Passes on an order. Never blocks.
     pub fn order(&self, kernel: KernelId, order: Order) {
         if matches!(order, Order::Load { .. } | Order::LookBeyond(_) | Order::Erase) {
-            self.histories.0[&kernel].1.store(!matches!(order, Order::Erase), Relaxed);
+            self.histories.set_is_here(kernel, !matches!(order, Order::Erase));
         }
         if matches!(order, Order::Seal { .. }) {
             self.queue.lock().note_checkpoint(kernel, Instant::now());
