@@ -214,7 +214,10 @@ fn a_sealed_node_that_restarts_still_gives_all_that_it_has() {
     loss.cluster.kill(&[2, 4]).unwrap();
     loss.cluster.restart(&[2, 4]).unwrap();
     let again = try_to_recover(&loss.cluster, &[]).unwrap();
-    assert_eq!((&again["kernels"][0], &again["changed"]), (&sealed["kernels"][0], &sealed["changed"]));
+    assert_eq!(
+        (&again["kernels"][0], &again["changed"]),
+        (&sealed["kernels"][0], &sealed["changed"])
+    );
     recover(&mut loss.cluster, &[]);
     loss.check_recovered_once();
 }
