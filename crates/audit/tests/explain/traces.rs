@@ -249,3 +249,35 @@ fn a_trace_has_a_cancel_even_if_its_outcome_is_found_without_that() {
         (cluster.deliveries(), true)
     );
 }
+
+#[test]
+fn a_request_that_has_moved_to_a_crowd_is_traced_to_its_answer() {
+    let mut cluster = Cluster::new(3, &["oracle"], Weather::Calm, 0);
+    let mut open = |kernel, name: &str| {
+        let id = cluster.id_on(kernel, "cell", name);
+        cluster.call(&format!("cell/{id}"), "open", &"").bytes();
+        id
+    };
+    let hot = open(2, "hot");
+    let firsts = Vec::from_iter((0..12).map(|nth| open(0, &format!("c{nth}x"))));
+    let fails = |nth: usize| nth % 3 == 2;
+    for (nth, first) in firsts.iter().enumerate() {
+        let program = format!("call {hot} {{ set }} {}", if fails(nth) { "fail" } else { "set" });
+        let job = serde_json::json!({"path": first, "program": program});
+        cluster.start(&format!("cell/{first}"), "run", &job);
+    }
+    cluster.drain();
+
+    let (record, mut moved) = (Record::of(&cluster), BTreeSet::new());
+    for first in record.deliveries.iter().filter(|it| it.admitted.is_some()) {
+        let subject = Subject::Request(first.admitted.unwrap());
+        let trace = record.auditor(1).trace(subject, 1000).unwrap();
+        assert!(trace.outcome.is_some() && trace.pending.is_empty(), "{trace:#?}");
+        let last = Subject::Delivery(trace.deliveries.last().unwrap().delivery.id);
+        assert_eq!(record.auditor(1).trace(last, 1000).unwrap().request, trace.request);
+        if format!("{trace:?}").contains("decide this request here") {
+            moved.insert(matches!(trace.outcome, Some(OutcomeView::Returned { .. })));
+        }
+    }
+    assert_eq!(moved.len(), 2, "one that has moved must succeed, and one must fail");
+}
