@@ -33,7 +33,7 @@ pub enum Content {
     Wake,
     /// One step in cancelling a request, in words.
     Cancel(String),
-    /// A transaction's calls to another kernel, their replies, or its commit, in words.
+    /// A transaction's calls to another kernel, their replies, its commit, or its move to another root, in words.
     Transaction(String),
     /// Anything else that is said of an open transaction, in words. Whoever has something to say sends it, so it is not foreseen.
     Signal(String),
@@ -293,7 +293,10 @@ impl Content {
             Body::Cancel(cancel) => Self::Cancel(cancel.to_string()),
             Body::Txn(_, bytes) => match TxnMessage::read(bytes) {
                 Some(
-                    it @ (TxnMessage::Calls(_) | TxnMessage::Replies(_) | TxnMessage::Commit(_)),
+                    it @ (TxnMessage::Calls(_)
+                    | TxnMessage::Replies(_)
+                    | TxnMessage::Commit(_)
+                    | TxnMessage::Adopt(_)),
                 ) => Self::Transaction(it.to_string()),
                 other => Self::Signal(other.map(|it| it.to_string()).unwrap_or_default()),
             },

@@ -174,8 +174,9 @@ impl Crank<'_> {
             return Ok(());
         };
         let account = record.terms.origin.account;
-        let handle = self.state.take_record(first.txn).and_then(|it| it.root?.handle);
-        let Some(handle) = handle else { return Ok(()) };
+        let Some(first) = self.state.take_record(first.txn) else { return Ok(()) };
+        self.observe(|trace| trace.resumed.extend(first.last_crank));
+        let Some(handle) = first.root.and_then(|it| it.handle) else { return Ok(()) };
         if let (true, Waiter::Client(key)) = (answer.has_rolled_back, handle.waiter) {
             self.work.rolled_back.push(key);
         }
