@@ -268,7 +268,7 @@ impl<A: Actor> Context<A> {
 
     /// Cancels one of this actor's timers, and says whether it was still to be delivered.
     ///
-    /// The handler fails if another part of a split actor has set it.
+    /// Any part of a split actor can cancel it, and waits for the part that has set it.
     pub fn cancel(self, timer: Timer) -> bool {
         host::parse(&host::ask(&Ask::CancelTimer(TimerId(timer.0))))
     }

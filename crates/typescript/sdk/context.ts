@@ -205,7 +205,7 @@ export const ctx = {
     return timer;
   },
 
-  /** Cancels one of this actor's timers, and says whether it was still to be delivered. The handler fails if another part of a split actor has set it. */
+  /** Cancels one of this actor's timers, and says whether it was still to be delivered. Any part of a split actor can cancel it, and waits for the part that has set it. */
   cancel(timer: Timer): boolean {
     const start = begin(Ask.CancelTimer);
     writeBigVarint(BigInt.asUintN(64, timer));
