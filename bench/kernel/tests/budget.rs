@@ -16,15 +16,15 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "small", &Recorded { fuel: 59_000, instructions: 121_300 });
-    check("tidewater-five", "small", &Recorded { fuel: 85_600, instructions: 175_600 });
+    check("tidewater", "small", &Recorded { fuel: 59_000, instructions: 113_500 });
+    check("tidewater-five", "small", &Recorded { fuel: 86_400, instructions: 169_000 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "streams", &Recorded { fuel: 114_100, instructions: 338_500 });
-    check("tidewater-five", "streams", &Recorded { fuel: 86_300, instructions: 221_800 });
+    check("tidewater", "streams", &Recorded { fuel: 114_400, instructions: 297_100 });
+    check("tidewater-five", "streams", &Recorded { fuel: 87_300, instructions: 217_900 });
 }
 
 fn check(app: &str, workload: &str, recorded: &Recorded) {
