@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest, Notice,
-    RequestTag, SeenCall, Time,
+    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest,
+    MovedAnswer, Notice, RequestTag, SeenCall, Time,
 };
 
 use crate::footprints::Observed;
@@ -46,6 +46,8 @@ pub struct Ran {
     pub values: Vec<(RequestTag, FirstValues)>,
     /// The requests that have moved here and were committed, each with how many notices came before.
     pub decided: Vec<(RequestTag, usize)>,
+    /// The requests that have moved away and were committed.
+    pub moved: Vec<MovedAnswer>,
 }
 
 /// Where a packet came from.
@@ -90,6 +92,7 @@ impl FirstRun {
                 observed,
                 values: std::mem::take(&mut kernel.handler_log().values),
                 decided: std::mem::take(&mut kernel.handler_log().decided),
+                moved: std::mem::take(&mut kernel.handler_log().moved),
             });
             progress.advance(1);
         }
@@ -116,6 +119,7 @@ impl FirstRun {
             log.runs.clear();
             log.values.clear();
             log.decided.clear();
+            log.moved.clear();
         }
         Ok(calls)
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use crate::{ActorId, EventLog, FirstValues, RequestTag, Time};
+use crate::{ActorId, EventLog, FirstValues, KernelId, RequestTag, Time};
 
 /// All that was logged since its owner last emptied it.
 #[derive(Debug, Default)]
@@ -18,12 +18,25 @@ pub struct HandlerLog {
     pub values: Vec<(RequestTag, FirstValues)>,
     /// The requests of other kernels that have moved here and were committed, each with how many notices its batch had by then.
     pub decided: Vec<(RequestTag, usize)>,
+    /// The requests of this kernel that have moved to another, and were committed.
+    pub moved: Vec<MovedAnswer>,
     /// The events that a redo has muted.
     pub muted: EventLog,
     /// The requests whose calls are to be described.
     pub sought: BTreeSet<RequestTag>,
     /// Those calls.
     pub calls: Vec<SeenCall>,
+}
+
+/// What a request's own kernel has heard of a decision elsewhere.
+#[derive(Debug, Clone, Copy)]
+pub struct MovedAnswer {
+    /// The request.
+    pub request: RequestTag,
+    /// The kernel that has decided it.
+    pub root: KernelId,
+    /// It grows with each decision there.
+    pub rank: u64,
 }
 
 /// One run of a handler, from its start or from an await.

@@ -19,7 +19,10 @@ use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handle, Waiter};
 use crate::tasks::task::Task;
 use crate::txn::record::Record;
-use crate::{ActorId, Fault, FirstValues, HandlerLog, HandlerRun, SeenCall, Time, Uses};
+use crate::{
+    ActorId, Fault, FirstValues, HandlerLog, HandlerRun, KernelId, MovedAnswer, SeenCall, Time,
+    Uses,
+};
 
 /// Answers as a [`Writer`] does, and takes notes.
 struct Logging<'w, 'a, 'k> {
@@ -91,6 +94,12 @@ impl Crank<'_> {
     pub fn log_decision(&mut self, account: Account) {
         let notices = self.work.notices.len();
         self.log().decided.push((account.tag(), notices));
+    }
+
+    /// Logs that a request which has moved to another kernel is answered here.
+    #[cold]
+    pub fn log_moved_answer(&mut self, account: Account, root: KernelId, rank: u64) {
+        self.log().moved.push(MovedAnswer { request: account.tag(), root, rank });
     }
 
     /// Logs a view that a workflow has called.

@@ -237,6 +237,9 @@ pub(crate) struct Commit {
     pub dropped: Dropped,
     /// Whether it may be one leg of a longer trade, and so counts towards the [imbalance](crate::Imbalance).
     pub is_leg: bool,
+    /// If the request has moved, this grows with each decision of its root's kernel. Otherwise it is 0.
+    /// A recovery that has lost that kernel's batches learns their order from it.
+    pub rank: u64,
 }
 
 /// The amounts that a party lacks, and for which a transaction stands in its lines.

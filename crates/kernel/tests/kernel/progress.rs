@@ -162,3 +162,30 @@ fn a_recovery_redoes_requests_that_have_moved_in_the_order_in_which_they_were_de
     let report = Logs::losing(&stage.cluster, survive).recover().1;
     assert!(report.redone >= 60 && report.changed.is_empty(), "{report:?}");
 }
+
+#[test]
+fn it_finds_that_order_even_if_the_batches_that_decided_them_are_lost() {
+    let mut stage = Stage::new();
+    let hot = stage.cell(0);
+    let firsts = Vec::from_iter((0..30).map(|nth| stage.cell(1 + nth % 2)));
+    for first in &firsts {
+        stage.start(first, &format!("call {hot} {{ set }}"));
+    }
+    stage.cluster.drain();
+    let survive = stage.cluster.members[0].log.len();
+    // After one of these delays, kernel 1's write is decided first but answered last.
+    for delay in 1..10 {
+        let [write, read] = ["insert", "row"].map(|it| format!("call {hot} {{ {it} {delay} }}"));
+        stage.start(&firsts[0], &write);
+        stage.steps(delay);
+        stage.cluster.network.cut_off = Some(KernelId(1));
+        stage.start(&firsts[1], &write);
+        stage.steps(10);
+        stage.cluster.network.cut_off = None;
+        stage.cluster.drain();
+        stage.start(&firsts[1], &read);
+        stage.cluster.drain();
+    }
+    let report = Logs::losing(&stage.cluster, survive).recover().1;
+    assert!(report.redone >= 27 && report.changed.is_empty(), "{report:?}");
+}

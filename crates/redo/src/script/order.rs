@@ -3,7 +3,7 @@
 //! A request stands where it was decided, which is another kernel than its own if it has moved. But a workflow moves up to where it first moved an amount, since others may have spent
 //! that before it ended.
 
-use crank_kernel::{RequestTag, Time};
+use crank_kernel::{MovedAnswer, RequestTag, Time};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -36,6 +36,8 @@ pub fn merge(batches: Vec<Batch<'_>>) -> Vec<Step> {
             decisions.insert(request, (batch, Within::Step { place, decision }, ran.time));
         }
     }
+    let moved = batches.iter().flat_map(|it| &it.ran.moved);
+    let lost = Vec::from_iter(moved.filter(|it| !decisions.contains_key(&it.request)).copied());
     for (batch, Batch { ran, steps: own, .. }) in batches.into_iter().enumerate() {
         for (place, step) in own.into_iter().enumerate().filter_map(|(at, it)| Some((at, it?))) {
             let elsewhere = step
@@ -50,10 +52,35 @@ pub fn merge(batches: Vec<Batch<'_>>) -> Vec<Step> {
             }
         }
     }
+    restore_order_of(lost, &mut steps);
     steps.par_sort_by_key(|((batch, nth, _), _)| (*batch, *nth));
     let never_back = |latest: &mut Time, ((.., time), step): (Place, Step)| {
         *latest = time.max(*latest);
         Some(Step { time: *latest, ..step })
     };
     steps.into_iter().scan(Time::default(), never_back).collect()
+}
+
+/// Takes requests that were decided in lost batches, and so stand where they were answered. Each moves up ahead of all that its
+/// root's kernel has decided later.
+fn restore_order_of(mut lost: Vec<MovedAnswer>, steps: &mut [(Place, Step)]) {
+    if lost.is_empty() {
+        return;
+    }
+    let running = steps.iter().enumerate().filter_map(|(at, it)| Some((it.1.running()?, at)));
+    let index = FxHashMap::from_iter(running);
+    lost.sort_unstable_by_key(|it| (it.root, it.rank));
+    for of_root in lost.chunk_by(|one, next| one.root == next.root) {
+        let mut earliest = None::<Place>;
+        for (nth, answer) in of_root.iter().enumerate().rev() {
+            let Some(own) = index.get(&answer.request).map(|&at| &mut steps[at].0) else {
+                continue;
+            };
+            *own = earliest.map_or(*own, |it| it.min(*own));
+            if let Within::Step { decision, .. } = &mut own.1 {
+                *decision = nth;
+            }
+            earliest = Some(*own);
+        }
+    }
 }

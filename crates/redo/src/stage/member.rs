@@ -92,6 +92,7 @@ impl Member {
         self.results.observed.add(&mut log.runs);
         log.values.clear();
         log.decided.clear();
+        log.moved.clear();
         for key in self.kernel.open_calls().map_err(|fault| self.fault(fault))? {
             let answer = self.results.calls.insert(key).then(|| answers.get(&key)).flatten();
             self.inbox.extend(answer.map(|it| Input::Fetched(Box::new(it.clone()))));

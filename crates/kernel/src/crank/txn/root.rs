@@ -212,7 +212,10 @@ impl Crank<'_> {
         }
         if let Some(is_leg) = scope.run.committed_as_leg {
             let mut thread = mem::take(&mut scope.run.thread);
-            let commit = Commit { id: scope.record.terms.id, dropped: thread.path.dropped, is_leg };
+            let has_moved = matches!(scope.record.terms.placing, Placing::MovedFrom(_));
+            let rank = if has_moved { self.state.txns.tick(self.state.head.time).0 } else { 0 };
+            let (id, dropped) = (scope.record.terms.id, thread.path.dropped);
+            let commit = Commit { id, dropped, is_leg, rank };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
             thread.visited.retain(|it| self.state.is_peer(*it));
             for kernel in thread.visited {
