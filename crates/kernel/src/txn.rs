@@ -31,6 +31,7 @@ use self::crowds::Crowds;
 use self::decisions::Decisions;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
+use crate::api::slots::Slots;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
@@ -66,14 +67,14 @@ struct Index {
 }
 
 impl Transactions {
-    pub fn restore(saved: &mut Saved, streams: &Streams) -> Result<Self, Fault> {
+    pub fn restore(saved: &mut Saved, streams: &Streams, slots: Slots) -> Result<Self, Fault> {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
         let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
             crowds: Register::new(Section::Crowds, (), crowds),
-            locks: Locks::default(),
+            locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
             index: Index::default(),
             freed: Vec::new(),

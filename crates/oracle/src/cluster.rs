@@ -262,7 +262,7 @@ impl<'a> Cluster<'a> {
 
     fn run(&mut self, index: usize, batch: &Batch) -> Result<Outputs, Violation> {
         let kernel = &mut self.members[index].kernel;
-        let mut observe = |delivery: &Delivery| self.recorder.observe(delivery);
+        let mut observe = |delivery: &Delivery| self.recorder.observe(delivery, 2 * self.now + 1);
         let outputs = match self.is_traced {
             true => run_traced(kernel, batch, &format!("{:>5} k{index}", self.now), observe),
             false => kernel.run_observed(batch, &mut |delivery| observe(&delivery)),

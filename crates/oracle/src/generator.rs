@@ -14,8 +14,6 @@ use crate::{Feature, Features, Kind, Request};
 const KEYS: u8 = 4;
 /// How deeply calls nest.
 const DEPTH_MAX: u8 = 4;
-/// Beside reads, sagas are so many requests apart. The judge must guess which of their steps each read has seen.
-const SAGA_SPACING: u64 = 12;
 /// The longest timer, timeout and wait for funds.
 pub(crate) const WAIT_MS_MAX: u64 = 256;
 
@@ -34,8 +32,6 @@ pub struct Generator {
     features: Features,
     population: Population,
     drawn: u64,
-    /// The number of the first request that may be a saga again.
-    next_saga: u64,
     /// How many more calls and messages the request that is being drawn may have.
     calls_left: u8,
 }
@@ -96,7 +92,7 @@ impl Generator {
                 population.purses.insert(format!("p{number}"), amount);
             }
         }
-        Self { random, features, population, drawn: 0, next_saga: 0, calls_left: 0 }
+        Self { random, features, population, drawn: 0, calls_left: 0 }
     }
 
     /// The features that this seed uses.
@@ -135,9 +131,6 @@ impl Generator {
     }
 
     fn saga(&mut self) -> Program {
-        if self.features.contains(&Feature::Reads) {
-            self.next_saga = self.drawn + SAGA_SPACING;
-        }
         let mut steps = Vec::new();
         for _ in 0..self.random.u8(1..=3) {
             steps.push(match self.draws(Feature::Joins, 2) {
@@ -353,7 +346,6 @@ impl Generator {
     fn hosts_sagas(&self, id: &str) -> bool {
         self.features.contains(&Feature::Sagas)
             && !self.features.contains(&Feature::Overflows)
-            && self.drawn >= self.next_saga
             && self.has_purses()
             && self.hosts_workflows(id)
     }

@@ -47,6 +47,8 @@ pub struct History {
     /// The paths of the calls that have timed out, and are said to have been withdrawn.
     withdrawn: Vec<String>,
     events: BTreeSet<String>,
+    /// By a note's path, the time and the crank that have first returned it.
+    hints: BTreeMap<String, (u64, u64)>,
     violation: Option<Violation>,
 }
 
@@ -56,8 +58,8 @@ type Told = Option<Result<Value, Failure>>;
 impl History {
     /// The history of a cluster in which these actors have just been opened.
     pub fn new(population: Population) -> Self {
-        let (requests, handled, withdrawn, events, violation) = Default::default();
-        Self { population, requests, handled, withdrawn, events, violation }
+        let (requests, handled, withdrawn, events, hints, violation) = Default::default();
+        Self { population, requests, handled, withdrawn, events, hints, violation }
     }
 
     /// A request has ended, or a linearizable read was answered.
@@ -84,6 +86,14 @@ impl History {
             if !self.events.insert(value.clone()) {
                 self.violate("an effect was made twice", format!("the event {value}"));
             }
+        }
+    }
+
+    /// A handler has returned these notes. A saga hears of that later, if ever, and the search would have to guess which
+    /// of its steps each read has seen. This only says what to try first, so it cannot make a wrong history pass.
+    pub(crate) fn hint(&mut self, notes: &str, time: u64, crank: u64) {
+        for (path, _) in notes.split(' ').filter_map(|it| it.split_once('=')) {
+            self.hints.entry(path.into()).or_insert((time, crank));
         }
     }
 
@@ -164,6 +174,11 @@ impl History {
             });
         }
         self.violation.map_or(Ok(()), Err)?;
+        for step in transactions.iter_mut().filter(|it| matches!(it.work, Work::Undoable { .. })) {
+            let own = self.hints.range(format!("{}.", step.path)..format!("{}/", step.path));
+            let span = &mut step.span;
+            (span.decided, span.crank) = own.map(|it| *it.1).fold((span.decided, span.crank), Ord::min);
+        }
 
         let model = Model::new(&self.population);
         let order = Search::new(&transactions, &self.events).find_order(&model)?;

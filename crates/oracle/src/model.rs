@@ -91,6 +91,11 @@ impl Model {
         self.lanes.values().flatten().map(|job| &job.path).chain(self.timers.keys())
     }
 
+    /// The timers that wait, by path, each with its cell.
+    pub fn timers(&self) -> &BTreeMap<String, (String, Job)> {
+        &self.timers
+    }
+
     /// The model without this timer or message, and its cell and job. Nothing, unless it waits and may be delivered next.
     pub fn deliver(&self, path: &str) -> Option<(Self, String, Job)> {
         let place = |jobs: &VecDeque<Job>| {

@@ -74,8 +74,13 @@ impl Recorder {
         Some((request.kernel.0 as usize, Purpose::Cancel(path.into()), input))
     }
 
-    /// Notes which request a crank has ended.
-    pub fn observe(&mut self, delivery: &Delivery) {
+    /// Notes which request a crank of that time has ended, and which steps.
+    pub fn observe(&mut self, delivery: &Delivery, now: u64) {
+        if let Some(Outcome::Returned(result)) = &delivery.outcome
+            && let Value::String(notes) = decode(result)
+        {
+            self.history.hint(&notes, now, delivery.id.position);
+        }
         self.cranks.extend(delivery.finished.map(|request| (request, delivery.id.position)));
     }
 

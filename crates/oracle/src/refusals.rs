@@ -70,6 +70,7 @@ pub(crate) fn check(
         attempts
             .extend(message.iter().map(|(cell, job)| Attempt::new(cell, job, transaction.span)));
     }
+    attempts.extend(cancelled_timers(order));
     let refused =
         order.iter().flat_map(|it| it.refusals.iter().map(|refusal| (it.transaction, refusal)));
     let mut unexplained = Vec::from_iter(refused);
@@ -84,6 +85,21 @@ pub(crate) fn check(
         let mut untruths = untruths.into_iter();
         unexplained.retain(|_| untruths.next().flatten().is_some());
     }
+}
+
+/// A timer that has fired can be cancelled for as long as its transaction is open, and may have held funds until then.
+fn cancelled_timers(order: &[Placed<'_>]) -> Vec<Attempt> {
+    let (mut waiting, mut attempts) = (BTreeMap::new(), Vec::new());
+    for Placed { transaction, model, .. } in order {
+        for (path, timer) in model.timers() {
+            waiting.entry(path).or_insert((timer, transaction.span.began));
+        }
+        let gone = waiting.extract_if(.., |path, _| !model.timers().contains_key(*path));
+        for (_, ((cell, job), began)) in gone.filter(|it| *it.0 != transaction.path) {
+            attempts.push(Attempt::new(cell, job, Span { began, ..transaction.span }));
+        }
+    }
+    attempts
 }
 
 type Refused<'a> = (&'a Transaction, &'a Refusal);

@@ -113,11 +113,11 @@ impl<'a> Search<'a> {
         if self.extend(start) {
             return Ok(self.order);
         }
-        let mut detail = self.furthest.map(|it| it.1).unwrap_or_default();
-        if self.tries >= TRIES_MAX {
-            detail += "\n  (the search was cut short)";
-        }
-        Err(Violation { rule: "no serial order explains the history", detail })
+        let rule = match self.tries < TRIES_MAX {
+            true => "no serial order explains the history",
+            false => "the search for a serial order was cut short",
+        };
+        Err(Violation { rule, detail: self.furthest.map(|it| it.1).unwrap_or_default() })
     }
 
     /// Says whether the order so far, which leads to this state, could be completed.

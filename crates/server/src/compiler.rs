@@ -32,8 +32,11 @@ impl Compiler {
     /// Returns once it has begun.
     pub async fn begin(&self, module: Bytes) {
         let (turn, sandbox) = (Arc::clone(&self.at_work).lock_owned().await, self.sandbox.clone());
-        // If it is refused, the kernels will say why.
-        tokio::task::spawn_blocking(move || drop((sandbox.load(&module), turn)));
+        tokio::task::spawn_blocking(move || {
+            // If it is refused, the kernels will say why.
+            drop((sandbox.load(&module), turn));
+            crank_allocator::give_back_what_is_free();
+        });
     }
 
     pub async fn finish(&self) {

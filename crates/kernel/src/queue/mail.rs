@@ -46,7 +46,7 @@ use crate::api::rules::{BACKLOG_BYTES_MAX, BACKLOG_CEILING_BYTES};
 use crate::api::slots::Slots;
 use crate::checkpoint::Saved;
 use crate::collections::lookup::Lookup;
-use crate::messages::message::{Lane, Message, Sender};
+use crate::messages::message::{Letter, Lane, Message, Sender};
 use crate::messages::needs::Needs;
 use crate::queue::Queue;
 use crate::streams::parcel::Frame;
@@ -175,7 +175,12 @@ impl Mail {
             Sender::Vat(sender) => {
                 let sent = self.unsettled.remove(&sender).unwrap_or(0) + message.weight();
                 self.unsettled.add(sender, sent);
-                self.sent_up_to = self.sent_up_to.max((sent, sender));
+                // Each message between a transaction's parts is awaited, so those cannot run away. To park a vat for
+                // one would end the attempts of its other roots, which may be older.
+                let is_awaited = || Letter::txn_message(message.letter.unchecked()).is_some();
+                if sent < self.quotas.runaway_backlog || !is_awaited() {
+                    self.sent_up_to = self.sent_up_to.max((sent, sender));
+                }
             }
         }
         self.backlog.count(&message, 1);

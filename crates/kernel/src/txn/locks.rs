@@ -11,10 +11,13 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::KernelId;
 use crate::actors::ActorName;
+use crate::api::slots::Slots;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Lane, Sender};
 use crate::messages::txn::{LogicalTime, TxnId};
+use crate::txn::record::Kernels;
 
 /// A hash of what is locked. Two that collide only wait for each other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -56,8 +59,8 @@ pub(crate) struct Age {
 }
 
 /// It follows from the records of the transactions.
-#[derive(Default)]
 pub(crate) struct Locks {
+    slots: Slots,
     held: Lookup<Lock, Holders>,
     claims: BTreeMap<(Lock, Age), Mode>,
 }
@@ -68,6 +71,8 @@ struct Holders {
     mode: Mode,
     /// Oldest first.
     ages: SmallVec<[Age; 1]>,
+    /// How many have their roots on each kernel, in the order of kernels. It is empty for as long as there is one holder.
+    roots: Vec<(KernelId, usize)>,
 }
 
 impl Lock {
@@ -120,7 +125,20 @@ impl Age {
     const OLDEST: Self = Self { began: LogicalTime(0), txn: TxnId { vat: VatId(0), number: 0 } };
 }
 
+impl Holders {
+    fn count_root(&mut self, kernel: KernelId) {
+        match self.roots.binary_search_by_key(&kernel, |it| it.0) {
+            Ok(place) => self.roots[place].1 += 1,
+            Err(place) => self.roots.insert(place, (kernel, 1)),
+        }
+    }
+}
+
 impl Locks {
+    pub fn new(slots: Slots) -> Self {
+        Self { slots, held: Lookup::default(), claims: BTreeMap::new() }
+    }
+
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.held.len() == 0
@@ -129,6 +147,15 @@ impl Locks {
     /// Its holders, oldest first.
     pub fn holders(&self, lock: Lock) -> &[Age] {
         self.held.get(&lock).map_or(&[], |it| &it.ages)
+    }
+
+    /// The kernels on which the other holders have their roots.
+    pub fn roots_of_others(&self, lock: Lock, user: Age) -> Kernels {
+        let Some(held) = self.held.get(&lock) else { return Kernels::new() };
+        let root = |age: &Age| self.slots.owner(age.txn.vat);
+        let only = held.roots.is_empty().then(|| (root(&held.ages[0]), 1));
+        let own = held.ages.binary_search(&user).is_ok().then(|| (root(&user), 1));
+        held.roots.iter().copied().chain(only).filter(|it| Some(*it) != own).map(|it| it.0).collect()
     }
 
     /// Whether another holds it in a way that stands against this use.
@@ -157,10 +184,14 @@ impl Locks {
     /// Notes a lock that is held, without a check.
     pub fn add(&mut self, lock: Lock, mode: Mode, age: Age) {
         let Some(held) = self.held.get_mut(&lock) else {
-            return self.held.add(lock, Holders { mode, ages: [age].into() });
+            return self.held.add(lock, Holders { mode, ages: [age].into(), roots: Vec::new() });
         };
         held.mode = held.mode.and(mode);
         if let Err(place) = held.ages.binary_search(&age) {
+            if held.roots.is_empty() {
+                held.count_root(self.slots.owner(held.ages[0].txn.vat));
+            }
+            held.count_root(self.slots.owner(age.txn.vat));
             held.ages.insert(place, age);
         }
     }
@@ -169,6 +200,11 @@ impl Locks {
         let Some(held) = self.held.get_mut(&lock) else { return };
         if let Ok(place) = held.ages.binary_search(&age) {
             held.ages.remove(place);
+            let (root, is_shared) = (self.slots.owner(age.txn.vat), held.ages.len() > 1);
+            held.roots.retain_mut(|(kernel, count)| {
+                *count -= usize::from(*kernel == root);
+                is_shared && *count > 0
+            });
         }
         if held.ages.is_empty() {
             self.held.remove(&lock);
@@ -209,6 +245,7 @@ mod tests {
     use super::*;
 
     const LOCK: Lock = Lock(7);
+    const SLOTS: Slots = Slots { epoch: 0, kernels: 3 };
 
     fn age(number: u64) -> Age {
         Age { began: LogicalTime(number), txn: TxnId { vat: VatId(1), number } }
@@ -216,7 +253,7 @@ mod tests {
 
     #[test]
     fn readers_share_a_lock_and_one_that_is_left_alone_may_write() {
-        let mut locks = Locks::default();
+        let mut locks = Locks::new(SLOTS);
         assert_eq!(locks.take(LOCK, Mode::Shared, age(2)), Ok(Some(Mode::Shared)));
         assert_eq!(locks.take(LOCK, Mode::Shared, age(1)), Ok(Some(Mode::Shared)));
         assert_eq!(locks.take(LOCK, Mode::Shared, age(1)), Ok(None));
@@ -229,8 +266,25 @@ mod tests {
     }
 
     #[test]
+    fn the_roots_of_other_holders_are_known_as_those_come_and_go() {
+        let on = |vat| Age { txn: TxnId { vat: VatId(vat), number: 1 }, ..age(vat) };
+        let (mut locks, ages) = (Locks::new(SLOTS), [4, 1, 2, 5, 3].map(on));
+        for (step, age) in ages.iter().chain(&ages).enumerate() {
+            match step < ages.len() {
+                true => locks.add(LOCK, Mode::Partial, *age),
+                false => locks.release(LOCK, *age),
+            }
+            for user in ages {
+                let others = locks.holders(LOCK).iter().filter(|it| **it != user);
+                let roots = std::collections::BTreeSet::from_iter(others.map(|it| SLOTS.owner(it.txn.vat)));
+                assert_eq!(locks.roots_of_others(LOCK, user), Kernels::from_iter(roots));
+            }
+        }
+    }
+
+    #[test]
     fn a_claim_bars_only_younger_ones_and_is_woken_once_it_can_be_met() {
-        let mut locks = Locks::default();
+        let mut locks = Locks::new(SLOTS);
         locks.add(LOCK, Mode::Shared, age(5));
         locks.claim(LOCK, Mode::Exclusive, age(3));
         assert_eq!(locks.take(LOCK, Mode::Shared, age(4)), Err(Mode::Shared));

@@ -126,3 +126,27 @@ fn a_long_line_is_not_read_for_each_try_once_its_funds_have_been_taken() {
     let batches = batches_to_drain();
     assert!(batches <= 9, "it takes {batches} batches");
 }
+
+/// The fuel that a payer's kernel spends on each transfer, if so many hundreds come at once from other kernels and wait.
+fn fuel_to_join_a_line(hundreds: usize) -> u64 {
+    let mut cluster = Cluster::with_settings(&Settings::new(16), &["bank"], Calm, 0);
+    let [payer, payee] = ["payer", "payee"].map(|stem| cluster.id_on(0, "ledger", stem));
+    for id in [&payer, &payee] {
+        cluster.call(&format!("ledger/{id}"), "fund", &1).bytes();
+    }
+    let pay = |_| vec![Op::Transfer(payer.clone(), payee.clone(), 5, Some(9_000_000))];
+    let spent = |it: &Cluster| it.members[0].log.iter().map(|it| it.1.fuel_used).sum::<u64>();
+    let before = spent(&cluster);
+    for nth in 0..hundreds {
+        let deal = cluster.id_on(1 + nth % 15, "ledger", &format!("deal{nth}-"));
+        cluster.start(&format!("ledger/{deal}"), "run", &[Op::Join((0..100).map(pay).collect())]);
+    }
+    cluster.drain();
+    (spent(&cluster) - before) / (hundreds as u64 * 100)
+}
+
+#[test]
+fn to_join_a_long_line_from_another_kernel_takes_no_more_fuel_than_a_short_one() {
+    let (short, long) = (fuel_to_join_a_line(5), fuel_to_join_a_line(15));
+    assert!(long <= short + short / 100, "each takes {long}, and {short} in a short line");
+}

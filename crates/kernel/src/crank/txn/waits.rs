@@ -155,14 +155,9 @@ impl Crank<'_> {
         if record.flushed.contains(&asset) {
             return;
         }
-        let (holders, mut kernels) = (self.state.txns.locks.holders(asset), Kernels::new());
-        self.fuel += holders.len() as u64;
-        for root in holders.iter().filter(|it| it.txn != record.id()).map(|it| it.txn.vat) {
-            let root = self.state.mail.slots.owner(root);
-            if root != self.state.id && !kernels.contains(&root) {
-                kernels.push(root);
-            }
-        }
+        let mut kernels = self.state.txns.locks.roots_of_others(asset, record.age());
+        kernels.retain(|root| *root != self.state.id);
+        self.fuel += kernels.len() as u64;
         if !kernels.is_empty() {
             self.wait(Wait::Flush { batch: self.id.batch, kernels, asset, vat: home.vat() });
         }
