@@ -31,3 +31,19 @@ The two tests in `outbound` of an undo that overtakes its request had put that u
 | `undo::an_incident_lists_even_those` | Expected to fail | The incident says that its list is not all |
 
 `escrow/model/transfers.rs` went with the two-phase commit that it explored. It also checked the order of lines between two actors in every interleaving, which only `transfers.rs` and `lines.rs` check now, in a few.
+
+## The check of the promises was relaxed for `Late`
+
+`refusals` in `checks/promises/judge/purses.py` demanded that what is plentiful is never refused. When transfers became transactions, it was changed to excuse any refusal of a transfer that had ended after its deadline, whatever the reason.
+That was weaker than the rule. [The second reading](second-reading-of-the-tests.md) narrowed it to refusals that say `Late`.
+
+## The oracle's sagas
+
+| It demanded | It demands |
+|---|---|
+| Beside reads, sagas were drawn 12 requests apart, after two seeds had shown no serial order | They are not spaced. Those two seeds pass with today's kernels, so nine others with no order were studied. In each the search had given up, and it now finds one |
+| A refusal had to be explained by a transaction that has ended | A timer that was cancelled may explain it too, from when it was set until then. It can have fired, and held funds (`cancelled-timer.story`) |
+
+A search that gives up still fails its seed. It is now told when each step of a saga was made, and tries few changes out of their turn before many (`sagas-beside-reads.story`).
+
+`memory::the_waiting_transfers_of_one_request..` had taken a minute with remote callers. `check_refusal` was not the cause: the payer did not exist, and the transfers were served one to a batch. With a payer that exists, 12,000 take about ten seconds.

@@ -5,13 +5,11 @@
 //! grows upwards, so when a block comes from a huge page for the first time, another thread maps the next ones.
 
 use std::cell::Cell;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Mutex, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-
-use mimalloc::sys::mi_option_arena_purge_min_size;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// How many huge pages are mapped ahead of each place where the heap grows.
@@ -19,7 +17,7 @@ const AHEAD: usize = 2;
 /// A small process is left alone until it has used this many. It grows slowly, and the memory would show.
 const FIRST_PAGES: usize = 128;
 /// A thread is left alone until it has grown the heap for so long. Each new one begins somewhere else, and mimalloc never
-/// gives back what it has not used. So each thread that comes and goes would leave 4 MiB behind.
+/// gives back what it has not used. So the threads that compile one module would leave 16 MiB behind.
 const THREAD_AGE_MIN: Duration = Duration::from_secs(10);
 /// mimalloc gives back what has been free for a while only as it frees more, which an idle process never does.
 const COLLECT_PAUSE: Duration = Duration::from_secs(1);
@@ -31,8 +29,6 @@ static USED: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
 static USED_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Huge pages whose followers are still to be mapped, or zero. If the thread is behind, one is overwritten.
 static WANTED: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; _];
-/// Held while the size of the pieces that go back is changed.
-static PIECE_SIZE: Mutex<()> = Mutex::new(());
 static MAPPER: OnceLock<Thread> = OnceLock::new();
 
 thread_local! {
@@ -56,17 +52,7 @@ pub fn start_memory_thread() -> std::io::Result<()> {
 
 /// From now on, free memory goes back to the system even if that splits a huge page. Until then one live block keeps 2 MiB.
 pub fn give_back_in_small_pieces() {
-    let _turn = PIECE_SIZE.lock();
-    mimalloc::option_set(mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
-}
-
-/// Gives back all that is free now, also in small pieces. It is for rare work that has used much memory, such as a compilation.
-pub fn give_back_what_is_free() {
-    let _turn = PIECE_SIZE.lock();
-    let usual_kib = mimalloc::option_get(mi_option_arena_purge_min_size);
-    mimalloc::option_set(mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
-    mimalloc::collect(true);
-    mimalloc::option_set(mi_option_arena_purge_min_size, usual_kib);
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
 }
 
 /// Notes a block that mimalloc has handed out, and passes it on. It must not allocate.

@@ -1,7 +1,8 @@
 //! The search for a serial order, depth first, as in Wing and Gong's test of linearizability.
 //!
 //! Every write is of a value of its own, and most read the one before. So a wrong choice shows at once, and the search
-//! seldom goes back.
+//! seldom goes back. A read of an amount names no writer, though, and any set of the changes beside it may explain that. So later
+//! rounds try the small sets first.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt::Write;
@@ -12,8 +13,17 @@ use oracle_actors::Job;
 use crate::model::{Ending, Model, Refusal, Run};
 use crate::{Span, Violation};
 
-/// The search gives up once it has tried so many places, which counts as a failure.
-const TRIES_MAX: usize = 400_000;
+/// For each round, how many changes may be *early* at once, and how many places are tried. A change is early while it stands
+/// before something that had ended when it seems to have been decided. Only a round that allows any number can show that there
+/// is no order. If none finds one or shows that, the search was cut short, which counts as a failure too.
+const ROUNDS: [(usize, usize); 6] = [
+    (usize::MAX, 20_000),
+    (1, 100_000),
+    (2, 200_000),
+    (3, 400_000),
+    (5, 400_000),
+    (usize::MAX, 400_000),
+];
 
 /// Something that needs a place in the order.
 #[derive(Debug)]
@@ -64,6 +74,7 @@ pub(crate) struct Placed<'a> {
     pub model: Model,
     pub refusals: Vec<Refusal>,
     events: Vec<String>,
+    changes: bool,
 }
 
 pub(crate) struct Search<'a> {
@@ -76,7 +87,8 @@ pub(crate) struct Search<'a> {
     is_placed: Vec<bool>,
     order: Vec<Placed<'a>>,
     visited: HashSet<u64>,
-    tries: usize,
+    early_max: usize,
+    tries_left: usize,
     /// The length of the longest order that led nowhere, and why it did not.
     furthest: Option<(usize, String)>,
 }
@@ -104,39 +116,49 @@ impl<'a> Search<'a> {
             is_placed,
             order,
             visited,
-            tries: 0,
+            early_max: 0,
+            tries_left: 0,
             furthest,
         }
     }
 
     pub fn find_order(mut self, start: &Model) -> Result<Vec<Placed<'a>>, Violation> {
-        if self.extend(start) {
-            return Ok(self.order);
+        let mut rule = "the search for a serial order was cut short";
+        for round in ROUNDS {
+            (self.early_max, self.tries_left) = round;
+            self.visited.clear();
+            if self.extend(start) {
+                return Ok(self.order);
+            }
+            if self.early_max == usize::MAX && self.tries_left > 0 {
+                rule = "no serial order explains the history";
+                break;
+            }
         }
-        let rule = match self.tries < TRIES_MAX {
-            true => "no serial order explains the history",
-            false => "the search for a serial order was cut short",
-        };
         Err(Violation { rule, detail: self.furthest.map(|it| it.1).unwrap_or_default() })
     }
 
     /// Says whether the order so far, which leads to this state, could be completed.
     fn extend(&mut self, model: &Model) -> bool {
         let state = BuildHasherDefault::<DefaultHasher>::new().hash_one((&self.is_placed, model));
-        if self.tries >= TRIES_MAX || !self.visited.insert(state) {
+        if self.tries_left == 0 || !self.visited.insert(state) {
             return false;
         }
         let open = Vec::from_iter(self.by_time.iter().copied().filter(|it| !self.is_placed[*it]));
         let Some(first_end) = open.iter().map(|it| self.transactions[*it].span.ended).min() else {
             return self.is_complete(model);
         };
+        let is_early = |it: &&Placed<'_>| it.changes && it.transaction.span.decided > first_end;
+        if self.order.iter().filter(is_early).count() > self.early_max {
+            return false;
+        }
         let mut objections = Vec::new();
         for index in open {
             let Transaction { span, after, path, .. } = &self.transactions[index];
             if span.began > first_end || after.iter().any(|it| !self.is_placed[*it]) {
                 continue;
             }
-            self.tries += 1;
+            self.tries_left = self.tries_left.saturating_sub(1);
             let placed = match self.place(index, model) {
                 Ok(placed) => placed,
                 Err(objection) => {
@@ -144,7 +166,7 @@ impl<'a> Search<'a> {
                     continue;
                 }
             };
-            let next = placed.model.clone();
+            let (next, changes) = (placed.model.clone(), placed.changes);
             self.is_placed[index] = true;
             self.order.push(placed);
             if self.extend(&next) {
@@ -153,7 +175,7 @@ impl<'a> Search<'a> {
             self.is_placed[index] = false;
             self.order.pop();
             // One that changes nothing stands in nobody's way, so a later place for it is no better.
-            if next == *model && !self.transactions[index].work.is_unheard() {
+            if !changes && !self.transactions[index].work.is_unheard() {
                 return false;
             }
         }
@@ -205,7 +227,7 @@ impl<'a> Search<'a> {
             }
         }
         let message = delivered.map(|(_, cell, job)| (cell, job));
-        Ok(Placed { transaction, message, model: next, refusals, events })
+        Ok(Placed { transaction, message, changes: next != *model, model: next, refusals, events })
     }
 
     /// The transaction that has sent a message, which is in the order already.

@@ -32,11 +32,8 @@ impl Compiler {
     /// Returns once it has begun.
     pub async fn begin(&self, module: Bytes) {
         let (turn, sandbox) = (Arc::clone(&self.at_work).lock_owned().await, self.sandbox.clone());
-        tokio::task::spawn_blocking(move || {
-            // If it is refused, the kernels will say why.
-            drop((sandbox.load(&module), turn));
-            crank_allocator::give_back_what_is_free();
-        });
+        // If it is refused, the kernels will say why.
+        tokio::task::spawn_blocking(move || drop((sandbox.load(&module), turn)));
     }
 
     pub async fn finish(&self) {

@@ -10,7 +10,7 @@ use crate::messages::message::Lane;
 use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage};
 use crate::state::State;
 use crate::txn::locks::{Item, Lock, Mode};
-use crate::txn::record::{Kernels, Record, Told, Wait};
+use crate::txn::record::{Record, Told, Wait};
 use crate::txn::scope::{Interrupt, Scope};
 use crate::{Fault, Source, Time, escrow};
 
