@@ -177,7 +177,8 @@ impl History {
         for step in transactions.iter_mut().filter(|it| matches!(it.work, Work::Undoable { .. })) {
             let own = self.hints.range(format!("{}.", step.path)..format!("{}/", step.path));
             let span = &mut step.span;
-            (span.decided, span.crank) = own.map(|it| *it.1).fold((span.decided, span.crank), Ord::min);
+            (span.decided, span.crank) =
+                own.map(|it| *it.1).fold((span.decided, span.crank), Ord::min);
         }
 
         let model = Model::new(&self.population);

@@ -46,7 +46,7 @@ use crate::api::rules::{BACKLOG_BYTES_MAX, BACKLOG_CEILING_BYTES};
 use crate::api::slots::Slots;
 use crate::checkpoint::Saved;
 use crate::collections::lookup::Lookup;
-use crate::messages::message::{Letter, Lane, Message, Sender};
+use crate::messages::message::{Lane, Letter, Message, Sender};
 use crate::messages::needs::Needs;
 use crate::queue::Queue;
 use crate::streams::parcel::Frame;

@@ -155,7 +155,13 @@ impl Locks {
         let root = |age: &Age| self.slots.owner(age.txn.vat);
         let only = held.roots.is_empty().then(|| (root(&held.ages[0]), 1));
         let own = held.ages.binary_search(&user).is_ok().then(|| (root(&user), 1));
-        held.roots.iter().copied().chain(only).filter(|it| Some(*it) != own).map(|it| it.0).collect()
+        held.roots
+            .iter()
+            .copied()
+            .chain(only)
+            .filter(|it| Some(*it) != own)
+            .map(|it| it.0)
+            .collect()
     }
 
     /// Whether another holds it in a way that stands against this use.
@@ -276,7 +282,8 @@ mod tests {
             }
             for user in ages {
                 let others = locks.holders(LOCK).iter().filter(|it| **it != user);
-                let roots = std::collections::BTreeSet::from_iter(others.map(|it| SLOTS.owner(it.txn.vat)));
+                let roots =
+                    std::collections::BTreeSet::from_iter(others.map(|it| SLOTS.owner(it.txn.vat)));
                 assert_eq!(locks.roots_of_others(LOCK, user), Kernels::from_iter(roots));
             }
         }
