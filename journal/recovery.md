@@ -96,6 +96,8 @@ The full size of six million trades has not been run. The command holds about 5 
 
 - The furthest log may end in a deposed leader's batches. If no peer has heard from the committed batches of the same numbers, nothing shows that. A reader who has had their events is then not told to take them back.
 - A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
+- `in_doubt` has only the kernels whose loss a peer has heard of, and of the requests from before the cut only those that end in the redo. In a restore, a transfer that had waited for funds and succeeded was thus refused, unlisted. It should have all that are open at the last batch of a kernel that may have lost any.
+- Old nodes that return after a restore, and cannot reach their store, confirm requests beside the new cluster if its seeds have other addresses. The new one does not dial them.
 - An operator cannot add lost requests from clients' records before the redo.
 - With thin funds, a workflow whose steps ran in lost batches may be revoked although no request is lost.
 - A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
