@@ -45,6 +45,17 @@ no cursor, index or client had to change. Feeds give the redo a time that is ahe
 Its writes are summed by a hash that is linear in each integer, so that a count which goes up and down again adds nothing, even if others change it in between. If some of its calls ran in lost batches, it is run.
 If it then answers otherwise, it keeps its first answer only where its method has given those very bytes when it was rejected, and never when it left something. That is an inference, and the alternative is to revoke it.
 
+**Rehearsals put right what lost batches hide.** With thin funds, workflows were revoked although every request survived, for four reasons:
+
+| Cause | Remedy |
+|---|---|
+| A workflow stood ahead of one that had paid for it in a lost batch. Put at the end, it starved others, until those that were left waited for each other | A pass that is thrown away sends it again under other keys, as soon as one of its actors is used. It takes the place at which it succeeds |
+| A workflow that was under way at the cut ran ahead of all others | The cut moves back before it |
+| Half of such a workflow seemed to leave something, so its answer no longer counted as a rejection | Those are no evidence |
+| No surviving run had given the bytes of some rejection | Another such pass sends that workflow until the funds run out |
+
+Reading the order from packets would not do: a batch's number says nothing of the order within it, and a packet that is sent again names a later one. A rehearsal only proposes, and an ordinary pass must bear it out.
+
 **Open transactions are withdrawn.** Left to finish at the cut, they would run ahead of those that were decided before them, and with thin funds be rejected. So they are aborted, and their keys freed for their turn.
 
 **Requests that were queued at the cut are refused, and redone from their notices.** The script is made from what was admitted, and not from what was logged, so one that was logged long before the cut is not missed.
@@ -64,14 +75,14 @@ A paused process still takes connections, so `--dead` tries the port and not the
 | Answers that change | Trades as transactions | Trades as workflows |
 |---|---|---|
 | Every request survives, ample funds | None | None |
-| Every request survives, thin funds, five seeds | None | 0, 8, 13, 1 and 0 of about 204 |
+| Every request survives, thin funds, five seeds | None | None |
 | A third of the requests are lost, ample funds | 0 of 144 | 0 of 140 |
-| The same with thin funds, three seeds | 41 of 134, 46 of 130, 28 of 144 | 49 of 129, 50 of 131, 23 of 136 |
+| The same with thin funds, three seeds | 41 of 134, 46 of 130, 28 of 144 | 54 of 129, 51 of 131, 25 of 136 |
 
 Thin means ten shares and ten in cash for each firm, with trades of one to six. The books are exact in every run, and the final books cannot pay for any transaction that is revoked.
 
-The workflows in the last row were 70, 63 and 63 while rejected ones ran again. In the second row, one seed went from 22 to 8 once a workflow stood where it first moved an amount, and a pass that changed fewer no longer counted as a try.
-What is left there is work in lost batches, whose order nothing shows. Placing such a workflow at the call that led to the lost kernel seemed a good guess, and gave 18.
+The workflows in the last row were 70, 63 and 63 while rejected ones ran again. They were 49, 50 and 23 before rehearsals, which favour earlier workflows over later ones.
+In the second row they were 0, 8, 13, 1 and 0 of about 204 before rehearsals. Of the seeds 1 to 140, no answer now changes in 137. In each of the others, one rejection is listed as revoked.
 
 ### Real clusters
 
@@ -97,7 +108,7 @@ The full size of six million trades has not been run. The command holds about 5 
 - The furthest log may end in a deposed leader's batches. If no peer has heard from the committed batches of the same numbers, nothing shows that. A reader who has had their events is then not told to take them back.
 - A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
 - An operator cannot add lost requests from clients' records before the redo.
-- With thin funds, a workflow whose steps ran in lost batches may be revoked although no request is lost.
+- With thin funds, a workflow that a lost batch rejected is listed as revoked if no rehearsal gives that answer again. The search for places is greedy, so nothing proves that it always finds an order.
 - A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
 - Requests that change one actor's fields, or a scarce actor's amounts, are redone one wave each.
 - The command keeps every request beyond the cut in memory.

@@ -35,4 +35,4 @@ Three of those in `fetches` showed that a call to the outside keeps its key when
 
 The old tests demanded that a returning disk halts. It is now set aside, so they demand that it catches up, and that it shows nothing given up on the way.
 
-`recovery::no_answer_changes_if_every_request_survives` was for a while weakened to let thinly funded workflows change. Its first demand is back, on the same seeds: no answer changes. For those workflows it is expected to fail.
+`recovery::no_answer_changes_if_every_request_survives` was for a while weakened to let thinly funded workflows change. Its first demand is back, on the same seeds: no answer changes. It passes.

@@ -3,9 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crank_kernel::{BatchIndex, KernelId};
+use crank_kernel::{BatchIndex, KernelId, RequestId};
 
 use crate::first_run::{FirstRun, Heard, Ran};
+
+/// How far the cut steps back for one request.
+const STEP_MS_MAX: u64 = 1000;
 
 /// All kernels' surviving batches, and where they are cut.
 pub struct Cut {
@@ -49,20 +52,43 @@ impl Cut {
                 false => ends.published = ends.cut,
             }
         }
+        let mut cut = Self { runs, ends };
+        cut.make_consistent();
+        cut
+    }
+
+    /// Moves back to before some requests were admitted, which must be after the floors.
+    pub fn step_back(&mut self, requests: &[RequestId]) {
+        for request in requests {
+            let cut = &mut self.ends[request.kernel.0 as usize].cut;
+            *cut = BatchIndex(request.batch.0 - 1).min(*cut);
+        }
+        self.make_consistent();
+    }
+
+    /// Whether a request was admitted after the floor, and so shortly before the cut that little more is redone with it.
+    pub fn is_just_after(&self, request: RequestId) -> bool {
+        let (run, cut) = (&self.runs[request.kernel.0 as usize], self.ends(request.kernel).cut);
+        request.batch > run.floor
+            && run.time_of(cut).0 <= run.time_of(request.batch).0 + STEP_MS_MAX
+    }
+
+    fn make_consistent(&mut self) {
+        let Self { runs, ends } = self;
         loop {
             let is_from_beyond = |packet: &Heard| {
                 let from = packet.from.0 as usize;
                 runs.get(from)
                     .is_some_and(|run| packet.batch > ends[from].cut || !run.has_sent(packet))
             };
-            let earlier = runs.iter().zip(&ends).map(|(run, ends)| {
+            let earlier = runs.iter().zip(&*ends).map(|(run, ends)| {
                 let first =
                     run.through(ends.cut).iter().find(|ran| ran.heard.iter().any(is_from_beyond));
                 first.map(|ran| BatchIndex(ran.index.0 - 1))
             });
             let earlier = Vec::from_iter(earlier);
             if earlier.iter().all(Option::is_none) {
-                return Self { runs, ends };
+                return;
             }
             ends.iter_mut().zip(earlier).for_each(|(ends, cut)| ends.cut = cut.unwrap_or(ends.cut));
         }

@@ -92,6 +92,14 @@ impl Footprints {
         self.of(request).iter().any(|it| it.is_clients_root)
     }
 
+    pub fn actors_of(&self, request: RequestTag) -> impl Iterator<Item = u64> {
+        self.of(request).iter().map(|it| it.actor)
+    }
+
+    pub fn changes_amounts(&self, request: RequestTag) -> bool {
+        self.of(request).iter().any(|it| it.uses.changes_amounts)
+    }
+
     pub fn was_refused(&self, request: RequestTag) -> bool {
         self.of(request).iter().any(|it| it.uses.is_refused)
     }

@@ -45,6 +45,9 @@ const WINDOW_STEPS_MAX: usize = 4096;
 /// After so many passes that have broken the order, all amounts count as scarce. After twice as many, requests run one at a time.
 const DISORDERLY_PASSES_MAX: usize = 4;
 
+/// How often the cut moves back for workflows that were under way there.
+const STEPS_BACK_MAX: usize = 8;
+
 /// What survives of all kernels. Each is given from its *floor* on, and the floors are a consistent cut of true history.
 pub trait Survivors: Sync {
     /// How many kernels there are.
@@ -100,18 +103,23 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     let ids = Vec::from_iter((0..survivors.kernels()).map(KernelId));
     progress.begin(0, ids.iter().map(|&id| survivors.tail(id).len()).sum());
     let runs = ids.into_par_iter().with_max_len(1).map(|id| FirstRun::of(survivors, id, progress));
-    let cut = Cut::latest(runs.collect::<Result<_, _>>()?);
-    let mut footprints = Footprints::default();
-    footprints.learn(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
-    let mut script = Script::of(survivors, &cut, &footprints)?;
+    let mut cut = Cut::latest(runs.collect::<Result<_, _>>()?);
+    let (mut script, mut footprints) = read(survivors, &cut)?;
 
-    let (mut window_max, mut disorderly) = (WINDOW_STEPS_MAX, 0);
+    let (mut window_max, mut disorderly, mut steps_back) = (WINDOW_STEPS_MAX, 0, 0);
     let (stage, pass) = loop {
         progress.begin(progress.passes() + 1, script.steps.len());
         let mut stage = Stage::at_cut(survivors, &cut, &script)?;
         let pass = stage.perform(&script, (&footprints, window_max), progress)?;
         footprints.learn(&pass.observed());
-        if pass.was_overloaded() && window_max > 1 {
+        // Work that is under way cannot be made to wait for its turn, unless the cut lies before it.
+        let mut spoiled = script.spoiled_by_cut(&pass, &footprints);
+        spoiled.retain(|&request| cut.is_just_after(request));
+        if !spoiled.is_empty() && steps_back < STEPS_BACK_MAX {
+            steps_back += 1;
+            cut.step_back(&spoiled);
+            (script, footprints) = read(survivors, &cut)?;
+        } else if pass.was_overloaded() && window_max > 1 {
             window_max = window_max.div_ceil(8);
         } else if !pass.has_kept_order(&footprints) {
             disorderly += 1;
@@ -120,12 +128,30 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
                 1 => footprints.make_all_scarce(),
                 _ => window_max = 1,
             }
-        } else if !script.amend((survivors, &cut), &pass) {
-            break (stage, pass);
+        } else {
+            let rehearse = |script: &Script, rehearsal| {
+                progress.begin(progress.passes() + 1, script.steps.len());
+                Stage::at_cut(survivors, &cut, script)?.rehearse(
+                    script,
+                    &footprints,
+                    progress,
+                    rehearsal,
+                )
+            };
+            if !script.amend((survivors, &cut), &pass, &rehearse)? {
+                break (stage, pass);
+            }
         }
     };
     let report = Report::of((survivors, &cut), &script, &pass)?;
     let (kernels, batches): (Vec<_>, _) = stage.finish(&cut, &report.changed)?.into_iter().unzip();
     let hash = Hash::of(&Vec::from_iter(kernels.iter().flat_map(|it| it.hash().0)));
     Ok(Recovered { batches, kernels, report: Report { hash, ..report } })
+}
+
+/// What lies beyond a cut, and what it has used.
+fn read(survivors: &dyn Survivors, cut: &Cut) -> Result<(Script, Footprints), Error> {
+    let mut footprints = Footprints::default();
+    footprints.learn(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
+    Ok((Script::of(survivors, cut, &footprints)?, footprints))
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    Command, FetchKey, Fetched, Input, KernelId, Outcome, Redo, RequestId, RequestTag, Time,
+    Command, FetchKey, Fetched, Input, KernelId, Key, Outcome, Redo, RequestId, RequestTag, Time,
 };
 use rayon::prelude::*;
 
@@ -15,11 +15,17 @@ use self::reader::{Finder, Reader};
 use crate::cut::Cut;
 use crate::footprints::Footprints;
 use crate::rejections::{Left, Rejections};
-use crate::stage::Pass;
+use crate::stage::{Pass, Rehearsal};
 use crate::{Error, Survivors};
 
 /// How often a request may answer otherwise, in passes that make no progress, before it is revoked.
 const TRIES_MAX: u32 = 2;
+
+/// How many rehearsals of each kind there may be.
+const REHEARSALS_MAX: u32 = 3;
+
+/// Runs a script from the cut for a rehearsal.
+type Rehearse<'a> = &'a dyn Fn(&Script, Rehearsal) -> Result<Rehearsal, Error>;
 
 /// All that happened beyond the cut and came from outside.
 pub struct Script {
@@ -36,6 +42,8 @@ pub struct Script {
     rejections: Rejections,
     /// The fewest requests that any pass has changed.
     fewest_changed: usize,
+    rehearsals_for_doubts: u32,
+    rehearsals_for_places: u32,
 }
 
 pub struct Step {
@@ -51,6 +59,7 @@ pub enum Action {
 }
 
 /// A request, and how its redo has gone so far.
+#[derive(Clone)]
 pub struct Retry {
     pub id: RequestId,
     pub tag: RequestTag,
@@ -83,6 +92,8 @@ impl Script {
             end,
             rejections,
             fewest_changed: usize::MAX,
+            rehearsals_for_doubts: 0,
+            rehearsals_for_places: 0,
         };
         let (mut batches, mut undecided) = (Vec::new(), Vec::new());
         for reader in readers {
@@ -114,15 +125,94 @@ impl Script {
     }
 
     /// Learns from a pass in which some request has ended otherwise than at first. Says whether any has, so that another must follow.
-    pub fn amend(&mut self, (survivors, cut): (&dyn Survivors, &Cut), pass: &Pass) -> bool {
+    pub fn amend(
+        &mut self,
+        (survivors, cut): (&dyn Survivors, &Cut),
+        pass: &Pass,
+        rehearse: Rehearse<'_>,
+    ) -> Result<bool, Error> {
         if !self.par_requests().any(|retry| retry.has_changed_in(pass)) {
-            return pass.has_revoked_any() && self.put_off_open((survivors, cut), pass);
+            return Ok(pass.has_revoked_any() && self.put_off_open((survivors, cut), pass));
         }
         // Either may have taken what the others needed, so none of those has had a fair try.
-        if !(self.put_off_open((survivors, cut), pass) | self.keep_rejected(pass)) {
+        let is_amended = self.put_off_open((survivors, cut), pass) | self.keep_rejected(pass, &[])
+            || self.settle_doubts(pass, rehearse)?
+            || self.find_places(pass, rehearse)?;
+        if !is_amended {
             self.put_off_changed(pass);
         }
-        true
+        Ok(true)
+    }
+
+    /// Has a rehearsal show which of the workflows that have changed were rejected at first. Says whether any was.
+    fn settle_doubts(&mut self, pass: &Pass, rehearse: Rehearse<'_>) -> Result<bool, Error> {
+        let is_doubtful = |it: &Retry| self.is_unknown(it) && it.has_changed_in(pass);
+        let doubtful = BTreeSet::from_iter(
+            (0..self.steps.len()).filter(|&it| self.steps[it].retry().is_some_and(is_doubtful)),
+        );
+        if doubtful.is_empty() || self.rehearsals_for_doubts == REHEARSALS_MAX {
+            return Ok(false);
+        }
+        self.rehearsals_for_doubts += 1;
+        let rehearsal = rehearse(self, Rehearsal::doubting(doubtful))?;
+        Ok(self.keep_rejected(pass, rehearsal.rejected()))
+    }
+
+    /// Has a rehearsal find later places for the workflows that took effect at first, and are now rejected. Says whether any has moved.
+    fn find_places(&mut self, pass: &Pass, rehearse: Rehearse<'_>) -> Result<bool, Error> {
+        if self.rehearsals_for_places == REHEARSALS_MAX || !self.has_rejected_anew(pass) {
+            return Ok(false);
+        }
+        let rehearsal = rehearse(self, Rehearsal::default())?;
+        let is_any = !rehearsal.moves().is_empty();
+        self.rehearsals_for_places =
+            if is_any { self.rehearsals_for_places + 1 } else { REHEARSALS_MAX };
+        self.move_later(rehearsal.moves());
+        Ok(is_any)
+    }
+
+    /// Whether a workflow is to run that has left nothing in the batches that survive, but had calls in others.
+    fn is_unknown(&self, retry: &Retry) -> bool {
+        !retry.is_under_way
+            && retry.running().is_some_and(|it| self.rejections.left_by(it) == Some(Left::Unknown))
+    }
+
+    /// The workflows that were under way at the cut, have asked to change amounts, and have ended otherwise than at first.
+    pub fn spoiled_by_cut(&self, pass: &Pass, footprints: &Footprints) -> Vec<RequestId> {
+        let is_spoiled = |it: &&Retry| {
+            it.is_under_way
+                && !pass.has_withdrawn(it.id)
+                && footprints.changes_amounts(it.tag)
+                && it.first.as_ref().zip(pass.outcome(it.id)).is_some_and(|it| !is_same(it.0, it.1))
+        };
+        self.requests().filter(is_spoiled).map(|it| it.id).collect()
+    }
+
+    /// Whether a request that is no transaction has left something in the batches that survive.
+    pub fn had_effect(&self, request: RequestTag) -> bool {
+        self.rejections.left_by(request) == Some(Left::Something)
+    }
+
+    /// Whether a pass has rejected a workflow that had taken effect at first.
+    fn has_rejected_anew(&self, pass: &Pass) -> bool {
+        let now = Rejections::among(&pass.observed());
+        self.par_requests().any(|it| {
+            now.left_by(it.tag) == Some(Left::Rejected)
+                && self.had_effect(it.tag)
+                && it.has_changed_in(pass)
+        })
+    }
+
+    /// Has the steps at some places follow those at others, at their times.
+    fn move_later(&mut self, moves: &[(usize, usize)]) {
+        let mut places = Vec::from_iter((0..self.steps.len()).map(|place| (place, 0)));
+        for (nth, &(place, after)) in (1..).zip(moves) {
+            places[place] = (after, nth);
+            self.steps[place].time = self.steps[after].time;
+        }
+        let mut steps = Vec::from_iter(places.into_iter().zip(self.steps.drain(..)));
+        steps.sort_by_key(|it| it.0);
+        self.steps.extend(steps.into_iter().map(|it| it.1));
     }
 
     /// Has the transactions that were open at the cut, and were never decided, run last. Says whether there were any.
@@ -145,19 +235,21 @@ impl Script {
         is_any
     }
 
-    /// A workflow whose calls ran in lost batches counts as rejected if it has left nothing in the others, has now answered otherwise,
-    /// and had first answered exactly what its method has answered elsewhere when rejected, and never when it left something. So do
-    /// all with that answer. Says whether there was any.
-    fn keep_rejected(&mut self, pass: &Pass) -> bool {
-        let is_unknown = |retry: &Retry| self.rejections.left_by(retry.tag) == Some(Left::Unknown);
-        let changed = self.requests().filter(|it| is_unknown(it) && it.has_changed_in(pass));
-        let suspects = BTreeSet::from_iter(changed.filter_map(|it| it.answer(it.first.as_ref())));
+    /// A workflow whose calls ran in lost batches counts as rejected if it has left nothing in the others, and had first answered exactly
+    /// what its method has answered elsewhere when rejected, and never when it left something. A rehearsal may have shown that
+    /// for the steps at some places. Says whether there was any.
+    fn keep_rejected(&mut self, pass: &Pass, shown: &[usize]) -> bool {
+        let unknown = self.requests().filter(|it| self.is_unknown(it));
+        let suspects = BTreeSet::from_iter(unknown.filter_map(|it| it.answer(it.first.as_ref())));
         if suspects.is_empty() {
             return false;
         }
         let now = Rejections::among(&pass.observed());
-        let (mut rejected, mut effective) = (BTreeSet::new(), BTreeSet::new());
-        for retry in self.requests() {
+        let shown = shown.iter().filter_map(|&place| self.steps[place].retry());
+        let mut rejected = BTreeSet::from_iter(shown.filter_map(|it| it.answer(it.first.as_ref())));
+        let mut effective = BTreeSet::new();
+        // Of one that was under way at the cut, only a part has been seen.
+        for retry in self.requests().filter(|it| !it.is_under_way) {
             for (left, outcome) in
                 [(&self.rejections, retry.first.as_ref()), (&now, pass.outcome(retry.id))]
             {
@@ -171,7 +263,7 @@ impl Script {
         }
         let is_rejected = |retry: &Retry| {
             let answer = retry.answer(retry.first.as_ref());
-            is_unknown(retry)
+            self.is_unknown(retry)
                 && answer.is_some_and(|it| rejected.contains(&it) && !effective.contains(&it))
         };
         let kept = Vec::from_iter(self.steps.iter().map(|it| it.retry().is_some_and(is_rejected)));
@@ -238,6 +330,14 @@ impl Retry {
     /// Its tag, if it is to run.
     pub fn running(&self) -> Option<RequestTag> {
         self.redo.outcome.is_none().then_some(self.tag)
+    }
+
+    /// The same call as a new request, for a rehearsal. It keeps the tag by which its footprint is known.
+    pub fn under_another_key(&self, nth: u32) -> Self {
+        let mut other = self.clone();
+        other.redo.request.key = Key::Text(format!("{} {nth}", self.id));
+        other.id.key = other.redo.request.digest();
+        other
     }
 
     fn at(self, time: Time) -> Step {

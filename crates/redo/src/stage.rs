@@ -5,6 +5,7 @@
 
 mod member;
 mod recall;
+mod rehearsal;
 mod results;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use rayon::prelude::*;
 
 use self::member::Member;
 use self::recall::Recall;
+pub use self::rehearsal::Rehearsal;
 use self::results::Results;
 use crate::cut::Cut;
 use crate::footprints::{Footprints, Observed};
@@ -34,6 +36,9 @@ const WINDOW_MS: u64 = 100;
 
 /// How often the transactions that have failed their trials are tried again, while each time some more succeed.
 const RETRIALS_MAX: usize = 256;
+
+/// A rehearsal's windows end at the first conflict, so it looks no further ahead than this.
+const REHEARSED_STEPS_MAX: usize = 256;
 
 /// How many more timers than batches survive the redo stops at, between two steps, before it begins to pass over some.
 const SPARE_STOPS: usize = 1024;
@@ -97,12 +102,43 @@ impl Stage {
         (footprints, window_max): (&Footprints, usize),
         progress: &Progress,
     ) -> Result<Pass, Error> {
+        let mut windows = self.run_steps(script, (footprints, window_max), progress, None)?;
+        self.pass_time(script.end)?;
+        self.settle(AWAITING_ROUNDS_MAX, true)?;
+        self.try_again(script, (footprints, window_max), &mut windows)?;
+        let results = self.members.iter_mut().map(|it| std::mem::take(&mut it.results)).collect();
+        Ok(Pass { results, windows })
+    }
+
+    /// Runs the script for a rehearsal, and keeps nothing but what that has found.
+    pub fn rehearse(
+        mut self,
+        script: &Script,
+        footprints: &Footprints,
+        progress: &Progress,
+        mut rehearsal: Rehearsal,
+    ) -> Result<Rehearsal, Error> {
+        let limits = (footprints, REHEARSED_STEPS_MAX);
+        self.run_steps(script, limits, progress, Some(&mut rehearsal))?;
+        Ok(rehearsal)
+    }
+
+    fn run_steps(
+        &mut self,
+        script: &Script,
+        (footprints, window_max): (&Footprints, usize),
+        progress: &Progress,
+        mut rehearsal: Option<&mut Rehearsal>,
+    ) -> Result<Vec<Window>, Error> {
         let is_done = self.begin(script)?;
         let (mut next, mut windows) = (0, Vec::new());
         while let Some(first) = script.steps.get(next) {
             self.pass_time(first.time)?;
             let rest = &script.steps[next..script.steps.len().min(next + window_max)];
-            let window = &rest[..self.window_length(rest, footprints)];
+            let mut window = &rest[..self.window_length(rest, footprints)];
+            if rehearsal.is_some() {
+                window = &window[..Rehearsal::window_length(window, footprints)];
+            }
             match &first.action {
                 Action::Command(_) if is_done.contains(&next) => {}
                 Action::Command(input) => {
@@ -116,16 +152,15 @@ impl Stage {
                         &Vec::from_iter(window.iter().filter_map(Step::retry)),
                         footprints,
                     )?);
+                    if let Some(rehearsal) = &mut rehearsal {
+                        rehearsal.follow(self, (script, footprints), next..next + window.len())?;
+                    }
                 }
             }
             progress.advance(window.len());
             next += window.len();
         }
-        self.pass_time(script.end)?;
-        self.settle(AWAITING_ROUNDS_MAX, true)?;
-        self.try_again(script, (footprints, window_max), &mut windows)?;
-        let results = self.members.iter_mut().map(|it| std::mem::take(&mut it.results)).collect();
-        Ok(Pass { results, windows })
+        Ok(windows)
     }
 
     /// Ends the redo on every kernel. Gives each with its batches after the floor.

@@ -262,16 +262,23 @@ fn keep_every_answer(app: &str, seed: u64, funds: u64) {
 
 #[test]
 fn no_answer_changes_if_every_request_survives() {
-    for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10, 10, 10]) {
-        keep_every_answer("tidewater", seed, funds);
+    for app in APPS {
+        for (seed, funds) in (0..).zip([1_000_000, 10, 10, 10, 10, 10]) {
+            keep_every_answer(app, seed, funds);
+        }
     }
-    keep_every_answer("tidewater-five", 0, 1_000_000);
+}
+
+/// It was under way at the latest cut, and would now find the funds.
+#[test]
+fn a_workflow_that_a_lost_batch_rejected_does_not_pay_by_going_on_from_the_cut() {
+    keep_every_answer("tidewater-five", 22, 10);
 }
 
 #[test]
 #[should_panic(expected = "answers change")]
-fn no_answer_of_a_thinly_funded_workflow_changes_if_every_request_survives() {
-    (1..6).for_each(|seed| keep_every_answer("tidewater-five", seed, 10));
+fn a_rejection_that_no_rehearsal_gives_again_is_kept() {
+    keep_every_answer("tidewater-five", 17, 10);
 }
 
 #[test]
