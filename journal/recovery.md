@@ -106,6 +106,8 @@ The full size of six million trades has not been run. The command holds about 5 
 ## What is left
 
 - The furthest log may end in a deposed leader's batches. If no peer has heard from the committed batches of the same numbers, nothing shows that. A reader who has had their events is then not told to take them back.
+  The survivors are the same whether or not those batches were committed, so only the reader can know. Either its cursor must name hashes, or every batch that is not known to be committed must be taken back and published again.
+  The second is a few lines in `cut.rs`, but it moves events that readers have rightly had, in nearly every recovery. Neither is built.
 - A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
 - An operator cannot add lost requests from clients' records before the redo.
 - With thin funds, a workflow that a lost batch rejected is listed as revoked if no rehearsal gives that answer again. The search for places is greedy, so nothing proves that it always finds an order.
