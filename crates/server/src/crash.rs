@@ -42,13 +42,15 @@ pub(crate) fn abort_on_panic() {
     }));
 }
 
-/// From now on a panic only stops its own thread, for good. The process is about to start its program again,
-/// and while it does so the system refuses new threads to those that are still at work.
+/// From now on a panic on another thread only stops that thread, for good. The caller is about to exit, or to start its program again.
+/// Those that are still at work lose their runtimes, and the system may refuse them new threads.
 pub(crate) fn stand_still_on_panic() {
-    std::panic::set_hook(Box::new(|_| {
-        loop {
+    let (caller, earlier) = (std::thread::current().id(), std::panic::take_hook());
+    std::panic::set_hook(Box::new(move |panic| {
+        while std::thread::current().id() != caller {
             std::thread::park();
         }
+        earlier(panic);
     }));
 }
 

@@ -90,10 +90,9 @@ pub fn serve(settings: Settings) -> Result<(), StartError> {
     settings.shape().check().map_err(StartError::Settings)?;
     let runtimes = Runtimes::start(settings.threads.io)?;
     let served = runtimes.peers.block_on(live(settings, &runtimes));
+    // This comes first, since a thread that waits for a runtime's timer panics when that runtime stops.
+    stand_still_on_panic();
     runtimes.stop();
-    if matches!(served, Err(StartError::Again)) {
-        stand_still_on_panic();
-    }
     served
 }
 
