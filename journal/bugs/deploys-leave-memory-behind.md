@@ -13,6 +13,8 @@ The machine code stays at about eleven modules. The heap grows, and about half o
 | That size only for one collection after each compilation | 6 |
 | That size for a minute after each deploy has begun | 13 over the first 24, but in another run 1 from the 12th to the 48th |
 
-So the last may end the growth, but at 400 MiB where the variable stayed under 270. It was taken out, as those runs do not settle that. The variable splits huge pages, and its cost was not measured. Compiler threads that outlive a module were not tried.
+So the last may end the growth, but at 400 MiB where the variable stayed under 270. It was taken out, as those runs do not settle that. The variable splits huge pages, and its cost was not measured.
+
+Compiler threads that outlive a module were tried too, and taken out. In one run of 64 deploys each, side by side, they held 378 MiB after 40, against 696. But both then moved between 500 and 700, and rested at 474 and 435. So the growth may level off by itself. One collection in small pieces after each compilation did not help those threads either.
 
 **Test.** None.

@@ -1,9 +1,9 @@
 //! From a checked module to machine code, which a cache may have already.
 
 use std::hash::Hash;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadBuilder, ThreadPoolBuilder};
 use wasmtime::{Config, Engine, OptLevel, ProfilingStrategy};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -15,9 +15,6 @@ use crate::{Fault, LoadError};
 /// How many functions of a module are compiled at once. It is the same on every machine, so a module that
 /// was tried on one takes about as much memory on all.
 const COMPILER_THREADS: usize = 4;
-
-/// The threads of an earlier compilation. One that finds none starts its own, and so never waits for another.
-static IDLE_POOL: Mutex<Option<ThreadPool>> = Mutex::new(None);
 
 /// How hard the rewriting and the compiler work. It never changes a result.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -93,7 +90,7 @@ impl Compiler {
         outline: &Outline<'_>,
         hash: &[u8; 32],
     ) -> Result<wasmtime::Module, LoadError> {
-        let compile = || on_compiler_threads(&IDLE_POOL, || self.machine_code(wasm, outline));
+        let compile = || on_compiler_threads(|| self.machine_code(wasm, outline));
         let code = match &self.cache {
             Some(cache) => cache.get_or_compile(&self.key(hash), &compile)?,
             None => compile()?,
@@ -118,8 +115,8 @@ impl Compiler {
     }
 }
 
-/// Runs a compilation on threads that run nothing else, and blocks until it ends. They are kept for the next one, since
-/// the allocator begins each new thread in fresh huge pages, and never gives back those that are only partly used.
+/// Runs a compilation on threads that run nothing else, and blocks until it ends. They end with it,
+/// and so give back the memory that they have used.
 ///
 /// The engine spreads its work with rayon. In the caller's pool that could deadlock in two ways: every
 /// thread may be waiting for this module, and a thread that waits for a part of the work takes up another
@@ -127,42 +124,40 @@ impl Compiler {
 /// pool, so a plain thread does that waiting.
 #[expect(clippy::disallowed_methods, reason = "the result does not depend on the thread")]
 fn on_compiler_threads(
-    idle_pool: &Mutex<Option<ThreadPool>>,
     compile: impl FnOnce() -> Result<Vec<u8>, LoadError> + Send,
 ) -> Result<Vec<u8>, LoadError> {
-    let idle = || idle_pool.lock().unwrap_or_else(PoisonError::into_inner);
-    let kept = idle().take();
-    let pool = kept.map_or_else(start_compiler_threads, Ok)?;
-    let compiled = match rayon::current_thread_index() {
-        None => pool.install(compile),
-        Some(_) => std::thread::scope(|scope| scope.spawn(|| pool.install(compile)).join())
-            .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+    let in_pool = || {
+        let pool = ThreadPoolBuilder::new().num_threads(COMPILER_THREADS);
+        let pool = pool.thread_name(|number| format!("compiler-{number}"));
+        pool.build_scoped(ThreadBuilder::run, |pool| pool.install(compile))
     };
-    idle().get_or_insert(pool);
-    compiled
-}
-
-fn start_compiler_threads() -> Result<ThreadPool, Fault> {
-    let pool = ThreadPoolBuilder::new().num_threads(COMPILER_THREADS);
-    let pool = pool.thread_name(|number| format!("compiler-{number}")).build();
-    pool.map_err(|error| Fault(format!("the compiler's threads cannot start: {error}")))
+    let compiled = std::thread::scope(|scope| scope.spawn(in_pool).join());
+    let compiled = compiled.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    compiled.map_err(|error| Fault(format!("the compiler's threads cannot start: {error}")))?
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::OnceLock;
+
     use super::*;
 
     #[test]
-    fn the_same_few_threads_compile_one_module_after_another() {
-        let (idle_pool, mut threads) = (Mutex::default(), [Vec::new(), Vec::new()]);
-        for ids in &mut threads {
-            let compile = || {
-                *ids = rayon::broadcast(|_| std::thread::current().id());
-                Ok(Vec::new())
-            };
-            on_compiler_threads(&idle_pool, compile).unwrap();
+    fn few_threads_compile_a_module_and_they_end_with_it() {
+        thread_local!(static HELD: OnceLock<Arc<()>> = const { OnceLock::new() });
+        let (alive, compiler) = (Arc::new(()), Compiler::new(Optimize::None).unwrap());
+        let text = r#"(module (memory (export "memory") 1)
+                        (func (export "crank_run") (param i32) (result i32) i32.const 0))"#;
+        let wasm = wat::parse_str(text).unwrap();
+        let compile = || {
+            let threads = rayon::broadcast(|_| HELD.with(|held| held.set(Arc::clone(&alive))));
+            assert_eq!(threads.len(), COMPILER_THREADS);
+            compiler.machine_code(&wasm, &crate::inspect::inspect(&wasm)?)
+        };
+        on_compiler_threads(compile).unwrap();
+        // A thread drops its own values a moment after it has been joined.
+        while Arc::strong_count(&alive) > 1 {
+            std::thread::yield_now();
         }
-        assert_eq!(threads[0].len(), COMPILER_THREADS);
-        assert_eq!(threads[0], threads[1]);
     }
 }
