@@ -36,7 +36,14 @@ On three busy local nodes with eight kernels it answered 143 a second, where Pos
 - **That moved requests cannot deadlock,** since each waits for an ever busier actor. Rankings of similar firms differ between kernels often enough, and one circle stops everybody until it is wounded.
 - **That a root which holds nothing need not wound,** since nobody can wait for it. Others wait for its claim. The oracle found that deadlock in 5 of 1,500 seeds. All rows but the first and the last still had that rule.
 
+## After the hot kernel loses batches
+
+A recovery with every request surviving revoked 32 of 420 confirmed transactions. Their decisions were in the lost batches, so they were redone where they were answered, and those kernels had no order among them.
+Each `Commit` of a moved request now carries a rank from the root's clock, and the redo moves a request ahead of all with a higher rank.
+
 ## What limits it now
+
+Three accounts on three kernels that trade with each other made 65 to 130 trades a second on a busy machine, and 25 when 2,000 a second were offered. A vat admits 1,024 waiters whatever its rate, so the last ended after 47 s.
 
 The second firm is locked by the 2.9% of trades that it has with the first, for three rounds each, and so are the next few. That allows about eleven trades a round if nobody ever waited.
 A moved request takes seven batches, and a trade takes about 16 deliveries with 200 open, against 12 if none moves.

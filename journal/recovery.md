@@ -111,6 +111,8 @@ The full size of six million trades has not been run. The command holds about 5 
 - A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
 - `in_doubt` has only the kernels whose loss a peer has heard of, and of the requests from before the cut only those that end in the redo. In a restore, a transfer that had waited for funds and succeeded was thus refused, unlisted. It should have all that are open at the last batch of a kernel that may have lost any.
 - Old nodes that return after a restore, and cannot reach their store, confirm requests beside the new cluster if its seeds have other addresses. The new one does not dial them.
+- Events are matched one by one, by their content. A request that had emitted 35 and 36, and now emits 34 and 35, leaves 35, the retraction of 36, and then 34.
+- The ranks in `Commit` order the moved requests of a lost root among themselves. Their order against other transactions still comes from the batches' times.
 - An operator cannot add lost requests from clients' records before the redo.
 - With thin funds, a workflow that a lost batch rejected is listed as revoked if no rehearsal gives that answer again. The search for places is greedy, so nothing proves that it always finds an order.
 - A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
