@@ -116,7 +116,6 @@ The full size of six million trades has not been run. The command holds about 5 
 - A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
 - Requests that change one actor's fields, or a scarce actor's amounts, are redone one wave each.
 - The command keeps every request beyond the cut in memory.
-- A transaction that keeps trying again during a redo costs many rounds at each timer. Seed 4 of `simulate --transfers --with majority-wipe`, whose clocks jump by days, takes about 30 s of CPU; why it keeps trying has not been looked into.
 - The install copies all history, and every replica runs the redo again. The report and the install each work it out from the start.
 
 ## Late withdrawals, and clocks that jump
