@@ -190,6 +190,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [paused-node-applies-twice](paused-node-applies-twice.md): A trade that waited at a paused node settled twice.
 - [paused-through-a-vouch-unreadable](paused-through-a-vouch-unreadable.md): A split actor that was paused through a vouch could not be read.
 - [pipelined-trade-settles-twice](pipelined-trade-settles-twice.md): A trade that waited behind other requests settled twice.
+- [place-outlives-its-request](place-outlives-its-request.md): A wait with a short deadline is refused behind a request that has just ended.
 - [plain-enum-variant-misread](plain-enum-variant-misread.md): In Rust, a variant of an untagged enum without `#[data]` can come back as another.
 - [pooled-home-overspends](pooled-home-overspends.md): After a vouch, a home in a pool spent what its branches had spent.
 - [prompt-command-overtaken](prompt-command-overtaken.md): A command that followed an answer at once was refused as overtaken.
@@ -287,6 +288,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [split-view-out-of-fuel](split-view-out-of-fuel.md): Refused changes leave a split actor unreadable until it merges.
 - [splits-during-outage](splits-during-outage.md): A firm split into a kernel that was down.
 - [stale-door-passes-on-a-vouch](stale-door-passes-on-a-vouch.md): A node that had missed a revocation passed on a vouch or a repair.
+- [stale-shortage](stale-shortage.md): A transfer whose funds came in time was refused as short, and not as late.
 - [stale-tail-loses-history](stale-tail-loses-history.md): A deposed leader's late write set the store back.
 - [stalled-log-freezes-node](stalled-log-freezes-node.md): A log that nobody read stopped the cluster.
 - [stale-write](stale-write.md): Two confirmed deposits of 100 left 100.
@@ -402,7 +404,6 @@ A file's name begins with its K number, if it has one. These have no file of the
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
-- [place-outlives-its-request](place-outlives-its-request.md): A wait with a short deadline is refused behind a request that has just ended.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.

@@ -1,6 +1,6 @@
 # A place in line outlives its request
 
-**Open.** The oracle found it once in 24,000 seeds. `oracle FILE` plays this story, and says that a refusal is untrue:
+**Fixed.** The oracle found it once in 24,000 seeds, as an untrue refusal in this story:
 
     kernels 4
     network 598
@@ -14,6 +14,7 @@
 
 No amount is wrong, and the deadline must end before the message comes.
 
-**A likely fix.** `check_refusal` asks the roots of those who hold the asset. It should also ask those of the older places in line, and must not wait for one that is down.
+**Fix.** [The last try](stale-shortage.md) flushes the roots of the places that keep it from funds which are there. Earlier tries need not, since a place that goes wakes the next.
+If such a root is down, a transfer is `Late` after a second. A change to one's own escrow waits for it, as it does for a root with a hold there: to refuse could be untrue, and to pass could rob the older one.
 
-**Test.** None but the story.
+**Test.** `stories/place-of-an-ended-request`.

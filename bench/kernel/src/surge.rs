@@ -5,6 +5,7 @@
 //! to take in and send packets, so under callgrind this counts the instructions of the first hot firm's kernel too.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
@@ -17,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::callgrind;
-use crate::exchange::{Contract, Exchange};
+use crate::exchange::{Contract, Exchange, cpu_time};
 
 const ROUND_MS: u64 = 4;
 const RETRY_MS: u64 = 100;
@@ -114,6 +115,9 @@ struct Run {
     rejected: usize,
     refused: usize,
     stream_bytes: usize,
+    /// Batches, packets with messages, those messages, and deliveries, on all kernels.
+    counts: [u64; 4],
+    home_cpu: Duration,
     /// For each line of the report.
     work: Vec<Work>,
 }
@@ -147,6 +151,8 @@ impl Surge {
             rejected: 0,
             refused: 0,
             stream_bytes: 0,
+            counts: [0; 4],
+            home_cpu: Duration::ZERO,
             work: Vec::new(),
             exchange,
             trades,
@@ -247,6 +253,9 @@ impl Run {
             let Some(outputs) = self.run_batch(kernel)? else { continue };
             let sent_bytes: usize = outputs.packets.iter().map(|it| it.messages.len()).sum();
             self.stream_bytes += sent_bytes;
+            let frames = outputs.packets.iter().map(|it| u64::from(it.count)).filter(|it| *it > 0);
+            let more = [1, frames.clone().count() as u64, frames.sum(), outputs.deliveries];
+            self.counts.iter_mut().zip(more).for_each(|(count, more)| *count += more);
             if let Some(work) = self.work.last_mut().filter(|_| kernel == self.home) {
                 work.fuel += outputs.fuel_used;
                 work.deliveries += outputs.deliveries;
@@ -290,7 +299,9 @@ impl Run {
         let (inputs, trades): (_, Vec<_>) = self.inboxes[number].drain(..).unzip();
         let batch = Batch { time, fuel: *credit as u64, seed: 1, inputs, ..Batch::default() };
         let mut run = || kernel.run(&batch);
+        let before = cpu_time();
         let outputs = if is_home { callgrind::count(run) } else { run() }?;
+        self.home_cpu += if is_home { cpu_time() - before } else { Duration::ZERO };
         *credit -= outputs.fuel_used as i64;
         for (position, trade) in (0..).zip(trades) {
             self.attempts.extend(trade.map(|trade| ((number, outputs.batch, position), trade)));
@@ -344,6 +355,11 @@ impl Run {
             println!("{from_ms:7} {p99_ms:7} {percent:33} {:11} {kib:9}", work.deliveries);
         }
         let count = self.trades.len();
+        let [batches, packets, frames, deliveries] = self.counts.map(|it| it as f64 / count as f64);
+        println!(
+            "a trade: {batches:.2} batches, {packets:.2} packets, {frames:.2} frames, {deliveries:.2} deliveries; {:.1} us at the home",
+            self.home_cpu.as_secs_f64() * 1e6 / count as f64,
+        );
         json!({
             "p99_ms": p99_ms(&self.waits_ms),
             "last_half_p99_ms": p99_ms(&self.waits_ms[count / 2..]),

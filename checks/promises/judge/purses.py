@@ -12,6 +12,8 @@ Verdicts = Iterator[str | None]
 CALLS = ("call", "call nearest", "try", "forward")
 PLANNED = ("as it was asked to", "no reply came in time", "is not split", "is already split")
 MOVES = ("transfer", "pay", "hold")
+#: Time enough for a transfer and for the recall of its rights, while nothing is wrong.
+ROUND_TRIP_MS = 200
 
 
 def walk(actor: str, steps: list[Step]) -> Iterator[tuple[str, Step]]:
@@ -88,8 +90,18 @@ def outcomes(history: History) -> Verdicts:
         yield None if is_right else f"{step['tag']} caught a failure: {history.tell(plan.answer)}"
 
 
+def _may_be_late(history: History, plan: Any, wait_ms: int) -> bool:
+    """Whether a party may have been away, or the wait left too little time for a round trip."""
+    start, end = plan.start, plan.answer["end"]
+    if wait_ms < ROUND_TRIP_MS or {history.scene(start), history.scene(end)} != {"leave_in_peace"}:
+        return True
+    beside = (each for each in history.attempts if each["op"] == "read" and each["start"] <= end and start <= each["end"])
+    # A busy machine is a fault too. Reads never wait, so they show it.
+    return any(8_000 * (each["end"] - each["start"]) >= wait_ms for each in beside)
+
+
 def refusals(history: History) -> Verdicts:
-    """What is plentiful is refused only as late, and what nobody has always is, at its deadline."""
+    """What is plentiful is refused only as late and with a cause, and what nobody has always is."""
     for plan, actor, step, (is_made, began_ms, ended_ms) in taken(history, *MOVES):
         sums, wait_ms = _sums(actor, step), step["ms"] or 0
         debited = [asset for (_, asset), change in sums.items() if change < 0]
@@ -99,7 +111,8 @@ def refusals(history: History) -> Verdicts:
         elif is_made:
             is_right = "nothing" not in needs
         elif f"{step['tag']} late" in plan.result:
-            is_right = step["ms"] is not None and ended_ms >= began_ms + wait_ms
+            has_passed = step["ms"] is not None and ended_ms > began_ms + wait_ms
+            is_right = has_passed and _may_be_late(history, plan, wait_ms)
         else:
             is_right = bool(needs - {"plenty"}) and ended_ms >= began_ms + wait_ms
         note = plan.result[step["tag"]]

@@ -14,6 +14,8 @@
 
 pub mod crowds;
 pub mod decisions;
+pub mod flushes;
+mod holders;
 pub mod holds;
 pub mod locks;
 pub mod prepared;
@@ -29,6 +31,7 @@ use crank_abi::VatId;
 
 use self::crowds::Crowds;
 use self::decisions::Decisions;
+use self::flushes::Flushes;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
 use crate::api::slots::Slots;
@@ -45,6 +48,7 @@ pub(crate) struct Transactions {
     records: HashedTable<TxnId, Box<Record>>,
     clock: Register<(), LogicalTime>,
     pub crowds: Register<(), Crowds>,
+    pub flushes: Register<(), Flushes>,
     pub locks: Locks,
     pub decisions: Decisions,
     index: Index,
@@ -57,6 +61,7 @@ pub(crate) struct Transactions {
 struct Index {
     bytes: u64,
     behind_messages: BTreeSet<(Lane, Age)>,
+    /// Each is listed under one of the kernels that it waits for.
     for_flushes: BTreeSet<(KernelId, BatchIndex, TxnId)>,
     for_rights: BTreeMap<u64, TxnId>,
     checks: BTreeSet<(Time, TxnId)>,
@@ -70,10 +75,12 @@ impl Transactions {
     pub fn restore(saved: &mut Saved, streams: &Streams, slots: Slots) -> Result<Self, Fault> {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
         let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
+        let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
             crowds: Register::new(Section::Crowds, (), crowds),
+            flushes: Register::new(Section::Flushes, (), flushes),
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
             index: Index::default(),
@@ -181,17 +188,23 @@ impl Transactions {
         self.index.behind_messages.iter().copied()
     }
 
-    /// Those that a kernel's `Flushed` for this batch concerns.
-    pub fn awaiting_flush(&self, kernel: KernelId, batch: BatchIndex) -> Vec<TxnId> {
-        let first = (kernel, BatchIndex(0), TxnId::default());
-        let all = self.index.for_flushes.range(first..);
-        all.take_while(|it| it.0 == kernel && it.1 <= batch).map(|it| it.2).collect()
-    }
-
-    /// Whether one has asked a kernel for a flush in this batch already.
-    pub fn has_asked_for_flush(&self, kernel: KernelId, batch: BatchIndex) -> bool {
-        let first = (kernel, batch, TxnId::default());
-        self.index.for_flushes.range(first..).next().is_some_and(|it| it.0 == kernel)
+    /// Takes in a kernel's `Flushed`, and gives those that wait for no other now.
+    pub fn take_flush(&mut self, kernel: KernelId, batch: BatchIndex) -> Vec<TxnId> {
+        self.flushes.note_answer(kernel, batch);
+        let listed = self.index.for_flushes.range((kernel, BatchIndex(0), TxnId::default())..);
+        let listed = listed.take_while(|it| it.0 == kernel && it.1 <= batch);
+        let mut due = Vec::from_iter(listed.map(|it| it.2));
+        due.retain(|txn| {
+            let mut record = self.take(*txn).expect("it waits");
+            let Wait::Flush { batch, kernels, .. } = &mut record.wait else {
+                unreachable!("it waits for that")
+            };
+            kernels.retain(|it| !self.flushes.has_answered(*it, *batch));
+            let is_last = kernels.is_empty();
+            self.put(record);
+            is_last
+        });
+        due
     }
 
     pub fn awaiting_rights(&self, ticket: u64) -> Option<TxnId> {
@@ -237,7 +250,7 @@ impl Index {
             &Wait::Lock { lock, mode, .. } => locks.claim(lock, mode, record.age()),
             &Wait::Messages(lane) => _ = self.behind_messages.insert((lane, record.age())),
             Wait::Flush { batch, kernels, .. } => {
-                self.for_flushes.extend(kernels.iter().map(|kernel| (*kernel, *batch, txn)))
+                self.for_flushes.extend(kernels.last().map(|kernel| (*kernel, *batch, txn)))
             }
             &Wait::Rights { ticket, .. } => _ = self.for_rights.insert(ticket, txn),
             Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
@@ -254,7 +267,7 @@ impl Index {
             &Wait::Lock { lock, .. } => locks.drop_claim(lock, record.age()),
             &Wait::Messages(lane) => _ = self.behind_messages.remove(&(lane, record.age())),
             Wait::Flush { batch, kernels, .. } => {
-                kernels.iter().for_each(|it| _ = self.for_flushes.remove(&(*it, *batch, txn)))
+                _ = kernels.last().map(|it| self.for_flushes.remove(&(*it, *batch, txn)))
             }
             Wait::Rights { ticket, .. } => _ = self.for_rights.remove(ticket),
             Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
@@ -274,13 +287,15 @@ impl Part for Transactions {
         self.records.checkpoint(delta);
         self.clock.checkpoint(delta);
         self.crowds.checkpoint(delta);
+        self.flushes.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { records, clock, crowds, locks, decisions, index, freed } = self;
+        let Self { records, clock, crowds, flushes, locks, decisions, index, freed } = self;
         records.list(listing);
         clock.list(listing);
         crowds.list(listing);
+        flushes.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::index", || (index, freed));

@@ -9,6 +9,7 @@ use crank_kernel::{
 };
 use fastrand::Rng;
 
+use crate::deadlines::Clock;
 use crate::generator::WAIT_MS_MAX;
 use crate::network::Network;
 use crate::reader::{dead_letters, decode, home, vat};
@@ -98,14 +99,16 @@ impl<'a> Cluster<'a> {
             last_dead_letter: 0,
             silence: BTreeMap::new(),
         };
+        let kernels = populate(app, story.kernels, &story.population);
+        let members = Vec::from_iter(kernels.into_iter().map(member));
+        let skews = || members.iter().map(|it| it.skew_ms);
+        let skew_ms = skews().max().unwrap_or(0) - skews().min().unwrap_or(0);
         Self {
             app,
-            members: populate(app, story.kernels, &story.population)
-                .into_iter()
-                .map(member)
-                .collect(),
+            members,
             network: Network::new(random.fork(), story.has(Feature::Storms)),
-            recorder: Recorder::new(&story.population),
+            recorder: Recorder::new(&story.population)
+                .with_clock(Clock { ticks_per_ms: 2, skew_ms }),
             random,
             now: 0,
             last_news: (0, 0),

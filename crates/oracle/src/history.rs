@@ -8,6 +8,7 @@ use crank_kernel::{Event, Incident, Kernel};
 use oracle_actors::{EMITTED, GIVEN_UP, HANDLED, Job, Notes, Op, Program, UNCERTAIN};
 use serde_json::Value;
 
+use crate::deadlines::Clock;
 use crate::model::{Ending, Model};
 use crate::reader::{open_work, read};
 use crate::refusals::{self, Attempt};
@@ -41,6 +42,7 @@ pub struct Violation {
 #[derive(Debug, Clone)]
 pub struct History {
     population: Population,
+    clock: Option<Clock>,
     requests: Vec<(Request, Span, Told)>,
     /// How each message, timer and call of a workflow has ended, by its path.
     handled: BTreeMap<String, (Ending, Span)>,
@@ -59,7 +61,12 @@ impl History {
     /// The history of a cluster in which these actors have just been opened.
     pub fn new(population: Population) -> Self {
         let (requests, handled, withdrawn, events, hints, violation) = Default::default();
-        Self { population, requests, handled, withdrawn, events, hints, violation }
+        Self { population, clock: None, requests, handled, withdrawn, events, hints, violation }
+    }
+
+    /// Has deadlines and timers judged too.
+    pub(crate) fn set_clock(&mut self, clock: Clock) {
+        self.clock = Some(clock);
     }
 
     /// A request has ended, or a linearizable read was answered.
@@ -183,6 +190,8 @@ impl History {
 
         let model = Model::new(&self.population);
         let order = Search::new(&transactions, &self.events).find_order(&model)?;
+        self.clock.map_or(Ok(()), |clock| clock.check(&order))?;
+        attempts.extend(refusals::cancelled_timers(&order, self.clock));
         refusals::check(&model, &order, attempts)
     }
 

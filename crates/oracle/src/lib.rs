@@ -10,6 +10,7 @@
 
 mod app;
 mod cluster;
+mod deadlines;
 mod explorer;
 mod features;
 mod generator;

@@ -9,6 +9,7 @@ use crank_kernel::{
 };
 use serde_json::Value;
 
+use crate::deadlines::Clock;
 use crate::reader::{decode, encode, read};
 use crate::{History, Population, Request, Span, Violation, is_refused_undo};
 
@@ -42,6 +43,11 @@ impl Recorder {
         let (open, attempts, ids, cranks, was_cancelled, cancels) = Default::default();
         let history = History::new(population.clone());
         Self { history, open, attempts, ids, cranks, was_cancelled, cancels }
+    }
+
+    pub fn with_clock(mut self, clock: Clock) -> Self {
+        self.history.set_clock(clock);
+        self
     }
 
     /// The paths of the requests and reads that have no answer yet.

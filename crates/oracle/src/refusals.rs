@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use oracle_actors::{Job, Op, Program};
 
+use crate::deadlines::Clock;
 use crate::model::{Model, Refusal, net};
 use crate::search::{Placed, Transaction};
 use crate::{Span, Violation};
@@ -70,7 +71,6 @@ pub(crate) fn check(
         attempts
             .extend(message.iter().map(|(cell, job)| Attempt::new(cell, job, transaction.span)));
     }
-    attempts.extend(cancelled_timers(order));
     let refused =
         order.iter().flat_map(|it| it.refusals.iter().map(|refusal| (it.transaction, refusal)));
     let mut unexplained = Vec::from_iter(refused);
@@ -88,15 +88,19 @@ pub(crate) fn check(
 }
 
 /// A timer that has fired can be cancelled for as long as its transaction is open, and may have held funds until then.
-fn cancelled_timers(order: &[Placed<'_>]) -> Vec<Attempt> {
+/// One that was cancelled before its time has held nothing.
+pub(crate) fn cancelled_timers(order: &[Placed<'_>], clock: Option<Clock>) -> Vec<Attempt> {
     let (mut waiting, mut attempts) = (BTreeMap::new(), Vec::new());
-    for Placed { transaction, model, .. } in order {
+    for placed @ Placed { transaction, model, .. } in order {
         for (path, timer) in model.timers() {
-            waiting.entry(path).or_insert((timer, transaction.span.began));
+            let fired = || clock.map_or(transaction.span.began, |it| it.firing(placed, path));
+            waiting.entry(path).or_insert_with(|| (timer, fired()));
         }
         let gone = waiting.extract_if(.., |path, _| !model.timers().contains_key(*path));
         for (_, ((cell, job), began)) in gone.filter(|it| *it.0 != transaction.path) {
-            attempts.push(Attempt::new(cell, job, Span { began, ..transaction.span }));
+            if began <= transaction.span.ended {
+                attempts.push(Attempt::new(cell, job, Span { began, ..transaction.span }));
+            }
         }
     }
     attempts

@@ -91,6 +91,8 @@ pub(crate) const CROWD_MIN: usize = 2;
 pub(crate) const WAITS_BEFORE_LOCKING: u8 = 3;
 /// How often a part that waits for a reply sees whether its callee's kernel still answers.
 pub(crate) const CHECK_MS: u64 = 1_000;
+/// For how long the parties of a transfer may take to say whether they were short at its deadline.
+pub(crate) const LAST_TRY_MS: u64 = 1_000;
 
 /// The largest argument, result, event or stored value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;

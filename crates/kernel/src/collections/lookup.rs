@@ -72,6 +72,18 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
         Some(value)
     }
 
+    /// Lets `is_done` change an entry, and drops that if it says so.
+    #[inline]
+    pub fn remove_if(&mut self, key: &K, is_done: impl FnOnce(&mut V) -> bool) {
+        let (shard, hash) = self.locate(key);
+        if let Ok(mut entry) = self.shards[shard].find_entry(hash, |(at, _)| at == key)
+            && is_done(&mut entry.get_mut().1)
+        {
+            entry.remove();
+            self.len -= 1;
+        }
+    }
+
     /// The entries, in an order that differs on every replica, without the first so many.
     pub fn unordered(&self, mut skipped: usize) -> impl Iterator<Item = &(K, V)> {
         let mut shards = &self.shards[..];

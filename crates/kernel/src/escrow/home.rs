@@ -183,7 +183,7 @@ impl<'a, S: Store> Home<'a, S> {
     pub(super) fn review_line(&mut self, asset: &str) {
         let mut account = self.account(asset);
         account.set_has_line(!Line::new(self.store, asset).is_empty());
-        self.save(asset, &mut account);
+        self.save_after(asset, &mut account, false);
     }
 
     #[inline]
@@ -191,26 +191,31 @@ impl<'a, S: Store> Home<'a, S> {
         self.store.account(asset).at_home(&self.status, || self.store.share(asset))
     }
 
-    /// Every account is written by this, so no change goes on waiting for rights or funds that are here.
     #[inline]
     fn save(&mut self, asset: &str, account: &mut Account) {
+        self.save_after(asset, account, true)
+    }
+
+    /// Every account is written by this, so no change goes on waiting for rights or funds that are here.
+    #[inline]
+    fn save_after(&mut self, asset: &str, account: &mut Account, have_funds_changed: bool) {
         if account.has_waiters() {
             self.wake(asset, account);
         }
         if account.has_line() {
-            self.wake_line(asset, account);
+            self.wake_line(asset, account, have_funds_changed);
         }
         self.store.set_account(asset, &account.to_store(&self.status));
     }
 
     #[inline(never)]
-    fn wake_line(&mut self, asset: &str, account: &mut Account) {
+    fn wake_line(&mut self, asset: &str, account: &mut Account, have_funds_changed: bool) {
         let (mut line, free) =
             (Line::new(self.store, asset), account.home_rights(&self.status).spend);
         if account.has_all_rights() && line.settle_doubts(free) {
             account.set_has_line(!line.is_empty());
         }
-        line.wake(free);
+        line.wake(free, have_funds_changed);
     }
 
     /// Wakes as many changes as the rights suffice for, or all once no more rights can come.

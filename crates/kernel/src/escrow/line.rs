@@ -63,6 +63,13 @@ impl<'a, S: Store> Line<'a, S> {
             && self.leaves_enough(birth, need, free)
     }
 
+    /// The places that `allows` goes by: the older ones that are due, and the first that is asleep if that is older.
+    pub fn places_before(&self, birth: Birth) -> Vec<Birth> {
+        let due = self.store.places(self.asset, Turn::Due, Birth::default());
+        let due = due.take_while(|it| it.0 < birth);
+        due.chain(self.first(Turn::Asleep).filter(|it| it.0 < birth)).map(|it| it.0).collect()
+    }
+
     /// Gives a change its place, moves that on or, with no turn, removes it.
     pub fn set(&mut self, birth: Birth, need: u64, turn: Option<Turn>) {
         let before = self.find(birth);
@@ -94,8 +101,8 @@ impl<'a, S: Store> Line<'a, S> {
         !unsure.is_empty()
     }
 
-    /// Wakes the oldest changes, for as long as what is free suffices.
-    pub fn wake(&mut self, free: i64) {
+    /// Wakes the oldest changes, for as long as what is free suffices. Either funds have come, or the line has changed.
+    pub fn wake(&mut self, free: i64, is_for_funds: bool) {
         for _ in 0..WAKES_MAX {
             let first = self.first(Turn::Asleep);
             let Some((birth, need)) = first.filter(|it| self.leaves_enough(it.0, it.1, free))
@@ -104,6 +111,9 @@ impl<'a, S: Store> Line<'a, S> {
             };
             self.store.wake_place(self.asset, birth);
             self.set(birth, need, Some(Turn::Due));
+            if is_for_funds {
+                self.store.note_funded(self.asset, birth, need);
+            }
         }
     }
 

@@ -38,6 +38,20 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         None
     }
 
+    /// The older places but for which it could have such an asset.
+    pub fn places_in_the_way(&mut self, asset: &str) -> Vec<Birth> {
+        let free = self.home().free_for_line(asset).unwrap_or(0);
+        let fits = self.changes.iter().any(|it| it.0 == asset && it.1 >= -free);
+        let birth = self.birth.filter(|_| fits);
+        birth.map(|it| Line::new(self.store, asset).places_before(it)).unwrap_or_default()
+    }
+
+    /// An asset that it has waited for, and that has come only at this time or later.
+    pub fn is_funded_from(&mut self, ms: u64) -> Option<&'n str> {
+        let (birth, mut assets) = (self.birth?, self.changes.iter().map(|it| it.0));
+        assets.find(|it| self.store.funded_ms(it, birth).is_some_and(|at| at >= ms))
+    }
+
     /// Takes a place for each asset that it lacks, and says whether there is any. Rights that branches have are recalled.
     pub fn join_lines(&mut self) -> bool {
         let (changes, is_behind) = (self.changes, self.is_behind_others());

@@ -85,6 +85,12 @@ pub(crate) trait Store {
     fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>);
     /// Has the change in a place that is asleep go on.
     fn wake_place(&mut self, asset: &str, birth: Birth);
+    /// Notes that funds have just made a place due.
+    fn note_funded(&mut self, _asset: &str, _birth: Birth, _need: u64) {}
+    /// When that was, if it is still due.
+    fn funded_ms(&self, _asset: &str, _birth: Birth) -> Option<u64> {
+        None
+    }
     /// What the places that are due need together.
     fn total_due(&self, asset: &str) -> u128;
     /// Writes that.

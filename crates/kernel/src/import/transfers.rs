@@ -126,7 +126,7 @@ impl Coordinator {
         let start = Start { envelope: Envelope { argument, ..start.envelope }, ..start };
         let letter = Letter { source: Source::Delivery(asked_in), body: Body::Start(start) };
         let lessons = Lessons {
-            deadlines: vec![Deadline { wait: 0, at, party, lacks }],
+            deadlines: vec![Deadline { lacks, ..Deadline::new(0, at, party) }],
             in_line_since: Some(Time(self.birth.at_ms)),
             ..Lessons::default()
         };

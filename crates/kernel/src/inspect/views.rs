@@ -165,7 +165,7 @@ impl State {
         if home.argument == NOTHING || !is_named || !self.has_escrow(branch) {
             let problem = || Problem::new(Code::UnknownMethod, "that actor has no branches");
             return Ok(match [NOTHING, EVERYTHING].contains(&home.argument) {
-                true => Answer::Branch(self.result_of_root().into()),
+                true => Answer::Branch(self.result_of_root(home.to).into()),
                 false => Answer::Refused(problem()),
             });
         }

@@ -12,7 +12,7 @@ use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
-use crate::{ActorId, BatchIndex, KernelId, Time};
+use crate::{ActorId, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -115,12 +115,18 @@ pub(crate) struct Deadline {
     /// Who has held it up last, and what that party lacks, if it has said.
     pub party: ActorId,
     pub lacks: Option<String>,
+    /// While the parties are asked whether they were short at the deadline: until when they may answer.
+    pub last_try_ends: Option<Time>,
 }
 
 impl Deadline {
+    pub fn new(wait: u64, at: Time, party: ActorId) -> Self {
+        Self { wait, at, party, lacks: None, last_try_ends: None }
+    }
+
     /// When to stop waiting. An attempt may still commit at the deadline itself, but funds must have come before it.
     pub fn ends_at(&self) -> Time {
-        Time(self.at.0.saturating_add(self.lacks.is_none().into()))
+        self.last_try_ends.unwrap_or(Time(self.at.0.saturating_add(self.lacks.is_none().into())))
     }
 }
 
@@ -136,6 +142,8 @@ pub(crate) struct Thread {
     pub deadline: Option<Box<Deadline>>,
     /// Whether a part has a message or a timer to send at the commit.
     pub has_sent: bool,
+    /// Whether a part other than the root holds amounts at a branch.
+    pub is_at_branch: bool,
 }
 
 impl Thread {
@@ -144,6 +152,7 @@ impl Thread {
         self.path.branches |= other.path.branches;
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.has_sent |= other.has_sent;
+        self.is_at_branch |= other.is_at_branch;
         for kernel in other.visited {
             if !self.visited.contains(&kernel) {
                 self.visited.push(kernel);
@@ -237,6 +246,8 @@ pub(crate) struct Commit {
     pub dropped: Dropped,
     /// Whether it may be one leg of a longer trade, and so counts towards the [imbalance](crate::Imbalance).
     pub is_leg: bool,
+    /// Whether a part holds amounts at a branch. Otherwise only the reads of actors on its parts' kernels need to know of it.
+    pub is_at_branch: bool,
     /// If the request has moved, this grows with each decision of its root's kernel. Otherwise it is 0.
     /// A recovery that has lost that kernel's batches learns their order from it.
     pub rank: u64,
@@ -319,9 +330,6 @@ pub(crate) enum TxnMessage<'a> {
     /// To a party: take these places in its lines, as of that time.
     JoinLines(TxnId, Time, Need),
     LeaveLines(TxnId, Time, Need),
-    /// Asks for `Flushed`, which follows every decision that the receiver has made so far.
-    Flush(BatchIndex),
-    Flushed(BatchIndex),
     /// To its own kernel: it is time to see whether its callees still answer, or its deadline has come.
     Check(TxnId),
 
@@ -374,8 +382,6 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Awaited(_) => out.write_str("another waits for this one"),
             Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
             Self::LeaveLines(.., need) => write!(out, "wait no longer at {}", need.party),
-            Self::Flush(_) => out.write_str("ask for earlier decisions"),
-            Self::Flushed(_) => out.write_str("all earlier decisions were sent"),
             Self::Check(_) => out.write_str("check for silence and deadlines"),
         }
     }

@@ -198,6 +198,8 @@ impl Mail {
                 Frame::Release(app, release) => news.releases.push((app, release)),
                 Frame::Pause(pause) => self.pause(*pause),
                 Frame::Ping => {}
+                Frame::Flush(batch) => self.streams.send(peer, Frame::Flushed(batch)),
+                Frame::Flushed(batch) => news.flushed = Some(batch),
                 Frame::Prompt(message) => self.post_prompt(message),
                 Frame::Ceiling(culprits) => news.ceiling = Some(*culprits),
                 Frame::Resume(vat) => self.resume(vat),

@@ -8,7 +8,7 @@ use crate::admission::limits::{Culprits, Limits};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
 use crate::messages::message::Message;
-use crate::{Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
+use crate::{BatchIndex, Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,10 @@ pub(crate) enum Frame {
     Ceiling(Box<Culprits>),
     /// A transaction's message that waits in no lane, and for no room in the window.
     Prompt(Message),
+    /// Asks for [a flush](crate::txn::flushes), in this batch of the sender.
+    Flush(BatchIndex),
+    /// Answers that.
+    Flushed(BatchIndex),
 }
 
 impl Frame {

@@ -337,7 +337,7 @@ impl Streams {
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
-            Frame::Limits(_) => return true,
+            Frame::Limits(_) | Frame::Flush(_) | Frame::Flushed(_) => return true,
             Frame::Backpressure(..) | Frame::Ping | Frame::Ceiling(_) => return true,
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) => return self.slots.owner(*vat) == self.id,

@@ -49,6 +49,12 @@ impl Decisions {
         Some(self.0.get(&peer)?.back()?.0)
     }
 
+    /// Those that may change what an actor on that kernel shows, or a branch anywhere. One may come several times.
+    pub fn concerning(&self, home: KernelId) -> impl Iterator<Item = &Commit> {
+        let all = self.0.iter().flat_map(|(peer, own)| own.iter().map(move |it| (*peer, &it.1)));
+        all.filter(move |(peer, commit)| *peer == home || commit.is_at_branch).map(|it| it.1)
+    }
+
     /// One that is for several kernels comes several times.
     pub fn iter(&self) -> impl Iterator<Item = &Commit> {
         self.0.values().flatten().map(|it| &it.1)

@@ -8,15 +8,14 @@ use std::fmt::Debug;
 
 use crank_abi::{TimerId, VatId};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::KernelId;
 use crate::actors::ActorName;
 use crate::api::slots::Slots;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Lane, Sender};
 use crate::messages::txn::{LogicalTime, TxnId};
+use crate::txn::holders::Holders;
 use crate::txn::record::Kernels;
 
 /// A hash of what is locked. Two that collide only wait for each other.
@@ -61,18 +60,9 @@ pub(crate) struct Age {
 /// It follows from the records of the transactions.
 pub(crate) struct Locks {
     slots: Slots,
-    held: Lookup<Lock, Holders>,
+    /// Invariant: an exclusive one has a single holder.
+    held: Lookup<Lock, (Mode, Holders)>,
     claims: BTreeMap<(Lock, Age), Mode>,
-}
-
-/// Invariant: there is one at least, and only one if the mode is exclusive.
-#[derive(Debug)]
-struct Holders {
-    mode: Mode,
-    /// Oldest first.
-    ages: SmallVec<[Age; 1]>,
-    /// How many have their roots on each kernel, in the order of kernels. It is empty for as long as there is one holder.
-    roots: Vec<(KernelId, usize)>,
 }
 
 impl Lock {
@@ -103,6 +93,11 @@ impl Lock {
         self.0 & Self::OF_DATA != 0
     }
 
+    /// It is never held. A record notes with it that it has flushed this kernel.
+    pub fn of_root(kernel: crate::KernelId) -> Self {
+        Self(kernel.0.into())
+    }
+
     /// A message that leaves only at the commit keeps its place in its lane with this.
     pub fn of_lane(Lane { to, from }: Lane) -> Self {
         let from = if let Sender::Vat(VatId(from)) = from { from } else { 0 };
@@ -125,15 +120,6 @@ impl Age {
     const OLDEST: Self = Self { began: LogicalTime(0), txn: TxnId { vat: VatId(0), number: 0 } };
 }
 
-impl Holders {
-    fn count_root(&mut self, kernel: KernelId) {
-        match self.roots.binary_search_by_key(&kernel, |it| it.0) {
-            Ok(place) => self.roots[place].1 += 1,
-            Err(place) => self.roots.insert(place, (kernel, 1)),
-        }
-    }
-}
-
 impl Locks {
     pub fn new(slots: Slots) -> Self {
         Self { slots, held: Lookup::default(), claims: BTreeMap::new() }
@@ -145,76 +131,63 @@ impl Locks {
     }
 
     /// Its holders, oldest first.
-    pub fn holders(&self, lock: Lock) -> &[Age] {
-        self.held.get(&lock).map_or(&[], |it| &it.ages)
+    pub fn holders(&self, lock: Lock) -> impl Iterator<Item = Age> {
+        self.held.get(&lock).into_iter().flat_map(|it| it.1.iter())
     }
 
     /// The kernels on which the other holders have their roots.
     pub fn roots_of_others(&self, lock: Lock, user: Age) -> Kernels {
-        let Some(held) = self.held.get(&lock) else { return Kernels::new() };
-        let root = |age: &Age| self.slots.owner(age.txn.vat);
-        let only = held.roots.is_empty().then(|| (root(&held.ages[0]), 1));
-        let own = held.ages.binary_search(&user).is_ok().then(|| (root(&user), 1));
-        held.roots
-            .iter()
-            .copied()
-            .chain(only)
-            .filter(|it| Some(*it) != own)
-            .map(|it| it.0)
-            .collect()
+        self.held.get(&lock).map(|it| it.1.roots_of_others(user, self.slots)).unwrap_or_default()
     }
 
     /// Whether another holds it in a way that stands against this use.
     #[inline]
     pub fn is_held_against(&self, lock: Lock, mode: Mode, user: TxnId) -> bool {
-        self.held.get(&lock).is_some_and(|held| {
-            !held.mode.goes_with(mode) && held.ages.iter().any(|it| it.txn != user)
-        })
+        self.held.get(&lock).is_some_and(|it| !it.0.goes_with(mode) && it.1.has_other_than(user))
     }
 
     /// Takes a lock, unless a holder or an older claim is in the way. Gives the mode in which it is now held, if that is news.
     pub fn take(&mut self, lock: Lock, wanted: Mode, age: Age) -> Result<Option<Mode>, Mode> {
-        let held = self.held.get(&lock).filter(|it| it.ages.binary_search(&age).is_ok());
-        let mode = held.map_or(wanted, |it| it.mode.and(wanted));
-        if held.is_some_and(|it| it.mode == mode) {
+        let is_claimed = |mode: Mode| {
+            let older = || self.claims.range((lock, Age::OLDEST)..(lock, age));
+            !self.claims.is_empty() && older().any(|(_, it)| !it.goes_with(mode))
+        };
+        let Some((held, holders)) = self.held.get_mut(&lock) else {
+            if is_claimed(wanted) {
+                return Err(wanted);
+            }
+            self.held.add(lock, (wanted, Holders::One(age)));
+            return Ok(Some(wanted));
+        };
+        let is_holder = holders.contains(age);
+        let mode = if is_holder { held.and(wanted) } else { wanted };
+        if is_holder && mode == *held {
             return Ok(None);
         }
-        let mut older = self.claims.range((lock, Age::OLDEST)..(lock, age));
-        if self.is_held_against(lock, mode, age.txn) || older.any(|(_, it)| !it.goes_with(mode)) {
+        if !held.goes_with(mode) && holders.has_other_than(age.txn) || is_claimed(mode) {
             return Err(mode);
         }
-        self.add(lock, mode, age);
+        *held = held.and(mode);
+        if !is_holder {
+            holders.add(age, self.slots);
+        }
         Ok(Some(mode))
     }
 
     /// Notes a lock that is held, without a check.
     pub fn add(&mut self, lock: Lock, mode: Mode, age: Age) {
-        let Some(held) = self.held.get_mut(&lock) else {
-            return self.held.add(lock, Holders { mode, ages: [age].into(), roots: Vec::new() });
+        let Some((held, holders)) = self.held.get_mut(&lock) else {
+            return self.held.add(lock, (mode, Holders::One(age)));
         };
-        held.mode = held.mode.and(mode);
-        if let Err(place) = held.ages.binary_search(&age) {
-            if held.roots.is_empty() {
-                held.count_root(self.slots.owner(held.ages[0].txn.vat));
-            }
-            held.count_root(self.slots.owner(age.txn.vat));
-            held.ages.insert(place, age);
+        *held = held.and(mode);
+        if !holders.contains(age) {
+            holders.add(age, self.slots);
         }
     }
 
+    #[inline]
     pub fn release(&mut self, lock: Lock, age: Age) {
-        let Some(held) = self.held.get_mut(&lock) else { return };
-        if let Ok(place) = held.ages.binary_search(&age) {
-            held.ages.remove(place);
-            let (root, is_shared) = (self.slots.owner(age.txn.vat), held.ages.len() > 1);
-            held.roots.retain_mut(|(kernel, count)| {
-                *count -= usize::from(*kernel == root);
-                is_shared && *count > 0
-            });
-        }
-        if held.ages.is_empty() {
-            self.held.remove(&lock);
-        }
+        self.held.remove_if(&lock, |it| it.1.remove(age, self.slots));
     }
 
     pub fn claim(&mut self, lock: Lock, mode: Mode, age: Age) {
@@ -242,7 +215,9 @@ impl Locks {
 
     /// All of it, in an order that is the same on every replica.
     pub fn describe(&self) -> impl Debug {
-        (BTreeMap::from_iter(self.held.unordered(0).map(|(lock, held)| (lock, held))), &self.claims)
+        let held =
+            self.held.unordered(0).map(|(lock, it)| (lock, (it.0, Vec::from_iter(it.1.iter()))));
+        (BTreeMap::from_iter(held), &self.claims)
     }
 }
 
@@ -281,7 +256,7 @@ mod tests {
                 false => locks.release(LOCK, *age),
             }
             for user in ages {
-                let others = locks.holders(LOCK).iter().filter(|it| **it != user);
+                let others = locks.holders(LOCK).filter(|it| *it != user);
                 let roots =
                     std::collections::BTreeSet::from_iter(others.map(|it| SLOTS.owner(it.txn.vat)));
                 assert_eq!(locks.roots_of_others(LOCK, user), Kernels::from_iter(roots));

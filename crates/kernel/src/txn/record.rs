@@ -38,7 +38,7 @@ pub(crate) struct Record {
     pub prepared: Prepared,
     /// The kernels that must hear of an abort from here.
     pub peers: Kernels,
-    /// The assets that it may refuse without asking the roots of other parts again, and the lanes whose locks it has waited for.
+    /// The reasons for which it has flushed other roots, and the lanes whose locks it has waited for.
     pub flushed: Vec<Lock>,
     /// The earliest deadline of its transfers that is known here.
     pub deadline: Option<Box<Deadline>>,
@@ -86,7 +86,8 @@ pub(crate) enum Wait {
     /// For the older messages in the lane of a call.
     Messages(Lane),
     /// For the decisions that these roots had made by this batch, since they may cover a change that it would refuse.
-    Flush { batch: BatchIndex, kernels: Kernels, asset: Lock, vat: VatId },
+    /// It does not wait twice for the same reason.
+    Flush { batch: BatchIndex, kernels: Kernels, reason: Lock, vat: VatId },
     /// For rights that a home has recalled.
     Rights { ticket: u64, vat: VatId },
     /// At a root that holds nothing: for funds, or for a callee that is paused or down.

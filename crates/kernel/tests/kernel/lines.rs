@@ -95,6 +95,26 @@ fn a_transfer_is_not_made_after_its_deadline_while_a_party_is_away() {
     assert_eq!(cluster.combined::<([i64; 3], u64)>(name, "books").0[2], 100, "it was made late");
 }
 
+#[test]
+fn a_caller_that_returns_after_the_deadline_hears_whether_its_payer_was_short_then() {
+    let (short, late) = ("has too little cash", "had not answered by the deadline");
+    for (funded_ms, words) in [(1000, late), (9000, short)] {
+        let mut cluster = Cluster::new(2, &["bank"], Calm, 0);
+        let [payer, caller] = [0, 1].map(|kernel| cluster.id_on(kernel, "ledger", "l"));
+        let transfer = Op::Transfer(payer.clone(), caller.clone(), 100, Some(8000));
+        let request = cluster.start(&format!("ledger/{caller}"), "run", &[transfer]);
+        cluster.drain();
+        cluster.network.cut_off = Some(KernelId(1));
+        cluster.time.0 += funded_ms;
+        cluster.call(&format!("ledger/{payer}"), "fund", &100).bytes();
+        cluster.time.0 += 20_000;
+        (0..5).for_each(|_| cluster.step());
+        cluster.network.cut_off = None;
+        let fate = cluster.wait(request);
+        assert!(fate.failure().message.ends_with(words), "{fate:?}");
+    }
+}
+
 /// How many batches a line of 2,000 takes to drain, once all are due and another change has taken half of their funds.
 fn batches_to_drain() -> u64 {
     let mut cluster = Cluster::with_settings(&Settings::new(1), &["bank"], Calm, 0);

@@ -1,8 +1,9 @@
 //! The judge must refuse wrong histories, and accept their right twins.
 
 use super::*;
+use crate::Population;
+use crate::deadlines::Clock;
 use crate::refusals::{self, Attempt};
-use crate::{Population, Violation};
 
 /// When it began and ended, its actor, its program and its notes. With no actor, the program is the path of a message.
 type Line<'a> = (u64, u64, &'a str, &'a str, &'a str);
@@ -26,10 +27,13 @@ fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
         transactions.push(Transaction { path, work, ending, span, after: Vec::new() });
     }
     let (model, events) = (Model::new(&population), BTreeSet::new());
-    let order = Search::new(&transactions, &events).find_order(&model);
-    order
-        .and_then(|order| refusals::check(&model, &order, attempts))
-        .map_err(|it: Violation| it.rule)
+    let clock = Clock { ticks_per_ms: 1, skew_ms: 0 };
+    let order = Search::new(&transactions, &events).find_order(&model).map_err(|it| it.rule)?;
+    attempts.extend(refusals::cancelled_timers(&order, Some(clock)));
+    clock
+        .check(&order)
+        .and_then(|()| refusals::check(&model, &order, attempts))
+        .map_err(|it| it.rule)
 }
 
 const NO_ORDER: Result<(), &str> = Err("no serial order explains the history");
@@ -94,4 +98,26 @@ fn funds_are_spent_once() {
         judge(&[(0, 5, "p", "add -1", "r0.0=done"), (0, 5, "p", "add -1", "r1.0=done")]),
         NO_ORDER
     );
+}
+
+#[test]
+fn a_change_is_short_at_its_deadline_and_late_only_after_it() {
+    let early = Err("a change has given up early");
+    let short = |ended| judge(&[(0, ended, "p", "try add -2 wait 5", "r0.0=short")]);
+    assert_eq!([short(4), short(5)], [early, Ok(())]);
+    let late = |ended| judge(&[(0, ended, "a", "try transfer leg p q 1 wait 5", "r0.0=late")]);
+    assert_eq!([late(5), late(6)], [early, Ok(())]);
+}
+
+#[test]
+fn a_cancelled_timer_explains_a_refusal_only_once_it_is_due() {
+    let refused_at = |time| {
+        let timer = (0, 1, "a", "timer 5 { call p { add -1 } }", "");
+        judge(&[
+            timer,
+            (2, time, "p", "try add -1", "r1.0=short"),
+            (8, 9, "a", "cancel", "r2.0=true"),
+        ])
+    };
+    assert_eq!([refused_at(4), refused_at(5)], [Err("a refusal is untrue"), Ok(())]);
 }

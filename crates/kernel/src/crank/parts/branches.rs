@@ -177,7 +177,7 @@ impl<'a> Branches<'a> {
     pub fn decided(&self, state: &State) -> Result<&BTreeMap<AttemptId, Dropped>, Halt> {
         if self.decided.get().is_none() {
             let mut all = BTreeMap::from_iter(
-                state.decided().into_iter().map(|it| (it.id, it.dropped.clone())),
+                state.decided_for(None).into_iter().map(|it| (it.id, it.dropped.clone())),
             );
             for result in self.given.iter().flat_map(|it| &it.results) {
                 let (_, outlook) = Outlook::read(result).ok_or_else(malformed_result)?;

@@ -43,6 +43,9 @@ struct Place {
     need: u64,
     /// While it is asleep: the crank in which it began to be. A place of format 6 has none, and needs no wake.
     asleep_since: Option<DeliveryId>,
+    /// While it is due: when funds have made it so, if they have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    funded_ms: Option<u64>,
 }
 
 /// The protocol's steps cannot fail, so a damaged row reads as an empty one here, and [`Self::finish`] reports it.
@@ -288,13 +291,23 @@ impl Store for PartStore<'_, '_, '_> {
 
     fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>) {
         let asleep_since = (turn == Turn::Asleep).then_some(self.writer.crank.id);
-        let place = need.map(|need| Place { need, asleep_since });
+        let place = need.map(|need| Place { need, asleep_since, funded_ms: None });
         self.put_value(LINES, &place_key(asset, turn, birth), place.as_ref());
     }
 
     fn wake_place(&mut self, asset: &str, birth: Birth) {
         let place = self.rows().value::<Place>(LINES, &place_key(asset, Turn::Asleep, birth));
         self.checked(place).flatten().into_iter().for_each(|it| self.wake_sleeper(birth, it));
+    }
+
+    fn note_funded(&mut self, asset: &str, birth: Birth, need: u64) {
+        let place = Place { need, asleep_since: None, funded_ms: Some(self.now_ms()) };
+        self.put_value(LINES, &place_key(asset, Turn::Due, birth), Some(&place));
+    }
+
+    fn funded_ms(&self, asset: &str, birth: Birth) -> Option<u64> {
+        self.checked(self.rows().value::<Place>(LINES, &place_key(asset, Turn::Due, birth)))??
+            .funded_ms
     }
 
     fn total_due(&self, asset: &str) -> u128 {

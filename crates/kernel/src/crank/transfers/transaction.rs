@@ -112,7 +112,7 @@ impl Writer<'_, '_> {
         let known = self.crank.work.scope.record.terms.lessons.deadlines.last().cloned();
         let deadline = known.or_else(|| {
             let party = ActorId::new(&parties[0].actor_type, &parties[0].id);
-            Some(Deadline { wait: 0, at: Time(deadline_ms?), party, lacks: None })
+            Some(Deadline::new(0, Time(deadline_ms?), party))
         });
         let asker = |party: &Party| Asker::Workflow { aim, known_by: party.known_by };
         // A change to one's own escrow has nobody to be late for, so it gets a try however late that comes.

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Fault;
 use crate::actors::ActorName;
 use crate::api::id::TaskId;
 use crate::api::rules::EFFECT_FUEL;
@@ -37,6 +36,7 @@ use crate::txn::locks::{Item, Mode};
 use crate::txn::record::Wait;
 use crate::txn::scope::Interrupt;
 use crate::txn::tape::Pin;
+use crate::{Fault, Time};
 
 /// The argument of a call with no guest.
 #[derive(Serialize, Deserialize)]
@@ -44,9 +44,26 @@ pub(super) struct HomeChange<'a> {
     #[serde(borrow)]
     pub changes: Vec<Change<'a>>,
     pub asker: Asker,
-    /// Whether it may take only what is left after the older places in a line.
-    pub minds_lines: bool,
+    pub lines: Lines,
     pub is_undoable: bool,
+}
+
+/// How a change stands to those that wait for the same assets.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Lines {
+    /// It has no deadline.
+    #[default]
+    Passes,
+    /// It may take only what is left after the older places, and waits otherwise.
+    Waits,
+    /// The same, but its deadline was at this time, so a refusal is its answer.
+    LastTry(Time),
+}
+
+impl Lines {
+    pub fn until(deadline: Time, now: Time) -> Self {
+        if now < deadline { Self::Waits } else { Self::LastTry(deadline) }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +106,7 @@ enum Tried {
 struct Manner<'a> {
     wants: Option<(u32, &'a [usize])>,
     birth: Option<Birth>,
+    lines: Lines,
     /// Whether every call that runs beside it goes to a home.
     is_transfer: bool,
     /// Whether the changes are only held, and a workflow ends that hold after the commit.
@@ -153,7 +171,9 @@ impl Writer<'_, '_> {
                 self.note_changes(changes, is_undoable).map(|()| Ruling::Done)
             }
             Tried::Ruled(ruling) => Ok(ruling),
-            Tried::AskHome(wants) => self.ask_home_now(changes, wants, (false, is_undoable)),
+            Tried::AskHome(wants) => {
+                self.ask_home_now(changes, wants, (Lines::Passes, is_undoable))
+            }
         }
     }
 
@@ -162,12 +182,12 @@ impl Writer<'_, '_> {
         &mut self,
         changes: &[Change<'_>],
         wants: Option<Vec<usize>>,
-        (minds_lines, is_undoable): (bool, bool),
+        (lines, is_undoable): (Lines, bool),
     ) -> Result<Ruling, Halt> {
         let to = Address { id: home_id(self.actor.id), ..self.actor };
         let heard = Rows::new(&self.crank.state.actors, self.name).heard()?;
         let asker = Asker::Part { split: (to != self.actor).then_some(heard.split), wants };
-        let change = HomeChange { changes: changes.to_vec(), asker, minds_lines, is_undoable };
+        let change = HomeChange { changes: changes.to_vec(), asker, lines, is_undoable };
         Ok(self.ask_homes(&[(to, change)])?.remove(0))
     }
 
@@ -216,14 +236,14 @@ impl Writer<'_, '_> {
             return self.cancel_for_other_part(timer);
         }
         let change = change.filter(|_| parse_branch_id(self.actor.id).is_none());
-        let HomeChange { changes, asker, minds_lines, is_undoable } =
+        let HomeChange { changes, asker, lines, is_undoable } =
             change.ok_or_else(|| Halt::violation("a change is malformed"))?;
         changes.iter().try_for_each(|it| check_asset(it.0))?;
         self.enter()?;
         self.lock(Item::Escrow, Mode::Shared)?;
         let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
-        let mut manner =
-            Manner { birth: minds_lines.then(|| self.crank.birth()), ..Manner::default() };
+        let birth = (lines != Lines::Passes).then(|| self.crank.birth());
+        let mut manner = Manner { birth, lines, ..Manner::default() };
         match &asker {
             Asker::Part { split: Some(number), .. }
             | Asker::Workflow { known_by: Some(number), .. }
@@ -331,7 +351,12 @@ impl Writer<'_, '_> {
                 takes_locks.then(|| Pin::Refused(Box::new((refusal.clone(), need.clone()))))
             }
             Tried::Ruled(_) => {
-                self.crank.work.scope.run.thread.path.branches |= if is_branch { bit } else { 0 };
+                if is_branch {
+                    let root = self.crank.kernel_of(self.crank.work.scope.record.id().vat);
+                    let thread = &mut self.crank.work.scope.run.thread;
+                    thread.path.branches |= bit;
+                    thread.is_at_branch |= root != self.crank.state.id;
+                }
                 None
             }
             Tried::AskHome(wants) => Some(Pin::AskedHome(wants.clone())),
@@ -468,7 +493,17 @@ impl Part<'_, '_, '_> {
                 .attempt(action, changes)
                 .map(|()| Decision::Done);
         }
+        if let Lines::LastTry(deadline) = manner.lines
+            && let Some(asset) = self.side(changes, manner.birth).is_funded_from(deadline.0)
+        {
+            return Ok(Decision::Refused(Refusal::Short(asset)));
+        }
         if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
+            if let Lines::LastTry(_) = manner.lines {
+                let places = self.side(changes, manner.birth).places_in_the_way(asset);
+                let writer = self.store().writer();
+                writer.crank.check_places(writer.name, &places);
+            }
             return Ok(Decision::Refused(Refusal::Short(asset)));
         }
         let writer = self.store().writer();

@@ -16,7 +16,7 @@ use crate::messages::txn::{
 use crate::parts::ESCROW;
 use crate::txn::record::{Record, Wait};
 use crate::txn::tape::Entry;
-use crate::{BatchIndex, Fault, KernelId};
+use crate::{Fault, KernelId};
 
 impl Crank<'_> {
     /// One that no kernel could have written does nothing.
@@ -54,11 +54,6 @@ impl Crank<'_> {
             }
             TxnMessage::LeaveLines(txn, since, need) => {
                 self.change_places((txn, since), &need, false)
-            }
-            TxnMessage::Flush(batch) => self.signal_kernel(sender, &TxnMessage::Flushed(batch)),
-            TxnMessage::Flushed(batch) => {
-                self.take_flush(sender, batch);
-                Ok(())
             }
             TxnMessage::Check(txn) => self.check(txn),
         }
@@ -197,21 +192,6 @@ impl Crank<'_> {
             }
         }
         self.signal(txn.vat, &TxnMessage::Wake(txn))
-    }
-
-    fn take_flush(&mut self, sender: KernelId, batch: BatchIndex) {
-        for txn in self.state.txns.awaiting_flush(sender, batch) {
-            let mut record = self.state.txns.take(txn).expect("it waits");
-            let Wait::Flush { kernels, .. } = &mut record.wait else {
-                unreachable!("it waits for that")
-            };
-            kernels.retain(|kernel| *kernel != sender);
-            let is_last = kernels.is_empty();
-            self.state.txns.put(record);
-            if is_last {
-                self.state.wake(txn);
-            }
-        }
     }
 
     /// Ends an attempt whose deadline has passed, or whose callee's kernel has long been silent.

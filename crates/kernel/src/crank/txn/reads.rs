@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use crank_abi::{Address, Ask, Rows};
+use crank_abi::{Address, Ask, Rows, home_id};
 use serde::{Deserialize, Serialize};
 
 use crate::actors::{ActorName, Actors, Place, RowName, Span};
@@ -87,12 +87,11 @@ impl OpenChanges {
 impl State {
     /// The parts that hold this lock and have voted. Any other transaction is certainly undecided.
     fn voters(&self, actor: &ActorName, item: Item<'_>) -> impl Iterator<Item = &Record> {
-        let holders = match self.txns.locks.is_empty() {
-            true => &[][..],
-            false => self.txns.locks.holders(Lock::of(actor, item)),
-        };
+        let locks = Some(&self.txns.locks).filter(|it| !it.is_empty());
+        let holders = locks.map(|it| it.holders(Lock::of(actor, item)));
         holders
-            .iter()
+            .into_iter()
+            .flatten()
             .filter_map(|it| self.txns.get(it.txn))
             .filter(|it| matches!(it.wait, Wait::Decision))
     }
@@ -135,6 +134,15 @@ impl State {
         by_id.into_values().collect()
     }
 
+    /// Those of them that a read of this actor needs, or of any actor on this kernel if it names none.
+    pub fn decided_for(&self, actor: Option<Address<'_>>) -> Vec<&Commit> {
+        let vat = actor.and_then(|it| self.apps.vat_of(Address { id: home_id(it.id), ..it }));
+        match vat.map(|it| self.mail.slots.owner(it)).or(actor.is_none().then_some(self.id)) {
+            Some(home) => self.txns.decisions.concerning(home).collect(),
+            None => self.decided(),
+        }
+    }
+
     /// Has this kernel's parts in these commits told of them.
     pub fn queue_commits<'a>(&mut self, commits: impl Iterator<Item = &'a Commit>) {
         for commit in commits {
@@ -148,13 +156,16 @@ impl State {
     /// Ends a branch's result with what it knows of open transactions.
     pub fn add_outlook(&self, result: &mut Vec<u8>, branch: Address<'_>, only: Option<&str>) {
         append(result, &self.open_changes(branch, only));
-        append(result, &self.decided());
+        append(result, &self.decided_for(Some(branch)));
     }
 
     /// The result of a kernel that is asked only what it has decided.
-    pub fn result_of_root(&self) -> Vec<u8> {
+    pub fn result_of_root(&self, actor: Address<'_>) -> Vec<u8> {
         let mut result = Vec::new();
-        append(&mut result, &(Part::<&str>::default(), [0_u8; 0].as_slice(), self.decided()));
+        append(
+            &mut result,
+            &(Part::<&str>::default(), [0_u8; 0].as_slice(), self.decided_for(Some(actor))),
+        );
         result
     }
 

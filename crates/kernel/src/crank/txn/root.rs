@@ -215,7 +215,7 @@ impl Crank<'_> {
             let has_moved = matches!(scope.record.terms.placing, Placing::MovedFrom(_));
             let rank = if has_moved { self.state.txns.tick(self.state.head.time).0 } else { 0 };
             let (id, dropped) = (scope.record.terms.id, thread.path.dropped);
-            let commit = Commit { id, dropped, is_leg, rank };
+            let commit = Commit { id, dropped, is_leg, is_at_branch: thread.is_at_branch, rank };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
             thread.visited.retain(|it| self.state.is_peer(*it));
             for kernel in thread.visited {

@@ -6,7 +6,7 @@
 use crank_abi::{Address, Envelope, TimerId, branch_id, home_id, parse_branch_id};
 
 use crate::collections::encoding::{decode, encode};
-use crate::crank::txn::amounts::{Asker, HomeChange, Ruling};
+use crate::crank::txn::amounts::{Asker, HomeChange, Lines, Ruling};
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::parts::ESCROW;
@@ -28,7 +28,8 @@ impl Writer<'_, '_> {
             Some(_) => return Ok(false),
         };
         let asker = Asker::CancelTimer(timer);
-        let ask = HomeChange { changes: Vec::new(), asker, minds_lines: false, is_undoable: false };
+        let ask =
+            HomeChange { changes: Vec::new(), asker, lines: Lines::Passes, is_undoable: false };
         let (to, mut argument) = (Address { id: &id, ..self.actor }, Vec::new());
         let call = Envelope { to, method: ESCROW, argument: encode(&mut argument, &ask) };
         self.crank.allow_calls(self.task.origin);

@@ -2,16 +2,17 @@
 //!
 //! A transfer is one call with no guest to each party's home, all side by side. If one with a deadline finds a party short, the
 //! whole attempt ends. The root then takes places in that party's lines, and starts again when it is woken or the deadline has passed.
+//! Only a party can say whether it was short then, since its word of funds may still be on its way.
 
 use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Failure, Progress, home_id};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
 use crate::api::id::TaskId;
-use crate::api::rules::EFFECT_FUEL;
+use crate::api::rules::{EFFECT_FUEL, LAST_TRY_MS};
 use crate::collections::encoding::append;
 use crate::crank::Crank;
-use crate::crank::txn::amounts::{Asker, HomeChange, Ruling};
+use crate::crank::txn::amounts::{Asker, HomeChange, Lines, Ruling};
 use crate::crank::txn::calls::actor_id;
 use crate::crank::writer::Writer;
 use crate::escrow::{Birth, Change, Party, Refusal, borrow_all};
@@ -82,26 +83,24 @@ impl Writer<'_, '_> {
         (deadline, is_strict): (Option<Deadline>, bool),
     ) -> Result<Outcome, Halt> {
         let (beginning, now) = (self.crank.beginning(), self.crank.work.scope.record.terms.now);
-        match &deadline {
-            Some(Deadline { at, party, lacks: Some(asset), .. }) if *at <= now => {
-                return Ok(Outcome::Refused(party.clone(), Some(Refusal::Short(asset.clone()))));
+        let strict = deadline.as_ref().filter(|_| is_strict);
+        match strict {
+            // What it has heard of a shortage may be stale, so it asks once more.
+            Some(short @ Deadline { lacks: Some(_), .. }) if short.at <= now => {
+                let last_try_ends = Some(Time(now.0.saturating_add(LAST_TRY_MS)));
+                self.crank.keep_to(Deadline { last_try_ends, ..short.clone() });
             }
-            Some(late) if is_strict && late.at < now => {
-                return Ok(Outcome::Late(late.party.clone()));
-            }
-            Some(deadline) if is_strict => {
-                let earliest = &mut self.crank.work.scope.run.thread.deadline;
-                if earliest.as_ref().is_none_or(|it| deadline.at < it.at) {
-                    *earliest = Some(Box::new(Deadline { lacks: None, ..deadline.clone() }));
-                }
-            }
-            _ => {}
+            Some(late) if late.at < now => return Ok(Outcome::Late(late.party.clone())),
+            Some(deadline) => self.crank.keep_to(deadline.clone()),
+            None => {}
         }
+        let lines = deadline.as_ref().map_or(Lines::Passes, |it| Lines::until(it.at, now));
         let asks = parties.iter().map(|party| {
-            let (changes, minds_lines) = (borrow_all(&party.changes), deadline.is_some());
-            let change =
-                HomeChange { changes, asker: asker(party), minds_lines, is_undoable: true };
-            (address_of(party), change)
+            let changes = borrow_all(&party.changes);
+            (
+                address_of(party),
+                HomeChange { changes, asker: asker(party), lines, is_undoable: true },
+            )
         });
         let rulings = self.ask_homes(&Vec::from_iter(asks))?;
         let refusals = Vec::from_iter(
@@ -109,10 +108,13 @@ impl Writer<'_, '_> {
         );
         // Funds cannot mend a party that is absent or full.
         let is_short = |it: &Ruling| matches!(it, Ruling::Refused(Refusal::Short(_), _));
-        let Some(&(party, ruling)) =
-            refusals.iter().find(|it| !is_short(it.1)).or(refusals.first())
-        else {
-            return Ok(Outcome::Made(rulings));
+        let refused = refusals.iter().find(|it| !is_short(it.1)).or(refusals.first());
+        let Some(&(party, ruling)) = refused else {
+            let Some(late) = strict.filter(|it| it.at < now) else {
+                return Ok(Outcome::Made(rulings));
+            };
+            self.crank.drop_since(beginning);
+            return Ok(Outcome::Late(late.party.clone()));
         };
         self.crank.drop_since(beginning);
         if let Some(deadline) = deadline.filter(|it| is_short(ruling) && now < it.at) {
@@ -132,10 +134,11 @@ impl Writer<'_, '_> {
         let home = Address { id: home_id(self.actor.id), ..self.actor };
         let deadline =
             self.deadline(Time(deadline_ms), home, changes.iter().map(|it| (home, *it)))?;
-        let ruling = self.ask_home_now(changes, None, (true, kind == ChangeKind::ApplyUndoable))?;
-        let may_wait = self.crank.work.scope.record.terms.now < deadline.at;
+        let lines = Lines::until(deadline.at, self.crank.work.scope.record.terms.now);
+        let ruling =
+            self.ask_home_now(changes, None, (lines, kind == ChangeKind::ApplyUndoable))?;
         match ruling {
-            Ruling::Refused(Refusal::Short(_), _) if may_wait => {
+            Ruling::Refused(Refusal::Short(_), _) if lines == Lines::Waits => {
                 Err(self.wait_for_funds(&[(home, &ruling)], deadline))
             }
             ruling => Ok(ruling),
@@ -171,7 +174,7 @@ impl Writer<'_, '_> {
             Some(same) if same.wait == wait => same.clone(),
             other => {
                 let at = other.map_or(asked, |it| it.at);
-                Deadline { wait, at, party: actor_id(party), lacks: None }
+                Deadline::new(wait, at, actor_id(party))
             }
         })
     }
@@ -195,6 +198,14 @@ impl Writer<'_, '_> {
 }
 
 impl Crank<'_> {
+    /// Has the transaction not commit after this deadline, and not wait beyond its end.
+    fn keep_to(&mut self, deadline: Deadline) {
+        let earliest = &mut self.work.scope.run.thread.deadline;
+        if earliest.as_ref().is_none_or(|it| deadline.at < it.at) {
+            *earliest = Some(Box::new(Deadline { lacks: None, ..deadline }));
+        }
+    }
+
     /// Fails an open transaction of this kernel, as soon as the turn under way has ended.
     pub(in crate::crank) fn fail_after_turn(
         &mut self,

@@ -5,14 +5,16 @@ use crank_abi::VatId;
 use crate::actors::ActorName;
 use crate::api::rules::{CHECK_MS, GLANCE_FUEL, LOCK_FUEL, WAITING_MAX};
 use crate::crank::Crank;
+use crate::escrow::Birth;
 use crate::guest::Halt;
 use crate::messages::message::Lane;
 use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage};
 use crate::state::State;
+use crate::streams::parcel::Frame;
 use crate::txn::locks::{Item, Lock, Mode};
-use crate::txn::record::{Record, Told, Wait};
+use crate::txn::record::{Kernels, Record, Told, Wait};
 use crate::txn::scope::{Interrupt, Scope};
-use crate::{Fault, Source, Time, escrow};
+use crate::{BatchIndex, Fault, KernelId, Source, Time, escrow};
 
 impl Crank<'_> {
     /// Whether this run takes locks, or could meet one.
@@ -152,14 +154,28 @@ impl Crank<'_> {
             return;
         }
         let (asset, record) = (Lock::of(home, Item::Asset(asset)), &self.work.scope.record);
-        if record.flushed.contains(&asset) {
-            return;
+        if !record.flushed.contains(&asset) {
+            let roots = self.state.txns.locks.roots_of_others(asset, record.age());
+            self.flush(roots, asset, home.vat());
         }
-        let mut kernels = self.state.txns.locks.roots_of_others(asset, record.age());
+    }
+
+    /// The same for the last refusal of a change that these places in a line keep from its funds. Their requests may have ended.
+    pub(super) fn check_places(&mut self, home: &ActorName, places: &[Birth]) {
+        let flushed = &self.work.scope.record.flushed;
+        let mut roots = places.iter().map(|it| self.kernel_of(VatId(it.vat)));
+        if let Some(root) =
+            roots.find(|it| *it != self.state.id && !flushed.contains(&Lock::of_root(*it)))
+        {
+            self.flush([root][..].into(), Lock::of_root(root), home.vat());
+        }
+    }
+
+    fn flush(&mut self, mut kernels: Kernels, reason: Lock, vat: VatId) {
         kernels.retain(|root| *root != self.state.id);
         self.fuel += kernels.len() as u64;
         if !kernels.is_empty() {
-            self.wait(Wait::Flush { batch: self.id.batch, kernels, asset, vat: home.vat() });
+            self.wait(Wait::Flush { batch: self.id.batch, kernels, reason, vat });
         }
     }
 
@@ -173,13 +189,12 @@ impl Crank<'_> {
             (std::mem::take(&mut self.work.scope.run.thread), self.work.scope.take_record());
         match &wait {
             &Wait::Lock { lock, mode, .. } => self.press_holders(&record, lock, mode),
-            Wait::Flush { batch, kernels, asset, .. } => {
-                for &kernel in kernels {
-                    if !self.state.txns.has_asked_for_flush(kernel, *batch) {
-                        self.signal_kernel(kernel, &TxnMessage::Flush(*batch))?;
-                    }
+            &Wait::Flush { batch, ref kernels, reason, .. } => {
+                for &kernel in kernels.iter().filter(|it| self.state.txns.flushes.ask(**it, batch))
+                {
+                    self.state.mail.streams.send(kernel, Frame::Flush(batch));
                 }
-                record.flushed.push(*asset);
+                record.flushed.push(reason);
             }
             // The rights may be at a branch that is down.
             Wait::Rights { .. } => self.let_others_pass(&mut record),
@@ -219,7 +234,7 @@ impl Crank<'_> {
         if !self.state.txns.locks.is_held_against(lock, mode, waiter.id()) {
             return;
         }
-        for holder in self.state.txns.locks.holders(lock).to_vec() {
+        for holder in Vec::from_iter(self.state.txns.locks.holders(lock)) {
             self.fuel += GLANCE_FUEL;
             let told = if holder > waiter.age() { Told::Wounded } else { Told::Awaited };
             // The waiter's own record is out of the table.
@@ -284,6 +299,11 @@ impl State {
         let vat = vat.unwrap_or(self.mail.slots.vat_on(self.id));
         self.signal_for(record.source(), vat, &TxnMessage::Retry(txn));
         self.put_record(record);
+    }
+
+    /// Takes in a kernel's `Flushed`. The decisions before it are prompt, and so are delivered before those that this wakes.
+    pub fn take_flush(&mut self, peer: KernelId, batch: BatchIndex) {
+        self.txns.take_flush(peer, batch).into_iter().for_each(|txn| self.wake(txn));
     }
 
     /// Follows a crank that has released locks or dropped a claim.

@@ -3,7 +3,7 @@
 //! ```text
 //! calls   = kind (1), attempt, terms, thread, number, side by side (1), count, call..
 //! replies = kind (1), attempt, thread, number, count, reply..
-//! commit  = kind (1), attempt, is leg (1), dropped
+//! commit  = kind (1), attempt, is leg (1), is at a branch (1), dropped
 //! attempt = vat (8), number (8), attempt (4)
 //! terms   = began (8), now (8), seed (8), account (12), mark (4), fuel factor (1), flags (1), [rare]
 //! thread  = branches (8), flags (1), calls, fuel, count, visited.., [rare]
@@ -37,6 +37,7 @@ const KEEPS_UNDOS: u8 = 4;
 const IS_UNDO: u8 = 8;
 const IS_FREE: u8 = 16;
 const HAS_SENT: u8 = 2;
+const IS_AT_BRANCH: u8 = 4;
 
 impl<'a> TxnMessage<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
@@ -49,9 +50,9 @@ impl<'a> TxnMessage<'a> {
                 write_thread(bytes, thread);
                 append(bytes, &(number, replies));
             }
-            Self::Commit(Commit { id, dropped, is_leg, rank }) => {
+            Self::Commit(Commit { id, dropped, is_leg, is_at_branch, rank }) => {
                 write_attempt(bytes, COMMIT, *id);
-                append(bytes, &(is_leg, dropped, rank));
+                append(bytes, &(is_leg, is_at_branch, dropped, rank));
             }
             other => append(bytes, other),
         }
@@ -95,8 +96,8 @@ impl<'a> Replies<'a> {
 impl Commit {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let rest = &mut Reader(bytes.strip_prefix(&[COMMIT])?);
-        let (id, (is_leg, dropped, rank)) = (read_attempt(rest)?, decode(rest.0)?);
-        Some(Self { id, dropped, is_leg, rank })
+        let (id, (is_leg, is_at_branch, dropped, rank)) = (read_attempt(rest)?, decode(rest.0)?);
+        Some(Self { id, dropped, is_leg, is_at_branch, rank })
     }
 }
 
@@ -246,9 +247,12 @@ fn write_thread(bytes: &mut Vec<u8>, thread: &Thread) {
         fuel,
         deadline,
         has_sent,
+        is_at_branch,
     } = thread;
     let has_rare = !dropped.0.is_empty() || *waits > 0 || deadline.is_some();
-    let flags = (HAS_RARE * u8::from(has_rare)) | (HAS_SENT * u8::from(*has_sent));
+    let flags = (HAS_RARE * u8::from(has_rare))
+        | (HAS_SENT * u8::from(*has_sent))
+        | (IS_AT_BRANCH * u8::from(*is_at_branch));
     write_within(bytes, 9 + (3 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
         let pen = put!(pen, 9: branches.to_le_bytes(), [flags]);
         let pen = pen.number((*calls).into()).number(*fuel).number(visited.len() as u64);
@@ -269,7 +273,14 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     let (dropped, waits, deadline) =
         if flags & HAS_RARE != 0 { rest.value()? } else { Default::default() };
     let (path, has_sent) = (Path { calls, dropped, branches, waits }, flags & HAS_SENT != 0);
-    Some(Thread { path, visited, fuel, deadline, has_sent })
+    Some(Thread {
+        path,
+        visited,
+        fuel,
+        deadline,
+        has_sent,
+        is_at_branch: flags & IS_AT_BRANCH != 0,
+    })
 }
 
 #[cfg(test)]
@@ -296,14 +307,27 @@ mod tests {
         {
             let (dropped, visited) = (Dropped(dropped), [KernelId(1), KernelId(200)][..].into());
             let path = Path { calls: 130, dropped: dropped.clone(), branches: 1 << 63, waits: 0 };
-            let thread = Thread { path, visited, fuel: 1 << 40, deadline: None, has_sent: true };
+            let thread = Thread {
+                path,
+                visited,
+                fuel: 1 << 40,
+                deadline: None,
+                has_sent: true,
+                is_at_branch: true,
+            };
             let terms = Terms { id, seed: 77, keeps_undos: true, placing, ..Terms::default() };
             let calls = [Caller::Actor(to), Caller::Client("ada")].map(call)[..].into();
             let returned = Returned { result: b"yes", handover: Default::default() };
             let replies =
                 [Ok(returned), Err(Failure::new(FailureKind::Error, "no"))].into_iter().collect();
             messages.extend([
-                TxnMessage::Commit(Commit { id, dropped, is_leg: true, rank: 300 }),
+                TxnMessage::Commit(Commit {
+                    id,
+                    dropped,
+                    is_leg: true,
+                    is_at_branch: false,
+                    rank: 300,
+                }),
                 TxnMessage::Replies(Replies { id, thread: thread.clone(), number: 1, replies }),
                 TxnMessage::Calls(Calls {
                     terms,

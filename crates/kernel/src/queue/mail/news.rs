@@ -1,12 +1,13 @@
 //! What a packet says beside its messages.
 
-use crate::Release;
 use crate::admission::limits::{Culprits, Limits};
+use crate::{BatchIndex, Release};
 
 /// What a peer tells of itself.
 #[derive(Default)]
 pub(crate) struct News {
     pub limits: Option<Limits>,
     pub ceiling: Option<Culprits>,
+    pub flushed: Option<BatchIndex>,
     pub releases: Vec<(String, Release)>,
 }
