@@ -17,4 +17,4 @@ No amount is wrong, and the deadline must end before the message comes.
 **Fix.** [The last try](stale-shortage.md) flushes the roots of the places that keep it from funds which are there. Earlier tries need not, since a place that goes wakes the next.
 If such a root is down, a transfer is `Late` after a second. A change to one's own escrow waits for it, as it does for a root with a hold there: to refuse could be untrue, and to pass could rob the older one.
 
-**Test.** `stories/place-of-an-ended-request`.
+**Test.** `cases/place-of-a-cancelled-request`, and the story above.
