@@ -57,6 +57,12 @@ impl Kernel {
         self.state.handler_log.get_or_insert_default()
     }
 
+    /// A moment between all that its handler log has, and whatever a batch of this time would add.
+    pub fn moment(&mut self, time: crate::Time) -> crate::Moment {
+        let time = self.state.txns.next_tick(self.state.head.time.max(time));
+        self.handler_log().next_moment(time)
+    }
+
     /// Ends that.
     pub fn drop_handler_log(&mut self) {
         self.state.handler_log = None;

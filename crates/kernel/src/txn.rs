@@ -89,8 +89,14 @@ impl Transactions {
     /// A time that is later than all that this kernel has given or seen.
     #[inline]
     pub fn tick(&mut self, now: Time) -> LogicalTime {
-        *self.clock = LogicalTime(self.clock.0.saturating_add(1)).max(LogicalTime::at(now));
+        *self.clock = self.next_tick(now);
         *self.clock
+    }
+
+    /// What the next tick would give.
+    #[inline]
+    pub fn next_tick(&self, now: Time) -> LogicalTime {
+        LogicalTime(self.clock.0.saturating_add(1)).max(LogicalTime::at(now))
     }
 
     #[inline]
@@ -102,7 +108,7 @@ impl Transactions {
         *self.clock
     }
 
-    /// Takes back the ticks of a run that must leave no mark.
+    /// Takes back the ticks since it had this time.
     pub fn set_clock(&mut self, time: LogicalTime) {
         *self.clock = time;
     }

@@ -1,7 +1,4 @@
-//! The latest consistent cut, and the order of the batches beyond it.
-
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+//! The latest consistent cut.
 
 use crank_kernel::{BatchIndex, KernelId, RequestId};
 
@@ -115,37 +112,5 @@ impl Cut {
     /// Whether some of a kernel's batches are known to be lost.
     pub fn has_lost(&self, kernel: KernelId) -> bool {
         self.ends(kernel).known > self.ends(kernel).published
-    }
-
-    /// Whose turn it is, for each batch beyond the cut. Each comes after those that it has heard from, and otherwise they go by their times.
-    pub fn causal_order(&self) -> Vec<KernelId> {
-        let mut reached = Vec::from_iter(self.ends.iter().map(|it| it.cut));
-        let head = |kernel: usize, reached: &[BatchIndex]| {
-            self.runs[kernel].after(reached[kernel]).first()
-        };
-        let entry =
-            |kernel, reached: &[BatchIndex]| Some(Reverse((head(kernel, reached)?.time, kernel)));
-        let mut ready =
-            BinaryHeap::from_iter((0..reached.len()).filter_map(|it| entry(it, &reached)));
-        // For each kernel, those whose next batch has heard from one of its that is yet to come.
-        let (mut waiting, mut order) = (vec![Vec::new(); reached.len()], Vec::new());
-        while let Some(Reverse((time, kernel))) = ready.pop() {
-            let ran = head(kernel, &reached).expect("it has an entry");
-            let awaited =
-                ran.heard.iter().map(|it| (it.from.0 as usize, it)).find(|&(from, packet)| {
-                    self.runs
-                        .get(from)
-                        .is_some_and(|run| packet.batch > reached[from] && run.has_sent(packet))
-                });
-            if let Some((from, _)) = awaited {
-                waiting[from].push(Reverse((time, kernel)));
-                continue;
-            }
-            reached[kernel] = ran.index;
-            order.push(KernelId(kernel as u32));
-            ready.extend(waiting[kernel].drain(..).chain(entry(kernel, &reached)));
-        }
-        assert!(waiting.iter().all(Vec::is_empty), "a batch's hash covers all that it has heard");
-        order
     }
 }

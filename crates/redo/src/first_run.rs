@@ -1,15 +1,17 @@
 //! What a kernel's surviving batches did the first time.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest,
-    MovedAnswer, Notice, RequestTag, SeenCall, Time,
+    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest, Moment,
+    Notice, RequestTag, SeenCall, Time,
 };
 
 use crate::footprints::Observed;
 use crate::progress::Progress;
+use crate::script::Milestone;
 use crate::{Error, Survivors};
 
 /// One kernel's batches after its floor.
@@ -44,10 +46,9 @@ pub struct Ran {
     pub events: EventLog,
     pub observed: Observed,
     pub values: Vec<(RequestTag, FirstValues)>,
-    /// The requests that have moved here and were committed, each with how many notices came before.
-    pub decided: Vec<(RequestTag, usize)>,
-    /// The requests that have moved away and were committed.
-    pub moved: Vec<MovedAnswer>,
+    /// All that it has logged lies between these.
+    pub moments: Range<Moment>,
+    pub milestones: Vec<Milestone>,
 }
 
 /// Where a packet came from.
@@ -68,6 +69,7 @@ impl FirstRun {
             let index = kernel.batch().next();
             let fault = |fault| Error::Fault(id, index, fault);
             let batch = Batch::decode(&surviving.batch).map_err(fault)?;
+            let start = kernel.moment(batch.time);
             let outputs = kernel.run(&batch).map_err(fault)?;
             if surviving.hash.is_some_and(|recorded| recorded != outputs.hash) {
                 return Err(Error::Diverged(id, index));
@@ -76,24 +78,27 @@ impl FirstRun {
                 Input::Packet(it) => Some(Heard { from: it.from, batch: it.batch, hash: it.hash }),
                 _ => None,
             });
+            let (time, moments) = (kernel.mark().time, start..kernel.moment(batch.time));
             let (log, mut observed) = (kernel.handler_log(), Observed::default());
-            observed.add(&mut log.runs);
+            let milestones = Milestone::all_in(log, time);
+            observed.add(&log.runs);
             batches.push(Ran {
                 index,
                 bytes: surviving.batch.clone(),
                 hash: outputs.hash,
                 is_recorded: surviving.hash.is_some(),
-                time: kernel.mark().time,
+                time,
                 heard: heard.collect(),
                 notices: outputs.notices,
                 rolled_back: outputs.rolled_back,
                 fetches: outputs.fetches,
                 events: outputs.emitted,
                 observed,
-                values: std::mem::take(&mut kernel.handler_log().values),
-                decided: std::mem::take(&mut kernel.handler_log().decided),
-                moved: std::mem::take(&mut kernel.handler_log().moved),
+                values: log.values.clone(),
+                moments,
+                milestones,
             });
+            log.clear();
             progress.advance(1);
         }
         let (end, era) = (kernel.mark(), kernel.pressure().era);
@@ -116,10 +121,7 @@ impl FirstRun {
             outputs.map_err(|fault| Error::Fault(self.id, ran.index, fault))?;
             let log = kernel.handler_log();
             calls.extend(log.calls.drain(..).map(|call| (ran.time, call)));
-            log.runs.clear();
-            log.values.clear();
-            log.decided.clear();
-            log.moved.clear();
+            log.clear();
         }
         Ok(calls)
     }

@@ -46,11 +46,12 @@ pub struct Footprints {
 }
 
 impl Observed {
-    /// Takes the runs out of a kernel's log.
-    pub fn add(&mut self, runs: &mut Vec<HandlerRun>) {
+    /// Adds the runs of a kernel's log.
+    pub fn add(&mut self, runs: &[HandlerRun]) {
         let mut accesses = Vec::with_capacity(runs.len());
-        for run in runs.drain(..) {
-            let HandlerRun { request, actor, uses, is_clients_root, .. } = run;
+        for &run in runs {
+            let HandlerRun { request, actor, uses, .. } = run;
+            let is_clients_root = run.answers_client && run.is_in_clients_transaction;
             accesses.push(Access { request, actor, uses, is_clients_root });
             self.wakes.extend(run.wakes_at.map(|at| (request, Wake { at, is_sleep: run.sleeps })));
             self.other_runs.extend((!run.is_in_clients_transaction).then_some(run));

@@ -7,11 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    Command, FetchKey, Fetched, Input, KernelId, Key, Outcome, Redo, RequestId, RequestTag, Time,
+    Command, FetchKey, Fetched, Input, KernelId, Key, Moment, Outcome, Redo, RequestId, RequestTag,
+    Time,
 };
 use rayon::prelude::*;
 
-use self::reader::{Finder, Reader};
+pub use self::order::Milestone;
+use self::order::Milestones;
+use self::reader::{Evidence, Finder, Reader};
 use crate::cut::Cut;
 use crate::footprints::Footprints;
 use crate::rejections::{Left, Rejections};
@@ -80,7 +83,9 @@ impl Script {
     ) -> Result<Self, Error> {
         let rejections =
             Rejections::among(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
-        let read = |run| Reader::read(Finder::new(survivors, run), cut, (footprints, &rejections));
+        let evidence =
+            Evidence { footprints, rejections: &rejections, milestones: &Milestones::beyond(cut) };
+        let read = |run| Reader::read(Finder::new(survivors, run), cut, evidence);
         let readers = cut.runs().par_iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let end = cut.runs().iter().map(|run| run.time).max().unwrap_or_default();
         let (steps, under_way, answers, refused) = Default::default();
@@ -95,24 +100,19 @@ impl Script {
             rehearsals_for_doubts: 0,
             rehearsals_for_places: 0,
         };
-        let (mut batches, mut undecided) = (Vec::new(), Vec::new());
+        let mut steps = Vec::new();
         for reader in readers {
             script.under_way.extend(reader.under_way);
             script.answers.extend(reader.answers);
             script.refused.extend(reader.refused);
-            batches.push(reader.steps.into_iter().zip(reader.decided));
-            undecided.extend(reader.undecided);
+            steps.extend(reader.steps);
         }
-        let mut reached = vec![0; batches.len()];
-        let order = Vec::from_iter(cut.causal_order().into_iter().map(|kernel| {
-            let place = kernel.0 as usize;
-            reached[place] += 1;
-            let (steps, decided) = batches[place].next().unwrap_or_default();
-            order::Batch { ran: &cut.beyond(kernel)[reached[place] - 1], steps, decided }
-        }));
-        script.steps = order::merge(order);
-        undecided.sort_by_key(|step| step.time);
-        script.put_at_end(undecided);
+        steps.par_sort_by_key(|(moment, step)| (*moment, step.time));
+        let never_back = |latest: &mut Time, (moment, step): (Moment, Step)| {
+            *latest = if moment == Moment::NEVER { end } else { step.time.max(*latest) };
+            Some(Step { time: *latest, ..step })
+        };
+        script.steps = steps.into_iter().scan(Time::default(), never_back).collect();
         Ok(script)
     }
 

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use crate::{ActorId, EventLog, FirstValues, KernelId, RequestTag, Time};
+use crate::messages::txn::LogicalTime;
+use crate::{ActorId, EventLog, FirstValues, RequestTag, Time};
 
 /// All that was logged since its owner last emptied it.
 #[derive(Debug, Default)]
@@ -16,27 +17,26 @@ pub struct HandlerLog {
     pub runs: Vec<HandlerRun>,
     /// What was given to each run of a transaction's root, and to each run outside a transaction.
     pub values: Vec<(RequestTag, FirstValues)>,
-    /// The requests of other kernels that have moved here and were committed, each with how many notices its batch had by then.
-    pub decided: Vec<(RequestTag, usize)>,
-    /// The requests of this kernel that have moved to another, and were committed.
-    pub moved: Vec<MovedAnswer>,
+    /// The clients' transactions whose `Commit` has come, and those that have moved here and were committed.
+    pub decisions: Vec<(RequestTag, Moment)>,
     /// The events that a redo has muted.
     pub muted: EventLog,
     /// The requests whose calls are to be described.
     pub sought: BTreeSet<RequestTag>,
     /// Those calls.
     pub calls: Vec<SeenCall>,
+    /// The last that was given out.
+    moment: Moment,
 }
 
-/// What a request's own kernel has heard of a decision elsewhere.
-#[derive(Debug, Clone, Copy)]
-pub struct MovedAnswer {
-    /// The request.
-    pub request: RequestTag,
-    /// The kernel that has decided it.
-    pub root: KernelId,
-    /// It grows with each decision there.
-    pub rank: u64,
+/// A reading of a kernel's logical clock. If one thing can have had any effect on another, on whichever kernels, its moment is the
+/// earlier. So transactions that run one by one, in the order of the moments of their decisions, do just what they did at first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    /// What the clock's next tick would have given.
+    tick: u64,
+    /// How many moments of that kernel have had the same before.
+    nth: u32,
 }
 
 /// One run of a handler, from its start or from an await.
@@ -48,14 +48,16 @@ pub struct HandlerRun {
     pub request: RequestTag,
     /// A hash of its actor's name. Branches count as their actor.
     pub actor: u64,
+    /// When it began.
+    pub moment: Moment,
     /// What it has done with that actor.
     pub uses: Uses,
     /// Whether it is the first of its task.
     pub is_start: bool,
     /// Whether it is part of a transaction that a client or a timer has begun.
     pub is_in_clients_transaction: bool,
-    /// Whether it is the root of a client's.
-    pub is_clients_root: bool,
+    /// Whether its result is its request's answer.
+    pub answers_client: bool,
     /// How many calls it has made.
     pub calls: u32,
     /// The sum of what its writes have changed. Writes that take each other back add up to 0.
@@ -92,6 +94,36 @@ pub struct SeenCall {
     pub method: String,
     /// Its argument, as CBOR.
     pub argument: Bytes,
+}
+
+impl HandlerLog {
+    /// Empties the lists that every batch adds to.
+    pub fn clear(&mut self) {
+        self.runs.clear();
+        self.values.clear();
+        self.decisions.clear();
+    }
+
+    pub(crate) fn next_moment(&mut self, LogicalTime(tick): LogicalTime) -> Moment {
+        let nth = if tick == self.moment.tick { self.moment.nth + 1 } else { 0 };
+        self.moment = Moment { tick, nth };
+        self.moment
+    }
+}
+
+impl Moment {
+    /// Later than any other.
+    pub const NEVER: Self = Self { tick: u64::MAX, nth: u32::MAX };
+
+    /// A decision is the last thing that its kernel does before the tick that its `Commit` has.
+    pub(crate) fn of_commit(LogicalTime(tick): LogicalTime) -> Self {
+        Self { tick, nth: u32::MAX }
+    }
+
+    /// The latest batch time that any kernel had reached by then, as far as this one knew.
+    pub fn time(self) -> Time {
+        LogicalTime(self.tick).time()
+    }
 }
 
 impl Uses {

@@ -17,12 +17,10 @@ use crate::guest::wire::read_ask;
 use crate::guest::{Answers, Halt, Ran, run_guest};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handle, Waiter};
+use crate::messages::txn::LogicalTime;
 use crate::tasks::task::Task;
 use crate::txn::record::Record;
-use crate::{
-    ActorId, Fault, FirstValues, HandlerLog, HandlerRun, KernelId, MovedAnswer, SeenCall, Time,
-    Uses,
-};
+use crate::{ActorId, Fault, FirstValues, HandlerLog, HandlerRun, Moment, SeenCall, Time, Uses};
 
 /// Answers as a [`Writer`] does, and takes notes.
 struct Logging<'w, 'a, 'k> {
@@ -32,12 +30,14 @@ struct Logging<'w, 'a, 'k> {
 
 impl HandlerRun {
     /// One that has only read.
-    fn of(task: &Task, actor: Address<'_>) -> Self {
+    fn of(task: &Task, actor: Address<'_>, moment: Moment) -> Self {
         Self {
             name: name_of_run(task.lineage, task, actor),
             request: task.origin.account.tag(),
             actor: hash_of(actor),
+            moment,
             is_start: task.next_call == 0,
+            answers_client: matches!(task.handle, Some(Handle { waiter: Waiter::Client(_), .. })),
             ..Self::default()
         }
     }
@@ -89,23 +89,28 @@ impl Crank<'_> {
         self.log_values(task.origin.account, name_of_run(task.lineage, task, actor), values);
     }
 
-    /// Logs that a moved request is committed here.
+    /// Logs that the transaction in the scope commits: now, or at the time of a `Commit` that has come.
     #[cold]
-    pub fn log_decision(&mut self, account: Account) {
-        let notices = self.work.notices.len();
-        self.log().decided.push((account.tag(), notices));
+    pub fn log_decision(&mut self, heard: Option<LogicalTime>) {
+        let terms = &self.work.scope.record.terms;
+        if terms.keeps_undos || terms.is_from_message {
+            return;
+        }
+        let request = terms.origin.account.tag();
+        let moment = heard.map_or_else(|| self.moment(), Moment::of_commit);
+        self.log().decisions.push((request, moment));
     }
 
-    /// Logs that a request which has moved to another kernel is answered here.
-    #[cold]
-    pub fn log_moved_answer(&mut self, account: Account, root: KernelId, rank: u64) {
-        self.log().moved.push(MovedAnswer { request: account.tag(), root, rank });
+    /// Later than all that has been logged here.
+    fn moment(&mut self) -> Moment {
+        let time = self.state.txns.next_tick(self.state.head.time);
+        self.log().next_moment(time)
     }
 
     /// Logs a view that a workflow has called.
     #[cold]
     pub fn log_view(&mut self, task: &Task, actor: Address<'_>) {
-        let run = HandlerRun::of(task, actor);
+        let run = HandlerRun::of(task, actor, self.moment());
         self.log().runs.push(run);
     }
 
@@ -123,14 +128,13 @@ impl Writer<'_, '_> {
         (entry, cause): (&[u8], &Cause<'_>),
         memory: Option<Paused>,
     ) -> Result<Ran, Fault> {
+        let moment = self.crank.moment();
         let (Self { task, program, actor, .. }, scope) = (&*self, &self.crank.work.scope);
         let (task, program, actor) = (*task, *program, *actor);
-        let mut run = HandlerRun::of(task, actor);
+        let mut run = HandlerRun::of(task, actor, moment);
         let terms = &scope.record.terms;
         run.is_in_clients_transaction =
             scope.run.is_atomic && !terms.keeps_undos && !terms.is_from_message;
-        run.is_clients_root = run.is_in_clients_transaction
-            && matches!(task.handle, Some(Handle { waiter: Waiter::Client(_), .. }));
         if !scope.run.is_atomic {
             let values = self.crank.values_of_run(task, actor);
             self.crank.log_values(task.origin.account, run.name, values);
@@ -253,12 +257,13 @@ impl Logging<'_, '_, '_> {
     fn note_party(&mut self, party: Address<'_>, is_refused: bool) {
         let (actor, uses) =
             (hash_of(party), Uses { is_exclusive: false, changes_amounts: true, is_refused });
-        let HandlerRun { name, request, is_in_clients_transaction, .. } = self.run;
+        let HandlerRun { name, request, moment, is_in_clients_transaction, .. } = self.run;
         let name = name ^ actor.rotate_left(is_refused.into());
         let run = HandlerRun {
             name,
             request,
             actor,
+            moment,
             uses,
             is_in_clients_transaction,
             ..Default::default()

@@ -230,16 +230,13 @@ pub(crate) struct Replies<'a> {
     pub replies: SmallVec<[Ended<'a>; 1]>,
 }
 
-/// The root's decision.
+/// The root's decision. It is sent to all parts at one logical time, by which a recovery knows its place even if the root's batch is lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub id: AttemptId,
     pub dropped: Dropped,
     /// Whether it may be one leg of a longer trade, and so counts towards the [imbalance](crate::Imbalance).
     pub is_leg: bool,
-    /// If the request has moved, this grows with each decision of its root's kernel. Otherwise it is 0.
-    /// A recovery that has lost that kernel's batches learns their order from it.
-    pub rank: u64,
 }
 
 /// The amounts that a party lacks, and for which a transaction stands in its lines.

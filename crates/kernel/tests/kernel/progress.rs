@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::cluster::{Cluster, Ticket};
 use crate::fate::Fate;
-use crate::network::Weather::Calm;
+use crate::network::Weather::{self, Calm};
 use crate::recovery::Logs;
 
 /// Runs [the oracle's programs](../../../../docs/internals/oracle.md#programs) on three kernels.
@@ -17,7 +17,11 @@ pub struct Stage {
 
 impl Stage {
     pub fn new() -> Self {
-        Self { cluster: Cluster::new(3, &["oracle"], Calm, 0), requests: 0 }
+        Self::of(3, Calm, 0)
+    }
+
+    pub fn of(kernels: u32, weather: Weather, seed: u64) -> Self {
+        Self { cluster: Cluster::new(kernels, &["oracle"], weather, seed), requests: 0 }
     }
 
     /// Opens a cell on that kernel, and gives its id.

@@ -1,86 +1,103 @@
-//! One order for the steps of all batches.
+//! Where each request stands in the script, by the kernels' [logical clocks](Moment).
 //!
-//! A request stands where it was decided, which is another kernel than its own if it has moved. But a workflow moves up to where it first moved an amount, since others may have spent
-//! that before it ended.
+//! A transaction stands where it was decided. Its `Commit` tells that to each of its parts, so it is known even if the deciding batch
+//! is lost. A workflow stands where it first moved an amount, since it had all its holds by then, and others may have spent that
+//! amount before it ended.
 
-use crank_kernel::{MovedAnswer, RequestTag, Time};
+use std::ops::Range;
+
+use crank_kernel::{HandlerLog, Moment, RequestTag, Time};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
-use super::Step;
-use crate::first_run::Ran;
+use crate::cut::Cut;
 
-/// A batch's place in the causal order, a place within that, and its time.
-type Place = (usize, Within, Time);
+/// A place in the script, and the time of the batches there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub moment: Moment,
+    pub time: Time,
+}
 
-/// First come the workflows by their runs, and then the steps by their places. Each step follows the requests that have moved here and were decided before it.
+/// Something that a request has done, and at which it may have to stand.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Within {
-    Run(usize),
-    Step { place: usize, decision: usize },
+pub struct Milestone {
+    request: RequestTag,
+    place: Place,
+    kind: Kind,
 }
 
-/// What a reader has found in one batch.
-pub struct Batch<'a> {
-    pub ran: &'a Ran,
-    pub steps: Vec<Option<Step>>,
-    pub decided: Vec<(RequestTag, usize)>,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    /// The handler that answers it has run.
+    Ran,
+    /// It is a transaction, and has committed.
+    Decided,
+    /// It is no transaction, and has moved an amount.
+    Moved,
 }
 
-/// Takes the batches in the causal order. The times of the result never go back.
-pub fn merge(batches: Vec<Batch<'_>>) -> Vec<Step> {
-    let (mut first_moves, mut steps) = (FxHashMap::default(), Vec::new());
-    let mut decisions = FxHashMap::default();
-    for (batch, Batch { ran, decided, .. }) in batches.iter().enumerate() {
-        for (decision, &(request, place)) in decided.iter().enumerate() {
-            decisions.insert(request, (batch, Within::Step { place, decision }, ran.time));
-        }
+/// Those of all batches beyond the cut, sorted.
+pub struct Milestones(Vec<Milestone>);
+
+/// Those of one request, in order.
+pub struct Course<'a>(&'a [Milestone]);
+
+impl Milestone {
+    /// Those in the log of one batch.
+    pub fn all_in(log: &HandlerLog, time: Time) -> Vec<Self> {
+        let runs = log.runs.iter().flat_map(|run| {
+            let has_moved =
+                !run.is_in_clients_transaction && run.uses.changes_amounts && run.leaves_more;
+            let kinds = [run.answers_client.then_some(Kind::Ran), has_moved.then_some(Kind::Moved)];
+            kinds.into_iter().flatten().map(|kind| (run.request, run.moment, kind))
+        });
+        let decisions = log.decisions.iter().map(|it| (it.0, it.1, Kind::Decided));
+        // A `Commit` may come long after its decision.
+        let new = |(request, moment, kind): (_, Moment, _)| Self {
+            request,
+            place: Place { moment, time: time.min(moment.time()) },
+            kind,
+        };
+        runs.chain(decisions).map(new).collect()
     }
-    let moved = batches.iter().flat_map(|it| &it.ran.moved);
-    let lost = Vec::from_iter(moved.filter(|it| !decisions.contains_key(&it.request)).copied());
-    for (batch, Batch { ran, steps: own, .. }) in batches.into_iter().enumerate() {
-        for (place, step) in own.into_iter().enumerate().filter_map(|(at, it)| Some((at, it?))) {
-            let elsewhere = step
-                .running()
-                .and_then(|it| decisions.remove(&it).or_else(|| first_moves.remove(&it)));
-            let here = (batch, Within::Step { place, decision: usize::MAX }, step.time);
-            steps.push((elsewhere.unwrap_or(here), step));
-        }
-        for (nth, run) in ran.observed.other_runs.iter().enumerate() {
-            if run.uses.changes_amounts && run.leaves_more {
-                first_moves.entry(run.request).or_insert((batch, Within::Run(nth), ran.time));
-            }
-        }
-    }
-    restore_order_of(lost, &mut steps);
-    steps.par_sort_by_key(|((batch, nth, _), _)| (*batch, *nth));
-    let never_back = |latest: &mut Time, ((.., time), step): (Place, Step)| {
-        *latest = time.max(*latest);
-        Some(Step { time: *latest, ..step })
-    };
-    steps.into_iter().scan(Time::default(), never_back).collect()
 }
 
-/// Takes requests that were decided in lost batches, and so stand where they were answered. Each moves up ahead of all that its
-/// root's kernel has decided later.
-fn restore_order_of(mut lost: Vec<MovedAnswer>, steps: &mut [(Place, Step)]) {
-    if lost.is_empty() {
-        return;
+impl Milestones {
+    pub fn beyond(cut: &Cut) -> Self {
+        let batches = cut.runs().par_iter().flat_map_iter(|run| cut.beyond(run.id));
+        let mut all: Vec<_> = batches.flat_map_iter(|ran| &ran.milestones).copied().collect();
+        all.par_sort_unstable();
+        Self(all)
     }
-    let running = steps.iter().enumerate().filter_map(|(at, it)| Some((it.1.running()?, at)));
-    let index = FxHashMap::from_iter(running);
-    lost.sort_unstable_by_key(|it| (it.root, it.rank));
-    for of_root in lost.chunk_by(|one, next| one.root == next.root) {
-        let mut earliest = None::<Place>;
-        for (nth, answer) in of_root.iter().enumerate().rev() {
-            let Some(own) = index.get(&answer.request).map(|&at| &mut steps[at].0) else {
-                continue;
-            };
-            *own = earliest.map_or(*own, |it| it.min(*own));
-            if let Within::Step { decision, .. } = &mut own.1 {
-                *decision = nth;
-            }
-            earliest = Some(*own);
-        }
+
+    /// An expired key may be used again, so a tag names one request only for as long as that is open.
+    pub fn of(&self, request: RequestTag, open: Range<Moment>) -> Course<'_> {
+        let first =
+            self.0.partition_point(|it| (it.request, it.place.moment) < (request, open.start));
+        let is_own = |it: &&Milestone| it.request == request && it.place.moment < open.end;
+        Course(&self.0[first..][..self.0[first..].iter().take_while(is_own).count()])
+    }
+}
+
+impl Course<'_> {
+    pub fn first_run(&self) -> Option<Place> {
+        self.places(Kind::Ran).next()
+    }
+
+    pub fn last_run(&self) -> Option<Place> {
+        self.places(Kind::Ran).next_back()
+    }
+
+    /// A transaction that has stayed on one kernel has none but its last run.
+    pub fn decision(&self) -> Option<Place> {
+        self.places(Kind::Decided).next()
+    }
+
+    pub fn first_move(&self) -> Option<Place> {
+        self.places(Kind::Moved).next()
+    }
+
+    fn places(&self, kind: Kind) -> impl DoubleEndedIterator<Item = Place> {
+        self.0.iter().filter(move |it| it.kind == kind).map(|it| it.place)
     }
 }

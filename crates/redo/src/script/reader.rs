@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use crank_kernel::{
-    Attempt, Batch, BatchIndex, Command, FetchKey, Fetched, Finished, Input, Notice, Outcome, Redo,
-    Request, RequestId, RequestTag,
+    Attempt, Batch, BatchIndex, Command, FetchKey, Fetched, Finished, Input, Moment, Notice,
+    Outcome, Redo, Request, RequestId, RequestTag,
 };
 use rustc_hash::FxHashMap;
 
+use super::order::{Milestones, Place};
 use super::{Action, Retry, Step};
 use crate::cut::Cut;
 use crate::first_run::{FirstRun, Ran};
@@ -27,17 +28,13 @@ const KEPT_BATCHES_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Reader {
-    /// For each batch. A request that has moved to a later place leaves a gap.
-    pub steps: Vec<Vec<Option<Step>>>,
-    /// For each batch: the other kernels' requests that it has decided, each with how many of its steps came before.
-    pub decided: Vec<Vec<(RequestTag, usize)>>,
-    /// The transactions that were never decided. Nothing can rest on those.
-    pub undecided: Vec<Step>,
+    /// Each with its moment. That of a transaction which was never decided is [`Moment::NEVER`], since nothing can rest on it.
+    pub steps: Vec<(Moment, Step)>,
     pub under_way: BTreeMap<RequestId, Outcome>,
     pub answers: BTreeMap<FetchKey, Fetched>,
     pub refused: Vec<RequestTag>,
-    /// Where each request is that has yet to end.
-    running: FxHashMap<RequestId, (usize, usize)>,
+    /// The requests that have yet to end, each with the start of the batch that admitted it.
+    running: FxHashMap<RequestId, (Retry, Place)>,
 }
 
 /// Finds requests in a kernel's batches.
@@ -48,41 +45,43 @@ pub struct Finder<'a> {
     batches: BTreeMap<BatchIndex, Batch>,
 }
 
-type Evidence<'a> = (&'a Footprints, &'a Rejections);
+/// What all kernels' batches show of a request.
+#[derive(Clone, Copy)]
+pub struct Evidence<'a> {
+    pub footprints: &'a Footprints,
+    pub rejections: &'a Rejections,
+    pub milestones: &'a Milestones,
+}
 
 impl Reader {
     pub fn read(mut finder: Finder<'_>, cut: &Cut, evidence: Evidence<'_>) -> Result<Self, Error> {
-        let (mut reader, kernel) = (Self::default(), finder.run.id);
-        let last_kept = cut.ends(kernel).cut;
-        for ran in cut.beyond(kernel) {
-            reader.steps.push(Vec::new());
-            reader.decided.push(Vec::new());
+        let (mut reader, run) = (Self::default(), finder.run);
+        let last_kept = cut.ends(run.id).cut;
+        for ran in cut.beyond(run.id) {
             reader.read_commands(&mut finder, ran)?;
             reader.read_requests(&mut finder, (ran, last_kept), evidence)?;
         }
         // A request that was cancelled for good does not run, so only the others' cancels are left to do.
-        let is_needless = |step: &mut Step| match step.command() {
+        let is_needless = |step: &Step| match step.command() {
             Some(Command::Cancel { request, .. }) => match reader.under_way.get(request) {
                 Some(outcome) => matches!(outcome, Outcome::Returned(_)),
                 None => !reader.running.contains_key(request) && request.batch > last_kept,
             },
             _ => false,
         };
-        reader.steps.iter_mut().flatten().for_each(|step| _ = step.take_if(is_needless));
-        // Where batches are lost, those may have decided it.
-        if !cut.has_lost(kernel) {
-            let decided = cut.all_beyond().flat_map(|ran| &ran.decided).map(|it| it.0);
-            let decided = rustc_hash::FxHashSet::from_iter(decided);
-            let is_transaction = |step: &mut Step| {
-                step.running()
-                    .is_some_and(|it| evidence.0.is_transaction(it) && !decided.contains(&it))
+        reader.steps.retain(|it| !is_needless(&it.1));
+
+        let mut open = Vec::from_iter(std::mem::take(&mut reader.running).into_values());
+        open.sort_unstable_by_key(|(retry, _)| retry.redo.first.0);
+        for (retry, admitted) in open {
+            let course = evidence.milestones.of(retry.tag, admitted.moment..Moment::NEVER);
+            let place = match evidence.footprints.is_transaction(retry.tag) {
+                // Lost batches may have decided it, and have told no other kernel.
+                true if cut.has_lost(run.id) => course.decision().or(course.last_run()),
+                true => course.decision().or(Some(Place { moment: Moment::NEVER, ..admitted })),
+                false => course.first_run(),
             };
-            let mut places = Vec::from_iter(reader.running.values().copied());
-            places.sort_unstable();
-            let steps = places
-                .into_iter()
-                .filter_map(|(batch, place)| reader.steps[batch][place].take_if(is_transaction));
-            reader.undecided = steps.collect();
+            reader.push(retry, place.unwrap_or(admitted));
         }
         Ok(reader)
     }
@@ -100,7 +99,7 @@ impl Reader {
                 (_, None | Some(Command::Tick | Command::Restrain(_) | Command::Cut { .. })) => {}
                 (_, Some(command)) if matches!(command, Command::Cancel { .. }) || is_done() => {
                     let action = Action::Command(Box::new(input.clone()));
-                    self.push(Step { kernel, time: ran.time, action });
+                    self.steps.push((ran.moments.start, Step { kernel, time: ran.time, action }));
                 }
                 _ => {}
             }
@@ -116,13 +115,7 @@ impl Reader {
     ) -> Result<(), Error> {
         // A repeat of a key in the same batch has notices too.
         let mut ended = rustc_hash::FxHashSet::default();
-        let mut decided = ran.decided.iter().peekable();
-        for nth in 0..=ran.notices.len() {
-            while let Some(&(tag, _)) = decided.next_if(|it| it.1 <= nth) {
-                let batch = self.steps.len() - 1;
-                self.decided[batch].push((tag, self.steps[batch].len()));
-            }
-            let Some(notice) = ran.notices.get(nth) else { break };
+        for notice in &ran.notices {
             match notice {
                 // It may have been queued long before, even ahead of the floor.
                 &Notice::Saved(attempt, id)
@@ -130,21 +123,22 @@ impl Reader {
                         && !self.running.contains_key(&id)
                         && !ended.contains(&id) =>
                 {
-                    if let Some(redo) = finder.redo(attempt, id)? {
-                        let place = self.push(Retry::new(id, redo, false).at(ran.time));
-                        self.running.insert(id, place);
-                    }
+                    let admitted = Place { moment: ran.moments.start, time: ran.time };
+                    let retry = finder.redo(attempt, id)?.map(|it| Retry::new(id, it, false));
+                    self.running.extend(retry.map(|retry| (id, (retry, admitted))));
                 }
-                Notice::Finished(finished)
-                    if finished.batch == ran.index && ended.insert(finished.request) =>
+                Notice::Finished(Finished { request, outcome, batch, .. })
+                    if *batch == ran.index && ended.insert(*request) =>
                 {
-                    if finished.request.batch <= last_kept {
-                        self.under_way.insert(finished.request, finished.outcome.clone());
-                        let place =
-                            finder.under_way(finished.request).map(|it| self.push(it.at(ran.time)));
-                        self.running.extend(place.map(|place| (finished.request, place)));
+                    let mut running = self.running.remove(request);
+                    if request.batch <= last_kept {
+                        self.under_way.insert(*request, outcome.clone());
+                        let at_cut = Place { moment: Moment::default(), time: ran.time };
+                        running = finder.under_way(*request).map(|retry| (retry, at_cut));
                     }
-                    self.end(ran, finished, evidence);
+                    if let Some(running) = running {
+                        self.end(running, (ran, outcome), evidence);
+                    }
                 }
                 &Notice::Refused(attempt, _) => {
                     let input = finder
@@ -161,37 +155,36 @@ impl Reader {
 
     fn end(
         &mut self,
-        ran: &Ran,
-        Finished { request, outcome, .. }: &Finished,
-        (footprints, rejections): Evidence<'_>,
+        (mut retry, admitted): (Retry, Place),
+        (ran, outcome): (&Ran, &Outcome),
+        Evidence { footprints, rejections, milestones }: Evidence<'_>,
     ) {
-        let Some((batch, place)) = self.running.remove(request) else { return };
-        let Some(Step { action: Action::Request(retry), time, .. }) = &mut self.steps[batch][place]
-        else {
-            unreachable!("that is its place until it ends");
-        };
+        let is_transaction = footprints.is_transaction(retry.tag);
         // Its client may have paid in another way since, so it must not take effect now.
         let had_no_effect = outcome.clean_failure().is_some()
-            || ran.rolled_back.contains(&request.key)
+            || ran.rolled_back.contains(&retry.id.key)
             || matches!(outcome, Outcome::Returned(_))
                 && rejections.left_by(retry.tag) == Some(Left::Rejected);
         retry.redo.outcome = had_no_effect.then(|| outcome.clone());
-        retry.redo.is_on_trial = !had_no_effect && footprints.is_transaction(retry.tag);
+        retry.redo.is_on_trial = !had_no_effect && is_transaction;
         retry.first = Some(outcome.clone());
-        let has_waited = match ran.time.0 - time.0 {
+        let has_waited = match ran.time.0 - admitted.time.0 {
             0..=PROMPT_MS => footprints.wake_of(retry.tag).is_some_and(|it| it.is_sleep),
             // A transaction takes effect when it is decided. But one that has waited for funds in vain must do so again.
-            _ => !footprints.is_transaction(retry.tag) || footprints.was_refused(retry.tag),
+            _ => !is_transaction || footprints.was_refused(retry.tag),
         };
-        if let Some(step) = self.steps[batch][place].take_if(|_| !has_waited) {
-            self.push(Step { time: ran.time, ..step });
-        }
+        let course = milestones.of(retry.tag, admitted.moment..ran.moments.end);
+        let place = match () {
+            () if has_waited && !retry.is_under_way => course.first_run().or(Some(admitted)),
+            // One that was under way may have had all its runs on this kernel before the cut.
+            () if is_transaction || retry.is_under_way => course.decision().or(course.last_run()),
+            () => course.first_move().or(course.last_run()),
+        };
+        self.push(retry, place.unwrap_or(Place { moment: ran.moments.end, time: ran.time }));
     }
 
-    fn push(&mut self, step: Step) -> (usize, usize) {
-        let batch = self.steps.len() - 1;
-        self.steps[batch].push(Some(step));
-        (batch, self.steps[batch].len() - 1)
+    fn push(&mut self, retry: Retry, Place { moment, time }: Place) {
+        self.steps.push((moment, retry.at(time)));
     }
 }
 

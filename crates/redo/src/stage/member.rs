@@ -89,10 +89,8 @@ impl Member {
         let batch = Batch { time, fuel: BATCH_FUEL, seed, inputs, ..Batch::default() };
         let outputs = self.log(&batch, batch.encode())?;
         let log = self.kernel.handler_log();
-        self.results.observed.add(&mut log.runs);
-        log.values.clear();
-        log.decided.clear();
-        log.moved.clear();
+        self.results.observed.add(&log.runs);
+        log.clear();
         for key in self.kernel.open_calls().map_err(|fault| self.fault(fault))? {
             let answer = self.results.calls.insert(key).then(|| answers.get(&key)).flatten();
             self.inbox.extend(answer.map(|it| Input::Fetched(Box::new(it.clone()))));

@@ -41,7 +41,13 @@ impl Crank<'_> {
             TxnMessage::FailMoved(first, failure) => self.fail_moved(first, failure),
             TxnMessage::Commit(commit) => {
                 let has_voted = |it: &Record| it.terms.id == commit.id && it.root.is_none();
-                if self.load(commit.id.txn, has_voted) { self.commit_part(&commit) } else { Ok(()) }
+                if !self.load(commit.id.txn, has_voted) {
+                    return Ok(());
+                }
+                if self.state.handler_log.is_some() {
+                    self.log_decision(Some(message.sent()));
+                }
+                self.commit_part(&commit)
             }
             TxnMessage::Abort(id) => self.abort_part(id),
             TxnMessage::Report(id, why) => match self.load(id.txn, |it| is_open_root(it, id)) {

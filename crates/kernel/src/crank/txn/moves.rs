@@ -129,7 +129,7 @@ impl Crank<'_> {
             return Ok(());
         }
         if self.state.handler_log.is_some() {
-            self.log_decision(task.origin.account);
+            self.log_decision(None);
         }
         self.decide_to_commit(&mut task, None, true)?;
         self.count_footprint(&task)?;
@@ -166,17 +166,14 @@ impl Crank<'_> {
     }
 
     /// Answers a moved request, if the part in the scope is its own and has just been committed.
-    pub(super) fn answer_moved(&mut self, rank: u64) -> Result<(), Fault> {
+    pub(super) fn answer_moved(&mut self) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
         let (Some(answer), Placing::MovedFrom(first)) =
             (record.answer.take(), record.terms.placing)
         else {
             return Ok(());
         };
-        let (account, root) = (record.terms.origin.account, record.id().vat);
-        if self.state.handler_log.is_some() {
-            self.log_moved_answer(account, self.kernel_of(root), rank);
-        }
+        let account = record.terms.origin.account;
         let Some(first) = self.state.take_record(first.txn) else { return Ok(()) };
         self.observe(|trace| trace.resumed.extend(first.last_crank));
         let Some(handle) = first.root.and_then(|it| it.handle) else { return Ok(()) };

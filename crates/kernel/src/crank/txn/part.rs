@@ -90,7 +90,7 @@ impl Crank<'_> {
     /// Applies what the part in the scope has saved.
     pub(super) fn commit_part(
         &mut self,
-        Commit { dropped, is_leg, rank, .. }: &Commit,
+        Commit { dropped, is_leg, .. }: &Commit,
     ) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
         let (mut prepared, origin) = (std::mem::take(&mut record.prepared), record.terms.origin);
@@ -106,7 +106,7 @@ impl Crank<'_> {
         self.count_footprint(&task)?;
         self.work.scope.spare.keep_task(task);
         self.commit_effects()?;
-        self.answer_moved(*rank)?;
+        self.answer_moved()?;
         self.drop_part()
     }
 

@@ -212,13 +212,14 @@ impl Crank<'_> {
         }
         if let Some(is_leg) = scope.run.committed_as_leg {
             let mut thread = mem::take(&mut scope.run.thread);
-            let has_moved = matches!(scope.record.terms.placing, Placing::MovedFrom(_));
-            let rank = if has_moved { self.state.txns.tick(self.state.head.time).0 } else { 0 };
             let (id, dropped) = (scope.record.terms.id, thread.path.dropped);
-            let commit = Commit { id, dropped, is_leg, rank };
+            let commit = Commit { id, dropped, is_leg };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
             thread.visited.retain(|it| self.state.is_peer(*it));
+            let clock = self.state.txns.clock();
             for kernel in thread.visited {
+                // All parts are told at one logical time.
+                self.state.txns.set_clock(clock);
                 self.signal_kernel(kernel, &TxnMessage::Commit(commit.clone()))?;
                 let frame = self.state.mail.streams.position_with(kernel).sent;
                 self.state.txns.decisions.add(kernel, frame, commit.clone());

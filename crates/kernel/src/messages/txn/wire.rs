@@ -49,9 +49,9 @@ impl<'a> TxnMessage<'a> {
                 write_thread(bytes, thread);
                 append(bytes, &(number, replies));
             }
-            Self::Commit(Commit { id, dropped, is_leg, rank }) => {
+            Self::Commit(Commit { id, dropped, is_leg }) => {
                 write_attempt(bytes, COMMIT, *id);
-                append(bytes, &(is_leg, dropped, rank));
+                append(bytes, &(is_leg, dropped));
             }
             other => append(bytes, other),
         }
@@ -95,8 +95,8 @@ impl<'a> Replies<'a> {
 impl Commit {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let rest = &mut Reader(bytes.strip_prefix(&[COMMIT])?);
-        let (id, (is_leg, dropped, rank)) = (read_attempt(rest)?, decode(rest.0)?);
-        Some(Self { id, dropped, is_leg, rank })
+        let (id, (is_leg, dropped)) = (read_attempt(rest)?, decode(rest.0)?);
+        Some(Self { id, dropped, is_leg })
     }
 }
 
@@ -303,7 +303,7 @@ mod tests {
             let replies =
                 [Ok(returned), Err(Failure::new(FailureKind::Error, "no"))].into_iter().collect();
             messages.extend([
-                TxnMessage::Commit(Commit { id, dropped, is_leg: true, rank: 300 }),
+                TxnMessage::Commit(Commit { id, dropped, is_leg: true }),
                 TxnMessage::Replies(Replies { id, thread: thread.clone(), number: 1, replies }),
                 TxnMessage::Calls(Calls {
                     terms,

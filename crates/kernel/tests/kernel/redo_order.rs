@@ -1,0 +1,46 @@
+//! A recovery redoes transactions in their first order, though the batches that have decided them are lost.
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::network::Weather::{self, Calm, Stormy};
+use crate::progress::Stage;
+use crate::recovery::Logs;
+
+/// Each transaction answers with what the one before it has written at a few hot cells. So only one order gives all their answers.
+/// The hottest is on kernel 0, which decides many of them, but at which none begins.
+fn keep_every_answer(weather: Weather, seed: u64) {
+    let mut stage = Stage::of(4, weather, seed);
+    let hot = [0, 0, 1, 2].map(|kernel| stage.cell(kernel));
+    let mut firsts = Vec::from_iter((0..24).map(|nth| stage.cell(1 + nth % 3)));
+    firsts.extend_from_slice(&hot[2..]);
+    let mut survive = 0;
+    for nth in 0..200 {
+        let random = &mut stage.cluster.random;
+        let mut callees = vec![&hot[0], hot[1..].choose(random).unwrap()];
+        callees.shuffle(random);
+        callees.truncate(random.random_range(1..=2));
+        let mut call =
+            |cell| format!("call {cell} {{ {} }} ", ["get", "set", "set"].choose(random).unwrap());
+        let program = String::from_iter(callees.into_iter().map(&mut call)) + "set";
+        let (first, steps) = (firsts.choose(random).unwrap(), random.random_range(0..6));
+        stage.start(first, &program);
+        stage.steps(steps);
+        if nth == 40 {
+            survive = stage.cluster.members[0].log.len();
+        }
+    }
+    stage.cluster.drain();
+    let report = Logs::losing(&stage.cluster, survive).recover().1;
+    let (redone, changed) = (report.redone, report.changed.len());
+    assert!(
+        redone > 150 && changed == 0,
+        "{weather:?} {seed}: {changed} of {redone} answers change"
+    );
+}
+
+#[test]
+fn no_answer_changes_when_a_crowded_kernel_loses_its_last_batches() {
+    keep_every_answer(Calm, 0);
+    (1..4).for_each(|seed| keep_every_answer(Stormy, seed));
+}
