@@ -30,12 +30,8 @@ pub trait Origin: Sync {
     fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes>;
 
     /// The inventory, and the node's log if it has one.
-    fn holding(
-        &self,
-        node: NodeId,
-        kernel: KernelId,
-    ) -> io::Result<(Bytes, Vec<crank_node::Entry>)> {
-        Ok((self.inventory(node, kernel)?, Vec::new()))
+    fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, crank_node::Remnant)> {
+        Ok((self.inventory(node, kernel)?, Default::default()))
     }
 
     /// Where the cluster runs, if that is known here.

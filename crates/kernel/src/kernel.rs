@@ -144,6 +144,15 @@ impl Kernel {
         self.state.fetches.keys()
     }
 
+    /// The requests that it has admitted and that have not ended, oldest first.
+    pub fn open_requests(&self) -> Vec<crate::RequestId> {
+        let running = self.state.keys.running();
+        let mut open =
+            Vec::from_iter(running.map(|(key, batch)| self.state.request_id(key, batch)));
+        open.sort_unstable();
+        open
+    }
+
     /// How many transactions it has a part in that have not ended.
     pub fn open_transactions(&self) -> usize {
         self.state.txns.unordered().count()

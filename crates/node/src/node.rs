@@ -282,6 +282,11 @@ impl Node {
         self.replicas.get(kernel).map(Replica::entries).unwrap_or_default()
     }
 
+    /// What a replica here has for a forced recovery.
+    pub fn remnant(&self, kernel: KernelId) -> crate::Remnant {
+        self.replicas.get(kernel).map(Replica::remnant).unwrap_or_default()
+    }
+
     /// The last batch that each replica here knows to be committed, even one that has left its group.
     pub fn reaches(&self) -> Vec<(KernelId, (Era, BatchIndex))> {
         self.replicas.values().map(Replica::reach).collect()

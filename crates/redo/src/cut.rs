@@ -18,7 +18,7 @@ pub struct Cut {
 pub struct Ends {
     /// The last that stays as it is.
     pub cut: BatchIndex,
-    /// The last whose events readers may have had. It is the last that survives, unless that is a deposed leader's.
+    /// The last whose events keep their places. Readers may have had those of other batches under any later number.
     pub published: BatchIndex,
     /// The last that survives, or that any other kernel has heard from.
     pub known: BatchIndex,
@@ -28,8 +28,8 @@ impl Cut {
     /// The last batch of each kernel, such that none has taken in a packet from beyond another's.
     pub fn latest(runs: Vec<FirstRun>) -> Self {
         let mut ends = Vec::from_iter(runs.iter().map(|run| {
-            let recorded = run.after(run.floor).iter().rfind(|ran| ran.is_recorded);
-            let published = recorded.map_or(run.floor, |ran| ran.index);
+            let committed = run.after(run.floor).iter().rfind(|ran| ran.is_committed);
+            let published = committed.map_or(run.floor, |ran| ran.index);
             Ends { cut: run.end(), published, known: run.end() }
         }));
         let mut is_deposed = vec![false; runs.len()];
@@ -42,11 +42,17 @@ impl Cut {
                 false => is_deposed[from] |= packet.batch <= run.end(),
             }
         }
-        for (ends, is_deposed) in ends.iter_mut().zip(is_deposed) {
+        for ((ends, is_deposed), run) in ends.iter_mut().zip(is_deposed).zip(&runs) {
             // Nobody can tell where a deposed leader's batches begin, so all that are not known to be committed are given up.
-            match is_deposed {
-                true => ends.cut = ends.published,
-                false => ends.published = ends.cut,
+            if is_deposed {
+                ends.cut = ends.published;
+            } else if run.is_whole {
+                ends.published = ends.cut;
+            } else if let Some(ran) =
+                run.after(ends.published).iter().find(|it| it.events.iter().len() > 0)
+            {
+                // They may be a deposed leader's too. Readers take back whatever they have had, and need these events anew.
+                ends.cut = BatchIndex(ran.index.0 - 1);
             }
         }
         let mut cut = Self { runs, ends };
@@ -109,8 +115,9 @@ impl Cut {
         self.runs.iter().flat_map(|run| self.beyond(run.id))
     }
 
-    /// Whether some of a kernel's batches are known to be lost.
-    pub fn has_lost(&self, kernel: KernelId) -> bool {
-        self.ends(kernel).known > self.ends(kernel).published
+    /// Whether some of a kernel's committed batches may be lost.
+    pub fn may_have_lost(&self, kernel: KernelId) -> bool {
+        let Ends { known, published, .. } = self.ends(kernel);
+        known > published || !self.runs[kernel.0 as usize].is_whole
     }
 }

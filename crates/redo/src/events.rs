@@ -1,7 +1,8 @@
 //! Keeps true what readers of feeds have had.
 //!
 //! The events of the batches beyond the cut are published again in their old places, and those of the redo are muted. At the end,
-//! an old event that the redo has not emitted is retracted, and one that only the redo has emitted is published.
+//! an old event that the redo has not emitted is retracted, and one that only the redo has emitted is published. If an actor's events
+//! differ at all, the same goes for those that would be out of their new order.
 
 use bytes::Bytes;
 use crank_kernel::{
@@ -9,6 +10,7 @@ use crank_kernel::{
     RecordedEvent, RecoveryInput, Time,
 };
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::cut::Cut;
@@ -23,6 +25,18 @@ struct Emitted<'a> {
     /// Its kernel, and its place among that kernel's.
     place: (KernelId, usize),
     event: EncodedEvent<'a>,
+}
+
+impl<'a> Emitted<'a> {
+    fn emitter(&self) -> (&'a str, &'a str) {
+        let emitter = self.event.emitter();
+        (emitter.actor_type, emitter.id)
+    }
+
+    fn is_same_as(&self, other: &Self) -> bool {
+        self.content == other.content
+            && self.request.zip(other.request).is_none_or(|(one, other)| one == other)
+    }
 }
 
 /// What stands in the place of a batch beyond the cut.
@@ -64,7 +78,14 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
     let mut all: Vec<_> = all.collect();
     all.par_sort_unstable_by_key(|it| (it.content, it.request, it.place));
     let alike = all.par_chunk_by(|one, other| one.content == other.content);
-    let mut left: Vec<_> = alike.flat_map_iter(unmatched).collect();
+    let differing: FxHashSet<_> = alike.flat_map_iter(unmatched).map(Emitted::emitter).collect();
+    let mut theirs: Vec<_> =
+        all.par_iter().filter(|it| differing.contains(&it.emitter())).collect();
+    theirs.par_sort_unstable_by_key(|it| (it.emitter(), it.place));
+    // The branches of a split actor have no order among them.
+    let by_emitter = theirs
+        .chunk_by(|one, other| (one.emitter(), one.place.0) == (other.emitter(), other.place.0));
+    let mut left = Vec::from_iter(by_emitter.flat_map(out_of_order));
     // No reader sees the note that an actor has ended.
     left.retain(|it| it.batch.is_none() || !it.event.is_end());
     left.sort_by_key(|it| it.place);
@@ -77,6 +98,20 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
         corrections[kernel.0 as usize].push(RecordedEvent { bytes: bytes.into(), origin });
     }
     corrections
+}
+
+/// Takes one emitter's old events, and then its new ones. A feed can only be added to, so those may stay that are the first of the
+/// new ones, and in their order. Gives all others.
+fn out_of_order<'e, 'a>(events: &[&'e Emitted<'a>]) -> Vec<&'e Emitted<'a>> {
+    let (mut old, mut new) = events.split_at(events.partition_point(|it| it.batch.is_some()));
+    let mut passed = Vec::new();
+    while let [next, later @ ..] = new
+        && let Some(place) = old.iter().position(|it| it.is_same_as(next))
+    {
+        passed.extend(&old[..place]);
+        (old, new) = (&old[place + 1..], later);
+    }
+    [&passed, old, new].concat()
 }
 
 /// Pairs old and new events that say the same, unless they name different requests. Gives those that are left.

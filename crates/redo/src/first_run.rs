@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest, Moment,
-    Notice, RequestTag, SeenCall, Time,
+    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest, Mark,
+    Moment, Notice, RequestId, RequestTag, SeenCall, Time,
 };
 
 use crate::footprints::Observed;
@@ -26,6 +26,10 @@ pub struct FirstRun {
     pub time: Time,
     /// The hash of the last of them, or of the floor.
     pub hash: Hash,
+    /// Whether no committed batch can be missing.
+    pub is_whole: bool,
+    /// The requests that have not ended after the last of them.
+    pub open: Vec<RequestId>,
     batches: Vec<Ran>,
 }
 
@@ -34,8 +38,8 @@ pub struct Ran {
     pub index: BatchIndex,
     pub bytes: Bytes,
     pub hash: Hash,
-    /// Whether a replica has recorded that hash, so that the batch was committed.
-    pub is_recorded: bool,
+    /// Whether a replica knows that it was committed.
+    pub is_committed: bool,
     /// The kernel's time, which never goes back.
     pub time: Time,
     pub heard: Vec<Heard>,
@@ -86,7 +90,7 @@ impl FirstRun {
                 index,
                 bytes: surviving.batch.clone(),
                 hash: outputs.hash,
-                is_recorded: surviving.hash.is_some(),
+                is_committed: surviving.is_committed,
                 time,
                 heard: heard.collect(),
                 notices: outputs.notices,
@@ -103,7 +107,9 @@ impl FirstRun {
         }
         let (end, era) = (kernel.mark(), kernel.pressure().era);
         let (floor, floor_time, feed_era) = (start.batch, start.time, end.era);
-        Ok(Self { id, floor, era, feed_era, floor_time, time: end.time, hash: end.hash, batches })
+        let (is_whole, open) = (survivors.is_whole(id), kernel.open_requests());
+        let Mark { time, hash, .. } = end;
+        Ok(Self { id, floor, era, feed_era, floor_time, time, hash, is_whole, open, batches })
     }
 
     /// Runs the batches again, as far as these requests have any part in them, and describes their calls.

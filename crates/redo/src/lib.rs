@@ -59,6 +59,9 @@ pub trait Survivors: Sync {
     /// Its batches after the floor. The last few may be a deposed leader's.
     fn tail(&self, kernel: KernelId) -> &[Surviving];
 
+    /// Whether those are certain to include every batch that it has committed.
+    fn is_whole(&self, kernel: KernelId) -> bool;
+
     /// One of its batches up to the floor.
     fn earlier(&self, kernel: KernelId, batch: BatchIndex) -> Result<Batch, Error>;
 }
@@ -70,6 +73,8 @@ pub struct Surviving {
     pub batch: Bytes,
     /// Its hash, if a replica has recorded that.
     pub hash: Option<Hash>,
+    /// Whether a replica knows that it was committed.
+    pub is_committed: bool,
 }
 
 /// The history that a cluster can go on from.

@@ -154,18 +154,14 @@ fn changed(script: &Script, pass: &Pass) -> Vec<Changed> {
 }
 
 fn in_doubt(cut: &Cut, script: &Script, pass: &Pass) -> Vec<Changed> {
-    let scripted =
-        script.par_requests().filter(|it| it.first.is_none() && cut.has_lost(it.id.kernel));
-    let mut in_doubt: BTreeMap<_, _> = scripted.map(|it| (it.id, Changed::of(it, pass))).collect();
-    for run in cut.runs().iter().filter(|run| cut.has_lost(run.id)) {
-        let earlier =
-            pass.ended(run.id).filter(|(request, _)| request.batch <= cut.ends(run.id).cut);
-        for (request, after) in earlier.filter(|it| !script.under_way.contains_key(&it.0)) {
-            in_doubt.insert(
-                request,
-                Changed { request, call: None, before: None, after: Some(after.clone()) },
-            );
-        }
+    let open = cut.runs().iter().filter(|run| cut.may_have_lost(run.id)).flat_map(|run| &run.open);
+    let bare = |&request: &RequestId| {
+        let after = pass.outcome(request).cloned();
+        (request, Changed { request, call: None, before: None, after })
+    };
+    let mut in_doubt = BTreeMap::from_iter(open.map(bare));
+    for retry in script.requests().filter(|it| it.first.is_none()) {
+        in_doubt.entry(retry.id).and_modify(|it| *it = Changed::of(retry, pass));
     }
     in_doubt.into_values().collect()
 }
@@ -176,7 +172,7 @@ fn lost(
     script: &Script,
     pass: &Pass,
 ) -> Result<Vec<LostRequest>, Error> {
-    if !cut.runs().iter().any(|run| cut.has_lost(run.id)) {
+    if cut.all_beyond().next().is_none() {
         return Ok(Vec::new());
     }
     let mut known: Vec<_> =

@@ -220,7 +220,7 @@ impl Script {
         let scripted =
             BTreeSet::from_iter(self.requests().filter(|it| it.is_under_way).map(|it| it.id));
         let mut steps = Vec::new();
-        for run in cut.runs().iter().filter(|run| !cut.has_lost(run.id)) {
+        for run in cut.runs().iter().filter(|run| !cut.may_have_lost(run.id)) {
             let mut finder = Finder::new(survivors, run);
             let ended =
                 pass.ended(run.id).map(|it| it.0).filter(|it| it.batch <= cut.ends(run.id).cut);

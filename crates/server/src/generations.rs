@@ -18,7 +18,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use crank_control::Map;
 use crank_kernel::Generation;
-use crank_node::{Entry, Event, NodeId};
+use crank_node::{Event, NodeId, Remnant};
 use crank_storage::{Claim, ObjectStore, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -53,8 +53,8 @@ pub struct NodeState {
 pub struct Holding {
     /// An encoded [`Inventory`](crank_storage::Inventory).
     pub inventory: Bytes,
-    /// Its log, which may end in batches that were never committed.
-    pub log: Vec<Entry>,
+    /// Its log.
+    pub log: Remnant,
 }
 
 /// Where a running node stands between its generation and the next.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::KernelId;
-use crank_node::{Entry, NodeId};
+use crank_node::{NodeId, Remnant};
 use crank_storage::{Claim, Folder, Identity, Memo, OnDamage, Reader};
 
 use crate::Origin;
@@ -18,7 +18,7 @@ pub struct OfflineFolder {
     pub identity: Identity,
     /// Its copy of the cluster map.
     pub memo: Memo,
-    replicas: BTreeMap<KernelId, (Reader, Vec<Entry>)>,
+    replicas: BTreeMap<KernelId, (Reader, Remnant)>,
     _folder: Folder,
 }
 
@@ -36,7 +36,7 @@ impl OfflineFolder {
             folder.open_log(&kernels, OnDamage::Refuse).map_err(io::Error::other)?;
         let mut replicas = BTreeMap::new();
         for kernel in kernels {
-            let log = logs.remove(&kernel).unwrap_or_default().entries;
+            let log = logs.remove(&kernel).unwrap_or_default().into_remnant();
             let store = Arc::new(folder.store(kernel).map_err(io::Error::other)?);
             replicas.insert(kernel, (Reader::new(kernel, identity.settings.clone(), store), log));
         }
@@ -57,7 +57,7 @@ impl Origin for OfflineFolder {
         self.replicas[&kernel].0.inventory(Vec::new()).map_err(io::Error::other)
     }
 
-    fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, Vec<Entry>)> {
+    fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, Remnant)> {
         Ok((self.inventory(node, kernel)?, self.replicas[&kernel].1.clone()))
     }
 

@@ -5,8 +5,8 @@ mod folder;
 mod sources;
 
 use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
-use crank_node::Entry;
 use crank_node::archive::Recorded;
+use crank_node::{Entry, Remnant};
 use crank_redo::{Recovered, Report, Surviving, Survivors};
 use crank_storage::Store;
 use rayon::prelude::*;
@@ -49,11 +49,11 @@ struct Remains<'a> {
     tails: Vec<Tail>,
 }
 
-#[derive(Default)]
 struct Tail {
     batches: Vec<Surviving>,
     /// The requests of a log that cannot be run, since no source has the batches before it.
     stranded: Vec<Request>,
+    is_whole: bool,
 }
 
 impl<'a> Recovery<'a> {
@@ -68,7 +68,8 @@ impl<'a> Recovery<'a> {
         let floors = Auditor::new(&history, sandbox, progress).latest_cut()?;
         let tail = |(id, &floor)| {
             let kernel = KernelId(id as u32);
-            Tail::of(&history, (kernel, floor), sources.logs(kernel))
+            let tail = Tail::of(&history, (kernel, floor), sources.logs(kernel))?;
+            Ok::<_, Finding>(Tail { is_whole: tail.is_whole && sources.are_whole(kernel), ..tail })
         };
         let tails = floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
         let remains = Remains { history, sandbox, progress, floors, tails };
@@ -100,43 +101,49 @@ impl<'a> Recovery<'a> {
 }
 
 impl Tail {
+    /// It counts as whole unless the furthest log cannot be used.
     fn of<'l>(
         history: &Live<'_>,
         (kernel, floor): (KernelId, BatchIndex),
-        logs: impl Iterator<Item = &'l [Entry]>,
+        logs: impl Iterator<Item = &'l Remnant>,
     ) -> Result<Self, Finding> {
         let end = history.outline(kernel)?.end();
         let recorded =
             read(history, kernel, BatchIndex(floor.0.min(end.0.saturating_sub(1))), end)?;
         // A log that contradicts the history is a deposed leader's, and none of its later batches was committed.
-        let agrees = |log: &&[Entry]| {
-            let first = log[0].position.index.0;
-            let own = |it: &Recorded| log.get(it.index.0.checked_sub(first)? as usize);
+        let agrees = |Remnant { entries, .. }: &&Remnant| {
+            let first = entries[0].position.index.0;
+            let own = |it: &Recorded| entries.get(it.index.0.checked_sub(first)? as usize);
             recorded.iter().all(|it| own(it).is_none_or(|entry| entry.batch == it.batch))
         };
-        let last = |log: &&[Entry]| log.last().map(|entry| entry.position);
+        let last = |log: &&Remnant| log.entries.last().map(|entry| entry.position);
         let logs = logs.filter(|log| last(log).is_some_and(|it| it.index > end)).filter(agrees);
         let (joining, apart): (Vec<_>, Vec<_>) =
-            logs.partition(|log| log[0].position.index <= end.next());
+            logs.partition(|log| log.entries[0].position.index <= end.next());
 
-        let after_floor = recorded.iter().filter(|it| it.index > floor);
-        let mut batches = Vec::from_iter(
-            after_floor.map(|it| Surviving { batch: it.batch.clone(), hash: Some(it.hash) }),
-        );
-        let mut reached = end;
-        if let Some(log) = joining.into_iter().max_by_key(last) {
-            let beyond = log.iter().filter(|it| it.position.index > end);
-            for entry in beyond.take_while(|it| Batch::is_intact(&it.batch)) {
-                batches.push(Surviving { batch: entry.batch.clone(), hash: None });
-                reached = entry.position.index;
-            }
-            // What follows a damaged batch is stranded too.
-            if last(&log).is_some_and(|it| it.index > reached) {
-                return Ok(Self { batches, stranded: requests_after(log, reached) });
+        let surviving = |it: &Recorded| Surviving {
+            batch: it.batch.clone(),
+            hash: Some(it.hash),
+            is_committed: true,
+        };
+        let mut batches =
+            Vec::from_iter(recorded.iter().filter(|it| it.index > floor).map(surviving));
+        let (mut reached, furthest) = (end, joining.into_iter().max_by_key(last));
+        if let Some(Remnant { entries, committed, .. }) = furthest {
+            let beyond = entries.iter().filter(|it| it.position.index > end);
+            for Entry { position, batch } in beyond.take_while(|it| Batch::is_intact(&it.batch)) {
+                let is_committed = position.index <= *committed;
+                batches.push(Surviving { batch: batch.clone(), hash: None, is_committed });
+                reached = position.index;
             }
         }
-        let stranded = apart.into_iter().max_by_key(last).map(|log| requests_after(log, reached));
-        Ok(Self { batches, stranded: stranded.unwrap_or_default() })
+        // What follows a damaged batch is stranded too.
+        let damaged = furthest.filter(|log| last(log).is_some_and(|it| it.index > reached));
+        let stranded = damaged.or(apart.into_iter().max_by_key(last));
+        let is_whole = stranded.is_none();
+        let stranded =
+            stranded.map(|log| requests_after(&log.entries, reached)).unwrap_or_default();
+        Ok(Self { batches, stranded, is_whole })
     }
 }
 
@@ -177,6 +184,10 @@ impl Survivors for Remains<'_> {
 
     fn tail(&self, kernel: KernelId) -> &[Surviving] {
         &self.tails[kernel.0 as usize].batches
+    }
+
+    fn is_whole(&self, kernel: KernelId) -> bool {
+        self.tails[kernel.0 as usize].is_whole
     }
 
     fn earlier(&self, kernel: KernelId, batch: BatchIndex) -> Result<Batch, crank_redo::Error> {

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
-use crank_node::{Entry, NodeId};
+use crank_node::{NodeId, Remnant};
 use rayon::prelude::*;
 
 use super::RecoveryError;
@@ -23,7 +23,7 @@ struct Copy {
     origin: usize,
     node: NodeId,
     inventory: Bytes,
-    log: Vec<Entry>,
+    log: Remnant,
 }
 
 /// The copies of one source alone.
@@ -64,8 +64,13 @@ impl Sources {
         self.check_against(&Live::open(self)?)
     }
 
-    pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &[Entry]> {
-        self.copies[kernel.0 as usize].iter().map(|copy| &copy.log[..])
+    pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &Remnant> {
+        self.copies[kernel.0 as usize].iter().map(|copy| &copy.log)
+    }
+
+    /// Whether they hold every batch that a kernel has committed.
+    pub(super) fn are_whole(&self, kernel: KernelId) -> bool {
+        Remnant::are_whole(self.copies[kernel.0 as usize].iter().map(|it| (it.node, &it.log)))
     }
 
     /// Fails if a source is of another cluster or generation than the history that was put together.

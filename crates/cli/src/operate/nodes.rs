@@ -70,9 +70,14 @@ impl Command {
             }
             Self::Lost(Nodes { nodes, orders }) => {
                 orders.tell("/v1/nodes/lost", json!({"nodes": nodes})).await?;
+                orders
+                    .wait_for_leaders(|kernel| {
+                        kernel.replicas.iter().any(|it| nodes.contains(&it.node))
+                    })
+                    .await?;
                 let names: Vec<_> = nodes.iter().map(u64::to_string).collect();
                 let words = format!("no kernel waits for node {} any more", names.join(", "));
-                report.result(&json!({"nodes": nodes}), words);
+                orders.report(report, json!({"nodes": nodes}), words);
                 return Ok(());
             }
             Self::Drain(nodes) => (nodes, "drain", "drained"),

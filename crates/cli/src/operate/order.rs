@@ -86,6 +86,37 @@ impl Orders {
             .context("the order was saved, but cannot be finished")
     }
 
+    /// Until each of some kernels has a leader. Fails if one is shut, or goes on waiting.
+    pub async fn wait_for_leaders(&self, is_concerned: impl Fn(&Kernel) -> bool) -> Result<()> {
+        let began = Instant::now();
+        while !self.no_wait {
+            let cluster: Cluster = self.remote.insist(Method::GET, "/v1/cluster", "").await?;
+            let waits = |it: &&Kernel| {
+                is_concerned(it)
+                    && !it.replicas.iter().any(|own| own.answers && Some(own.node) == it.leader)
+            };
+            let reason = |it: &Kernel| {
+                let heard = it.replicas.iter().filter(|it| it.state != ReplicaState::Unreachable);
+                heard.filter_map(|it| it.reason.clone()).max_by_key(|it| it.starts_with("shut"))
+            };
+            let waiting = cluster
+                .all_kernels()
+                .filter(waits)
+                .map(|it| (it.id, reason(it).unwrap_or_default()));
+            match waiting.max_by_key(|(_, reason)| reason.starts_with("shut")) {
+                None => break,
+                Some((id, reason)) if reason.starts_with("shut") => bail!(
+                    "kernel {id} is now {reason}. Start a node that was given up, if you can, or run `crank recover`"
+                ),
+                Some((id, reason)) if began.elapsed() > self.remote.timeout_or(LEADER_PATIENCE) => {
+                    bail!("the order was saved, but kernel {id} does not serve yet: {reason}")
+                }
+                Some(_) => tokio::time::sleep(POLL_PAUSE).await,
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if a kernel that it waits for stays without a leader, since only a leader changes its members.
     async fn watch(
         &self,

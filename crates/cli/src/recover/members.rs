@@ -11,7 +11,7 @@ use crank_client::api::{Cluster, ReplicaState};
 use crank_client::{Endpoint, Method};
 use crank_control::Map;
 use crank_kernel::{Generation, KernelId};
-use crank_node::{Entry, NodeId};
+use crank_node::{NodeId, Remnant};
 use crank_server::{FIRST_MAP, Holding, NodeState, first_listener};
 use crank_storage::{Liveness, Store};
 use futures_util::future::{join_all, try_join_all};
@@ -319,7 +319,7 @@ impl Origin for MembersOrigin {
         Ok(self.holding(node, kernel)?.0)
     }
 
-    fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, Vec<Entry>)> {
+    fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, Remnant)> {
         let answer = self.nodes.fetch(node, &format!("/v1/node/kernels/{kernel}/log"))?;
         let Holding { inventory, log } = postcard::from_bytes(&answer).map_err(io::Error::other)?;
         Ok((inventory, log))

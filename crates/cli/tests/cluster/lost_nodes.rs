@@ -100,3 +100,15 @@ fn no_node_that_answers_is_given_up_nor_most_of_a_kernel() {
     is_refused(&cluster, &["2"], "most disks of kernel 0");
     cluster.restart(&[2, 3]).and_then(|()| cluster.wait_until_serving()).unwrap();
 }
+
+#[test]
+fn giving_up_a_node_fails_if_that_leaves_a_kernel_shut() {
+    let mut cluster = start(3, 1);
+    open_firm_on(&cluster, 0);
+    cluster.kill(&[1, 2, 3]).and_then(|()| cluster.wipe(2)).unwrap();
+    cluster.restart(&[1, 2]).unwrap();
+    wait_for_the_remedy(&mut cluster);
+    let ran = cluster.crank().args(["nodes", "lost", "3"]).output().unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(ran.status.code() == Some(1) && said.contains("is now shut"), "{said}");
+}

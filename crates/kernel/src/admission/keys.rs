@@ -243,6 +243,11 @@ impl Keys {
         self.running.get(&digest).map(|running| running.admitted)
     }
 
+    /// All that have not ended, each with the batch that admitted it.
+    pub fn running(&self) -> impl Iterator<Item = (KeyDigest, BatchIndex)> {
+        self.running.sorted().map(|(digest, running)| (*digest, running.admitted))
+    }
+
     pub fn admit(
         &mut self,
         claim: Claim,

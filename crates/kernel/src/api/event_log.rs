@@ -164,6 +164,11 @@ impl<'a> EncodedEvent<'a> {
         (self.entry.crank, self.entry.request)
     }
 
+    /// The actor that has emitted it.
+    pub fn emitter(self) -> Address<'a> {
+        take(self.bytes).expect("the log has encoded it").0
+    }
+
     /// The same as [`Event::feeds`], without an allocation.
     pub fn feeds(self) -> impl Iterator<Item = Address<'a>> {
         let ((emitter, _topic, _data, count), mut rest) =

@@ -44,6 +44,13 @@ impl RequestTag {
     }
 }
 
+impl KeyDigest {
+    /// As much of it as a [`RequestTag`] has.
+    pub fn start(self) -> u32 {
+        u32::from_be_bytes(*self.0.first_chunk().expect("a digest is longer"))
+    }
+}
+
 impl crate::Request {
     /// What an [`Observer`](crate::Observer) can know its deliveries by.
     pub fn tag(&self) -> RequestTag {

@@ -19,8 +19,8 @@ const FIRMS: usize = 6;
 /// Trades as transactions, and as workflows.
 const APPS: [&str; 2] = ["tidewater", "tidewater-five"];
 
-/// The settings and the time of a cluster, and what is left of each kernel's log.
-pub struct Logs((Settings, Time), Vec<Vec<Surviving>>);
+/// The settings and the time of a cluster, what is left of each kernel's log, and how long each was.
+pub struct Logs((Settings, Time), Vec<Vec<Surviving>>, Vec<usize>);
 
 impl Survivors for Logs {
     fn kernels(&self) -> u32 {
@@ -35,6 +35,10 @@ impl Survivors for Logs {
         &self.1[kernel.0 as usize]
     }
 
+    fn is_whole(&self, kernel: KernelId) -> bool {
+        self.tail(kernel).len() == self.2[kernel.0 as usize]
+    }
+
     fn earlier(&self, _: KernelId, _: BatchIndex) -> Result<Batch, Error> {
         unreachable!("the floor is before the first batch")
     }
@@ -44,16 +48,16 @@ impl Logs {
     /// All batches, but of kernel 0 only the first so many.
     pub fn losing(cluster: &Cluster, survive: usize) -> Self {
         let log = |member: &crate::cluster::Member| {
-            Vec::from_iter(
-                member
-                    .log
-                    .iter()
-                    .map(|it| Surviving { batch: it.0.encode(), hash: Some(it.1.hash) }),
-            )
+            Vec::from_iter(member.log.iter().map(|it| Surviving {
+                batch: it.0.encode(),
+                hash: Some(it.1.hash),
+                is_committed: true,
+            }))
         };
         let mut logs = Vec::from_iter(cluster.members.iter().map(log));
+        let lengths = logs.iter().map(Vec::len).collect();
         logs[0].truncate(survive);
-        Self((cluster.settings.clone(), cluster.time), logs)
+        Self((cluster.settings.clone(), cluster.time), logs, lengths)
     }
 
     pub fn tail_mut(&mut self, kernel: usize) -> &mut Vec<Surviving> {
@@ -82,7 +86,7 @@ impl Logs {
 }
 
 /// A kernel's events up to a batch, each with its place.
-fn feed(cluster: &Cluster, kernel: usize, batches: usize) -> Vec<(Time, BatchIndex, Event)> {
+pub fn feed(cluster: &Cluster, kernel: usize, batches: usize) -> Vec<(Time, BatchIndex, Event)> {
     let outputs = cluster.members[kernel].log.iter().take(batches).map(|it| &it.1);
     outputs
         .flat_map(|it| it.emitted.iter().map(|event| (it.pressure.time, it.batch, event.decode())))

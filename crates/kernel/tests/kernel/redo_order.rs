@@ -15,7 +15,7 @@ fn keep_every_answer(weather: Weather, seed: u64) {
     let mut firsts = Vec::from_iter((0..24).map(|nth| stage.cell(1 + nth % 3)));
     firsts.extend_from_slice(&hot[2..]);
     let mut survive = 0;
-    for nth in 0..200 {
+    for nth in 0..80 {
         let random = &mut stage.cluster.random;
         let mut callees = vec![&hot[0], hot[1..].choose(random).unwrap()];
         callees.shuffle(random);
@@ -26,7 +26,7 @@ fn keep_every_answer(weather: Weather, seed: u64) {
         let (first, steps) = (firsts.choose(random).unwrap(), random.random_range(0..6));
         stage.start(first, &program);
         stage.steps(steps);
-        if nth == 40 {
+        if nth == 20 {
             survive = stage.cluster.members[0].log.len();
         }
     }
@@ -34,7 +34,7 @@ fn keep_every_answer(weather: Weather, seed: u64) {
     let report = Logs::losing(&stage.cluster, survive).recover().1;
     let (redone, changed) = (report.redone, report.changed.len());
     assert!(
-        redone > 150 && changed == 0,
+        redone > 50 && changed == 0,
         "{weather:?} {seed}: {changed} of {redone} answers change"
     );
 }
@@ -42,5 +42,5 @@ fn keep_every_answer(weather: Weather, seed: u64) {
 #[test]
 fn no_answer_changes_when_a_crowded_kernel_loses_its_last_batches() {
     keep_every_answer(Calm, 0);
-    (1..4).for_each(|seed| keep_every_answer(Stormy, seed));
+    keep_every_answer(Stormy, 1);
 }

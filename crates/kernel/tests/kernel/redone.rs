@@ -1,10 +1,11 @@
 //! What a recovery does with single requests that lay beyond its cut.
 
-use crank_kernel::{Batch, Command, Key, Request};
+use crank_kernel::{Answer, Batch, Command, Key, Query, Request};
 use crank_redo::Surviving;
 use probe_actors::Step::*;
+use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, encode};
+use crate::cluster::{Cluster, decode, encode};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::recovery::Logs;
@@ -62,7 +63,11 @@ fn a_deposed_leaders_batches_do_not_pass_for_those_that_a_peer_has_heard_from() 
     let mut logs = Logs::losing(&cluster, survive);
     logs.tail_mut(0).resize(
         survive + 100,
-        Surviving { batch: Batch { seed: 7, ..Batch::default() }.encode(), hash: None },
+        Surviving {
+            batch: Batch { seed: 7, ..Batch::default() }.encode(),
+            hash: None,
+            is_committed: false,
+        },
     );
     let report = logs.recover().1;
     assert!(report.kernels[1].cut < report.kernels[1].batch);
@@ -239,4 +244,65 @@ fn a_transfer_whose_funds_are_lost_gives_up_at_its_deadline() {
     assert!(report.changed.len() == 1 && batches < 200, "{batches} batches: {report:?}");
     market.cluster = after;
     assert_eq!(market.amounts("cash"), [100, 101]);
+}
+
+#[test]
+fn a_request_that_still_waits_is_listed_though_no_kernel_has_heard_of_the_loss() {
+    let (mut cluster, names) = puppets();
+    let ticket = cluster.begin(&names[0], &[Sleep(10), Random]);
+    cluster.begin(&names[1], &[Sleep(100_000)]);
+    cluster.drain();
+    let (survive, time) = (cluster.members[0].log.len(), cluster.time);
+    let others = cluster.members[1].log.len();
+    cluster.pass_time(20);
+    let Fate::Finished(first) = cluster.wait(ticket) else { panic!("it is refused") };
+    // The other kernel has been idle since.
+    cluster.members[1].log.truncate(others);
+    cluster.time = time;
+    let report = Logs::losing(&cluster, survive).recover().1;
+    let listed = Vec::from_iter(report.in_doubt.iter().map(|it| (it.request, it.after.clone())));
+    assert_eq!(listed, [(first.request, None)]);
+}
+
+/// The lengths of the shouts that a reader of a kernel's events is left with, in the order in which it has had them.
+fn shouts(cluster: &Cluster, kernel: usize) -> Vec<usize> {
+    let mut kept = Vec::new();
+    for (_, batch, event) in crate::recovery::feed(cluster, kernel, usize::MAX) {
+        let data: Value = decode(&event.data);
+        match &*event.topic {
+            "shout" => kept.push(json!({"batch": batch, "data": data})),
+            _ => drop(kept.remove(kept.iter().position(|it| *it == data).unwrap())),
+        }
+    }
+    kept.iter().map(|it| it["data"].as_str().unwrap().len()).collect()
+}
+
+#[test]
+fn an_actors_events_that_are_not_retracted_have_the_order_of_the_redo() {
+    let (mut cluster, [near, far]) = puppets();
+    let survive = cluster.members[0].log.len();
+    cluster.tell(&near, &[Call(far.clone(), vec![Shout(1)])]);
+    let other = cluster.id_on(1, "puppet", "q");
+    cluster.tell(&other, &[Call(far, vec![Shout(2), Shout(1)])]);
+    assert_eq!(shouts(&cluster, 1), [1, 2, 1]);
+    assert_eq!(shouts(&Logs::losing(&cluster, survive).recover().0, 1), [2, 1]);
+}
+
+/// No survivor can tell, so a reader is told to take back whatever it has had under those numbers.
+#[test]
+fn events_are_published_anew_if_their_batches_may_be_a_deposed_leaders() {
+    let (mut cluster, [near, _]) = puppets();
+    let committed = cluster.members[0].log.len();
+    cluster.tell(&near, &[Shout(1)]);
+    let survive = cluster.members[0].log.len();
+    cluster.tell(&near, &[]);
+    let mut logs = Logs::losing(&cluster, survive);
+    for batch in &mut logs.tail_mut(0)[committed..] {
+        (batch.hash, batch.is_committed) = (None, false);
+    }
+    let (after, report) = logs.recover();
+    let Answer::EndedEras(eras) = after.query(0, &Query::EndedEras) else { panic!("no eras") };
+    assert_eq!(eras[0].end.kernels[0].0.0, committed as u64);
+    assert!(crate::recovery::feed(&after, 0, survive).is_empty() && report.changed.is_empty());
+    assert_eq!(shouts(&after, 0), [1]);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era, FORMAT, KernelId};
+use crank_kernel::{Batch, BatchIndex, Era, FORMAT, KernelId};
 use serde::{Deserialize, Serialize};
 
 use super::votes::SavedVotes;
@@ -11,7 +11,7 @@ use crate::archive::Halt;
 use crate::consensus::Memory;
 use crate::id::first_term_of;
 use crate::rejoin::Disk;
-use crate::{Build, Members, NodeId, Position, SavedLog, Write, WriteId};
+use crate::{Build, Members, NodeId, Position, Remnant, SavedLog, Write, WriteId};
 
 /// Goes with every write, so it is never out of step with the entries.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -45,6 +45,18 @@ impl SavedLog {
     /// or another has computed the same.
     pub fn builds(&self) -> impl Iterator<Item = Build> + use<> {
         self.label.as_deref().and_then(Label::decode).unwrap_or_default().votes.builds()
+    }
+
+    /// What it has for a forced recovery.
+    pub fn into_remnant(self) -> Remnant {
+        let label = self.label.as_deref().and_then(Label::decode).unwrap_or_default();
+        let named = self.entries.iter().rev().find_map(|it| Batch::members_in(&it.batch));
+        Remnant {
+            entries: self.entries,
+            committed: label.raft.committed,
+            members: named.unwrap_or_else(|| Members::clone(&label.members)),
+            is_intact: label.disk == Disk::Whole && !label.retired && !self.damaged,
+        }
     }
 
     /// Notes that the log may lack what its node has promised. Returns the write that saves that, if one is needed.

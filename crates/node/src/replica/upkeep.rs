@@ -164,6 +164,17 @@ impl Replica {
             .collect()
     }
 
+    pub fn remnant(&self) -> crate::Remnant {
+        crate::Remnant {
+            entries: self.entries(),
+            committed: self.consensus.committed(),
+            members: crate::Members::clone(&self.members),
+            is_intact: self.label.disk == crate::rejoin::Disk::Whole
+                && !self.label.retired
+                && !self.reported_shut,
+        }
+    }
+
     /// All history leaves the replica through here. A majority agreed on these batches when they ran, and
     /// their checksums show that they are still the same.
     fn recorded(&self, after: BatchIndex, through: BatchIndex) -> Option<Vec<Recorded>> {

@@ -6,8 +6,9 @@
 
 use std::ops::Range;
 
-use crank_kernel::{HandlerLog, Moment, RequestTag, Time};
+use crank_kernel::{HandlerLog, Moment, RequestId, RequestTag, Time};
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use crate::cut::Cut;
 
@@ -68,6 +69,19 @@ impl Milestones {
         let mut all: Vec<_> = batches.flat_map_iter(|ran| &ran.milestones).copied().collect();
         all.par_sort_unstable();
         Self(all)
+    }
+
+    /// Those of some requests that may have been decided. A tag has only the start of a request's key.
+    pub fn decided_among(
+        &self,
+        requests: impl Iterator<Item = RequestId> + Clone,
+    ) -> impl Iterator<Item = RequestId> {
+        let sought = FxHashSet::from_iter(requests.clone().map(|it| it.key.start()));
+        let all = if sought.is_empty() { &[][..] } else { &self.0 };
+        let decided = all.par_iter().filter(|it| it.kind == Kind::Decided);
+        let starts = decided.map(|it| it.request.digest_start());
+        let found: FxHashSet<_> = starts.filter(|it| sought.contains(it)).collect();
+        requests.filter(move |it| found.contains(&it.key.start()))
     }
 
     /// An expired key may be used again, so a tag names one request only for as long as that is open.

@@ -73,11 +73,21 @@ impl Reader {
 
         let mut open = Vec::from_iter(std::mem::take(&mut reader.running).into_values());
         open.sort_unstable_by_key(|(retry, _)| retry.redo.first.0);
+        // Others may rest on a transaction that was open at the cut, and that has committed where this kernel has not heard of it.
+        let earlier = run.open.iter().copied().filter(|it| it.batch <= last_kept);
+        for retry in
+            evidence.milestones.decided_among(earlier).filter_map(|it| finder.under_way(it))
+        {
+            let course = evidence.milestones.of(retry.tag, Moment::default()..Moment::NEVER);
+            if let Some(place) = course.decision() {
+                reader.push(retry, place);
+            }
+        }
         for (retry, admitted) in open {
             let course = evidence.milestones.of(retry.tag, admitted.moment..Moment::NEVER);
             let place = match evidence.footprints.is_transaction(retry.tag) {
                 // Lost batches may have decided it, and have told no other kernel.
-                true if cut.has_lost(run.id) => course.decision().or(course.last_run()),
+                true if cut.may_have_lost(run.id) => course.decision().or(course.last_run()),
                 true => course.decision().or(Some(Place { moment: Moment::NEVER, ..admitted })),
                 false => course.first_run(),
             };

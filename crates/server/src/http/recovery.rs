@@ -62,7 +62,7 @@ async fn holding(
     // The log comes first: batches move from it to the files, never back.
     let (log, tail) = api
         .inbox
-        .inspect(kernel, move |node| (node.entries(kernel), trusted_tail(node, kernel)))
+        .inspect(kernel, move |node| (node.remnant(kernel), trusted_tail(node, kernel)))
         .await;
     let inventory = match api.histories.get(kernel) {
         Some(history) => on_disk(move || history.take_stock(tail)).await?,

@@ -9,6 +9,7 @@ use crank_kernel::{
     Answer, Attempt, Batch, BatchIndex, Event, Kernel, KernelId, Notice, Outcome, RETRACTED,
     Request, RequestId, Sandbox, Settings, Time,
 };
+use crank_node::Remnant;
 use crank_redo::{Error, Surviving, Survivors};
 use serde_json::Value;
 
@@ -22,6 +23,7 @@ struct Logs {
     settings: Settings,
     sandbox: Sandbox,
     tails: Vec<Vec<Surviving>>,
+    are_whole: Vec<bool>,
 }
 
 /// A recovered cluster in which every request has ended.
@@ -46,12 +48,13 @@ impl World {
     /// Panics unless the new history replays, and keeps or lists every answer that a disk still holds. Gives each kernel's
     /// batches, and the cluster at their end if it is at rest.
     pub(crate) fn recover(&mut self) -> (Vec<Vec<Bytes>>, Option<Recovered<'_>>) {
-        let tails =
+        let (tails, are_whole) =
             self.shape.placement.kernels().map(|kernel| self.furthest_log(kernel)).collect();
         let logs = Logs {
             settings: self.shape.settings.clone(),
             sandbox: self.app.sandbox.clone(),
             tails,
+            are_whole,
         };
         let crank_redo::Recovered { batches, kernels, report, .. } =
             crank_redo::recover(&logs, &Default::default())
@@ -127,20 +130,27 @@ impl World {
         )
     }
 
-    fn furthest_log(&self, kernel: KernelId) -> Vec<Surviving> {
+    /// Also says whether the disks show that it lacks no committed batch.
+    fn furthest_log(&self, kernel: KernelId) -> (Vec<Surviving>, bool) {
         let truth = Vec::from_iter(self.judge.true_log(kernel).map(|(_, batch)| batch));
-        let held = self.shape.node_ids().filter_map(|node| {
-            let kept = self.status(node, kernel)?.checkpoint.0 as usize;
-            let mut log = self.machines[&node].process.as_ref()?.node.of(kernel).entries(kernel);
-            log.truncate(log.iter().take_while(|it| Batch::is_intact(&it.batch)).count());
+        let remnants = Vec::from_iter(self.shape.node_ids().filter_map(|node| {
+            Some((node, self.machines[&node].process.as_ref()?.node.of(kernel).remnant(kernel)))
+        }));
+        let mut is_whole = Remnant::are_whole(remnants.iter().map(|it| (it.0, &it.1)));
+        let held = remnants.iter().filter_map(|(node, Remnant { entries, committed, .. })| {
+            let kept = self.status(*node, kernel)?.checkpoint.0 as usize;
+            let log =
+                &entries[..entries.iter().take_while(|it| Batch::is_intact(&it.batch)).count()];
+            is_whole &= log.len() == entries.len();
             let base = log.first().map_or(kept, |it| it.position.index.0 as usize - 1);
-            let before = truth.get(..base)?.iter().map(|&batch| batch.clone());
-            let batches = Vec::from_iter(before.chain(log.iter().map(|it| it.batch.clone())));
-            Some((log.last().map(|it| it.position), batches))
+            let before = truth.get(..base)?.iter().map(|&batch| (batch.clone(), true));
+            let own = log.iter().map(|it| (it.batch.clone(), it.position.index <= *committed));
+            Some((log.last().map(|it| it.position), Vec::from_iter(before.chain(own))))
         });
         let furthest =
             held.max_by_key(|(last, batches)| (*last, batches.len())).unwrap_or_default();
-        furthest.1.into_iter().map(|batch| Surviving { batch, hash: None }).collect()
+        let surviving = |(batch, is_committed)| Surviving { batch, hash: None, is_committed };
+        (furthest.1.into_iter().map(surviving).collect(), is_whole)
     }
 }
 
@@ -199,6 +209,10 @@ impl Survivors for Logs {
 
     fn tail(&self, kernel: KernelId) -> &[Surviving] {
         &self.tails[kernel.0 as usize]
+    }
+
+    fn is_whole(&self, kernel: KernelId) -> bool {
+        self.are_whole[kernel.0 as usize]
     }
 
     fn earlier(&self, _: KernelId, _: BatchIndex) -> Result<Batch, Error> {
