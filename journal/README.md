@@ -111,6 +111,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Compiler options](compiler-options.md): what link-time and profile-guided optimisation gain, and what they cost a build.
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [Where the time goes](where-the-time-goes.md): how the limit moved after split firms, and what is left.
+- [Where the time goes on 320 machines](time-on-320-machines.md): the limit, what the machines spend, why the last are last, and where it collapses.
 - [The beat](the-beat.md): when batches are cut, the end of the couriers, fewer hand-offs, and slow machines that lead.
 - [Packets](packets.md): what one costs a small machine, three designs for streams, and time that hosts take.
 - [Hops](hops.md): the path of a slow settlement, eight designs measured in one run, and elections that never end.

@@ -5,3 +5,53 @@
 1. With the trade as a transaction, what do the machines spend the peak on, and what does a request wait for?
 2. What limits saturation, when no machine is full?
 3. Do the designs that cut a leader's packets on the rig cut the wait at full size?
+
+All runs have 64 kernels of five replicas on 320 virtual machines of two cores, TLS, tokens, default flags and eight generators of four cores, driven by `bench/fleet`.
+They are quick builds and single runs, and a request is given up after 5 s. The machines' traffic goes through tunnels that use their own cores, and their speeds differ by up to twice.
+
+## The limit
+
+A round trip takes 2 ms, and a sync 0.9. A batch thus needs 2.9 ms, a packet to another kernel 1, and the client's way there and back 2.
+
+| | Least | How it is counted |
+|---|---|---|
+| A trade on one kernel, which is the typical one | 4.9 ms | One batch |
+| A trade on two, which is in the slowest 1% | 12.7 ms | Three batches and two packets |
+| CPU for 134,000 settlements a second | 4 cores | The roofline of 17 µs for three replicas, scaled to five |
+
+## Before the work on speed: `63a54b7f`
+
+The peak: 150,000 requests a second with clearing skew and 2,000,000 contracts, for 45 s. 133,754 settled a second, nothing was given up, and the books were exact.
+
+| Phase | Half had finished | 90% | The last | Limit |
+|---|---|---|---|---|
+| Opening 30,000 firms, by generator | 0.6 s | 0.9 s | 0.9 s | |
+| Opening 2,000,000 contracts | 3.4 s | 4.0 s | 4.0 s | |
+| Checking the books | 1.8 s | 2.0 s | 2.0 s | |
+| A settlement | 16.3 ms | | p99: 75 ms, and 47 in the median generator's median second | 4.9 and 12.7 ms |
+
+| Share of a machine's two cores, % | Our code | Our system calls | Tunnel and interrupts | Taken by the host | Idle, with the disk busy | Idle | Packets each way |
+|---|---|---|---|---|---|---|---|
+| 21 that led throughout | 17 | 8 | 39 | 2 | 2 | 32 | 4,950 |
+| 194 that only followed | 10 | 4 | 10 | 10 | 3 | 64 | 340 |
+
+Our processes used 101 cores, or 25 times the limit. A follower's kernel took 33 µs for a delivery, since it woke 250 times a second for 15 of them.
+At the median leader an input waited 0.45 ms at the door and 1.5 ms for its batch to be cut. That batch then took 3.7 ms to be saved by a majority, and meanwhile 1.8 ms to be run.
+
+**Why the last were last.**
+
+- The first second had a p99 of 918 ms, while the five large firms were still whole.
+- Two generators lost 1.2 and 0.6 cores to their hosts, and had a p99 near 100 ms. The three that lost least had 55.
+- Leads moved 90 times with no fault. The leaders whose batches took longest to run, 4 to 8 ms, had all led for under a third of the time.
+
+**Pushed further, it collapsed.**
+
+| Offered a second | Settled | p50 ms | p99 ms | Given up |
+|---|---|---|---|---|
+| 300,000, clearing skew, 10 s | 266,423 | 65 | 294 | 0 |
+| 450,000, 12 s | 227,000 in its second second, and 12,000 in its last | 4,702 | 5,191 | 4,450,799 |
+| 100,000, uniform, 8 s | 87,897 | 41 | 99 | 0 |
+| 150,000, uniform, 10 s | 135,000 in its second second, and 3,000 in its last | 4,702 | 5,191 | 887,999 |
+
+No machine was full. The median leader sent 10 to 14 MB a second, against 3 at the peak, and cut 4 to 34 batches. In the uniform run, ordinary firms had split. Their 9,225 reads made 149,000 passes over the branches,
+326,000 requests were forwarded again, and streams were sent again 8,578 times. So the overload fed itself.
