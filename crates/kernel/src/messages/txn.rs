@@ -239,7 +239,7 @@ pub(crate) struct Replies<'a> {
     pub replies: SmallVec<[Ended<'a>; 1]>,
 }
 
-/// The root's decision.
+/// The root's decision. It is sent to all parts at one logical time, by which a recovery knows its place even if the root's batch is lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub id: AttemptId,
@@ -248,9 +248,6 @@ pub(crate) struct Commit {
     pub is_leg: bool,
     /// Whether a part holds amounts at a branch. Otherwise only the reads of actors on its parts' kernels need to know of it.
     pub is_at_branch: bool,
-    /// If the request has moved, this grows with each decision of its root's kernel. Otherwise it is 0.
-    /// A recovery that has lost that kernel's batches learns their order from it.
-    pub rank: u64,
 }
 
 /// The amounts that a party lacks, and for which a transaction stands in its lines.

@@ -50,9 +50,9 @@ impl<'a> TxnMessage<'a> {
                 write_thread(bytes, thread);
                 append(bytes, &(number, replies));
             }
-            Self::Commit(Commit { id, dropped, is_leg, is_at_branch, rank }) => {
+            Self::Commit(Commit { id, dropped, is_leg, is_at_branch }) => {
                 write_attempt(bytes, COMMIT, *id);
-                append(bytes, &(is_leg, is_at_branch, dropped, rank));
+                append(bytes, &(is_leg, is_at_branch, dropped));
             }
             other => append(bytes, other),
         }
@@ -96,8 +96,8 @@ impl<'a> Replies<'a> {
 impl Commit {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let rest = &mut Reader(bytes.strip_prefix(&[COMMIT])?);
-        let (id, (is_leg, is_at_branch, dropped, rank)) = (read_attempt(rest)?, decode(rest.0)?);
-        Some(Self { id, dropped, is_leg, is_at_branch, rank })
+        let (id, (is_leg, is_at_branch, dropped)) = (read_attempt(rest)?, decode(rest.0)?);
+        Some(Self { id, dropped, is_leg, is_at_branch })
     }
 }
 
@@ -321,13 +321,7 @@ mod tests {
             let replies =
                 [Ok(returned), Err(Failure::new(FailureKind::Error, "no"))].into_iter().collect();
             messages.extend([
-                TxnMessage::Commit(Commit {
-                    id,
-                    dropped,
-                    is_leg: true,
-                    is_at_branch: false,
-                    rank: 300,
-                }),
+                TxnMessage::Commit(Commit { id, dropped, is_leg: true, is_at_branch: false }),
                 TxnMessage::Replies(Replies { id, thread: thread.clone(), number: 1, replies }),
                 TxnMessage::Calls(Calls {
                     terms,
