@@ -253,7 +253,7 @@ impl Index {
         let txn = record.id();
         self.bytes += record.bytes();
         match &record.wait {
-            &Wait::Lock { lock, mode, .. } => locks.claim(lock, mode, record.age()),
+            &Wait::Lock { lock, mode, .. } => locks.claim(lock, mode, record.claimant()),
             &Wait::Messages(lane) => _ = self.behind_messages.insert((lane, record.age())),
             Wait::Flush { batch, kernels, .. } => {
                 self.for_flushes.extend(kernels.last().map(|kernel| (*kernel, *batch, txn)))
@@ -270,7 +270,7 @@ impl Index {
         let txn = record.id();
         self.bytes -= record.bytes();
         match &record.wait {
-            &Wait::Lock { lock, .. } => locks.drop_claim(lock, record.age()),
+            &Wait::Lock { lock, .. } => locks.drop_claim(lock, record.claimant()),
             &Wait::Messages(lane) => _ = self.behind_messages.remove(&(lane, record.age())),
             Wait::Flush { batch, kernels, .. } => {
                 _ = kernels.last().map(|it| self.for_flushes.remove(&(*it, *batch, txn)))

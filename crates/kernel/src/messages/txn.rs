@@ -324,6 +324,10 @@ pub(crate) enum TxnMessage<'a> {
     Report(AttemptId, Setback),
     /// To the root: somebody waits for the sender's part. If that attempt has ended, the answer is `Abort`.
     Awaited(AttemptId),
+    /// To the root: an older transaction waits for the sender's part, which itself waits for nobody.
+    Pressed(AttemptId),
+    /// To the root: the sender's part waits for another transaction.
+    Blocked(AttemptId),
     /// To a party: take these places in its lines, as of that time.
     JoinLines(TxnId, Time, Need),
     LeaveLines(TxnId, Time, Need),
@@ -377,6 +381,8 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Abort(id) => write!(out, "abort attempt {}", id.attempt + 1),
             Self::Report(id, why) => write!(out, "attempt {} ends: {why}", id.attempt + 1),
             Self::Awaited(_) => out.write_str("another waits for this one"),
+            Self::Pressed(_) => out.write_str("an older one waits for this one"),
+            Self::Blocked(_) => out.write_str("this one waits for another"),
             Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
             Self::LeaveLines(.., need) => write!(out, "wait no longer at {}", need.party),
             Self::Check(_) => out.write_str("check for silence and deadlines"),

@@ -50,6 +50,14 @@ pub(crate) enum Mode {
     Exclusive,
 }
 
+/// What one that waits will do with a lock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Claimant {
+    /// It only needs it to be free for one run, and so delays nobody.
+    Passes,
+    Keeps,
+}
+
 /// The smaller is the older.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Age {
@@ -62,7 +70,7 @@ pub(crate) struct Locks {
     slots: Slots,
     /// Invariant: an exclusive one has a single holder.
     held: Lookup<Lock, (Mode, Holders)>,
-    claims: BTreeMap<(Lock, Age), Mode>,
+    claims: BTreeMap<(Lock, Claimant, Age), Mode>,
 }
 
 impl Lock {
@@ -149,7 +157,8 @@ impl Locks {
     /// Takes a lock, unless a holder or an older claim is in the way. Gives the mode in which it is now held, if that is news.
     pub fn take(&mut self, lock: Lock, wanted: Mode, age: Age) -> Result<Option<Mode>, Mode> {
         let is_claimed = |mode: Mode| {
-            let older = || self.claims.range((lock, Age::OLDEST)..(lock, age));
+            let older = |kind| self.claims.range((lock, kind, Age::OLDEST)..(lock, kind, age));
+            let older = || older(Claimant::Passes).chain(older(Claimant::Keeps));
             !self.claims.is_empty() && older().any(|(_, it)| !it.goes_with(mode))
         };
         let Some((held, holders)) = self.held.get_mut(&lock) else {
@@ -190,12 +199,12 @@ impl Locks {
         self.held.remove_if(&lock, |it| it.1.remove(age, self.slots));
     }
 
-    pub fn claim(&mut self, lock: Lock, mode: Mode, age: Age) {
-        self.claims.insert((lock, age), mode);
+    pub fn claim(&mut self, lock: Lock, mode: Mode, (kind, age): (Claimant, Age)) {
+        self.claims.insert((lock, kind, age), mode);
     }
 
-    pub fn drop_claim(&mut self, lock: Lock, age: Age) {
-        self.claims.remove(&(lock, age));
+    pub fn drop_claim(&mut self, lock: Lock, (kind, age): (Claimant, Age)) {
+        self.claims.remove(&(lock, kind, age));
     }
 
     pub fn has_claims(&self) -> bool {
@@ -204,13 +213,24 @@ impl Locks {
 
     /// Whether at least so many wait for a lock.
     pub fn has_claims_on(&self, lock: Lock, count: usize) -> bool {
-        self.claims.range((lock, Age::OLDEST)..).nth(count - 1).is_some_and(|it| it.0.0 == lock)
+        let mut claims = self.claims.range((lock, Claimant::Passes, Age::OLDEST)..);
+        claims.nth(count - 1).is_some_and(|it| it.0.0 == lock)
     }
 
-    /// The oldest that waits for a lock, if it could have that now. The next is looked at once this one has had its turn.
+    /// Who can have a lock now: one that passes, or else the oldest. The next is looked at once this one has had its turn.
+    ///
+    /// One that passes often has a part elsewhere, whose locks would be held for as long as it waited here.
     pub fn next_to_wake(&self, lock: Lock) -> Option<TxnId> {
-        let (&(first, age), &mode) = self.claims.range((lock, Age::OLDEST)..).next()?;
-        (first == lock && !self.is_held_against(lock, mode, age.txn)).then_some(age.txn)
+        let first = |kind| {
+            let (&(own, own_kind, age), &mode) =
+                self.claims.range((lock, kind, Age::OLDEST)..).next()?;
+            (own == lock && own_kind == kind).then_some((age, mode))
+        };
+        let passing = first(Claimant::Passes);
+        let keeping =
+            first(Claimant::Keeps).filter(|it| passing.is_none_or(|other| it.0 < other.0));
+        let mut both = passing.into_iter().chain(keeping);
+        both.find(|(age, mode)| !self.is_held_against(lock, *mode, age.txn)).map(|it| it.0.txn)
     }
 
     /// All of it, in an order that is the same on every replica.
@@ -268,12 +288,14 @@ mod tests {
     fn a_claim_bars_only_younger_ones_and_is_woken_once_it_can_be_met() {
         let mut locks = Locks::new(SLOTS);
         locks.add(LOCK, Mode::Shared, age(5));
-        locks.claim(LOCK, Mode::Exclusive, age(3));
+        locks.claim(LOCK, Mode::Exclusive, (Claimant::Keeps, age(3)));
         assert_eq!(locks.take(LOCK, Mode::Shared, age(4)), Err(Mode::Shared));
         assert_eq!(locks.take(LOCK, Mode::Shared, age(2)), Ok(Some(Mode::Shared)));
         locks.release(LOCK, age(5));
         assert_eq!(locks.next_to_wake(LOCK), None);
         locks.release(LOCK, age(2));
         assert_eq!(locks.next_to_wake(LOCK), Some(age(3).txn));
+        locks.claim(LOCK, Mode::Exclusive, (Claimant::Passes, age(6)));
+        assert_eq!(locks.next_to_wake(LOCK), Some(age(6).txn));
     }
 }

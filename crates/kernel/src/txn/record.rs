@@ -9,7 +9,7 @@ use crate::checkpoint::stored::Stored;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
-use crate::txn::locks::{Age, Lock, Mode};
+use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, Time};
@@ -43,6 +43,8 @@ pub(crate) struct Record {
     /// The earliest deadline of its transfers that is known here.
     pub deadline: Option<Box<Deadline>>,
     pub told_root: Told,
+    /// At the root.
+    pub strife: Strife,
     /// Whether it has replied to a call.
     pub has_served: bool,
     /// At the own kernel of a request that has moved.
@@ -99,6 +101,16 @@ pub(crate) enum Wait {
     Turn,
 }
 
+/// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
+/// only then can the two be in a circle.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Strife {
+    /// Whether an older transaction waits for one of its locks.
+    pub is_pressed: bool,
+    /// The kernels on which its parts may be waiting.
+    pub blocked: Kernels,
+}
+
 /// What a part has said to its root because of those that wait for it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Told {
@@ -124,6 +136,10 @@ impl Record {
 
     pub fn age(&self) -> Age {
         Age { began: self.terms.began, txn: self.id() }
+    }
+
+    pub fn claimant(&self) -> (Claimant, Age) {
+        (if self.takes_locks { Claimant::Keeps } else { Claimant::Passes }, self.age())
     }
 
     /// The workflow's call that it is to answer.
@@ -173,6 +189,11 @@ impl Root {
 }
 
 impl Wait {
+    /// Whether it may be waiting for another transaction, on this kernel.
+    pub fn is_blocking(&self) -> bool {
+        !matches!(self, Self::Replies { .. } | Self::Decision)
+    }
+
     /// The vat whose backlog it counts towards.
     pub fn vat(&self) -> Option<VatId> {
         match *self {

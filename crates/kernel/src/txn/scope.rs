@@ -55,6 +55,10 @@ pub(crate) struct RunState {
     pub awaited: Option<(u32, Kernels)>,
     /// Whether other calls run beside this one, so that it may not call further.
     pub is_leaf: bool,
+    /// Whether a root that takes no locks is only to answer a call. The run that commits will check that answer, so this one need not wait.
+    pub is_tentative: bool,
+    /// The first that it has not waited for.
+    pub passed_lock: Option<Wait>,
     /// The busiest of the crowded vats that a root has met.
     pub busiest: Option<Crowd>,
     /// What leaves if the run is interrupted.

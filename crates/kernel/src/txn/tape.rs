@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::Fault;
 use crate::checkpoint::stored::Stored;
 use crate::escrow::Refusal;
-use crate::messages::message::Message;
+use crate::messages::message::{Letter, Message};
+use crate::messages::txn::Calls;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Tape {
@@ -64,6 +65,12 @@ impl Tape {
     /// The message with which control first came here.
     pub fn first_arrival(&self) -> Option<&Message> {
         if let Entry::Arrived(message) = self.entries.first()? { Some(message) } else { None }
+    }
+
+    /// Whether control has last come here with calls.
+    pub fn ends_in_calls(&self) -> bool {
+        let Some(Entry::Arrived(last)) = self.entries.last() else { return false };
+        Letter::txn_message(last.letter.unchecked()).is_some_and(Calls::is_in)
     }
 
     pub fn pinned(&self, ask: u32, what: u64) -> Option<&Pin> {

@@ -14,7 +14,7 @@ use crate::messages::txn::{
     AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Thread, TxnId, TxnMessage,
 };
 use crate::parts::ESCROW;
-use crate::txn::record::{Record, Wait};
+use crate::txn::record::{Record, Strife, Wait};
 use crate::txn::tape::Entry;
 use crate::{Fault, KernelId};
 
@@ -55,6 +55,8 @@ impl Crank<'_> {
                 false => self.abort_at([sender], id),
             },
             TxnMessage::Awaited(id) => self.take_awaited(sender, id),
+            TxnMessage::Pressed(id) => self.take_strife(sender, id, false),
+            TxnMessage::Blocked(id) => self.take_strife(sender, id, true),
             TxnMessage::JoinLines(txn, since, need) => {
                 self.change_places((txn, since), &need, true)
             }
@@ -182,6 +184,31 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// A part is blocked, or else pressed. An attempt that is both starts again.
+    fn take_strife(
+        &mut self,
+        sender: KernelId,
+        id: AttemptId,
+        is_blocked: bool,
+    ) -> Result<(), Fault> {
+        if !self.load(id.txn, |it| is_open_root(it, id)) {
+            return self.abort_at([sender], id);
+        }
+        let record = &mut self.work.scope.record;
+        record.add_peer(sender);
+        record.strife.blocked.retain(|it| *it != sender);
+        record.strife.blocked.extend(is_blocked.then_some(sender));
+        record.strife.is_pressed |= !is_blocked;
+        let Strife { is_pressed, blocked } = &record.strife;
+        if *is_pressed && (!blocked.is_empty() || record.wait.is_blocking()) {
+            return self.start_again(Setback::Wounded);
+        }
+        let checks_callees = *is_pressed || record.check_at.is_some();
+        let record = self.work.scope.take_record();
+        self.keep_record(record, checks_callees);
+        Ok(())
+    }
+
     fn take_probe(&mut self, txn: TxnId, obstacle: &Obstacle) -> Result<(), Fault> {
         if let Some((caller, callee, written_for)) = &obstacle.code {
             let (caller, to) = (caller.address(), callee.address());
@@ -221,6 +248,8 @@ impl Crank<'_> {
         let why = match (deadline, callee.filter(|_| gone.is_some())) {
             (Some(deadline), _) if deadline.ends_at() <= now => Setback::Late(deadline),
             (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
+            // The older one has waited long enough.
+            _ if self.work.scope.record.strife.is_pressed => Setback::Wounded,
             _ => {
                 missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));
                 let mut record = self.work.scope.take_record();

@@ -44,6 +44,7 @@ impl Crank<'_> {
         let root = record.root.as_ref().expect("it is a root");
         let (message, vat) = (&root.message.clone(), record.id().vat);
         (self.vat, self.work.scope.run.is_used) = (vat, true);
+        self.work.scope.run.is_tentative = !record.takes_locks && record.tape.ends_in_calls();
         if root.doom.is_none() && self.state.mail.is_suspended(vat) {
             // What it lacked may have come.
             let mut deadline = self.work.scope.record.deadline.clone();
@@ -169,6 +170,11 @@ impl Crank<'_> {
                     self.run_root(message)?;
                     continue;
                 }
+                Some(Interrupt::Wait(wait))
+                    if wait.is_blocking() && self.work.scope.record.strife.is_pressed =>
+                {
+                    self.start_again(Setback::Wounded)?
+                }
                 Some(Interrupt::Wait(wait)) => {
                     self.root(message)?;
                     self.avoid_crowd(&wait);
@@ -248,7 +254,7 @@ impl Crank<'_> {
         let (id, peers, holds) =
             (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
         record.tape.clear();
-        (record.has_served, record.answer) = (false, None);
+        (record.has_served, record.answer, record.strife) = Default::default();
         (record.prepared, record.flushed, record.deadline, record.told_root) =
             (Default::default(), Vec::new(), None, Told::Nothing);
         self.state.txns.release_locks(record);
@@ -401,6 +407,12 @@ impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
     pub fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
         let scope = &mut self.work.scope;
+        if let Some(wait) = scope.run.passed_lock.take()
+            && !matches!(scope.run.interrupt, Some(Interrupt::Wait(Wait::Replies { .. })))
+        {
+            // Nothing but that answer may rest on what was locked.
+            scope.run.interrupt = Some(Interrupt::Wait(wait));
+        }
         let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
             scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))

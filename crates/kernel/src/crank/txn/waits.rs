@@ -96,6 +96,11 @@ impl Crank<'_> {
 
     fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
         match self.state.txns.locks.is_held_against(lock, mode, self.work.scope.record.id()) {
+            true if self.work.scope.run.is_tentative && lock.is_of_data() => {
+                let wait = Wait::Lock { lock, mode, vat, is_woken: false };
+                self.work.scope.run.passed_lock.get_or_insert(wait);
+                Ok(())
+            }
             true => Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false })),
             false => Ok(()),
         }
@@ -200,11 +205,15 @@ impl Crank<'_> {
             Wait::Rights { .. } => self.let_others_pass(&mut record),
             _ => {}
         }
+        let is_news = !matches!(record.wait, Wait::Lock { .. });
+        let is_behind = matches!(wait, Wait::Lock { .. } | Wait::Messages(_) | Wait::Rights { .. });
+        if record.root.is_none() && is_behind && is_news {
+            self.signal(record.id().vat, &TxnMessage::Blocked(record.terms.id))?;
+        }
         // A callee that is down must not keep others waiting for what this has locked or held.
         let holds_any =
             record.root.is_none() || !record.locks.is_empty() || !thread.visited.is_empty();
-        let may_block =
-            matches!(&wait, Wait::Replies { missing, .. } if holds_any || missing.len() > 1);
+        let may_block = matches!(&wait, Wait::Replies { missing, .. } if holds_any || missing.len() > 1 || record.strife.is_pressed);
         record.deadline = thread.deadline.filter(|_| !matches!(wait, Wait::Decision));
         record.wait = wait;
         self.keep_record(record, may_block);
@@ -248,7 +257,10 @@ impl Crank<'_> {
                 Told::Wounded if waiter.terms.began == LogicalTime(0) => {
                     Some(TxnMessage::Report(id, Setback::AtBranch))
                 }
-                Told::Wounded => Some(TxnMessage::Report(id, Setback::Wounded)),
+                Told::Wounded if record.wait.is_blocking() => {
+                    Some(TxnMessage::Report(id, Setback::Wounded))
+                }
+                Told::Wounded => Some(TxnMessage::Pressed(id)),
                 _ => (!is_root).then_some(TxnMessage::Awaited(id)),
             };
             message.inspect(|it| self.state.signal_for(record.source(), id.txn.vat, it));

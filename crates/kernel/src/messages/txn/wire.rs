@@ -71,6 +71,10 @@ impl<'a> TxnMessage<'a> {
 }
 
 impl<'a> Calls<'a> {
+    pub fn is_in(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&CALLS)
+    }
+
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
         let rest = &mut Reader(bytes.strip_prefix(&[CALLS])?);
         let id = read_attempt(rest)?;
