@@ -349,9 +349,7 @@ impl Streams {
             return false;
         }
         if let Frame::Prompt(_) = frame {
-            return Letter::txn_message(letter)
-                .and_then(TxnMessage::read)
-                .is_some_and(|it| it.is_prompt());
+            return Letter::txn_message(letter).is_some_and(TxnMessage::is_prompt_in);
         }
         if let Some(bytes) = Letter::txn_message(letter) {
             first_callee(bytes)

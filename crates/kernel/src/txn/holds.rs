@@ -6,13 +6,21 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::collections::name::Name;
 
+/// Up to so many are searched one by one.
+const FEW: usize = 8;
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Holds {
-    by_asset: BTreeMap<(ActorName, Name), Hold>,
+    /// In the order in which they were made.
+    all: Vec<(ActorName, Name, Hold)>,
+    /// The places of the first of those, once there are more than a few.
+    #[serde(skip)]
+    places: BTreeMap<(ActorName, Name), usize>,
     /// How many numbers it has given out.
     count: u32,
     /// The actors whose escrows it has locked for itself, and so changes in place.
@@ -33,13 +41,13 @@ pub(crate) struct Hold {
 /// The changes of one run, in order, and what they come to for each hold.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sums {
-    changes: Vec<(u32, i64)>,
-    sums: Vec<i64>,
+    changes: SmallVec<[(u32, i64); 2]>,
+    sums: SmallVec<[i64; 2]>,
 }
 
 impl Holds {
     pub fn is_empty(&self) -> bool {
-        self.by_asset.is_empty() && self.left_at.is_none()
+        self.all.is_empty() && self.left_at.is_none()
     }
 
     pub fn left_at(&self) -> Option<&ActorName> {
@@ -51,21 +59,50 @@ impl Holds {
     }
 
     pub fn len(&self) -> usize {
-        self.by_asset.len()
+        self.all.len()
     }
 
-    /// It is made if it is not there.
-    pub fn of(&mut self, actor: &ActorName, asset: &str) -> &mut Hold {
-        self.by_asset.entry((actor.clone(), Name::of([asset.as_bytes()]))).or_insert_with(|| {
+    /// Forgets everything, but keeps its room.
+    pub fn clear(&mut self) {
+        self.all.clear();
+        self.locked.clear();
+        (self.count, self.left_at) = (0, None);
+        if !self.places.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    /// The place of a hold, which is made if it is not there. That is good until an escrow is locked.
+    pub fn find(&mut self, actor: &ActorName, asset: &str) -> usize {
+        let found = match self.all.len() <= FEW {
+            true => {
+                self.all.iter().position(|it| it.1.bytes() == asset.as_bytes() && it.0 == *actor)
+            }
+            false => self.find_among_many(actor, asset),
+        };
+        found.unwrap_or_else(|| {
+            let hold = Hold { number: self.count, ..Hold::default() };
+            self.all.push((actor.clone(), Name::of([asset.as_bytes()]), hold));
             self.count += 1;
-            Hold { number: self.count - 1, ..Hold::default() }
+            self.all.len() - 1
         })
     }
 
-    /// By actor, and then by asset.
+    #[cold]
+    fn find_among_many(&mut self, actor: &ActorName, asset: &str) -> Option<usize> {
+        for (place, (actor, asset, _)) in self.all.iter().enumerate().skip(self.places.len()) {
+            self.places.insert((actor.clone(), asset.clone()), place);
+        }
+        self.places.get(&(actor.clone(), Name::of([asset.as_bytes()]))).copied()
+    }
+
+    pub fn at(&mut self, place: usize) -> &mut Hold {
+        &mut self.all[place].2
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&ActorName, &str, Hold)> {
         let text = |name| str::from_utf8(Name::bytes(name)).unwrap_or_default();
-        self.by_asset.iter().map(move |((actor, asset), hold)| (actor, text(asset), *hold))
+        self.all.iter().map(move |(actor, asset, hold)| (actor, text(asset), *hold))
     }
 
     pub fn is_locked(&self, actor: &ActorName) -> bool {
@@ -75,8 +112,11 @@ impl Holds {
     /// Notes that an escrow is locked, and gives the holds there, which are no longer needed.
     pub fn lock(&mut self, actor: &ActorName) -> Self {
         self.locked.push(actor.clone());
-        let by_asset = self.by_asset.extract_if(.., |key, _| key.0 == *actor).collect();
-        Self { by_asset, ..Self::default() }
+        let all = Vec::from_iter(self.all.extract_if(.., |it| it.0 == *actor));
+        if !all.is_empty() {
+            self.places.clear();
+        }
+        Self { all, ..Self::default() }
     }
 }
 

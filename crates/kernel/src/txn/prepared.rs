@@ -1,6 +1,7 @@
 //! What a part will do when it is told to commit. No guest runs then.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Fault;
 use crate::actors::{ActorName, Place};
@@ -22,8 +23,10 @@ pub(crate) struct Prepared {
     pub lives: Vec<(ActorName, CrankLife)>,
     pub sums: Sums,
     /// The calls that it has served, each with where its changes begin.
-    pub served: Vec<(u32, Savepoint)>,
+    pub served: Served,
 }
+
+pub(crate) type Served = SmallVec<[(u32, Savepoint); 1]>;
 
 /// A position in a write set: how long each of its lists was.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]

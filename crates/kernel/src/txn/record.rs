@@ -121,13 +121,47 @@ pub(crate) enum Told {
 }
 
 impl Record {
-    /// Makes it blank, but keeps the room of its tape and its locks.
+    /// Makes it blank, but keeps its room.
     pub fn clear(&mut self) {
-        let (mut tape, mut locks) =
-            (std::mem::take(&mut self.tape), std::mem::take(&mut self.locks));
+        self.end_attempt();
+        self.locks.clear();
+        self.holds.clear();
+        (self.terms, self.root, self.wait) = Default::default();
+        (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
+    }
+
+    /// Whether it has too much room to be used again.
+    pub fn is_stretched(&self) -> bool {
+        self.locks.capacity().max(self.tape.capacity()).max(self.flushed.capacity()) > 64
+    }
+
+    /// Forgets the present attempt, apart from its locks and holds.
+    pub fn end_attempt(&mut self) {
+        let Self {
+            terms: _,
+            root: _,
+            wait: _,
+            check_at: _,
+            last_crank: _,
+            takes_locks: _,
+            locks: _,
+            holds: _,
+            tape,
+            prepared,
+            peers,
+            flushed,
+            deadline,
+            told_root,
+            strife,
+            has_served,
+            answer,
+        } = self;
         tape.clear();
-        locks.clear();
-        *self = Self { tape, locks, ..Self::default() };
+        *prepared = Prepared::default();
+        peers.clear();
+        flushed.clear();
+        strife.blocked.clear();
+        (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
     }
 
     pub fn id(&self) -> TxnId {

@@ -1,7 +1,5 @@
 //! The transaction of the crank under way.
 
-use std::mem::take;
-
 use crank_abi::TimerId;
 
 use crate::actors::ActorName;
@@ -11,7 +9,7 @@ use crate::tasks::lives::CrankLife;
 use crate::tasks::undo::Undos;
 use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
-use crate::txn::prepared::Savepoint;
+use crate::txn::prepared::Served;
 use crate::txn::record::{Kernels, Record, Wait};
 use crate::txn::spare::Spare;
 
@@ -68,7 +66,7 @@ pub(crate) struct RunState {
     /// What each handler has left of its actor's life, as it called or ended.
     pub lives: Vec<(ActorName, CrankLife)>,
     /// The calls from other kernels that have ended and still stand.
-    pub served: Vec<(u32, Savepoint)>,
+    pub served: Served,
     /// The branches that have asked for rights to these assets. They must remember that, though the run is rolled back.
     pub asked: Vec<(ActorName, Vec<String>)>,
     /// The number for the timer that is about to be set.
@@ -139,13 +137,15 @@ impl Scope {
     /// Puts a record in place of the blank one.
     pub fn load(&mut self, record: Box<Record>) {
         let blank = std::mem::replace(&mut self.record, record);
-        self.spare.keep_record(blank);
+        self.spare.keep_blank(blank);
     }
 
     /// Drops its record.
     pub fn end_record(&mut self) {
-        let record = self.take_record();
-        self.spare.keep_record(record);
+        match self.record.is_stretched() {
+            true => self.record = self.spare.record(),
+            false => self.record.clear(),
+        }
     }
 
     /// The latest that a handler has left of an actor's life.
@@ -163,12 +163,45 @@ impl RunState {
 
     /// Forgets everything, but keeps the buffers that most transactions need.
     pub fn clear(&mut self) {
-        let (mut callers, mut sums) = (take(&mut self.callers), take(&mut self.sums));
-        let (mut outgoing, mut served) = (take(&mut self.outgoing), take(&mut self.served));
+        let Self {
+            is_used,
+            is_atomic,
+            interrupt,
+            committed_as_leg,
+            has_rolled_back,
+            is_rehearsal,
+            has_tried_candidate,
+            frame,
+            callers,
+            thread,
+            cursor,
+            new_locks,
+            asks,
+            awaited,
+            is_leaf,
+            is_tentative,
+            passed_lock,
+            busiest,
+            outgoing,
+            sums,
+            lives,
+            served,
+            asked,
+            timer,
+        } = self;
+        (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
+        (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
+        (*cursor, *new_locks, *asks, *busiest, *timer) = Default::default();
+        *interrupt = None;
+        *awaited = None;
+        *passed_lock = None;
+        *frame = Frame::default();
+        *thread = Thread::default();
         callers.clear();
-        sums.clear();
         outgoing.clear();
+        sums.clear();
+        lives.clear();
         served.clear();
-        *self = Self { callers, sums, outgoing, served, ..Self::default() };
+        asked.clear();
     }
 }

@@ -7,8 +7,8 @@ use crate::tasks::effects::Effects;
 use crate::tasks::task::Task;
 use crate::txn::record::Record;
 
-/// No more records are kept, and none that a large transaction has stretched.
-const RECORDS_MAX: usize = 64;
+/// No more records are kept. A busy kernel opens about so many in one batch.
+const RECORDS_MAX: usize = 256;
 /// Nor effects, or a journal, with more room than this.
 const ROOM_BYTES_MAX: usize = 4096;
 
@@ -27,11 +27,11 @@ impl Spare {
         self.records.pop().unwrap_or_default()
     }
 
-    pub fn keep_record(&mut self, mut record: Box<Record>) {
-        if self.records.len() < RECORDS_MAX
-            && record.locks.capacity().max(record.tape.capacity()) <= 64
-        {
-            record.clear();
+    /// Only its terms may be set.
+    #[inline]
+    pub fn keep_blank(&mut self, mut record: Box<Record>) {
+        if self.records.len() < RECORDS_MAX {
+            record.terms = Default::default();
             self.records.push(record);
         }
     }

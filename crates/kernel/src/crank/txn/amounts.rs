@@ -405,10 +405,12 @@ impl Writer<'_, '_> {
 
     fn hold_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
         let (mut sums, mut shortfalls) = (SmallVec::<[_; 2]>::new(), SmallVec::<[_; 2]>::new());
+        let mut places = SmallVec::<[_; 2]>::new();
         for &(asset, change) in changes {
             self.lock(Item::Asset(asset), Mode::Partial)?;
             let scope = &mut self.crank.work.scope;
-            let hold = *scope.record.holds.of(self.name, asset);
+            let place = scope.record.holds.find(self.name, asset);
+            let hold = *scope.record.holds.at(place);
             let Some(sum) =
                 scope.run.sums.of(hold).checked_add(change).filter(|it| *it != i64::MIN)
             else {
@@ -416,6 +418,7 @@ impl Writer<'_, '_> {
                 return Ok(Tried::Ruled(Ruling::Refused(refusal(asset.into()), own_all(changes))));
             };
             sums.push((asset, sum));
+            places.push(place);
             // One of zero stays, since a branch names its wants by their places.
             shortfalls.push((asset, hold.shortfall(sum)));
         }
@@ -446,8 +449,8 @@ impl Writer<'_, '_> {
             }
         }
         let scope = &mut self.crank.work.scope;
-        for (&(asset, change), (_, sum)) in changes.iter().zip(sums) {
-            let hold = scope.record.holds.of(self.name, asset);
+        for ((&(_, change), &(_, sum)), &place) in changes.iter().zip(&sums).zip(&places) {
+            let hold = scope.record.holds.at(place);
             if !scope.run.is_rehearsal {
                 hold.reach(sum);
             }
@@ -544,8 +547,14 @@ impl Crank<'_> {
             return Ok(());
         }
         let scope = &mut self.work.scope;
-        let (holds, sums) = (mem::take(&mut scope.record.holds), mem::take(&mut scope.run.sums));
-        if holds.left_at().is_some() { Ok(()) } else { self.end_holds(&holds, &sums) }
+        let (mut holds, sums) =
+            (mem::take(&mut scope.record.holds), mem::take(&mut scope.run.sums));
+        if holds.left_at().is_none() {
+            self.end_holds(&holds, &sums)?;
+        }
+        holds.clear();
+        self.work.scope.record.holds = holds;
+        Ok(())
     }
 
     pub(super) fn end_holds(&mut self, holds: &Holds, sums: &Sums) -> Result<(), Fault> {

@@ -20,7 +20,7 @@ use crate::messages::txn::{
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
-use crate::txn::record::{Root, Told, Wait};
+use crate::txn::record::{Root, Wait};
 use crate::txn::scope::{Interrupt, Role};
 use crate::{Attempt, Code, Fault, Problem, Time};
 
@@ -251,22 +251,20 @@ impl Crank<'_> {
     /// Drops the present attempt of the record in the scope, here and on the kernels that it knows of.
     pub(super) fn end_attempt(&mut self) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
-        let (id, peers, holds) =
-            (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
-        record.tape.clear();
-        (record.has_served, record.answer, record.strife) = Default::default();
-        (record.prepared, record.flushed, record.deadline, record.told_root) =
-            (Default::default(), Vec::new(), None, Told::Nothing);
+        let (id, peers) = (record.terms.id, mem::take(&mut record.peers));
+        record.end_attempt();
         self.state.txns.release_locks(record);
         for kernel in peers {
             if self.state.is_peer(kernel) && kernel != self.kernel_of(id.txn.vat) {
                 self.signal_kernel(kernel, &TxnMessage::Abort(id))?;
             }
         }
-        if !holds.is_empty() {
+        if !self.work.scope.record.holds.is_empty() {
+            let holds = mem::take(&mut self.work.scope.record.holds);
             self.end_holds(&holds, &Sums::default())?;
             self.commit_effects()?;
         }
+        self.work.scope.record.holds.clear();
         Ok(())
     }
 

@@ -58,6 +58,11 @@ impl<'a> TxnMessage<'a> {
         }
     }
 
+    /// Whether the bytes are those of a prompt one, as far as their kind goes.
+    pub fn is_prompt_in(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&COMMIT) || TxnMessage::read(bytes).is_some_and(|it| it.is_prompt())
+    }
+
     /// Reads one that fills the bytes exactly, and trusts none of them.
     #[inline(always)]
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
