@@ -13,12 +13,16 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
+use crate::link::Link;
 use crate::pipeline::Told;
 use crate::probe::{Probe, watched};
 use crate::rations::{Rations, Target};
+use crate::recipient::Recipient;
 use crate::routes::Routes;
 use crate::throttle::{Throttle, Throttles};
-use crate::{Answer, Attempts, Credentials, Endpoint, Error, Request, Response, TransportError};
+use crate::{
+    Answer, Attempts, Bulk, Credentials, Endpoint, Error, Request, Response, TransportError,
+};
 
 /// Nodes answer everything within ten seconds by default, so an attempt this old has been lost.
 pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
@@ -75,6 +79,19 @@ pub struct Client {
     shortens_waits: bool,
     /// They end with the last clone.
     _tasks: Arc<JoinSet<()>>,
+}
+
+/// When a request's first attempt began, and where it went.
+pub(crate) struct Begun {
+    at: Instant,
+    kernel: Option<u32>,
+    node: Arc<Link>,
+}
+
+/// Such an attempt, and what it was told unless it was dropped.
+pub(crate) struct FirstAttempt {
+    pub begun: Begun,
+    pub told: Option<Told>,
 }
 
 impl Config {
@@ -146,31 +163,74 @@ impl Client {
     /// If this ends [unknown](Outcome::Unknown), or is dropped, send the same request
     /// again to learn what became of it. If it is known to be saved, the error's problem names it.
     pub async fn send(&self, request: &Request) -> Result<Answer, Error> {
-        let is_hurried =
-            self.shortens_waits && self.timeout < ATTEMPT_LIMIT && request.awaits_result();
-        let hurried = is_hurried.then(|| Box::new(request.answered_within(self.timeout * 4 / 5)));
+        self.send_after(request, None).await
+    }
+
+    /// For keeping many requests in flight from one task.
+    pub fn bulk<T>(&self) -> Bulk<T> {
+        Bulk::new(self.clone())
+    }
+
+    /// Begins a request's first attempt, if nothing stands in its way.
+    pub(crate) fn begin(
+        &self,
+        request: &Request,
+        recipient: impl FnOnce() -> Recipient,
+    ) -> Option<Begun> {
+        let (kernel, at) = (self.known_kernel(request.actor()), Instant::now());
+        if self.throttles.of(kernel).has_debt() || self.routes.check_cluster().is_err() {
+            return None;
+        }
+        let (node, hurried) = (self.routes.choose(kernel, 0), self.hurried(request));
+        request.begin_attempt();
+        let begun =
+            node.begin(hurried.as_deref().unwrap_or(request), [at, at + self.timeout], recipient);
+        begun.inspect_err(|_| request.forget_attempt()).ok().map(|()| Begun { at, kernel, node })
+    }
+
+    /// Whether nothing is left to do or to note once such an attempt has this answer.
+    pub(crate) fn is_final(&self, request: &Request, begun: &Begun, answer: &Answer) -> bool {
+        !answer.leaves_running(request) && !self.throttles.of(begun.kernel).has_debt()
+    }
+
+    /// As [`send`](Self::send), for a request that may have had its first attempt.
+    pub(crate) async fn send_after(
+        &self,
+        request: &Request,
+        mut first: Option<Box<FirstAttempt>>,
+    ) -> Result<Answer, Error> {
+        let hurried = self.hurried(request);
         let request = hurried.as_deref().unwrap_or(request);
         let kernel = self.known_kernel(request.actor());
-        let attempt =
-            |failures, deadline| self.attempt_within_rations(request, kernel, failures, deadline);
-        match self.retry_under(self.throttles.of(kernel), self.timeout, attempt).await {
+        let began = first.as_ref().map_or_else(Instant::now, |first| first.begun.at);
+        let attempt = |failures, deadline| {
+            self.attempt_within_rations(request, kernel, (failures, deadline), first.take())
+        };
+        match self.retry_under(self.throttles.of(kernel), began, self.timeout, attempt).await {
             Ok((answer, attempts)) => Ok(Answer { attempts, ..answer }),
             Err(error) => Err(Error { may_have_others: request.may_be_saved(), ..error }),
         }
     }
 
+    /// What to send in a call's place, if its node must be asked to answer sooner than it would.
+    fn hurried(&self, request: &Request) -> Option<Box<Request>> {
+        let is_hurried =
+            self.shortens_waits && self.timeout < ATTEMPT_LIMIT && request.awaits_result();
+        is_hurried.then(|| Box::new(request.answered_within(self.timeout * 4 / 5)))
+    }
+
     /// Makes one attempt, for a caller that decides by itself whether and when to make another.
     pub async fn send_once(&self, request: &Request) -> Result<Answer, Problem> {
         let deadline = Instant::now() + self.timeout.min(ATTEMPT_LIMIT);
-        self.attempt(request, 0, deadline).await
+        self.attempt(request, (0, deadline), None).await
     }
 
     async fn attempt_within_rations(
         &self,
         request: &Request,
         kernel: Option<u32>,
-        failures: u32,
-        deadline: Instant,
+        (failures, deadline): (u32, Instant),
+        made: Option<Box<FirstAttempt>>,
     ) -> Told {
         let actor = Target::Actor(request.actor());
         let all_alike = kernel
@@ -179,12 +239,13 @@ impl Client {
         let targets = || [actor].into_iter().chain(all_alike);
         // While nothing is being refused, no ration is looked up.
         let lately = || self.throttles.of(kernel).has_debt().then(Instant::now);
-        if lately().is_some_and(|now| !targets().all(|it| self.rations.admit(it, now))) {
+        let is_beyond_ration = |now| !targets().all(|it| self.rations.admit(it, now));
+        if made.is_none() && lately().is_some_and(is_beyond_ration) {
             return Err(Problem::held_back(
                 "this actor or its kernel is sent far more than it can do",
             ));
         }
-        let told = self.attempt(request, failures, deadline).await;
+        let told = self.attempt(request, (failures, deadline), made).await;
         match &told {
             Err(problem) if problem.status == 429 => {
                 let target =
@@ -200,11 +261,22 @@ impl Client {
         told
     }
 
-    async fn attempt(&self, request: &Request, failures: u32, deadline: Instant) -> Told {
-        self.routes.check_cluster()?;
-        request.begin_attempt();
-        let node = self.routes.choose(request.actor(), failures);
-        let mut told = node.attempt(request, deadline).await;
+    /// Makes an attempt, or concludes one that was made.
+    async fn attempt(
+        &self,
+        request: &Request,
+        (failures, deadline): (u32, Instant),
+        made: Option<Box<FirstAttempt>>,
+    ) -> Told {
+        let (mut told, node) = match made {
+            Some(made) => (made.begun.node.conclude(made.told), made.begun.node),
+            None => {
+                self.routes.check_cluster()?;
+                request.begin_attempt();
+                let node = self.routes.choose(self.known_kernel(request.actor()), failures);
+                (node.attempt(request, deadline).await, node)
+            }
+        };
         if told.as_ref().is_err_and(Problem::refuses_wait) {
             let plain = Box::new(request.answered_within(Duration::ZERO));
             told = Box::pin(node.attempt(&plain, deadline)).await;
@@ -213,9 +285,7 @@ impl Client {
             request.forget_attempt();
         }
         match told {
-            Ok(answer) if answer.result.is_none() && request.awaits_result() => {
-                Err(Problem::running(answer.request))
-            }
+            Ok(answer) if answer.leaves_running(request) => Err(Problem::running(answer.request)),
             told => told,
         }
     }
@@ -322,16 +392,17 @@ impl Client {
         attempt_limit: Duration,
         attempt: impl Fn(u32, Instant) -> F,
     ) -> Result<(T, Attempts), Error> {
-        self.retry_under(self.throttles.of(None), attempt_limit, attempt).await
+        self.retry_under(self.throttles.of(None), Instant::now(), attempt_limit, attempt).await
     }
 
     async fn retry_under<T, F: Future<Output = Result<T, Problem>>>(
         &self,
         throttle: &Throttle,
+        began: Instant,
         attempt_limit: Duration,
-        attempt: impl Fn(u32, Instant) -> F,
+        mut attempt: impl FnMut(u32, Instant) -> F,
     ) -> Result<(T, Attempts), Error> {
-        let mut now = Instant::now();
+        let mut now = began;
         let (mut deadline, mut attempts, mut failures) =
             (now + self.timeout, Attempts::default(), 0);
         let (mut was_throttled, mut saved) = (false, None);

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use hyper::header::HeaderValue;
@@ -19,6 +20,8 @@ use crate::TransportError;
 #[derive(Clone, Default)]
 pub struct Credentials {
     authorization: Arc<RwLock<Option<HeaderValue>>>,
+    /// Counts the tokens. Every request asks whether there is a new one, and threads would contend for the lock.
+    edition: Arc<AtomicU64>,
     tls: Arc<OnceLock<TlsConnector>>,
 }
 
@@ -60,7 +63,13 @@ impl Credentials {
         let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(unfit)?;
         value.set_sensitive(true);
         *self.authorization.write() = Some(value);
+        self.edition.fetch_add(1, SeqCst);
         Ok(())
+    }
+
+    /// While this stays the same, so does the token.
+    pub(crate) fn edition(&self) -> u64 {
+        self.edition.load(SeqCst)
     }
 
     pub(crate) fn authorization(&self) -> Option<HeaderValue> {

@@ -173,6 +173,10 @@ impl Endpoint {
         self.credentials.authorization().filter(|_| self.is_https || is_here)
     }
 
+    pub(crate) fn token_edition(&self) -> u64 {
+        self.credentials.edition()
+    }
+
     fn host(&self) -> &str {
         self.authority.host().trim_matches(['[', ']'])
     }

@@ -20,6 +20,8 @@
 //! A client keeps to the cluster that its addresses led to when it connected: every request names that
 //! cluster, and any other refuses it. One address that answers is enough, also that of a tunnel or proxy.
 //!
+//! To keep thousands of requests in flight from one task, a [`Bulk`] takes less CPU than a future for each.
+//!
 //! For a cluster with TLS and tokens, give the [`Config`] its [`Credentials`].
 //!
 //! From the top down: `client` retries, as far as `throttle` and `rations` let it; `routes` knows which node leads which kernel; `link` keeps
@@ -28,6 +30,7 @@
 //! answer, `events` reads what actors emit, and `gateway` sends operators' requests.
 
 pub mod api;
+mod bulk;
 mod cancel;
 mod client;
 mod credentials;
@@ -44,12 +47,14 @@ mod paths;
 mod pipeline;
 mod probe;
 mod rations;
+mod recipient;
 mod referrals;
 mod request;
 mod routes;
 mod snapshots;
 mod throttle;
 
+pub use bulk::{Bulk, Ended};
 pub use cancel::Cancelled;
 pub use client::{Client, Config, PACKETS_PER_S, fresh_key};
 pub use crank_abi::Address;

@@ -36,6 +36,7 @@ use crate::endpoint::drive;
 use crate::metronome::Metronome;
 use crate::pipeline::{Pipeline, Told};
 use crate::probe::Probe;
+use crate::recipient::Recipient;
 use crate::referrals::{self, Referrals};
 use crate::request::read_line;
 use crate::{Endpoint, Request};
@@ -88,8 +89,8 @@ struct Line {
     has_requests_out: AtomicBool,
     /// Why it is down, if the node refused the token or the stream, or is of another cluster.
     shut_out: Mutex<Option<Problem>>,
-    /// The token that opened the last stream.
-    token: Mutex<Option<header::HeaderValue>>,
+    /// The token that opened the last stream, and its edition or an earlier one.
+    token: Mutex<(Option<header::HeaderValue>, u64)>,
     /// Whether anything has arrived since the last tick.
     heard: AtomicBool,
     /// The attempts since anything has arrived.
@@ -186,9 +187,21 @@ impl Link {
 
     /// Sends a request once.
     pub async fn attempt(&self, request: &Request, deadline: Instant) -> Told {
+        let (recipient, told) = Recipient::future();
+        self.begin(request, [Instant::now(), deadline], || recipient)?;
+        self.conclude(told.await.ok())
+    }
+
+    /// The first half of an attempt that lasts from one moment to another. It has a recipient only if it does not fail at once.
+    pub fn begin(
+        &self,
+        request: &Request,
+        span: [Instant; 2],
+        recipient: impl FnOnce() -> Recipient,
+    ) -> Result<(), Problem> {
         self.attempts.fetch_add(1, Relaxed);
         self.line.unheard_attempts.fetch_add(1, Relaxed);
-        let told = match &mut *self.line.pipeline.lock() {
+        match &mut *self.line.pipeline.lock() {
             Some(pipeline) if pipeline.unsent_bytes() >= self.line.unsent_bytes_max() => {
                 return Err(Problem::held_back(
                     "the node takes requests more slowly than they come",
@@ -197,19 +210,24 @@ impl Link {
             Some(_) if self.task.get().is_some() && self.line.has_new_token() => {
                 return Err(Problem::unsent("the stream for the new token is not open yet"));
             }
-            Some(pipeline) => pipeline.push(request, deadline),
+            Some(pipeline) => pipeline.add(request, span, recipient()),
             None => {
                 let silent = || Problem::unsent(format!("{} does not answer", self.endpoint()));
                 let refusal = self.line.shut_out.lock().clone();
                 return Err(refusal.filter(|_| !self.line.has_new_token()).unwrap_or_else(silent));
             }
-        };
+        }
         self.task.get_or_init(|| {
             // The next attempt may come before the task has run.
             self.line.adopt_token();
             tokio::spawn(self.line.clone().keep_open())
         });
-        let told = told.await.unwrap_or_else(|_| Err(self.line.lost("the client gave it up")));
+        Ok(())
+    }
+
+    /// The second half, given what its recipient was told, if anything.
+    pub fn conclude(&self, told: Option<Told>) -> Told {
+        let told = told.unwrap_or_else(|| Err(self.line.lost("the client gave it up")));
         told.map_err(|problem| match problem.status == 401 && self.line.has_new_token() {
             true => self.line.lost("the token was replaced"),
             false => problem,
@@ -256,11 +274,13 @@ impl Line {
     }
 
     fn adopt_token(&self) {
-        *self.token.lock() = self.endpoint.authorization();
+        let edition = self.endpoint.token_edition();
+        *self.token.lock() = (self.endpoint.authorization(), edition);
     }
 
     fn has_new_token(&self) -> bool {
-        self.endpoint.authorization() != *self.token.lock()
+        let (token, edition) = &*self.token.lock();
+        self.endpoint.token_edition() != *edition && self.endpoint.authorization() != *token
     }
 
     fn unsent_bytes_max(&self) -> usize {

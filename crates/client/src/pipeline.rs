@@ -9,11 +9,11 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::api::Problem;
 use crate::client::ATTEMPT_LIMIT;
+use crate::recipient::Recipient;
 use crate::{Answer, Request};
 
 /// Lines have gathered once they are this part of those that are unanswered. By Little's law, that takes
@@ -54,21 +54,30 @@ struct Waiting {
     deadline: Instant,
     /// When its request's time is up.
     end: Instant,
-    tell: oneshot::Sender<Told>,
+    recipient: Recipient,
 }
 
 impl Pipeline {
-    /// Adds a request to the stream. Whatever happens, its receiver is told something.
-    pub fn push(&mut self, request: &Request, end: Instant) -> oneshot::Receiver<Told> {
-        let deadline = end.min(Instant::now() + ATTEMPT_LIMIT);
-        let (tell, told) = oneshot::channel();
+    /// Adds a request to the stream. Whatever happens, its recipient is told something.
+    pub fn add(&mut self, request: &Request, [now, end]: [Instant; 2], recipient: Recipient) {
+        let deadline = end.min(now + ATTEMPT_LIMIT);
         request.write_line(&mut self.unsent);
-        self.waiting.push_back(Some(Waiting { deadline, end, tell }));
+        self.waiting.push_back(Some(Waiting { deadline, end, recipient }));
         self.first_deadline = Some(self.first_deadline.map_or(deadline, |it| it.min(deadline)));
         let is_news = !self.is_gathering || self.has_gathered();
         if let Some(writer) = self.writer.take_if(|_| is_news) {
             writer.wake();
         }
+    }
+
+    #[cfg(test)]
+    pub fn push(
+        &mut self,
+        request: &Request,
+        end: Instant,
+    ) -> tokio::sync::oneshot::Receiver<Told> {
+        let (recipient, told) = Recipient::future();
+        self.add(request, [Instant::now(), end], recipient);
         told
     }
 
@@ -135,7 +144,7 @@ impl Pipeline {
         }
         let slot = index.checked_sub(self.first).and_then(|n| self.waiting.get_mut(n as usize));
         if let Some(waiting) = slot.and_then(Option::take) {
-            let _ = waiting.tell.send(told);
+            waiting.recipient.tell(told);
         }
         self.trim();
     }
@@ -154,7 +163,7 @@ impl Pipeline {
         let due = |it: &Waiting| if is_in_mid_answer { it.end } else { it.deadline };
         for slot in &mut self.waiting {
             if let Some(waiting) = slot.take_if(|waiting| due(waiting) <= now) {
-                let _ = waiting.tell.send(Err(Problem::unanswered("no answer came in time")));
+                waiting.recipient.tell(Err(Problem::unanswered("no answer came in time")));
             }
         }
         self.first_deadline = self.waiting.iter().flatten().map(|waiting| waiting.deadline).min();
@@ -167,7 +176,7 @@ impl Pipeline {
         for (index, waiting) in (self.first..).zip(self.waiting) {
             let problem = if index < self.first_unsent { sent } else { &unsent };
             if let Some(waiting) = waiting {
-                let _ = waiting.tell.send(Err(problem.clone()));
+                waiting.recipient.tell(Err(problem.clone()));
             }
         }
     }

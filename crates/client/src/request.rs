@@ -265,6 +265,11 @@ impl fmt::Debug for Request {
 }
 
 impl Answer {
+    /// Whether it only says that a call runs, whose result is awaited.
+    pub(crate) fn leaves_running(&self, request: &Request) -> bool {
+        self.result.is_none() && request.awaits_result()
+    }
+
     /// Decodes the result. One that is absent reads as `null`, and one that JSON cannot hold is an error.
     pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> serde_json::Result<T> {
         if self.result_cbor.is_some() {

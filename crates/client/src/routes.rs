@@ -100,17 +100,17 @@ impl Routes {
         self.table.read().kernel_of(actor)
     }
 
-    /// The best node for an actor: its leader, another replica, or any. One that has gone quiet is the last
+    /// The best node for a kernel: its leader, another replica, or any. One that has gone quiet is the last
     /// choice, since any other forwards to whoever leads now.
     ///
     /// After every third failure the leader is passed over. A node that is cut off from its peers but not from
     /// us would otherwise hold a request for as long as our routes name it.
-    pub fn choose(&self, actor: Address<'_>, failures: u32) -> Arc<Link> {
+    pub fn choose(&self, kernel: Option<u32>, failures: u32) -> Arc<Link> {
         if let Some(leaders) = self.shared.referrals.take() {
             self.table.write().follow(leaders);
         }
         let table = self.table.read();
-        let hosts = table.kernel_of(actor).map(|kernel| &table.kernels[kernel as usize]);
+        let hosts = kernel.and_then(|kernel| table.kernels.get(kernel as usize));
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
         match leader.filter(|leader| failures % 3 != 2 && leader.is_responsive()) {
             Some(leader) => leader.clone(),

@@ -10,7 +10,8 @@
 //! | `market`, `skew`, `names` | the firms and contracts that a seed stands for |
 //! | `funding` | what the firms open with |
 //! | `traffic` | what is sent, and when |
-//! | `trading` | one request's life: sent, answered, checked, timed |
+//! | `trading` | one request's life: entered in the books, answered, checked |
+//! | `worker` | one thread's requests in flight |
 //! | `check` | what the answers must be |
 //! | `closing` | the final books |
 //! | `copies` | several generators sharing one run |
@@ -36,6 +37,7 @@ mod storm;
 mod tally;
 mod trading;
 mod traffic;
+mod worker;
 
 pub use load::{Load, Watch};
 pub use market::Funding;

@@ -1,13 +1,13 @@
 //! A run: its options, and its three phases of opening, trading and closing.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_with;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use crank_client::api::Outcome;
-use crank_client::{Attempts, Client, CredentialFlags};
-use futures_util::{StreamExt, stream};
+use crank_client::{Client, CredentialFlags};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,16 +21,19 @@ use crate::progress::Progress;
 use crate::report::Report;
 use crate::skew::Skew;
 use crate::tally::Tally;
-use crate::trading::{Ending, Fate, Floor};
-use crate::traffic::{Order, Reads, Schedule, Surge, Traffic, pace};
+use crate::trading::{Fate, Floor};
+use crate::traffic::{Due, Reads, Schedule, Surge, Traffic, pace};
+use crate::worker::Worker;
 
 /// By default a set rate may leave this many in flight: about two seconds of Tidewater's peak.
 const PACED_IN_FLIGHT: usize = 300_000;
+/// The bursts that may wait for one thread. Later ones are not drawn until it has room, and are then overdue.
+const BURSTS_QUEUED: usize = 256;
 /// The rate that one thread is given by default, about a third of what it can send.
-const RATE_A_THREAD: f64 = 40_000.0;
-/// When saturating, there is one thread for so many cores. A request costs it under a fifth of what it costs the nodes,
+const RATE_A_THREAD: f64 = 60_000.0;
+/// When saturating, there is one thread for so many cores. A request costs it under an eighth of what it costs the nodes,
 /// and further threads would only make more and smaller writes.
-const CORES_A_THREAD: usize = 5;
+const CORES_A_THREAD: usize = 8;
 
 /// The options of `tidewater load`.
 #[derive(Debug, Clone, clap::Parser)]
@@ -153,12 +156,12 @@ impl Watch {
         self.stopped.store(true, Relaxed);
     }
 
-    fn count(&self, worker: usize, fate: Fate) {
+    pub(crate) fn count(&self, worker: usize, fate: Fate) {
         let Stripe(count) = &self.settled[worker % self.settled.len()];
         count.fetch_add(u64::from(fate == Fate::Settled), Relaxed);
     }
 
-    fn is_stopped(&self) -> bool {
+    pub(crate) fn is_stopped(&self) -> bool {
         self.stopped.load(Relaxed)
     }
 }
@@ -274,45 +277,43 @@ impl Load {
         let end = measured + Duration::from_secs(self.seconds.into());
         let tally = Tally::new(measured, self.seconds, crew.size());
         let traffic = |number| self.traffic(floor.market, self.share(), number);
-        let in_flight = self.in_flight().div_ceil(crew.size());
+        let (in_flight_max, timeout) = (self.in_flight().div_ceil(crew.size()), self.timeout());
+        let worker =
+            |number| Worker { number, floor, tally: &tally, watch, in_flight_max, timeout };
 
-        let place = async |client: &Client, worker: usize, (due, order): (Instant, Order)| {
-            // Orders queue here when too many are in flight. That time counts against them too.
-            let ending = match due.elapsed() < self.timeout() {
-                true => floor.place(client, order).await,
-                false => Ending::unanswered(Fate::Refused, Attempts::default()),
-            };
-            tally.record(worker, due, order, ending);
-            watch.count(worker, ending.fate);
-        };
         let saturate = || {
-            crew.together(0.., async |client, worker: usize| {
-                let mut traffic = traffic(worker as u32);
-                let times = std::iter::repeat_with(Instant::now);
-                let orders = times.take_while(|&now| now < end && !watch.is_stopped());
-                let trading = stream::iter(orders.filter_map(|now| {
-                    let time_s = (now - start).as_secs_f64() - f64::from(self.warmup);
-                    Some((now, traffic.next(floor.market, time_s)?))
-                }))
-                .for_each_concurrent(in_flight, |order| place(client, worker, order));
-                floor.resolve_doubts_during(client, trading).await
+            crew.together(0.., async |client, number: usize| {
+                let (worker, mut traffic) = (worker(number), traffic(number as u32));
+                let draw = async |orders: &mut Vec<Due>, room| {
+                    let at = Instant::now();
+                    let time_s = (at - start).as_secs_f64() - f64::from(self.warmup);
+                    let drawn = repeat_with(|| traffic.next(floor.market, time_s)).flatten();
+                    let room = if at < end { room } else { 0 };
+                    orders.extend(drawn.take(room).map(|order| Due { at, order }));
+                    at < end
+                };
+                floor.resolve_doubts_during(client, worker.trade(client, draw)).await
             })
         };
         let keep_pace = || {
-            let channels = (0..crew.size()).map(|_| mpsc::channel(BULK_IN_FLIGHT));
+            let channels = (0..crew.size()).map(|_| mpsc::channel(BURSTS_QUEUED));
             let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
             let orders = traffic(0).scheduled(floor.market, self.schedule());
             std::thread::scope(|scope| {
                 scope.spawn(move || pace(orders, (start, end), &senders));
-                crew.together(
-                    receivers.into_iter().enumerate(),
-                    async |client, (worker, mut due)| {
-                        let trading = stream::poll_fn(|context| due.poll_recv(context))
-                            .take_while(|_| std::future::ready(!watch.is_stopped()))
-                            .for_each_concurrent(in_flight, |order| place(client, worker, order));
-                        floor.resolve_doubts_during(client, trading).await
-                    },
-                )
+                let receivers = receivers.into_iter().enumerate();
+                crew.together(receivers, async |client, (number, mut bursts)| {
+                    let (worker, mut burst) = (worker(number), Vec::new().into_iter());
+                    let take = async |orders: &mut Vec<Due>, room| {
+                        if burst.len() == 0 {
+                            let Some(next) = bursts.recv().await else { return false };
+                            burst = next.into_iter();
+                        }
+                        orders.extend(burst.by_ref().take(room));
+                        true
+                    };
+                    floor.resolve_doubts_during(client, worker.trade(client, take)).await
+                })
             })
         };
         self.progress().trade(&tally, &floor.findings, || {

@@ -11,7 +11,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 
 use crate::trading::{Ending, Fate};
-use crate::traffic::Order;
+use crate::traffic::{Due, Order};
 
 const KERNELS_WATCHED: usize = 1_024;
 /// A silence may be reported as this much longer than it was, so that threads seldom write to the same word.
@@ -63,8 +63,8 @@ impl Tally {
         }
     }
 
-    pub fn record(&self, worker: usize, due: Instant, order: Order, ending: Ending) {
-        let (Ending { fate, attempts: tried, kernel }, now) = (ending, Instant::now());
+    pub fn record(&self, worker: usize, due: Due, ending: Ending, now: Instant) {
+        let (Ending { fate, attempts: tried, kernel }, Due { at: due, order }) = (ending, due);
         let mut page = self.pages[worker].lock();
         if let Some(elapsed) = now.checked_duration_since(self.start) {
             if matches!(fate, Fate::Settled | Fate::Rejected) {

@@ -10,8 +10,10 @@ use futures_util::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::actors::{self, Settlement, Status, Trade};
-use crate::check::{Books, Chains, End, Findings, Mark, Offer, Verdict, require};
+use crate::actors::{self, Settlement, Status};
+use crate::check::{
+    Account, Books, Chains, ContractBook, End, Findings, FirmBook, Mark, Offer, Verdict, require,
+};
 use crate::crew::BULK_IN_FLIGHT;
 use crate::market::Market;
 use crate::traffic::Order;
@@ -36,6 +38,33 @@ pub(crate) struct Floor<'a> {
 /// A settlement without a certain end yet.
 pub(crate) struct Pending {
     request: Request,
+    offered: Offered,
+}
+
+/// What a request's answer is checked against.
+pub(crate) enum Expectation {
+    Settlement(Offered),
+    /// Boxed, or its snapshot would make every settlement's larger.
+    Read(Box<(Snapshot, ReadMarks)>),
+}
+
+/// What the books said of a contract or a firm before a read of it was sent.
+pub(crate) enum Snapshot {
+    Summary(u32, ContractBook),
+    Balance(u32, FirmBook),
+    Cash(u32, Account),
+}
+
+/// The latest batches that answers had named by then.
+pub(crate) struct ReadMarks {
+    home: Option<Mark>,
+    all: Vec<u64>,
+}
+
+type Sent = Result<Answer, Box<Error>>;
+
+/// A settlement, as the books know it.
+pub(crate) struct Offered {
     offer: Offer,
     mark: Option<Mark>,
     /// Whether it was given up once, so that a refusal no longer proves anything.
@@ -80,49 +109,66 @@ impl<'a> Floor<'a> {
         }
     }
 
+    /// Places an order, and waits for its end.
     pub async fn place(&self, client: &Client, order: Order) -> Ending {
-        // Reads are boxed, or their snapshots would make every settlement's future larger.
-        match order {
+        let (request, expectation) = self.begin(client, order);
+        let result = client.send(&request).await.map_err(Box::new);
+        self.end(request, expectation, result)
+    }
+
+    /// Enters an order in the books, and makes its request.
+    pub fn begin(&self, client: &Client, order: Order) -> (Request, Expectation) {
+        let Self { market, books, .. } = self;
+        let (request, before) = match order {
             Order::Settle { contract, trade } => {
-                self.settle(client, self.offer(client, contract, trade)).await
+                let request = actors::settle(market.contract_id(contract), trade);
+                let (offer, mark) = (books.offer(contract, trade), self.mark(client, &request));
+                return (request, Expectation::Settlement(Offered { offer, mark, doubted: false }));
             }
-            Order::Summary { contract } => Box::pin(self.read_summary(client, contract)).await,
-            Order::Balance { firm } => Box::pin(self.read_balance(client, firm)).await,
-            Order::Cash { firm } => Box::pin(self.read_cash(client, firm)).await,
-        }
+            Order::Summary { contract } => (
+                actors::summary(market.contract_id(contract)),
+                Snapshot::Summary(contract, books.contract(contract)),
+            ),
+            Order::Balance { firm } => {
+                (actors::balance(market.firm_id(firm)), Snapshot::Balance(firm, books.firm(firm)))
+            }
+            Order::Cash { firm } => {
+                (actors::cash(market.firm_id(firm)), Snapshot::Cash(firm, books.cash(firm)))
+            }
+        };
+        let marks = self.mark_read(client, &request);
+        (request, Expectation::Read(Box::new((before, marks))))
     }
 
-    async fn read_summary(&self, client: &Client, contract: u32) -> Ending {
-        let before = self.books.contract(contract);
-        let request = actors::summary(self.market.contract_id(contract));
-        self.read(client, request, |read| self.books.check_summary(contract, &before, read)).await
+    /// Checks how a request has ended, and enters that.
+    pub fn end(&self, request: Request, expectation: Expectation, result: Sent) -> Ending {
+        let (before, marks) = match expectation {
+            Expectation::Settlement(offered) => {
+                return self.end_settlement(Pending { request, offered }, result);
+            }
+            Expectation::Read(read) => *read,
+        };
+        self.end_read(&request, &marks, result, |answer| match &before {
+            Snapshot::Summary(contract, it) => {
+                self.books.check_summary(*contract, it, &decode(answer)?)
+            }
+            Snapshot::Balance(firm, it) => self.books.check_balance(*firm, it, &decode(answer)?),
+            Snapshot::Cash(firm, it) => self.books.check_cash(*firm, it, decode(answer)?),
+        })
     }
 
-    async fn read_balance(&self, client: &Client, firm: u32) -> Ending {
-        let before = self.books.firm(firm);
-        let request = actors::balance(self.market.firm_id(firm));
-        self.read(client, request, |read| self.books.check_balance(firm, &before, read)).await
-    }
-
-    async fn read_cash(&self, client: &Client, firm: u32) -> Ending {
-        let before = self.books.cash(firm);
-        let request = actors::cash(self.market.firm_id(firm));
-        self.read(client, request, |&read| self.books.check_cash(firm, &before, read)).await
-    }
-
-    fn offer(&self, client: &Client, contract: u32, trade: Trade) -> Pending {
-        let request = actors::settle(self.market.contract_id(contract), trade);
-        let (offer, mark) = (self.books.offer(contract, trade), self.mark(client, &request));
-        Pending { request, offer, mark, doubted: false }
-    }
-
-    /// Sends a settlement, for the first time or again.
+    /// Sends a settlement again.
     pub async fn settle(&self, client: &Client, pending: Pending) -> Ending {
-        let answer = match client.send(&pending.request).await {
+        let result = client.send(&pending.request).await.map_err(Box::new);
+        self.end_settlement(pending, result)
+    }
+
+    fn end_settlement(&self, pending: Pending, result: Sent) -> Ending {
+        let answer = match result {
             Ok(answer) => answer,
             Err(error) => return Ending::unanswered(self.give_up(pending, &error), error.attempts),
         };
-        let Pending { request, offer, mark, .. } = pending;
+        let Pending { request, offered: Offered { offer, mark, .. } } = pending;
         let mut fate = Fate::Wrong;
         let verdict = decode(&answer).and_then(|Settlement { status, reason }| {
             let end;
@@ -165,14 +211,15 @@ impl<'a> Floor<'a> {
         future::join(trade, resolve).await;
     }
 
-    fn give_up(&self, pending: Pending, error: &Error) -> Fate {
+    fn give_up(&self, mut pending: Pending, error: &Error) -> Fate {
         let fate = self.fate_of(&pending.request, error);
         match fate {
-            Fate::Refused if !pending.doubted => {
-                self.judge(&pending.request, self.books.end(pending.offer, End::Refused));
+            Fate::Refused if !pending.offered.doubted => {
+                self.judge(&pending.request, self.books.end(pending.offered.offer, End::Refused));
             }
             Fate::Refused | Fate::Unknown => {
-                self.in_doubt.lock().push_back(Pending { doubted: true, ..pending });
+                pending.offered.doubted = true;
+                self.in_doubt.lock().push_back(pending);
             }
             _ => {}
         }
@@ -185,17 +232,30 @@ impl<'a> Floor<'a> {
         request: Request,
         check: impl FnOnce(&T) -> Verdict,
     ) -> Ending {
-        let mark = self.mark(client, &request);
-        let marks = self.chains.mark_all();
-        match client.send(&request).await {
+        let marks = self.mark_read(client, &request);
+        let result = client.send(&request).await.map_err(Box::new);
+        self.end_read(&request, &marks, result, |answer| check(&decode(answer)?))
+    }
+
+    fn end_read(
+        &self,
+        request: &Request,
+        marks: &ReadMarks,
+        result: Sent,
+        check: impl FnOnce(&Answer) -> Verdict,
+    ) -> Ending {
+        match result {
             Ok(answer) => {
-                let verdict = decode(&answer).and_then(|read| check(&read));
-                let verdict = verdict.and(self.chains.check_read(mark, &answer));
-                self.judge(&request, verdict.and(self.chains.check_batches(&marks, &answer)));
+                let verdict = check(&answer).and(self.chains.check_read(marks.home, &answer));
+                self.judge(request, verdict.and(self.chains.check_batches(&marks.all, &answer)));
                 Ending { fate: Fate::Read, attempts: answer.attempts, kernel: answer.kernel }
             }
-            Err(error) => Ending::unanswered(self.fate_of(&request, &error), error.attempts),
+            Err(error) => Ending::unanswered(self.fate_of(request, &error), error.attempts),
         }
+    }
+
+    fn mark_read(&self, client: &Client, request: &Request) -> ReadMarks {
+        ReadMarks { home: self.mark(client, request), all: self.chains.mark_all() }
     }
 
     /// Our requests are all sound, so only errors that pass are excused.

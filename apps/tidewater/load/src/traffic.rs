@@ -40,6 +40,13 @@ pub(crate) enum Order {
     Cash { firm: u32 },
 }
 
+/// An order, and when it is due.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Due {
+    pub at: Instant,
+    pub order: Order,
+}
+
 /// When a run's orders are due, as a Poisson process. Time counts from the end of the warm-up.
 #[derive(Clone, Copy)]
 pub(crate) struct Schedule {
@@ -64,6 +71,16 @@ pub(crate) struct Traffic {
     share: Share,
     reads: Option<Reads>,
     last_settled: Option<u32>,
+}
+
+impl Order {
+    /// The contract that it trades or reads.
+    pub fn contract(self) -> Option<u32> {
+        match self {
+            Self::Settle { contract, .. } | Self::Summary { contract } => Some(contract),
+            Self::Balance { .. } | Self::Cash { .. } => None,
+        }
+    }
 }
 
 impl Schedule {
@@ -139,20 +156,20 @@ impl Traffic {
 pub(crate) fn pace(
     orders: impl Iterator<Item = (Duration, Order)>,
     (start, end): (Instant, Instant),
-    workers: &[Sender<(Instant, Order)>],
+    workers: &[Sender<Vec<Due>>],
 ) {
-    let (mut now, mut bursts) = (start, 0);
-    for (number, (elapsed, order)) in orders.enumerate() {
-        let due = start + elapsed;
-        bursts += usize::from(number % BURST_ORDERS_MAX == 0);
-        if due > now {
-            if let Some(early) = due.checked_duration_since(Instant::now()) {
-                std::thread::sleep(early.max(BURST_GAP));
-            }
+    let mut orders = orders.map(|(elapsed, order)| Due { at: start + elapsed, order }).peekable();
+    let mut now = start;
+    for worker in workers.iter().cycle() {
+        let Some(first) = orders.peek() else { break };
+        if first.at > now {
+            // One that fell due while the last burst was drawn waits too, or it would be a burst by itself.
+            let due = first.at.max(now + BURST_GAP);
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
             now = Instant::now();
-            bursts += 1;
         }
-        if workers[bursts % workers.len()].blocking_send((due, order)).is_err() {
+        let due = std::iter::from_fn(|| orders.next_if(|it| it.at <= now));
+        if worker.blocking_send(due.take(BURST_ORDERS_MAX).collect()).is_err() {
             return;
         }
     }
@@ -179,10 +196,13 @@ mod tests {
     #[test]
     fn orders_that_are_overdue_are_shared_among_all_workers() {
         let channels = (0..4).map(|_| tokio::sync::mpsc::channel(8 * BURST_ORDERS_MAX));
-        let (senders, receivers): (Vec<_>, Vec<_>) = channels.unzip();
+        let (senders, mut receivers): (Vec<_>, Vec<_>) = channels.unzip();
         let orders = (0..8 * BURST_ORDERS_MAX).map(|_| (Duration::ZERO, Order::Cash { firm: 0 }));
         pace(orders, (Instant::now(), Instant::now()), &senders);
-        assert!(receivers.iter().all(|receiver| receiver.len() == 2 * BURST_ORDERS_MAX));
+        for receiver in &mut receivers {
+            let orders = std::iter::from_fn(|| receiver.try_recv().ok()).flatten();
+            assert_eq!(orders.count(), 2 * BURST_ORDERS_MAX);
+        }
     }
 
     #[test]

@@ -116,3 +116,40 @@ async fn a_timeout_may_be_endless() {
     client.send(&read()).await.unwrap();
     client.with_timeout(Duration::MAX).send(&read()).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_bulk_retries_with_the_same_key_and_gives_each_request_back_with_its_tag() {
+    let lines = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let url = serve("a", {
+        let lines = lines.clone();
+        move |asked| {
+            let line: Value = serde_json::from_str(asked).ok()?;
+            let mut lines = lines.lock().unwrap();
+            let is_repeat = lines.contains(&line);
+            lines.push(line.clone());
+            Some(match line["args"].as_u64()? % 4 {
+                1 if !is_repeat => {
+                    json!({"status": 504, "code": "timeout", "outcome": "unknown", "detail": ""})
+                }
+                2 if !is_repeat => json!({"status": 202, "request": "0-1-00"}),
+                3 => {
+                    json!({"status": 400, "code": "bad_argument", "outcome": "refused", "detail": ""})
+                }
+                _ => json!({"status": 200, "result": line["args"]}),
+            })
+        }
+    });
+    let client = Client::connect(Config::new(&url).unwrap().timeout(PATIENCE)).await.unwrap();
+    let (mut bulk, mut ended) = (client.bulk(), Vec::new());
+    for number in 0..40_u32 {
+        bulk.push(Request::call("firm", "f1", "pay").args(&number).unwrap(), number);
+    }
+    while !bulk.is_empty() {
+        bulk.next_ended(&mut ended).await;
+    }
+    assert_eq!((ended.len(), lines.lock().unwrap().len()), (40, 60));
+    for crank_client::Ended { request, tag, result } in ended {
+        assert_eq!(result.ok().map(|it| it.decode().unwrap()), (tag % 4 != 3).then_some(tag));
+        assert_eq!(request.may_be_saved(), tag % 4 != 3);
+    }
+}

@@ -8,6 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::account::Account;
 use super::contract::ContractBook;
 use super::firm::{Amounts, FirmBook, Place};
+use super::prefetch::prefetch;
 use super::{Verdict, require};
 use crate::actors::{Balance, Summary, Trade};
 use crate::market::{Asset, Funding, Market, PLENTY, Terms, symbol_name, symbol_named};
@@ -34,7 +35,8 @@ pub(crate) struct Books<'a> {
 
 struct Contract {
     book: Mutex<ContractBook>,
-    /// Those of its symbol at the buyer and the seller.
+    /// The buyer and the seller, and where each has the account of its symbol.
+    firms: [u32; 2],
     places: [Place; 2],
 }
 
@@ -62,17 +64,27 @@ impl<'a> Books<'a> {
         let contract = |contract| {
             let Terms { buyer, seller, symbol } = market.terms(contract);
             let places = [buyer, seller].map(|firm| firms[firm as usize].place_of(symbol));
-            Contract { book: Mutex::default(), places }
+            Contract { book: Mutex::default(), firms: [buyer, seller], places }
         };
         let contracts = (0..market.contracts()).map(contract).collect();
         Self { market, complete, firms: firms.into_iter().map(Mutex::new).collect(), contracts }
     }
 
+    /// Has the accounts that trades on these contracts need fetched from memory. Each step fetches what leads to the next.
+    pub fn prefetch(&self, contracts: impl Iterator<Item = u32> + Clone) {
+        contracts.clone().for_each(|contract| prefetch(&self.contracts[contract as usize]));
+        let sides = contracts.flat_map(|contract| {
+            let Contract { firms, places, .. } = &self.contracts[contract as usize];
+            [0, 1].map(|side| (&self.firms[firms[side] as usize], places[side]))
+        });
+        sides.clone().for_each(|(firm, _)| prefetch(firm));
+        sides.for_each(|(firm, place)| prefetch(firm.lock().shares_at(place)));
+    }
+
     /// Records a trade before it is first sent.
     pub fn offer(&self, contract: u32, trade: Trade) -> Offer {
-        let Terms { buyer, seller, .. } = self.market.terms(contract);
-        let Contract { ref book, places: [bought, sold] } = self.contracts[contract as usize];
-        self.warm(contract, [buyer, seller]);
+        let Contract { ref book, firms: [buyer, seller], places: [bought, sold] } =
+            self.contracts[contract as usize];
         book.lock().record(trade.qty, None);
 
         let moved = Amounts { cost: trade.qty * trade.price, qty: trade.qty };
@@ -85,7 +97,6 @@ impl<'a> Books<'a> {
     /// Records a trade's end, and checks that it could have ended so.
     pub fn end(&self, offer: Offer, end: End) -> Verdict {
         let Offer { contract, moved, sides: [buyer, seller] } = offer;
-        self.warm(contract, [buyer.firm, seller.firm]);
         self.contracts[contract as usize].book.lock().record(moved.qty, Some(end));
         let cash = *self.lock(buyer.firm).buy(buyer.place, moved, Some(end));
         let shares = *self.lock(seller.firm).sell(seller.place, moved, Some(end));
@@ -184,12 +195,6 @@ impl<'a> Books<'a> {
         let shares =
             book.shares().map(|(symbol, _, account)| (Asset::Shares(symbol), account.net()));
         shares.chain([(Asset::Cash, book.cash().net())]).collect::<Vec<_>>().into_iter()
-    }
-
-    /// Reads three locks in a row. Taking a lock waits for memory, and this way the three waits overlap.
-    fn warm(&self, contract: u32, firms: [u32; 2]) {
-        let contract = self.contracts[contract as usize].book.is_locked();
-        std::hint::black_box((contract, firms.map(|firm| self.firms[firm as usize].is_locked())));
     }
 
     fn lock(&self, firm: u32) -> MutexGuard<'_, FirmBook> {

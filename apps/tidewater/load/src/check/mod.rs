@@ -12,13 +12,17 @@ mod books;
 mod chain;
 mod contract;
 mod firm;
+mod prefetch;
 #[cfg(test)]
 mod tests;
 
 use parking_lot::Mutex;
 
+pub(crate) use self::account::Account;
 pub(crate) use self::books::{Books, End, Offer, owned};
 pub(crate) use self::chain::{Chains, Mark};
+pub(crate) use self::contract::ContractBook;
+pub(crate) use self::firm::FirmBook;
 
 /// The first few findings say what is wrong. Thousands more would only bury them.
 const FINDINGS_KEPT: usize = 20;
