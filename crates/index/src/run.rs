@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, BranchBooks, Hash, KernelId, KeyDigest, Mark, Time};
+use crank_kernel::{BatchIndex, BranchBooks, Hash, KernelId, KeyDigest, Mark, Time, prefetch};
 use crank_node::LONGEST_HOLD;
 use crank_node::excerpt::{Excerpt, Record, Tag};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ use crate::{Audience, Entry, Place, StoreError};
 /// Before compression. A page takes no further record once it is this large.
 const PAGE_BYTES: usize = 16 << 10;
 const COMPRESSION_LEVEL: i32 = -1;
+/// Events are fetched from memory so many ahead of the one that is packed.
+const AHEAD: usize = 8;
 /// The rest of a tag, and the number of a page.
 const POINTER_BYTES: usize = 5;
 
@@ -75,8 +77,12 @@ impl Run {
             |(number, (_, record)): (u64, &(_, Record<'_>))| u64::from(record.tag.0) << 32 | number;
         let mut order: Vec<u64> = (0..).zip(&events).map(rank).collect();
         order.sort_unstable();
-        let events = order.into_iter().map(|rank| {
-            let (mark, Record { tag, position, bytes }) = events[rank as u32 as usize];
+        let event = |rank: &u64| &events[*rank as u32 as usize];
+        let events = order.iter().enumerate().map(|(nth, rank)| {
+            // In this order they lie all over memory.
+            order.get(nth + 2 * AHEAD).inspect(|later| prefetch(event(later)));
+            order.get(nth + AHEAD).inspect(|later| prefetch(event(later).1.bytes));
+            let (mark, Record { tag, position, bytes }) = *event(rank);
             (tag.0.to_be_bytes(), mark.time, mark.batch, position, Raw::new(bytes))
         });
         run.pack_events(events, &mut packer)?;
@@ -205,7 +211,7 @@ impl Packer {
 
     /// Returns a page if the row has filled it.
     fn add(&mut self, row: &impl Serialize) -> Result<Option<Vec<u8>>, StoreError> {
-        self.open = postcard::to_extend(row, std::mem::take(&mut self.open))?;
+        crank_kernel::append_encoded(&mut self.open, row);
         if self.open.len() < PAGE_BYTES { Ok(None) } else { self.close() }
     }
 

@@ -172,8 +172,7 @@ impl Excerpt {
             |bytes: &[u8]| u32::try_from(bytes.len()).expect("fuel bounds a batch's outputs");
         let start = offset(&self.bytes);
         self.bytes.extend_from_slice(head);
-        self.bytes = postcard::to_extend(rest, std::mem::take(&mut self.bytes))
-            .expect("our own types always encode");
+        crank_kernel::append_encoded(&mut self.bytes, rest);
         start..offset(&self.bytes)
     }
 }

@@ -26,9 +26,9 @@ pub struct Wanted {
 
 impl Wanted {}
 
-/// Those of a kernel's wanted members that keep its index. The preferred leader is spared, if every majority has another.
+/// Those of a kernel's wanted members that keep its index. The first are spared, as far as every majority has another.
 pub fn indexers(members: &[NodeId]) -> &[NodeId] {
-    if members.len() >= 3 { &members[1..] } else { members }
+    &members[members.len().saturating_sub(1) / 2..]
 }
 
 /// What is wanted for every kernel.

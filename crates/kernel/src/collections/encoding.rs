@@ -35,9 +35,9 @@ pub(crate) struct Word(#[serde(with = "crank_abi::words")] pub u64);
 #[error("not postcard")]
 pub(crate) struct Malformed;
 
-/// Writes a value at the end of a buffer.
+/// Writes a value at the end of a buffer, as postcard would, but sooner.
 #[inline(always)]
-pub(crate) fn append(buffer: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
+pub fn append(buffer: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
     value.serialize(Writer(buffer)).expect("the kernel's types all encode");
 }
 

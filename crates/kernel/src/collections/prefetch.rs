@@ -6,7 +6,7 @@ const BYTES_MAX: usize = 4096;
 
 /// Starts to bring a value into the cache, and does not wait for it.
 #[inline(always)]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     let end = start.wrapping_add(size_of_val(value).min(BYTES_MAX));
     let mut next = start.wrapping_sub(start.addr() % LINE_BYTES);

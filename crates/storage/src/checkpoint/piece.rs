@@ -79,7 +79,7 @@ impl From<PieceId> for Hash {
 impl Draft {
     pub fn push(&mut self, (key, value): Row<'_>) {
         let row = (serde_bytes::Bytes::new(key), value.map(serde_bytes::Bytes::new));
-        self.0 = postcard::to_extend(&row, std::mem::take(&mut self.0)).expect("bytes encode");
+        crank_kernel::append_encoded(&mut self.0, &row);
     }
 
     pub fn bytes(&self) -> usize {
