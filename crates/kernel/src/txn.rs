@@ -18,6 +18,7 @@ pub mod flushes;
 mod holders;
 pub mod holds;
 pub mod locks;
+pub mod paces;
 pub mod prepared;
 pub mod record;
 pub mod scope;
@@ -33,7 +34,9 @@ use self::crowds::Crowds;
 use self::decisions::Decisions;
 use self::flushes::Flushes;
 use self::locks::{Age, Lock, Locks};
+use self::paces::Paces;
 use self::record::{Record, Wait};
+use crate::api::rules::WAITING_MAX;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::table::HashedTable;
@@ -49,6 +52,7 @@ pub(crate) struct Transactions {
     clock: Register<(), LogicalTime>,
     pub crowds: Register<(), Crowds>,
     pub flushes: Register<(), Flushes>,
+    paces: Register<(), Paces>,
     pub locks: Locks,
     pub decisions: Decisions,
     index: Index,
@@ -65,10 +69,16 @@ struct Index {
     for_flushes: BTreeSet<(KernelId, BatchIndex, TxnId)>,
     for_rights: BTreeMap<u64, TxnId>,
     checks: BTreeSet<(Time, TxnId)>,
-    /// How many wait for each vat's actors.
-    waiting_at: BTreeMap<VatId, u64>,
+    waiting_at: BTreeMap<VatId, Waiting>,
     /// The roots that a workflow has called.
     callees: BTreeMap<Handle, TxnId>,
+}
+
+/// How many wait for one vat's actors, and how many of those for a lock that they will keep.
+#[derive(Debug, Clone, Copy, Default)]
+struct Waiting {
+    all: u64,
+    keeping: u64,
 }
 
 impl Transactions {
@@ -76,11 +86,13 @@ impl Transactions {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
         let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
+        let paces = saved.take::<(), _>(Section::Paces)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
             crowds: Register::new(Section::Crowds, (), crowds),
             flushes: Register::new(Section::Flushes, (), flushes),
+            paces: Register::new(Section::Paces, (), paces),
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
             index: Index::default(),
@@ -145,6 +157,9 @@ impl Transactions {
         self.index.remove(&record, &mut self.locks);
         if let Wait::Lock { lock, .. } = record.wait {
             self.freed.push(lock);
+        }
+        if let Some(vat) = record.wait.vat().filter(|it| !self.index.waiting_at.contains_key(it)) {
+            self.paces.forget(vat);
         }
         Some(record)
     }
@@ -225,10 +240,18 @@ impl Transactions {
         self.index.checks.iter().take_while(move |it| it.0 <= now).map(|it| it.1)
     }
 
-    /// How many wait for a lock on one of a vat's actors, or for its amounts.
+    /// How full a vat is with those that wait for its locks or amounts, if `whole` is all that it can take.
     #[inline]
-    pub fn waiting_at(&self, vat: VatId) -> u64 {
-        self.index.waiting_at.get(&vat).copied().unwrap_or(0)
+    pub fn fill_of(&self, vat: VatId, whole: u64) -> u64 {
+        let Some(Waiting { all, keeping }) = self.index.waiting_at.get(&vat) else { return 0 };
+        let part = |count: u64, most: u64| count.saturating_mul(whole) / most;
+        part(*all, WAITING_MAX).max(part(*keeping, self.paces.limit(vat)))
+    }
+
+    /// Notes that one which was taken out is about to get a lock of this vat, and to keep it.
+    pub fn count_served(&mut self, vat: VatId, now: Time) {
+        let waiting = self.index.waiting_at.get(&vat).map_or(0, |it| it.keeping);
+        self.paces.count(vat, waiting, now);
     }
 
     /// The root that is to answer a call or a request.
@@ -261,7 +284,11 @@ impl Index {
             &Wait::Rights { ticket, .. } => _ = self.for_rights.insert(ticket, txn),
             Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
         }
-        record.wait.vat().inspect(|vat| *self.waiting_at.entry(*vat).or_default() += 1);
+        if let Some(vat) = record.wait.vat() {
+            let waiting = self.waiting_at.entry(vat).or_default();
+            waiting.all += 1;
+            waiting.keeping += u64::from(record.waits_to_keep());
+        }
         self.checks.extend(record.check_at.map(|time| (time, txn)));
         self.callees.extend(record.caller().map(|handle| (handle, txn)));
     }
@@ -279,9 +306,11 @@ impl Index {
             Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
         }
         if let Some(vat) = record.wait.vat()
-            && let Some(count) = self.waiting_at.remove(&vat).filter(|count| *count > 1)
+            && let Some(Waiting { all, keeping }) = self.waiting_at.remove(&vat)
+            && all > 1
         {
-            self.waiting_at.insert(vat, count - 1);
+            let keeping = keeping - u64::from(record.waits_to_keep());
+            self.waiting_at.insert(vat, Waiting { all: all - 1, keeping });
         }
         record.check_at.inspect(|time| _ = self.checks.remove(&(*time, txn)));
         record.caller().inspect(|handle| _ = self.callees.remove(handle));
@@ -294,14 +323,16 @@ impl Part for Transactions {
         self.clock.checkpoint(delta);
         self.crowds.checkpoint(delta);
         self.flushes.checkpoint(delta);
+        self.paces.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { records, clock, crowds, flushes, locks, decisions, index, freed } = self;
+        let Self { records, clock, crowds, flushes, paces, locks, decisions, index, freed } = self;
         records.list(listing);
         clock.list(listing);
         crowds.list(listing);
         flushes.list(listing);
+        paces.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::index", || (index, freed));

@@ -172,6 +172,11 @@ impl Record {
         Age { began: self.terms.began, txn: self.id() }
     }
 
+    /// Whether it waits for a lock that it will keep.
+    pub fn waits_to_keep(&self) -> bool {
+        self.takes_locks && matches!(self.wait, Wait::Lock { .. })
+    }
+
     pub fn claimant(&self) -> (Claimant, Age) {
         (if self.takes_locks { Claimant::Keeps } else { Claimant::Passes }, self.age())
     }

@@ -44,8 +44,8 @@ impl Crank<'_> {
         let is_crowded = met.clone().any(|it| it.is_crowded(now));
         match scope.run.busiest.filter(|_| is_crowded).map(|it| it.vat) {
             Some(vat) if self.kernel_of(vat) != self.state.id => {
-                // Its request is refused if too much waits there.
-                self.work.effects.located.push(vat);
+                // Its request is refused if too much waits there, or for the locks that it will need.
+                self.work.effects.located.extend(vats.iter().chain([&vat]));
                 Err(self.set_back(Setback::Moves(vat)))
             }
             _ => {

@@ -3,7 +3,7 @@
 use crank_abi::VatId;
 
 use crate::actors::ActorName;
-use crate::api::rules::{CHECK_MS, GLANCE_FUEL, LOCK_FUEL, WAITING_MAX};
+use crate::api::rules::{CHECK_MS, GLANCE_FUEL, LOCK_FUEL};
 use crate::crank::Crank;
 use crate::escrow::Birth;
 use crate::guest::Halt;
@@ -291,17 +291,19 @@ impl State {
         vat.inspect(|vat| self.count_waiting(*vat));
     }
 
-    /// Has what waits at a vat's actors, and is in no lane, count towards its backlog. A lock passes on only once for each round
-    /// trip, so far fewer may wait for one than for a turn.
+    /// Has what waits at a vat's actors, and is in no lane, count towards its backlog.
     #[inline]
     pub fn count_waiting(&mut self, vat: VatId) {
-        let waiting = self.txns.waiting_at(vat).saturating_mul(self.mail.quotas().vat_backlog);
-        self.mail.count_undecided(vat, self.tasks.undecided_in(vat) + waiting / WAITING_MAX);
+        let waiting = self.txns.fill_of(vat, self.mail.quotas().vat_backlog);
+        self.mail.count_undecided(vat, self.tasks.undecided_in(vat) + waiting);
     }
 
     /// Queues the next run of one that waits.
     pub fn wake(&mut self, txn: TxnId) {
         let Some(mut record) = self.take_record(txn) else { return };
+        if let Some(vat) = record.wait.vat().filter(|_| record.waits_to_keep()) {
+            self.txns.count_served(vat, self.head.time);
+        }
         let vat = record.wait.vat().filter(|it| self.mail.slots.owner(*it) == self.id);
         let vat = record.root.as_ref().map(|_| txn.vat).or(vat);
         match &mut record.wait {
