@@ -1,12 +1,9 @@
-//! The transactions that hold one lock.
-//!
-//! Thousands may share one at a busy escrow. They come and go in about the order of their ages, so each does that near an end of a queue.
-
-use std::collections::VecDeque;
+//! The transactions that hold one lock. Thousands may share one at a busy escrow, so none is searched for.
 
 use crate::KernelId;
 use crate::api::slots::Slots;
-use crate::messages::txn::TxnId;
+use crate::collections::lookup::Lookup;
+use crate::messages::txn::{LogicalTime, TxnId};
 use crate::txn::locks::Age;
 use crate::txn::record::Kernels;
 
@@ -16,37 +13,38 @@ pub(super) enum Holders {
     Many(Box<Many>),
 }
 
-#[derive(Default)]
 pub(super) struct Many {
-    /// Oldest first.
-    ages: VecDeque<Age>,
+    began: Lookup<TxnId, LogicalTime>,
     /// How many have their roots on each kernel, by its number.
     roots: Vec<u32>,
 }
 
 impl Holders {
-    /// Oldest first.
-    pub fn iter(&self) -> impl Iterator<Item = Age> {
-        let (first, second) = match self {
-            Self::One(age) => (std::slice::from_ref(age), &[][..]),
-            Self::Many(many) => many.ages.as_slices(),
+    /// In an order that differs on every replica.
+    pub fn unordered(&self) -> impl Iterator<Item = Age> {
+        let (one, many) = match self {
+            Self::One(age) => (Some(*age), None),
+            Self::Many(many) => (None, Some(many.began.unordered(0))),
         };
-        first.iter().chain(second).copied()
+        one.into_iter().chain(many.into_iter().flatten().map(|&(txn, began)| Age { began, txn }))
+    }
+
+    pub fn oldest_first(&self) -> Vec<Age> {
+        let mut ages = Vec::from_iter(self.unordered());
+        ages.sort_unstable();
+        ages
     }
 
     #[inline]
     pub fn has_other_than(&self, txn: TxnId) -> bool {
-        match self {
-            Self::One(age) => age.txn != txn,
-            Self::Many(many) => many.ages.len() > 1 || many.ages[0].txn != txn,
-        }
+        matches!(self, Self::Many(many) if many.began.len() > 1) || !self.contains(txn)
     }
 
     #[inline]
-    pub fn contains(&self, age: Age) -> bool {
+    pub fn contains(&self, txn: TxnId) -> bool {
         match self {
-            Self::One(own) => *own == age,
-            Self::Many(many) => many.find(age).is_ok(),
+            Self::One(own) => own.txn == txn,
+            Self::Many(many) => many.began.get(&txn).is_some(),
         }
     }
 
@@ -54,10 +52,10 @@ impl Holders {
     pub fn add(&mut self, age: Age, slots: Slots) {
         match self {
             Self::One(first) => {
-                let mut many = Box::<Many>::default();
-                many.roots.resize(slots.kernels as usize, 0);
+                let mut many =
+                    Many { began: Lookup::new(), roots: vec![0; slots.kernels as usize] };
                 [*first, age].into_iter().for_each(|it| many.add(it, slots));
-                *self = Self::Many(many);
+                *self = Self::Many(Box::new(many));
             }
             Self::Many(many) => many.add(age, slots),
         }
@@ -65,26 +63,26 @@ impl Holders {
 
     /// Says whether none is left then, in which case this must be dropped.
     #[inline]
-    pub fn remove(&mut self, age: Age, slots: Slots) -> bool {
+    pub fn remove(&mut self, txn: TxnId, slots: Slots) -> bool {
         match self {
-            Self::One(own) => *own == age,
+            Self::One(own) => own.txn == txn,
             Self::Many(many) => {
-                if let Ok(place) = many.find(age) {
-                    many.ages.remove(place);
-                    many.roots[slots.owner(age.txn.vat).0 as usize] -= 1;
+                if many.began.remove(&txn).is_some() {
+                    many.roots[slots.owner(txn.vat).0 as usize] -= 1;
                 }
-                many.ages.is_empty()
+                many.began.len() == 0
             }
         }
     }
 
     /// The kernels on which all but this one have their roots, in order.
-    pub fn roots_of_others(&self, user: Age, slots: Slots) -> Kernels {
-        let root = |age: Age| slots.owner(age.txn.vat);
+    pub fn roots_of_others(&self, user: TxnId, slots: Slots) -> Kernels {
         match self {
-            Self::One(age) => Kernels::from_iter((*age != user).then(|| root(*age))),
+            Self::One(own) => {
+                Kernels::from_iter((own.txn != user).then(|| slots.owner(own.txn.vat)))
+            }
             Self::Many(many) => {
-                let own = self.contains(user).then(|| root(user));
+                let own = self.contains(user).then(|| slots.owner(user.vat));
                 let counts = (0..).map(KernelId).zip(&many.roots);
                 counts.filter(|it| *it.1 > u32::from(own == Some(it.0))).map(|it| it.0).collect()
             }
@@ -93,17 +91,8 @@ impl Holders {
 }
 
 impl Many {
-    #[inline]
-    fn find(&self, age: Age) -> Result<usize, usize> {
-        match self.ages.back() {
-            Some(last) if *last < age => Err(self.ages.len()),
-            _ => self.ages.binary_search(&age),
-        }
-    }
-
     fn add(&mut self, age: Age, slots: Slots) {
-        let (Ok(place) | Err(place)) = self.find(age);
-        self.ages.insert(place, age);
+        self.began.add(age.txn, age.began);
         self.roots[slots.owner(age.txn.vat).0 as usize] += 1;
     }
 }

@@ -138,14 +138,22 @@ impl Locks {
         self.held.len() == 0
     }
 
+    /// Its holders, in an order that differs on every replica.
+    pub fn unordered_holders(&self, lock: Lock) -> impl Iterator<Item = Age> {
+        self.held.get(&lock).into_iter().flat_map(|it| it.1.unordered())
+    }
+
     /// Its holders, oldest first.
-    pub fn holders(&self, lock: Lock) -> impl Iterator<Item = Age> {
-        self.held.get(&lock).into_iter().flat_map(|it| it.1.iter())
+    pub fn holders(&self, lock: Lock) -> Vec<Age> {
+        self.held.get(&lock).map(|it| it.1.oldest_first()).unwrap_or_default()
     }
 
     /// The kernels on which the other holders have their roots.
     pub fn roots_of_others(&self, lock: Lock, user: Age) -> Kernels {
-        self.held.get(&lock).map(|it| it.1.roots_of_others(user, self.slots)).unwrap_or_default()
+        self.held
+            .get(&lock)
+            .map(|it| it.1.roots_of_others(user.txn, self.slots))
+            .unwrap_or_default()
     }
 
     /// Whether another holds it in a way that stands against this use.
@@ -168,7 +176,7 @@ impl Locks {
             self.held.add(lock, (wanted, Holders::One(age)));
             return Ok(Some(wanted));
         };
-        let is_holder = holders.contains(age);
+        let is_holder = holders.contains(age.txn);
         let mode = if is_holder { held.and(wanted) } else { wanted };
         if is_holder && mode == *held {
             return Ok(None);
@@ -189,14 +197,14 @@ impl Locks {
             return self.held.add(lock, (mode, Holders::One(age)));
         };
         *held = held.and(mode);
-        if !holders.contains(age) {
+        if !holders.contains(age.txn) {
             holders.add(age, self.slots);
         }
     }
 
     #[inline]
     pub fn release(&mut self, lock: Lock, age: Age) {
-        self.held.remove_if(&lock, |it| it.1.remove(age, self.slots));
+        self.held.remove_if(&lock, |it| it.1.remove(age.txn, self.slots));
     }
 
     pub fn claim(&mut self, lock: Lock, mode: Mode, (kind, age): (Claimant, Age)) {
@@ -235,8 +243,7 @@ impl Locks {
 
     /// All of it, in an order that is the same on every replica.
     pub fn describe(&self) -> impl Debug {
-        let held =
-            self.held.unordered(0).map(|(lock, it)| (lock, (it.0, Vec::from_iter(it.1.iter()))));
+        let held = self.held.unordered(0).map(|(lock, it)| (lock, (it.0, it.1.oldest_first())));
         (BTreeMap::from_iter(held), &self.claims)
     }
 }
@@ -276,7 +283,7 @@ mod tests {
                 false => locks.release(LOCK, *age),
             }
             for user in ages {
-                let others = locks.holders(LOCK).filter(|it| *it != user);
+                let others = locks.unordered_holders(LOCK).filter(|it| *it != user);
                 let roots =
                     std::collections::BTreeSet::from_iter(others.map(|it| SLOTS.owner(it.txn.vat)));
                 assert_eq!(locks.roots_of_others(LOCK, user), Kernels::from_iter(roots));

@@ -155,6 +155,13 @@ impl Scope {
 }
 
 impl RunState {
+    /// Numbers an ask whose answer may be pinned.
+    #[inline]
+    pub fn next_ask(&mut self) -> u32 {
+        self.asks = self.asks.saturating_add(1);
+        self.asks
+    }
+
     /// A copy of one whose first handler has yet to run.
     pub fn fresh_copy(&self) -> Self {
         let frame = Frame { role: self.frame.role, ..Frame::default() };

@@ -73,6 +73,11 @@ impl Tape {
         Letter::txn_message(last.letter.unchecked()).is_some_and(Calls::is_in)
     }
 
+    #[inline]
+    pub fn has_pin(&self, ask: u32) -> bool {
+        self.pins.binary_search_by_key(&ask, |it| it.0).is_ok()
+    }
+
     pub fn pinned(&self, ask: u32, what: u64) -> Option<&Pin> {
         let place = self.pins.binary_search_by_key(&ask, |it| it.0).ok()?;
         Some(&self.pins[place]).filter(|it| it.1 == what).map(|it| &it.2)

@@ -105,8 +105,7 @@ fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
     let mut stage = Stage::new();
     let hot = crowded_cell(&mut stage, 0);
     let firsts = [0; 100].map(|kernel| stage.cell(kernel));
-    // A callee whose answer depends on the call before it would still need a round trip each.
-    let program = format!("emit call {hot} {{ insert 1 }}");
+    let program = format!("emit call {hot} {{ set }}");
     let tickets = firsts.map(|first| stage.start(&first, &program));
     // One at a time, they would take over 600.
     stage.steps(200);
@@ -114,6 +113,19 @@ fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
         let Fate::Finished(finished) = stage.cluster.fate(ticket) else { panic!("it is open") };
         assert!(stage.cluster.events().any(|event| event.request == Some(finished.request)));
     }
+}
+
+#[test]
+fn a_request_that_is_refused_for_a_full_callee_sends_its_kernel_nothing() {
+    let mut stage = Stage::new();
+    let [first, callee] = [0, 1].map(|kernel| stage.cell(kernel));
+    stage.cluster.pull(&format!("cell/{callee}"), Command::Pause);
+    stage.cluster.drain();
+    let before = stage.cluster.deliveries();
+    let ticket = stage.start(&first, &format!("call {callee} {{ set }}"));
+    stage.cluster.drain();
+    assert!(matches!(stage.cluster.fate(ticket), Fate::Refused(_)));
+    assert_eq!(stage.cluster.deliveries() - before, 1);
 }
 
 #[test]

@@ -318,9 +318,10 @@ impl Writer<'_, '_> {
 
     /// Tries changes at the running part.
     fn try_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
-        let (ask, what) = self.next_pin(&changes);
+        let ask = self.crank.work.scope.run.next_ask();
+        let what = self.crank.work.scope.record.tape.has_pin(ask).then(|| self.hash_of(changes));
         let (is_branch, scope) = (parse_branch_id(self.actor.id).is_some(), &self.crank.work.scope);
-        match scope.record.tape.pinned(ask, what) {
+        match what.and_then(|what| scope.record.tape.pinned(ask, what)) {
             Some(Pin::AskedHome(wants)) => return Ok(Tried::AskHome(wants.clone())),
             Some(Pin::Refused(it)) => {
                 return Ok(Tried::Ruled(Ruling::Refused(it.0.clone(), it.1.clone())));
@@ -339,14 +340,13 @@ impl Writer<'_, '_> {
             false => self.make_changes(changes, manner)?,
         };
         self.crank.pass_on_interrupt()?;
-        let bit = 1
-            << (xxh3_64_with_seed(
-                home_id(self.actor.id).as_bytes(),
-                xxh3_64(self.actor.actor_type.as_bytes()),
-            ) % 64);
+        let Address { actor_type, id } = self.actor;
+        let bit = || {
+            1 << (xxh3_64_with_seed(home_id(id).as_bytes(), xxh3_64(actor_type.as_bytes())) % 64)
+        };
         let pin = match &tried {
             Tried::Ruled(Ruling::Refused(refusal, need)) => {
-                self.check_own_branches(bit, manner)?;
+                self.check_own_branches(bit(), manner)?;
                 let takes_locks = self.crank.work.scope.record.takes_locks;
                 takes_locks.then(|| Pin::Refused(Box::new((refusal.clone(), need.clone()))))
             }
@@ -354,15 +354,26 @@ impl Writer<'_, '_> {
                 if is_branch {
                     let root = self.crank.kernel_of(self.crank.work.scope.record.id().vat);
                     let thread = &mut self.crank.work.scope.run.thread;
-                    thread.path.branches |= bit;
+                    thread.path.branches |= bit();
                     thread.is_at_branch |= root != self.crank.state.id;
                 }
                 None
             }
             Tried::AskHome(wants) => Some(Pin::AskedHome(wants.clone())),
         };
-        pin.into_iter().for_each(|pin| self.crank.work.scope.record.tape.pin(ask, what, pin));
+        if let Some(pin) = pin {
+            let what = self.hash_of(changes);
+            self.crank.work.scope.record.tape.pin(ask, what, pin);
+        }
         Ok(tried)
+    }
+
+    /// Tells the changes of one pinned answer from others.
+    fn hash_of(&mut self, changes: &[Change<'_>]) -> u64 {
+        xxh3_64_with_seed(
+            encode(&mut self.crank.work.scratch, &changes),
+            xxh3_64(self.name.bytes()),
+        )
     }
 
     /// A home must not refuse what the transaction itself has put in or held at a branch.

@@ -488,7 +488,6 @@ impl Crank<'_> {
                 });
                 self.fuel += BYTE_FUEL * message.letter.len() as u64;
                 self.work.scope.run.outgoing.push(message);
-                self.work.scope.record.add_peer(kernel);
             }
             return Err(self.await_control());
         }
@@ -572,8 +571,12 @@ impl Crank<'_> {
     /// Runs the calls of a message on the tape, and replies. One that has replies itself is given back.
     pub(super) fn serve<'m>(&mut self, message: &'m Message) -> Result<Option<Replies<'m>>, Halt> {
         let bytes = Letter::txn_message(message.letter.read()?).ok_or_else(not_for_a_tape)?;
-        let Some(Calls { thread, number, are_side_by_side, calls, .. }) = Calls::read(bytes) else {
+        if !Calls::is_in(bytes) {
             return Replies::read(bytes).map(Some).ok_or_else(not_for_a_tape);
+        }
+        let calls = Calls::read(bytes).filter(|it| it.calls.iter().all(is_valid));
+        let Some(Calls { thread, number, are_side_by_side, calls, .. }) = calls else {
+            return Err(self.fail_whole(FailureKind::Violation, "a call is malformed".into()));
         };
         let record = &mut self.work.scope.record;
         if record.terms.keeps_undos && !record.takes_locks {
@@ -639,6 +642,15 @@ impl Crank<'_> {
 
 pub(super) fn actor_id(actor: Address<'_>) -> ActorId {
     ActorId::new(actor.actor_type, actor.id)
+}
+
+fn is_valid(Call { caller, envelope, .. }: &Call<'_>) -> bool {
+    let method = if envelope.method == ESCROW { "" } else { envelope.method };
+    let caller = if let Caller::Actor(actor) = caller { Some(*actor) } else { None };
+    caller
+        .into_iter()
+        .chain([envelope.to])
+        .all(|to| check_envelope(Envelope { to, method, argument: &[] }).is_ok())
 }
 
 #[cold]

@@ -8,12 +8,10 @@ use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX, VatId};
 use crate::collections::encoding::Reader;
 use crate::crank::Crank;
 use crate::crank::txn::calls::actor_id;
-use crate::crank::writer::check_envelope;
 use crate::messages::message::{Manner, Message, Start};
 use crate::messages::txn::{
-    AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Thread, TxnId, TxnMessage,
+    AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
 };
-use crate::parts::ESCROW;
 use crate::txn::record::{Record, Strife, Wait};
 use crate::txn::tape::Entry;
 use crate::{Fault, KernelId};
@@ -24,9 +22,12 @@ impl Crank<'_> {
     pub fn take_txn_message(&mut self, message: &Message, bytes: &[u8]) -> Result<(), Fault> {
         self.state.txns.see(message.sent());
         let sender = message.lane.from.kernel(self.state.mail.slots).unwrap_or(self.state.id);
+        if let Some(head) = Calls::read_head(bytes) {
+            return self.take_calls(message, sender, head);
+        }
         let Some(content) = TxnMessage::read(bytes) else { return Ok(()) };
         match content {
-            TxnMessage::Calls(calls) => self.take_calls(message, sender, calls),
+            TxnMessage::Calls(_) => unreachable!("they have a head"),
             TxnMessage::Replies(replies) => self.take_reply_to_part(message, sender, &replies),
             TxnMessage::Retry(txn) => self
                 .run_if(txn, |wait| matches!(wait, Wait::Turn | Wait::Lock { is_woken: true, .. })),
@@ -91,12 +92,10 @@ impl Crank<'_> {
         &mut self,
         message: &Message,
         sender: KernelId,
-        calls: Calls<'_>,
+        (terms, thread): (Terms, Thread),
     ) -> Result<(), Fault> {
-        let Calls { terms, thread, calls, .. } = calls;
         let (id, own) = (terms.id, self.state.id);
-        if !calls.iter().all(is_valid) || terms.fuel_factor > FUEL_FACTOR_MAX || id.txn.number == 0
-        {
+        if terms.fuel_factor > FUEL_FACTOR_MAX || id.txn.number == 0 {
             return Ok(());
         }
         if let Some(earlier) = id.attempt.checked_sub(1) {
@@ -286,13 +285,4 @@ impl Crank<'_> {
 
 fn is_open_root(record: &Record, id: AttemptId) -> bool {
     record.root.is_some() && record.terms.id == id
-}
-
-fn is_valid(Call { caller, envelope, .. }: &Call<'_>) -> bool {
-    let method = if envelope.method == ESCROW { "" } else { envelope.method };
-    let caller = if let Caller::Actor(actor) = caller { Some(*actor) } else { None };
-    caller
-        .into_iter()
-        .chain([envelope.to])
-        .all(|to| check_envelope(Envelope { to, method, argument: &[] }).is_ok())
 }

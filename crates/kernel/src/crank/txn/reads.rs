@@ -85,10 +85,10 @@ impl OpenChanges {
 }
 
 impl State {
-    /// The parts that hold this lock and have voted. Any other transaction is certainly undecided.
+    /// The parts that hold this lock and have voted, in any order. Any other transaction is certainly undecided.
     fn voters(&self, actor: &ActorName, item: Item<'_>) -> impl Iterator<Item = &Record> {
         let locks = Some(&self.txns.locks).filter(|it| !it.is_empty());
-        let holders = locks.map(|it| it.holders(Lock::of(actor, item)));
+        let holders = locks.map(|it| it.unordered_holders(Lock::of(actor, item)));
         holders
             .into_iter()
             .flatten()
@@ -125,7 +125,9 @@ impl State {
             Some(OpenChanges { id: record.terms.id, changes: changes.collect() })
                 .filter(|it| !it.changes.is_empty())
         };
-        self.voters(name, Item::Escrow).filter_map(of).collect()
+        let mut all = Vec::from_iter(self.voters(name, Item::Escrow).filter_map(of));
+        all.sort_unstable_by_key(|it| it.id);
+        all
     }
 
     /// The commits that this kernel has decided, and that some part may lack.

@@ -201,6 +201,7 @@ impl Crank<'_> {
                 }
                 record.flushed.push(reason);
             }
+            Wait::Replies { missing, .. } => missing.iter().for_each(|it| record.add_peer(*it)),
             // The rights may be at a branch that is down.
             Wait::Rights { .. } => self.let_others_pass(&mut record),
             _ => {}
@@ -243,7 +244,7 @@ impl Crank<'_> {
         if !self.state.txns.locks.is_held_against(lock, mode, waiter.id()) {
             return;
         }
-        for holder in Vec::from_iter(self.state.txns.locks.holders(lock)) {
+        for holder in self.state.txns.locks.holders(lock) {
             self.fuel += GLANCE_FUEL;
             let told = if holder > waiter.age() { Told::Wounded } else { Told::Awaited };
             // The waiter's own record is out of the table.

@@ -76,6 +76,14 @@ impl<'a> TxnMessage<'a> {
 }
 
 impl<'a> Calls<'a> {
+    /// Reads all that comes before the calls themselves.
+    #[inline(always)]
+    pub fn read_head(bytes: &[u8]) -> Option<(Terms, Thread)> {
+        let rest = &mut Reader(bytes.strip_prefix(&[CALLS])?);
+        let id = read_attempt(rest)?;
+        Some((read_terms(rest, id)?, read_thread(rest)?))
+    }
+
     pub fn is_in(bytes: &[u8]) -> bool {
         bytes.first() == Some(&CALLS)
     }
@@ -156,9 +164,18 @@ pub(crate) fn write_calls<'a: 'b, 'b>(
     calls.for_each(|call| call.write(bytes));
 }
 
-/// The actor that a message calls first, if it has calls.
+/// The actor that a message calls first, if it has calls and nothing rare before them.
 pub(crate) fn first_callee(bytes: &[u8]) -> Option<Address<'_>> {
-    Some(Calls::read(bytes)?.calls.first()?.envelope.to)
+    let rest = &mut Reader(bytes.strip_prefix(&[CALLS])?);
+    let [.., flags] = rest.fixed::<{ 20 + 42 }>()?;
+    (flags & HAS_RARE == 0).then_some(())?;
+    read_thread(rest)?;
+    rest.value::<(u32, bool, u32)>()?;
+    let [.., is_clients] = rest.fixed::<26>()?;
+    for _ in 0..if is_clients == 0 { 2 } else { 1 } {
+        rest.bytes().ok()?;
+    }
+    read_address(rest)
 }
 
 #[inline(never)]
@@ -345,6 +362,9 @@ mod tests {
             let mut bytes = Vec::new();
             message.write(&mut bytes);
             assert_eq!(format!("{:?}", TxnMessage::read(&bytes).unwrap()), format!("{message:?}"));
+            let is_usual =
+                matches!(&message, TxnMessage::Calls(it) if it.terms.placing == Placing::Free);
+            assert_eq!(first_callee(&bytes), is_usual.then_some(to));
             assert!((0..bytes.len()).all(|end| TxnMessage::read(&bytes[..end]).is_none()));
             bytes.push(0);
             assert!(TxnMessage::read(&bytes).is_none());
