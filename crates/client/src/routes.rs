@@ -112,6 +112,19 @@ impl Routes {
         let table = self.table.read();
         let hosts = table.kernel_of(actor).map(|kernel| &table.kernels[kernel as usize]);
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
+        static VIA: std::sync::LazyLock<Option<usize>> = std::sync::LazyLock::new(|| {
+            std::env::var_os("CRANK_VIA_FOLLOWERS").map(|_| rand::random::<u16>().into())
+        });
+        if let Some(((pick, hosts), leader)) = VIA.zip(hosts).zip(leader).filter(|_| failures == 0)
+        {
+            let mut followers = hosts.replicas.iter().filter(|it| !Arc::ptr_eq(it, leader));
+            let pick = pick + table.kernel_of(actor).unwrap_or(0) as usize;
+            let follower =
+                pick.checked_rem(followers.clone().count()).and_then(|it| followers.nth(it));
+            if let Some(follower) = follower.filter(|it| it.is_responsive()) {
+                return follower.clone();
+            }
+        }
         match leader.filter(|leader| failures % 3 != 2 && leader.is_responsive()) {
             Some(leader) => leader.clone(),
             None => hosts

@@ -18,6 +18,9 @@ use crate::step::StepId;
 use crate::way::{Detour, Way};
 use crate::{Config, Effect, Instant, Message, NodeId, Now, Remark, Reply, Tally, Write, WriteId};
 
+/// A message waits for a ride until so many of the shortest beats have passed since the last packet.
+const RIDE_BEATS: u32 = 5;
+
 pub struct Context {
     pub config: Config,
     pub now: Now,
@@ -44,6 +47,10 @@ pub struct Context {
     pub speedometer: Speedometer,
     pub beat: Beat,
     pub tally: Tally,
+    /// The followers that carry for the leaders here, with their kernels.
+    carriers: Vec<(KernelId, NodeId)>,
+    /// The leader for which this node has last carried something, and when.
+    pub carried_for: Option<(NodeId, Instant)>,
     next_write: WriteId,
 }
 
@@ -70,6 +77,8 @@ impl Context {
             speedometer: Speedometer::new(now.steady),
             beat: Beat::default(),
             tally: Tally::default(),
+            carriers: Vec::new(),
+            carried_for: None,
             next_write: WriteId(1),
         }
     }
@@ -87,8 +96,36 @@ impl Context {
     }
 
     pub fn send_by(&mut self, way: Way, to: NodeId, kernel: KernelId, body: Body) {
-        let detour = Detour::new(self.config.me, way, to);
-        self.post(way.first_hop(to), Message { kernel, body, detour });
+        let (first_hop, detour) = (way.first_hop(to), Detour::new(self.config.me, way, to));
+        let message = Message { kernel, body, detour };
+        let is_served =
+            |(leader, at)| leader == first_hop && self.since(at) < self.config.timing.heartbeat;
+        let has_rides = self.carriers.iter().any(|&(_, it)| it == first_hop)
+            || self.carried_for.is_some_and(is_served);
+        match has_rides && message.can_ride() {
+            true => self.post_riding(first_hop, message),
+            false => self.post(first_hop, message),
+        }
+    }
+
+    /// Names the followers that now carry for a kernel's leader.
+    pub fn set_carriers(&mut self, kernel: KernelId, carriers: impl Iterator<Item = NodeId>) {
+        self.carriers.retain(|&(it, _)| it != kernel);
+        self.carriers.extend(carriers.map(|carrier| (kernel, carrier)));
+        self.beat.set_contended(self.is_contended());
+    }
+
+    /// A carrier that is no member of that kernel, if there is one.
+    pub fn carrier_to(&self, kernel: KernelId) -> Option<NodeId> {
+        let (own, carrier) = self.carriers[(kernel.0 as usize).checked_rem(self.carriers.len())?];
+        (own != kernel && !self.config.placement.group(kernel).contains(&carrier))
+            .then_some(carrier)
+    }
+
+    /// Sends a message between a leader and its carrier, with the next batch or its acknowledgement.
+    pub fn post_riding(&mut self, to: NodeId, message: Message) {
+        let beats = if self.config.limits.trial & 1 == 0 { RIDE_BEATS } else { 0 };
+        self.post_paced(to, self.config.limits.beat * beats, message);
     }
 
     /// Answers a door, by the way that its latest try came. A leader gives its term and its time.
@@ -144,9 +181,9 @@ impl Context {
         self.speedometer.read(self.now.steady)
     }
 
-    /// Whether threads wait for cores here, so that it pays to send fewer packets even if something waits for that.
+    /// Whether threads wait for cores here, or would without carriers, so that it pays to send fewer packets even if something waits for that.
     pub fn is_contended(&self) -> bool {
-        self.speedometer.is_contended()
+        self.speedometer.is_contended() || !self.carriers.is_empty()
     }
 
     /// The next multiple of the heartbeat. All replicas keep this beat, so that their heartbeats to a

@@ -223,7 +223,9 @@ impl Door {
             tries: 0,
         };
         if here {
-            pending.send(cx, kernel, id, &mut self.last_number, (cx.config.me, None));
+            pending.send(cx, kernel, id, &mut self.last_number, (cx.config.me, None, Way::Direct));
+        } else if let Some(to) = pending.through_carrier(cx, kernel) {
+            pending.send(cx, kernel, id, &mut self.last_number, to);
         } else if !pending.pursue(cx, kernel, id, &mut self.last_number) {
             return;
         }
@@ -425,7 +427,8 @@ impl Pending {
                 };
                 if !self.sent.as_ref().is_some_and(awaited) {
                     self.abandon_try();
-                    self.send(cx, kernel, id, numbers, (leader.node, Some(leader.term)));
+                    let to = (leader.node, Some(leader.term), cx.routes.way(kernel));
+                    self.send(cx, kernel, id, numbers, to);
                 }
                 true
             }
@@ -447,14 +450,14 @@ impl Pending {
         kernel: KernelId,
         id: u64,
         numbers: &mut u64,
-        (to, term): (NodeId, Option<u64>),
+        (to, term, way): (NodeId, Option<u64>, Way),
     ) {
         if self.maybe_saved {
             cx.remark(kernel, Remark::ForwardedAgain);
         }
         *numbers += 1;
         self.tries += 1;
-        let way = term.map_or(Way::Direct, |_| cx.routes.way(kernel));
+
         let (first_hop, edition) = (way.first_hop(to), cx.routes.edition(kernel));
         // Nothing is lost on the way to this node's own leader, and it says so if it loses track of a call.
         let retry_at = match *self.operation {
@@ -480,6 +483,22 @@ impl Pending {
         let wait = until - cx.now.steady;
         let forward = Forward { slip, term, date, revocation, wait, operation };
         cx.send_by(way, to, kernel, Body::Forward(forward));
+    }
+
+    /// A combined read has a step for every kernel at once, and fences stand until the last is answered. Carriers send those
+    /// side by side. A read is never `refused` wrongly, so its leader need not have been heard lately.
+    fn through_carrier(
+        &self,
+        cx: &Context,
+        kernel: KernelId,
+    ) -> Option<(NodeId, Option<u64>, Way)> {
+        use Freshness::{Fenced, Lift};
+        let Operation::Read(_, Fenced { .. } | Lift { .. }) = *self.operation else { return None };
+        let (leader, carrier) = cx.routes.leader(kernel).zip(cx.carrier_to(kernel))?;
+        let is_plain =
+            cx.routes.way(kernel) == Way::Direct && ![cx.config.me, carrier].contains(&leader.node);
+        let is_plain = is_plain && cx.config.limits.trial & 8 == 0;
+        is_plain.then_some((leader.node, Some(leader.term), Way::Carried(carrier, None)))
     }
 
     fn is_call(&self) -> bool {

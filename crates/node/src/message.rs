@@ -71,7 +71,7 @@ pub(crate) enum Body {
     /// From a door whose calls go unanswered, to the leader in `term`: which of them does it hold?
     Inquiry { slip: Slip, term: u64 },
 
-    /// From the leader of another kernel, by a way through carriers that its stream might take. The answer goes back by the same.
+    /// From the leader of another kernel, by a way through carriers that has lost something. The answer goes back by the same.
     WayTrial { from: KernelId, is_answer: bool },
 }
 
@@ -303,6 +303,12 @@ impl Message {
             }
             body => matches!(body, Body::Stream { .. }),
         }
+    }
+
+    /// Whether it may wait for the next packet between a leader and its carrier.
+    pub(crate) fn can_ride(&self) -> bool {
+        matches!(self.body, Body::Stream { .. } | Body::Return { response: Response::Reply(_), .. })
+            || self.is_input()
     }
 
     /// Whether it is a packet from one kernel to another.

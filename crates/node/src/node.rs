@@ -23,6 +23,12 @@ use crate::{
     Reply, SavedLog, Stop, Tally,
 };
 
+/// A crowded stream gets a packet every so many of the shortest beats.
+const STREAM_BEATS: u32 = 4;
+
+/// A carrier sends its leader at most so many packets of answers in the shortest beat.
+const ANSWERS_A_BEAT: u32 = 4;
+
 /// Hosts replicas. A driver loops: `handle` all that has happened, `poll` once, carry out the
 /// effects, and sleep until the next event or the `deadline`.
 pub struct Node {
@@ -368,17 +374,30 @@ impl Node {
             Some(_) if !message.body.may_detour() => {}
             Some(&mut Detour { from, way, has_arrived: true, .. }) => self.hear(from, way, message),
             Some(detour) => {
-                let next = detour.pass(self.cx.config.me);
-                // A carrier gathers what is for its own leader.
-                let is_carried =
-                    matches!(message.body, Body::Stream { carriage, .. } if carriage.is_carried);
-                match self.replicas.get(message.kernel) {
-                    Some(replica) if is_carried && replica.peers().contains(&next) => {
-                        self.cx.post_paced(next, self.cx.config.limits.beat, message)
-                    }
-                    _ => self.cx.post(next, message),
+                let (next, is_carried) = (detour.pass(self.cx.config.me), detour.way.is_carried());
+                match is_carried {
+                    true => self.carry(next, message),
+                    false => self.cx.post(next, message),
                 }
             }
+        }
+    }
+
+    /// Passes a message on as a carrier, in as few packets as its hurry allows.
+    fn carry(&mut self, next: NodeId, message: Message) {
+        let beat = self.cx.config.limits.beat;
+        let is_ours = |replica: &Replica| replica.peers().contains(&next);
+        match message.body {
+            _ if message.can_ride() && self.replicas.get(message.kernel).is_some_and(is_ours) => {
+                self.cx.carried_for = Some((next, self.cx.now.steady));
+                self.cx.post_riding(next, message)
+            }
+            Body::Stream { carriage, .. } if carriage.may_wait => {
+                self.cx.post_paced(next, beat * STREAM_BEATS, message)
+            }
+            // All kernels answer a combined read at about the same moment.
+            Body::Return { .. } => self.cx.post_paced(next, beat / ANSWERS_A_BEAT, message),
+            _ => self.cx.post(next, message),
         }
     }
 
@@ -469,14 +488,9 @@ impl Node {
                 if packet.to != kernel || self.cx.config.placement.wanted(packet.from).is_none() {
                     return;
                 }
-                if !carriage.is_carried {
-                    self.cx.routes.heard(packet.from, Leader { node: from, term }, back, now);
-                }
+                self.cx.routes.heard(packet.from, Leader { node: from, term }, back, now);
                 self.with_input(kernel, !packet.resend, |replica, cx| match replica.leading() {
-                    Some(_) => {
-                        replica.hear_of_carrier(cx, packet.from, carriage.carrier);
-                        replica.take_packet(cx, packet)
-                    }
+                    Some(_) => replica.receive_packet(cx, packet, (from, way, carriage)),
                     None => {
                         cx.send_by(back, from, kernel, Body::NotLeading { term: receiver_term })
                     }

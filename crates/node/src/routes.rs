@@ -172,6 +172,9 @@ impl Routes {
 
     /// A leader has spoken as such, by this way. True if that is now the route.
     pub fn heard(&mut self, kernel: KernelId, leader: Leader, way: Way, now: Instant) -> bool {
+        if way.is_carried() {
+            return false;
+        }
         // Terms go back if a whole group is restored from older disks, so even a later one is
         // not believed for ever.
         let hopeless = self.is_hopeless(kernel, now);
@@ -195,7 +198,8 @@ impl Routes {
     /// A leader has answered this node, so this way works in both directions.
     pub fn answered(&mut self, kernel: KernelId, leader: Leader, way: Way, now: Instant) {
         let election = self.timing.election;
-        let is_other = way != self.way(kernel) && self.leader(kernel) == Some(leader);
+        let is_other =
+            way != self.way(kernel) && !way.is_carried() && self.leader(kernel) == Some(leader);
         let is_failing = self.is_failing(kernel, now);
         let route = &mut self.routes[kernel.0 as usize];
         if is_other && way == Way::Direct {

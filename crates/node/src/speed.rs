@@ -6,6 +6,7 @@
 //!
 //! - **How long the disk takes for a sync,** without any wait for a core. All replicas write the same batches. A disk
 //!   that stalls makes no syncs meanwhile, so a plain mean would hide the stalls. Each sync counts for as long as it took.
+//!   So does each time that the process was stopped, when it neither ran nor waited for a core.
 //! - **How much CPU the machine has been seen to give.** While a process waits for a core, what it uses is all that there
 //!   is. At other times there is at least as much as it has ever used since.
 //!
@@ -45,6 +46,8 @@ pub struct Usage {
     pub cpu_wait: Duration,
     /// For how long a core of this virtual machine was ready to run while its host ran another, on average over the cores.
     pub stolen: Duration,
+    /// The sum of the squares of the times, in microseconds, for which the process was stopped, as by a signal.
+    pub stop_squares: u128,
     /// How often the log was synced.
     pub syncs: u32,
     /// How long those syncs took together, apart from waiting for a core.
@@ -100,6 +103,7 @@ impl Usage {
             cpu,
             cpu_wait,
             stolen,
+            stop_squares: 0,
             syncs: 1,
             syncing: took,
             sync_squares: took.as_micros().pow(2),
@@ -112,6 +116,7 @@ impl AddAssign for Usage {
         self.cpu += more.cpu;
         self.cpu_wait += more.cpu_wait;
         self.stolen += more.stolen;
+        self.stop_squares += more.stop_squares;
         self.syncs = self.syncs.wrapping_add(more.syncs);
         self.syncing += more.syncing;
         self.sync_squares += more.sync_squares;
@@ -180,17 +185,20 @@ impl Speedometer {
         if span < Usage::WINDOW {
             return;
         }
-        let Usage { cpu, cpu_wait, stolen, syncs, syncing, sync_squares } =
+        let Usage { cpu, cpu_wait, stolen, stop_squares, syncs, syncing, sync_squares } =
             std::mem::take(&mut self.usage);
         self.since = now;
         self.windows.rotate_right(1);
         let permille = |time: Duration| saturated(time.as_micros() * 1000 / span.as_micros());
+        // What a write that comes at any moment waits, on average, for the process to go on.
+        let stopped_us = stop_squares / (2 * span.as_micros());
         self.windows[0] = Window {
             millicores: permille(cpu),
             is_short_of_cpu: cpu_wait > span / 2,
             waited_permille: permille(cpu_wait + stolen),
             stolen_ppm: permille(stolen.min(span)) * 1000,
-            sync_us: (syncs > 0).then(|| saturated(sync_squares / syncing.as_micros().max(1))),
+            sync_us: (syncs > 0)
+                .then(|| saturated(sync_squares / syncing.as_micros().max(1) + stopped_us)),
         };
 
         let threshold = if self.is_contended { CONTENDED_PERMILLE / 2 } else { CONTENDED_PERMILLE };

@@ -160,7 +160,11 @@ timeouts! {
 
     /// An ack with nothing to ride on waits up to this long, or twice that if cores are contended. Its sender's patience is longer.
     pub(crate) ack_delay = heartbeat / 2;
-    /// Between trials of a way through carriers. Each may open a connection, which can take this long.
+    /// A carrier that has been silent for this long, while batches were released, has died or stalled.
+    pub(crate) carrier_silence = heartbeat / 2;
+    /// After a stream has changed its way, a packet waits this long for one that it has overtaken. Two rides take less.
+    pub(crate) overtaken_within = heartbeat / 2;
+    /// Between trials of a way through carriers that has lost something.
     pub(crate) way_trial_pause = election / 2;
     /// A packet that waits for a batch counts as received for this long. After that the kernel may have turned it down.
     pub(crate) queued_believed_for = election * 2;

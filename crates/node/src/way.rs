@@ -16,6 +16,8 @@ pub enum Way {
     Direct,
     Through(NodeId),
     ThroughTwo(NodeId, NodeId),
+    /// Through the carriers of one leader or of both. That says nothing of the link between the two.
+    Carried(NodeId, Option<NodeId>),
 }
 
 /// The address of a message that does not go directly.
@@ -29,17 +31,30 @@ pub struct Detour {
 }
 
 impl Way {
+    /// The way through the sender's carrier and the receiver's, as far as they have one.
+    pub fn carried_by(ours: Option<NodeId>, theirs: Option<NodeId>) -> Self {
+        match ours.or(theirs) {
+            Some(first) => Self::Carried(first, theirs.filter(|&it| it != first)),
+            None => Self::Direct,
+        }
+    }
+
+    pub fn is_carried(self) -> bool {
+        matches!(self, Self::Carried(..))
+    }
+
     /// The node to hand a message for `to`.
     pub fn first_hop(self, to: NodeId) -> NodeId {
         match self {
             Self::Direct => to,
-            Self::Through(first) | Self::ThroughTwo(first, _) => first,
+            Self::Through(first) | Self::ThroughTwo(first, _) | Self::Carried(first, _) => first,
         }
     }
 
     pub fn reversed(self) -> Self {
         match self {
             Self::ThroughTwo(first, second) => Self::ThroughTwo(second, first),
+            Self::Carried(first, Some(second)) => Self::Carried(second, Some(first)),
             other => other,
         }
     }
@@ -57,16 +72,12 @@ impl Way {
         self.relays().any(|relay| relay == node)
     }
 
-    /// Whether the other way passes all of this one's relays.
-    pub fn is_part_of(self, other: Self) -> bool {
-        self.relays().all(|relay| other.passes(relay))
-    }
-
     fn relays(self) -> impl Iterator<Item = NodeId> {
         let relays = match self {
             Self::Direct => [None, None],
             Self::Through(only) => [Some(only), None],
             Self::ThroughTwo(first, second) => [Some(first), Some(second)],
+            Self::Carried(first, second) => [Some(first), second],
         };
         relays.into_iter().flatten()
     }
@@ -85,7 +96,11 @@ impl Detour {
     /// Takes the message past this relay, and says to whom it goes next.
     pub fn pass(&mut self, relay: NodeId) -> NodeId {
         match self.way {
-            Way::ThroughTwo(first, second) if first == relay && second != relay => second,
+            Way::ThroughTwo(first, second) | Way::Carried(first, Some(second))
+                if first == relay && second != relay =>
+            {
+                second
+            }
             _ => {
                 self.has_arrived = true;
                 self.to

@@ -1,179 +1,181 @@
-//! Followers that carry their leader's streams.
+//! Followers that carry their leader's traffic with other kernels.
 //!
 //! Among dozens of kernels, nearly every message between two of them has a packet of its own, and then an
 //! acknowledgement. On a small machine those cost a leader more than its kernel does, while its followers have time to
-//! spare. So a leader may name as many followers as a majority does not need as its *carriers*. It sends each of them one
-//! packet a batch, and they pass the messages on. It also tells other leaders to send through them.
+//! spare. So a leader with more packets than [its limit](crate::Limits::direct_packets) makes its followers *carriers*:
 //!
-//! That adds up to two links to each message, so a leader does it only if all of these hold:
+//! - What it has for other kernels rides to a carrier with the next batch, and the carrier sends it on.
+//! - Other leaders send to a carrier, and that rides to the leader with the carrier's next acknowledgement.
+//! - It cuts a batch when the last one is answered, so that neither waits long for its ride.
 //!
-//! - Its batches have packets for several times as many other nodes as there would be carriers.
-//! - Its threads [contend](crate::speed) for cores. Once begun, it goes on for as long as the packets are many.
-//! - The carriers are not meant to lead any kernel themselves.
+//! A leader then exchanges one packet a batch with each follower, however many peers and messages it has.
 //!
-//! A carrier is a [relay](crate::way), which keeps nothing and is trusted with nothing. A stream takes a way only after
-//! an answer has come by it, and goes back to the direct one at the first sign of loss.
+//! A carrier is a [relay](crate::way), which keeps nothing and is trusted with nothing. It must be near, about as quick as
+//! the others, and not meant to lead a kernel itself. `journal/packets.md` has the other designs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crank_kernel::KernelId;
-use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::way::Way;
 use crate::{Instant, NodeId};
 
-/// For so many heartbeats in a row there must be reason to begin, or to stop.
-const TICKS_TO_BEGIN: u32 = 2;
+/// Carrying ends once the packets have been under half of the limit for so many heartbeats.
 const TICKS_TO_STOP: u32 = 10;
-/// A heartbeat counts as having had at least so many batches, so that a lone broadcast is no reason.
-const BATCHES_MIN: u64 = 8;
 
-/// What a packet says of carriers.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Carriage {
-    /// Its sender wants to be sent to through this node.
-    pub carrier: Option<NodeId>,
-    /// Its way is through carriers, and so says nothing of the links between the two leaders.
-    pub is_carried: bool,
-}
+/// A follower whose quickest round trip takes longer is in another data centre.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(6);
+
+/// A follower's delay is averaged over about this long, and no single one counts for more than the second.
+const DELAY_SPAN: Duration = Duration::from_secs(1);
+const DELAY_MAX: Duration = Duration::from_millis(100);
+
+/// A smaller difference between two followers' delays is noise.
+const DELAY_MARGIN: Duration = Duration::from_millis(1);
+
+/// A carrier is silent once so many batches have been released without a word from it, and enough time has passed.
+const SILENT_BATCHES: u32 = 4;
+
+/// With more packets than this many times the limit, even the carriers have too many, and streams get a beat.
+const CROWDED_FACTOR: u64 = 6;
 
 /// A leader's choice of carriers.
-#[derive(Default)]
 pub struct Carriers {
-    is_on: bool,
-    chosen: Vec<NodeId>,
-    /// Since the last heartbeat: the batches that were released, and their packets for nodes outside the group.
-    batches: u64,
+    kernel: KernelId,
+    followers: BTreeMap<NodeId, Follower>,
+    /// Since the last heartbeat: the packets to and from nodes outside the group.
     packets: u64,
-    /// For how many heartbeats there has been reason to change `is_on`.
-    streak: u32,
+    is_on: bool,
+    is_crowded: bool,
+    quiet_ticks: u32,
 }
 
-/// How one stream's packets travel.
-#[derive(Default)]
-pub struct Path {
-    /// The carriers that each end has last named.
-    ours: Option<NodeId>,
-    theirs: Option<NodeId>,
-    /// An answer has come by this way, unless it is direct.
-    way: Way,
-    /// A better way, which a packet would have taken since the last trial.
-    untried: Option<Way>,
-    next_trial: Instant,
+struct Follower {
+    /// The latest reading of the leader's clock that it is known to have had, and when it said so.
+    echo: Instant,
+    heard: Instant,
+    round_trip: Duration,
+    /// How old that reading is when the next comes, on average over time.
+    delay: Duration,
+    /// When the first batch was released since it was heard, and how many have been.
+    unanswered: Option<(Instant, u32)>,
+    is_able: bool,
 }
 
 impl Carriers {
-    /// The same for both directions of a stream, so that acknowledgements share their connection with replies.
-    pub fn between(&self, one: KernelId, other: KernelId) -> Option<NodeId> {
-        (one.0 as usize + other.0 as usize).checked_rem(self.chosen.len()).map(|it| self.chosen[it])
+    pub fn new(kernel: KernelId) -> Self {
+        let (followers, packets, is_on, is_crowded, quiet_ticks) = Default::default();
+        Self { kernel, followers, packets, is_on, is_crowded, quiet_ticks }
     }
 
-    pub fn is_on(&self) -> bool {
-        self.is_on
+    /// The carrier for a peer. Both ends choose by the same sum, so each carrier has few connections in use.
+    pub fn to(&self, peer: KernelId) -> Option<NodeId> {
+        let (sum, count) = (self.kernel.0 as usize + peer.0 as usize, self.followers.len());
+        let (&usual, follower) = self.followers.iter().nth(sum.checked_rem(count)?)?;
+        match follower.is_able {
+            true => self.is_on.then_some(usual),
+            false => self.chosen().nth((sum / count).checked_rem(self.chosen().count())?),
+        }
     }
 
-    pub fn count_batch(&mut self) {
-        self.batches += 1;
+    pub fn are_at_work(&self) -> bool {
+        self.chosen().next().is_some()
     }
 
-    pub fn count_packet(&mut self) {
+    pub fn are_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    /// Whether each has answered what was sent at that moment.
+    pub fn have_answered(&self, sent: Instant) -> bool {
+        self.followers.values().all(|it| !it.is_able || it.echo.ms() >= sent.ms())
+    }
+
+    /// Counts a packet to or from a node outside the group. Carrying begins as soon as there are too many.
+    pub fn count_packet(&mut self, cx: &mut Context) {
         self.packets += 1;
-    }
-
-    /// Called once a heartbeat. Up to `most` of the `able` followers may be chosen, and the last are taken first.
-    pub fn tick(&mut self, cx: &Context, most: usize, able: impl Iterator<Item = NodeId>) {
-        let (batches, packets) =
-            (std::mem::take(&mut self.batches), std::mem::take(&mut self.packets));
-        let limit = cx.config.limits.packets_a_carrier * most as u64 * batches.max(BATCHES_MIN);
-        let (should_change, ticks) = match self.is_on {
-            false => (packets > limit && cx.is_contended(), TICKS_TO_BEGIN),
-            true => (packets <= limit * 3 / 4, TICKS_TO_STOP),
-        };
-        self.streak = if should_change { self.streak + 1 } else { 0 };
-        if self.streak >= ticks {
-            (self.is_on, self.streak) = (!self.is_on, 0);
-        }
-        if !self.is_on {
-            return self.chosen.clear();
-        }
-        let mut able = Vec::from_iter(able.filter(|&it| !cx.config.placement.is_to_lead(it)));
-        let is_well = |carrier| able.contains(carrier);
-        if self.chosen.len() != most.min(able.len()) || !self.chosen.iter().all(is_well) {
-            self.chosen = able.split_off(able.len().saturating_sub(most));
+        if !self.is_on && self.packets > limit(cx) {
+            self.is_on = true;
+            self.announce(cx);
         }
     }
 
-    pub fn lose(&mut self, node: NodeId) {
-        self.chosen.retain(|&carrier| carrier != node);
+    /// A follower has spoken, and had had this reading of the leader's clock.
+    pub fn hear(&mut self, node: NodeId, echo: Instant, now: Instant) {
+        let follower = self.followers.entry(node).or_insert(Follower {
+            echo,
+            heard: now,
+            round_trip: Duration::MAX,
+            delay: Duration::ZERO,
+            unanswered: None,
+            is_able: false,
+        });
+        let weight = (now - follower.heard).min(DELAY_MAX).div_duration_f64(DELAY_SPAN);
+        let delay = (now - follower.echo).min(DELAY_MAX);
+        follower.delay = follower.delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
+        follower.round_trip = follower.round_trip.min(now - echo);
+        (follower.echo, follower.heard, follower.unanswered) = (echo, now, None);
     }
 
-    /// Whether the other end of a path was told of a carrier that is one no longer.
-    pub fn has_left(&self, path: &Path) -> bool {
-        path.ours.is_some_and(|carrier| !self.chosen.contains(&carrier))
+    /// A batch was released. Returns a carrier that has fallen silent, if there is one.
+    pub fn count_batch(&mut self, cx: &Context) -> Option<NodeId> {
+        let mut silent = None;
+        for (&node, follower) in &mut self.followers {
+            let (since, batches) = follower.unanswered.get_or_insert((cx.now.steady, 0));
+            *batches = batches.saturating_add(1);
+            let is_silence =
+                *batches >= SILENT_BATCHES && cx.since(*since) > cx.config.timing.carrier_silence();
+            if self.is_on && follower.is_able && is_silence {
+                silent = Some(node);
+            }
+        }
+        silent
+    }
+
+    /// Called once a heartbeat, with what says whether a node is a follower that is here to stay.
+    pub fn tick(&mut self, cx: &mut Context, stays: impl Fn(NodeId) -> bool) {
+        let (packets, limit) = (std::mem::take(&mut self.packets), limit(cx));
+        self.quiet_ticks = if packets < limit / 2 { self.quiet_ticks + 1 } else { 0 };
+        self.is_on &= self.quiet_ticks < TICKS_TO_STOP;
+        self.quiet_ticks %= TICKS_TO_STOP;
+        self.is_crowded =
+            packets > limit.saturating_mul(CROWDED_FACTOR) && cx.config.limits.trial & 4 == 0;
+
+        self.followers.retain(|&node, _| stays(node));
+        let least = self.followers.values().map(|it| it.delay).min().unwrap_or_default();
+        for (&node, follower) in &mut self.followers {
+            // One that carries may be slower than one that is to begin, or the carriers would change all the time.
+            let slack = (least / 4 + DELAY_MARGIN) * if follower.is_able { 2 } else { 1 };
+            let is_quick = follower.delay <= least + slack && follower.round_trip <= ROUND_TRIP_MAX;
+            let is_there = cx.since(follower.heard) < cx.config.timing.live_for()
+                && follower
+                    .unanswered
+                    .is_none_or(|(_, batches)| follower.is_able || batches < SILENT_BATCHES * 4);
+            follower.is_able = is_quick && is_there && !cx.config.placement.is_to_lead(node);
+        }
+        self.announce(cx);
+    }
+
+    /// A follower may have died or stalled. It carries again only once it has been heard.
+    pub fn lose(&mut self, cx: &mut Context, node: NodeId) {
+        if let Some(follower) = self.followers.get_mut(&node) {
+            (follower.is_able, follower.unanswered) = (false, Some((cx.now.steady, u32::MAX)));
+            self.announce(cx);
+        }
+    }
+
+    fn chosen(&self) -> impl Iterator<Item = NodeId> {
+        self.followers.iter().filter(|(_, it)| self.is_on && it.is_able).map(|(&node, _)| node)
+    }
+
+    fn announce(&self, cx: &mut Context) {
+        cx.set_carriers(self.kernel, self.chosen());
     }
 }
 
-impl Path {
-    /// The way for the next packet, which names this carrier.
-    pub fn take(&mut self, ours: Option<NodeId>) -> (Way, Carriage) {
-        self.ours = ours;
-        self.leave_if_outdated();
-        self.untried = Some(self.best()).filter(|&best| best != self.way);
-        (self.way, Carriage { carrier: ours, is_carried: self.way != Way::Direct })
-    }
-
-    /// The other end names its carrier. True if what was sent before may be lost.
-    pub fn hear(&mut self, theirs: Option<NodeId>) -> bool {
-        std::mem::replace(&mut self.theirs, theirs) != theirs && self.leave_if_outdated()
-    }
-
-    pub fn is_due_for_trial(&self, now: Instant) -> bool {
-        self.untried.is_some() && self.next_trial <= now
-    }
-
-    /// The way by which to ask for an answer.
-    pub fn begin_trial(&mut self, cx: &Context) -> Option<Way> {
-        self.next_trial = cx.now.steady + cx.config.timing.way_trial_pause();
-        self.untried.take()
-    }
-
-    /// An answer has come by this way.
-    pub fn prove(&mut self, way: Way) {
-        if way == self.best() {
-            (self.way, self.untried, self.next_trial) = (way, None, Instant::default());
-        }
-    }
-
-    /// Something may have been lost on the way.
-    pub fn doubt(&mut self) {
-        self.way = Way::Direct;
-    }
-
-    fn best(&self) -> Way {
-        let carriers = self.ours.into_iter().chain(self.theirs);
-        carriers.fold(Way::Direct, |way, carrier| way.and(carrier).unwrap_or(way))
-    }
-
-    fn leave_if_outdated(&mut self) -> bool {
-        let is_outdated = !self.way.is_part_of(self.best());
-        if is_outdated {
-            self.doubt();
-        }
-        is_outdated
-    }
-}
-
-#[test]
-fn a_path_takes_only_ways_that_were_proven_and_are_still_wanted() {
-    let (mut path, ours, theirs) = (Path::default(), NodeId(2), NodeId(7));
-    assert_eq!(path.take(Some(ours)).0, Way::Direct);
-    path.prove(Way::Through(ours));
-    assert!(!path.hear(Some(theirs)));
-    assert_eq!(path.take(Some(ours)).0, Way::Through(ours));
-    assert!(path.is_due_for_trial(Instant::default()));
-    path.prove(Way::ThroughTwo(ours, theirs));
-    assert_eq!(path.take(Some(ours)).0, Way::ThroughTwo(ours, theirs));
-
-    assert!(path.hear(None), "its carrier may have died");
-    path.prove(Way::ThroughTwo(ours, theirs));
-    assert_eq!(path.take(Some(ours)).0, Way::Direct);
+/// The packets of one heartbeat, in both directions together.
+fn limit(cx: &Context) -> u64 {
+    let each_way = u128::from(cx.config.limits.direct_packets);
+    (2 * each_way * cx.config.timing.heartbeat.as_millis() / 1000) as u64
 }

@@ -1,5 +1,7 @@
 //! A replica among its peers: what it lets Raft hear, when it campaigns, and what it saves and sends.
 
+use std::time::Duration;
+
 use crank_kernel::{BatchIndex, Era, KernelId};
 
 use super::clock::Comparison;
@@ -10,7 +12,7 @@ use crate::context::Context;
 use crate::id::era_of;
 use crate::message::{Body, Reading, Speech, Voter};
 use crate::rejoin::{self, Directive, Disk, Hello, Stamp};
-use crate::{Effect, Message, NodeId, Position, Remark, Write, WriteId};
+use crate::{Effect, Instant, Message, NodeId, Position, Remark, Write, WriteId};
 
 /// How far the disk has got with a change to the label that something waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -118,6 +120,10 @@ impl Replica {
         }
         if matches!(speech, Speech::ReleaseNotice(_) | Speech::StatusReport(_)) {
             self.attendance.hear_echo(reading.echo_ms);
+        }
+        if let Some((lead, echo_ms)) = self.role.lead_mut().zip(reading.echo_ms) {
+            let echo = Instant(Duration::from_millis(echo_ms));
+            lead.streams.carriers_mut().hear(from, echo, cx.now.steady);
         }
         self.hear_speech(cx, from, speech);
     }
@@ -254,7 +260,7 @@ impl Replica {
         let patience = match self.executor.has_kernel() && self.members.is_voter(cx.config.me) {
             false => timing.caretaker_stands_after(),
             true if self.consensus.has_disowned() => timing.caretaker_stands_after(),
-            true if self.is_fit(cx) => std::time::Duration::ZERO,
+            true if self.is_fit(cx) => Duration::ZERO,
             true => timing.unfit_stands_after(),
         };
         if self.consensus.leader().is_some() {

@@ -30,6 +30,7 @@ mod listeners;
 mod lone_reads;
 mod membership;
 mod outbound;
+mod path;
 mod progress;
 mod reads;
 mod release;
@@ -51,7 +52,7 @@ use crank_kernel::{BatchIndex, Era, Hash, KernelId};
 use rand_core::Rng;
 
 use self::attendance::Attendance;
-pub use self::carriers::Carriage;
+
 use self::clock::Clock;
 use self::damage::Damage;
 use self::election_timer::ElectionTimer;
@@ -64,6 +65,7 @@ use self::latecomers::Latecomers;
 pub use self::leader::sender::Sender;
 use self::leader::transfer::Reluctance;
 pub use self::outbound::Outbound;
+pub use self::path::Carriage;
 use self::role::Role;
 use self::serve::Register;
 
@@ -252,6 +254,7 @@ impl Replica {
         let is_tick = self.role.lead().is_some_and(|lead| lead.next_heartbeat <= cx.now.steady);
         let roll_call = is_tick && self.heartbeat(cx);
         self.arrange_transfer(cx, is_tick);
+        self.take_early_packets(cx);
         self.cut_batches(cx);
         self.change_members(cx, is_tick);
         self.confirm_reads(cx);

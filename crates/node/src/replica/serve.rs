@@ -82,6 +82,11 @@ impl Replica {
         let demanded = told.unwrap_or_else(|| cx.revocations.demanded(cx.now.steady));
         let is_ignorant = is_missed_by(&forward, demanded);
         let operation = Arc::unwrap_or_clone(forward.operation);
+        // These may come through carriers. A copy can only make its pass start again.
+        let may_overtake = matches!(
+            operation,
+            Operation::Read(_, Freshness::Fenced { .. } | Freshness::Lift { .. })
+        );
         let response = match (forward.term, operation) {
             (None, Operation::Read(query, Freshness::AtLeast(batch)))
                 if !is_ignorant
@@ -91,7 +96,9 @@ impl Replica {
                 let batch = if self.can_read_alone(cx, batch) { self.pin(cx) } else { batch };
                 return self.executor.ask(batch, query, Asker::Client(origin));
             }
-            (Some(term), _) if term == self.register.term && !self.register.is_new(origin) => {
+            (Some(term), _)
+                if term == self.register.term && !may_overtake && !self.register.is_new(origin) =>
+            {
                 return cx.remark(self.id, Remark::ForwardRepeated);
             }
             (Some(term), _) if term == self.register.term && !self.role.is_leader() => {

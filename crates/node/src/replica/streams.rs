@@ -9,14 +9,15 @@
 //! each time would make it busier still. So a leader notes what it has queued, and neither asks for that nor logs it twice.
 //! Nor does it log the messages that come after a gap, which the kernel would only turn down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Era, KernelId, Packet, Query, StreamPosition};
 use rustc_hash::FxHashMap;
 
-use super::carriers::{Carriage, Carriers, Path};
+use super::carriers::Carriers;
+use super::path::{Arrivals, Carriage, Path};
 use crate::context::Context;
 use crate::id::era_of;
 use crate::message::Body;
@@ -26,9 +27,6 @@ use crate::{Instant, NodeId, Remark, StuckStream};
 /// A bare ack for this many messages or bytes does not wait, for the sender's window may depend on it.
 const URGENT_ACK: u64 = 256;
 const URGENT_ACK_BYTES: usize = 256 << 10;
-
-/// So many ways are tried at each heartbeat, since each may cost a carrier a handshake.
-const TRIALS_A_TICK: usize = 16;
 
 /// With less than this unacknowledged, no window is anywhere near full.
 const TRICKLE_BYTES: usize = 8 << 10;
@@ -47,6 +45,8 @@ pub struct Streams {
     cut: u64,
     streams: FxHashMap<KernelId, Stream>,
     carriers: Carriers,
+    /// The peers of which a packet may be waiting for one that it has overtaken.
+    unsettled: BTreeSet<KernelId>,
     /// When the bare acks that wait are sent anyway.
     acks_due: Option<Instant>,
     /// Bare acks from peers, which wait for a batch to ride in.
@@ -75,6 +75,7 @@ struct Stream {
     untold_bytes: usize,
     is_ack_put_off: bool,
     path: Path,
+    arrivals: Arrivals,
     /// When to probe, if `acked` is still short of `sent` then.
     probe_at: Instant,
     probes: u32,
@@ -87,9 +88,21 @@ struct Stream {
 
 impl Streams {
     pub fn new(me: KernelId, term: u64) -> Self {
-        let (batch, hash, cut, streams, carriers, acks_due, idle_acks) = Default::default();
-        let early = Some(BTreeMap::new());
-        Self { me, term, batch, hash, cut, streams, carriers, acks_due, idle_acks, early }
+        let (batch, hash, cut, streams, unsettled, acks_due, idle_acks) = Default::default();
+        let (carriers, early) = (Carriers::new(me), Some(BTreeMap::new()));
+        Self {
+            me,
+            term,
+            batch,
+            hash,
+            cut,
+            streams,
+            carriers,
+            unsettled,
+            acks_due,
+            idle_acks,
+            early,
+        }
     }
 
     /// Learns the number of the last cut, which must come before [`take_over`](Self::take_over) and be of the same batch.
@@ -119,7 +132,9 @@ impl Streams {
     }
 
     pub fn send_batch(&mut self, cx: &mut Context, packets: Vec<Packet>) {
-        self.carriers.count_batch();
+        if let Some(silent) = self.carriers.count_batch(cx) {
+            self.node_lost(cx, silent);
+        }
         packets.into_iter().for_each(|packet| self.send(cx, packet));
     }
 
@@ -153,6 +168,38 @@ impl Streams {
         }
     }
 
+    /// Notes from which node a packet has come, and how. Gives it back unless it has overtaken another.
+    pub fn arrive(
+        &mut self,
+        cx: &mut Context,
+        packet: Packet,
+        (node, way, carriage): (NodeId, Way, Carriage),
+    ) -> Option<Packet> {
+        let peer = packet.from;
+        if !self.is_near(cx, node) {
+            self.carriers.count_packet(cx);
+        }
+        let carrier = carriage.carrier.filter(|&it| it != cx.config.me);
+        if self.streams.entry(peer).or_default().path.hear(Carriage { carrier, ..carriage }) {
+            self.probe(cx, peer);
+        }
+        let stream = self.streams.entry(peer).or_default();
+        let is_known = self.early.is_none() && packet.era == stream.era;
+        let next = if is_known { stream.queued_through(cx) + 1 } else { u64::MAX };
+        let admitted = stream.arrivals.admit(cx, (packet, way), next);
+        self.unsettled.extend(admitted.is_none().then_some(peer));
+        admitted
+    }
+
+    /// A packet that had overtaken another, and need wait no longer.
+    pub fn pass_early(&mut self, cx: &Context) -> Option<Packet> {
+        self.unsettled.retain(|peer| self.streams[peer].arrivals.deadline().is_some());
+        self.unsettled.iter().find_map(|peer| {
+            let stream = self.streams.get_mut(peer)?;
+            stream.arrivals.pass(stream.queued_through(cx) + 1, cx.now.steady)
+        })
+    }
+
     /// Gives back a packet unless it acknowledges more than is known to have left.
     ///
     /// A leader that has been deposed without knowing it may be sent the ack of its successor's message, and replies to that. It
@@ -178,7 +225,7 @@ impl Streams {
         stream.untold_bytes += packet.messages.len();
         if packet.probe {
             // It may be our acks that are lost.
-            stream.path.doubt();
+            stream.path.doubt(cx);
             cx.routes.want(packet.from, cx.now.steady);
         }
         // A peer that was reopened may have forgotten what it acknowledged.
@@ -192,6 +239,7 @@ impl Streams {
         }
         // The messages leave only once the kernel has found them, and the gate has let them go.
         stream.resent = Some((packet.ack, cx.now.steady + cx.config.timing.election));
+        stream.path.fail(cx.now.steady);
         cx.remark(self.me, Remark::StreamResent(packet.from));
         Some(Query::Resend { to: packet.from, after: packet.ack })
     }
@@ -237,43 +285,28 @@ impl Streams {
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
         if let Some(stream) = self.streams.get_mut(&peer) {
             (stream.resent, stream.probes) = (None, 0);
-            stream.path.doubt();
+            stream.path.hear(Carriage::default());
             if stream.acked < stream.sent || stream.owes_ack {
                 self.probe(cx, peer);
             }
         }
     }
 
-    /// Called once a heartbeat, with the followers that could be carriers.
-    pub fn choose_carriers(
-        &mut self,
-        cx: &mut Context,
-        most: usize,
-        able: impl Iterator<Item = NodeId>,
-    ) {
-        let (was_on, now) = (self.carriers.is_on(), cx.now.steady);
-        self.carriers.tick(cx, most, able);
-        if was_on {
-            self.withdraw_carriers(cx);
-        }
-        for peer in self.peers(|it| it.path.is_due_for_trial(now)).into_iter().take(TRIALS_A_TICK) {
-            let way = self.streams.entry(peer).or_default().path.begin_trial(cx);
-            if let Some((way, leader)) = way.zip(cx.routes.leader(peer)) {
-                let trial = Body::WayTrial { from: self.me, is_answer: false };
-                cx.send_by(way, leader.node, peer, trial);
-            }
-        }
+    pub fn carriers(&self) -> &Carriers {
+        &self.carriers
     }
 
+    pub fn carriers_mut(&mut self) -> &mut Carriers {
+        &mut self.carriers
+    }
+
+    /// If the node was a carrier, tells its peers of another, and finds out what was lost with it.
     pub fn node_lost(&mut self, cx: &mut Context, node: NodeId) {
-        self.carriers.lose(node);
-        self.withdraw_carriers(cx);
-    }
-
-    pub fn hear_of_carrier(&mut self, cx: &mut Context, peer: KernelId, carrier: Option<NodeId>) {
-        let carrier = carrier.filter(|&it| it != cx.config.me);
-        if self.streams.get_mut(&peer).is_some_and(|stream| stream.path.hear(carrier)) {
-            self.probe(cx, peer);
+        self.carriers.lose(cx, node);
+        for peer in self.peers(|_| true) {
+            if self.streams.entry(peer).or_default().path.lose(node) {
+                self.probe(cx, peer);
+            }
         }
     }
 
@@ -281,15 +314,9 @@ impl Streams {
         self.streams.entry(peer).and_modify(|stream| stream.path.prove(way));
     }
 
-    /// Tells peers that their carrier is one no longer, and finds out what was lost with it.
-    fn withdraw_carriers(&mut self, cx: &mut Context) {
-        for peer in self.peers(|stream| self.carriers.has_left(&stream.path)) {
-            self.probe(cx, peer);
-        }
-    }
-
     pub fn deadline(&self) -> Option<Instant> {
-        self.acks_due
+        let early = self.unsettled.iter().filter_map(|peer| self.streams[peer].arrivals.deadline());
+        early.chain(self.acks_due).min()
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -313,6 +340,13 @@ impl Streams {
             cx.routes.want(peer, now);
             cx.remark(self.me, Remark::StreamStalled(peer));
             self.probe(cx, peer);
+        }
+        for peer in self.peers(|_| true) {
+            let way = self.streams.entry(peer).or_default().path.begin_trial(cx);
+            if let Some((way, leader)) = way.zip(cx.routes.leader(peer)) {
+                let trial = Body::WayTrial { from: self.me, is_answer: false };
+                cx.send_by(way, leader.node, peer, trial);
+            }
         }
     }
 
@@ -344,9 +378,14 @@ impl Streams {
         let stream = self.streams.entry(peer).or_default();
         stream.probes = stream.probes.saturating_add(1);
         stream.probe_at = cx.now.steady + patience(cx, stream.probes);
-        stream.path.doubt();
+        stream.path.doubt(cx);
         let probe = stream.acked < stream.sent;
         self.transmit(cx, Packet { probe, ..self.bare_packet(peer) });
+    }
+
+    /// A node of this group gets a packet with each batch anyway.
+    fn is_near(&self, cx: &Context, node: NodeId) -> bool {
+        node == cx.config.me || cx.config.placement.group(self.me).contains(&node)
     }
 
     fn bare_packet(&self, to: KernelId) -> Packet {
@@ -369,26 +408,26 @@ impl Streams {
     }
 
     fn transmit(&mut self, cx: &mut Context, packet: Packet) {
-        let (peer, stream) = (packet.to, self.streams.entry(packet.to).or_default());
-        match cx.routes.leader(peer) {
+        let (peer, leader) = (packet.to, cx.routes.leader(packet.to));
+        let is_near = leader.is_some_and(|it| self.is_near(cx, it.node));
+        let stream = self.streams.entry(peer).or_default();
+        match leader {
             Some(receiver) => {
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
                 (stream.untold_bytes, stream.is_ack_put_off) = (0, false);
-                // A node of this group gets a packet with each batch anyway.
-                let is_near = cx.config.placement.group(self.me).contains(&receiver.node);
                 let (way, carriage) = match cx.routes.way(peer) {
-                    Way::Direct if !is_near && receiver.node != cx.config.me => {
-                        self.carriers.count_packet();
-                        let carrier = self.carriers.between(self.me, peer);
-                        stream.path.take(carrier.filter(|&it| it != receiver.node))
+                    Way::Direct if !is_near => {
+                        self.carriers.count_packet(cx);
+                        let carriers = &self.carriers;
+                        stream.path.take(carriers.to(peer), carriers.are_crowded(), cx.now.steady)
                     }
                     way => {
                         stream.path = Path::default();
                         (way, Carriage::default())
                     }
                 };
-                cx.tally.carried_packets += u64::from(carriage.is_carried);
+                cx.tally.carried_packets += u64::from(way.is_carried());
                 let (term, receiver_term) = (self.term, receiver.term);
                 let body = Body::Stream { term, receiver_term, packet, carriage };
                 cx.send_by(way, receiver.node, peer, body);

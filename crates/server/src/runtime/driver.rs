@@ -115,8 +115,10 @@ impl Driver {
             let sleep = self.node.deadline() - Instant(STARTED.elapsed());
             let sleep = if self.runs_out > 0 { sleep.min(PATIENCE) } else { sleep };
             let sleep = if self.errands.is_empty() { sleep } else { Duration::ZERO };
+            let due = Instant(STARTED.elapsed()) + sleep;
             mail.take(sleep, self.node.awaits_beat(), &mut letters);
             let now = now();
+            meter.note_wake(now.steady - due);
             if let Some(usage) = meter.read(*STARTED + now.steady.0) {
                 self.node.handle(now, Event::Usage(usage));
                 self.metrics.is_contended.store(self.node.is_contended(), Relaxed);

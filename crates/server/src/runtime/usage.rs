@@ -21,11 +21,18 @@ thread_local! {
 pub struct UsageMeter {
     read_at: Instant,
     totals: Usage,
+    /// How much the thread has overslept since, and the sum of the squares of those times in microseconds.
+    overslept: (Duration, u128),
 }
 
 impl UsageMeter {
     pub fn new() -> Self {
-        Self { read_at: Instant::now(), totals: totals() }
+        Self { read_at: Instant::now(), totals: totals(), overslept: Default::default() }
+    }
+
+    /// The thread has woken so much later than it meant to.
+    pub fn note_wake(&mut self, late: Duration) {
+        self.overslept = (self.overslept.0 + late, self.overslept.1 + late.as_micros().pow(2));
     }
 
     /// What was used since the last reading, if that is a window ago.
@@ -33,10 +40,15 @@ impl UsageMeter {
         if now - self.read_at < Usage::WINDOW {
             return None;
         }
-        let before = std::mem::replace(self, Self { read_at: now, totals: totals() }).totals;
+        let Self { totals: before, overslept: (overslept, squares), .. } =
+            std::mem::replace(self, Self { read_at: now, ..Self::new() });
+        let cpu_wait = self.totals.cpu_wait.saturating_sub(before.cpu_wait);
+        // Load makes a thread late too, but only by as long as it waits for a core.
+        let stopped = overslept.saturating_sub(cpu_wait);
         Some(Usage {
             cpu: self.totals.cpu.saturating_sub(before.cpu),
-            cpu_wait: self.totals.cpu_wait.saturating_sub(before.cpu_wait),
+            cpu_wait,
+            stop_squares: squares * stopped.as_micros() / overslept.as_micros().max(1),
             stolen: self.totals.stolen.saturating_sub(before.stolen),
             syncs: self.totals.syncs.wrapping_sub(before.syncs),
             syncing: self.totals.syncing - before.syncing,

@@ -204,7 +204,7 @@ fn another_relay_takes_over_from_one_that_is_cut_off_and_the_direct_way_from_bot
 
 /// Nodes 3 and 6 are the carriers of the leaders 1 and 4.
 #[test]
-fn streams_go_through_followers_of_contended_leaders_and_outlast_them() {
+fn streams_go_through_followers_of_busy_leaders_and_outlast_them() {
     let app = tidewater();
     let faults: [(fn(&mut Stage), _); 4] = [
         (|stage| stage.world.stop(NodeId(3), Death::Killed), 100),
@@ -213,8 +213,8 @@ fn streams_go_through_followers_of_contended_leaders_and_outlast_them() {
         (|stage| stage.world.cut(&one_way(&[6], &[3])), 500),
     ];
     for (number, (fault, longest_ms)) in faults.into_iter().enumerate() {
-        let mut shape = Shape { is_contended: true, ..Shape::new(6, 2, 3) };
-        shape.limits.packets_a_carrier = 0;
+        let mut shape = Shape::new(6, 2, 3);
+        shape.limits.direct_packets = 0;
         let mut stage = Stage::trading_in(&app, shape);
         stage.trade_for_a_second();
         assert!(stage.trade_for_a_second().1.iter().all(|&carried| carried > 10));
@@ -227,9 +227,8 @@ fn streams_go_through_followers_of_contended_leaders_and_outlast_them() {
 }
 
 #[test]
-fn a_leader_with_cores_to_spare_sends_its_streams_itself() {
-    let mut shape = Shape::new(6, 2, 3);
-    shape.limits.packets_a_carrier = 0;
+fn a_leader_with_few_packets_sends_its_streams_itself() {
+    let shape = Shape { is_contended: true, ..Shape::new(6, 2, 3) };
     let mut stage = Stage::trading_in(&tidewater(), shape);
     assert_eq!([(); 2].map(|()| stage.trade_for_a_second().1), [[0, 0]; 2]);
 }

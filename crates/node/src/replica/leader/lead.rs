@@ -1,6 +1,5 @@
 //! What a replica does while it leads: cuts batches, counts hashes, and lets outputs go.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use crank_kernel::{
@@ -14,7 +13,6 @@ use super::transfer::Transfer;
 use crate::beat::Backlog;
 use crate::context::Context;
 use crate::message::{ReleaseNotice, Response, Speech};
-use crate::replica::Replica;
 use crate::replica::executor::Asker;
 use crate::replica::fences::Fences;
 use crate::replica::gate::Held;
@@ -26,8 +24,9 @@ use crate::replica::serve::Register;
 use crate::replica::standby::{self, Patience, Release};
 use crate::replica::stopwatch::{Progress, Stopwatch};
 use crate::replica::streams::Streams;
+use crate::replica::{Carriage, Replica};
 use crate::routes::Leader;
-use crate::speed::Speed;
+
 use crate::way::Way;
 use crate::{Effect, Instant, Members, NodeId, Remark, Reply};
 
@@ -59,6 +58,7 @@ pub struct Lead {
     /// When it last cut a batch, or served a read that needs heartbeats.
     stirred: Instant,
     last_cut: Instant,
+    last_release: Instant,
     /// The last batch that was told to take a checkpoint.
     pub checkpoint: BatchIndex,
     /// When the kernel's next timer falls due, or the beat that inputs or reads wait for.
@@ -88,6 +88,19 @@ impl Lead {
         .into_iter()
         .flatten()
         .fold(self.next_heartbeat, Ord::min)
+    }
+
+    /// Until when the next batch waits for the last one's answers. They bring what the carriers have gathered, and free
+    /// the packets that ride with it.
+    fn answers_awaited_until(&self, cx: &Context, in_flight: u64) -> Instant {
+        let (carriers, period) = (self.streams.carriers(), cx.beat.period());
+        let latest = self.last_cut + period * 2;
+        match in_flight {
+            _ if !carriers.are_at_work() || cx.config.limits.trial & 2 != 0 => Instant::default(),
+            0 if carriers.have_answered(self.last_cut) => Instant::default(),
+            0 => latest.min(self.last_release + period / 4),
+            _ => latest,
+        }
     }
 
     fn take_idle_acks(&mut self) {
@@ -135,6 +148,7 @@ impl Replica {
             standstill: Standstill::default(),
             stirred: now,
             last_cut: now,
+            last_release: now,
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
@@ -159,6 +173,7 @@ impl Replica {
         let Some(mut lead) = self.role.step_down() else { return };
         cx.remark(self.id, Remark::SteppedDown(lead.term));
         cx.routes.ended(self.id, lead.term);
+        cx.set_carriers(self.id, std::iter::empty());
         cx.effects.extend(lead.has_called_out.then_some(Effect::HangUp(self.id)));
         self.timer.heard(cx, cx.config.me);
         let readers = lead.reads.into_origins().chain(lead.listeners.into_origins());
@@ -184,7 +199,28 @@ impl Replica {
         }
     }
 
-    pub fn take_packet(&mut self, cx: &mut Context, packet: Packet) {
+    /// Takes a packet from a leader on some node, in the order in which it was sent.
+    pub fn receive_packet(
+        &mut self,
+        cx: &mut Context,
+        packet: Packet,
+        came: (NodeId, Way, Carriage),
+    ) {
+        if let Some(packet) =
+            self.role.lead_mut().and_then(|it| it.streams.arrive(cx, packet, came))
+        {
+            self.take_packet(cx, packet);
+        }
+        self.take_early_packets(cx);
+    }
+
+    pub(in crate::replica) fn take_early_packets(&mut self, cx: &mut Context) {
+        while let Some(packet) = self.role.lead_mut().and_then(|it| it.streams.pass_early(cx)) {
+            self.take_packet(cx, packet);
+        }
+    }
+
+    pub(in crate::replica) fn take_packet(&mut self, cx: &mut Context, packet: Packet) {
         let blocked = self.obstacle(cx, true).is_some();
         let Some(lead) = self.role.lead_mut() else { return };
         // Clients are refused at half of this. The sender still has what is dropped, and will ask.
@@ -203,12 +239,6 @@ impl Replica {
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
         if let Some(lead) = self.role.lead_mut() {
             lead.streams.peer_found(cx, peer);
-        }
-    }
-
-    pub fn hear_of_carrier(&mut self, cx: &mut Context, peer: KernelId, carrier: Option<NodeId>) {
-        if let Some(lead) = self.role.lead_mut() {
-            lead.streams.hear_of_carrier(cx, peer, carrier);
         }
     }
 
@@ -243,7 +273,9 @@ impl Replica {
         let can_spare =
             cx.beat.deadline(cx.now.steady).is_some() && self.consensus.synced() >= released;
         match lead.patience.note(ran, released, cx.now.steady) {
-            _ if lead.transfer.is_under_way() => lead.quorum.recall(),
+            _ if lead.transfer.is_under_way() || lead.streams.carriers().are_at_work() => {
+                lead.quorum.recall()
+            }
             Release::Late => lead.quorum.recall(),
             Release::InTime if can_spare => lead.quorum.stand_by(),
             Release::InTime | Release::Pending => {}
@@ -257,6 +289,7 @@ impl Replica {
         let Some(lead) = self.role.lead_mut().filter(|lead| outputs.batch >= lead.first) else {
             return;
         };
+        lead.last_release = cx.now.steady;
         cx.tally.batches += 1;
         cx.tally.deliveries += outputs.deliveries;
         lead.intake.credits().ran(&outputs);
@@ -324,6 +357,11 @@ impl Replica {
                 lead.last_cut + self.keeper.pause(&limits, cx.config.timing.longest_batch_pause());
             if now < allowed {
                 wake = Some(allowed);
+                break;
+            }
+            let answered_by = lead.answers_awaited_until(cx, in_flight);
+            if now < answered_by && !pressure.runnable {
+                wake = Some(answered_by);
                 break;
             }
             if let Err(next) = cx.beat.take(&limits, now)
@@ -440,16 +478,8 @@ impl Replica {
         if calls {
             self.consensus.heartbeat();
         }
-        let is_able = |&node: &NodeId| {
-            let follower = lead.quorum.follower(node);
-            let is_recent = |heard| now - heard < timing.successor_heard_within();
-            follower.said.fit && !follower.is_stopping() && follower.heard.is_some_and(is_recent)
-        };
-        let me = cx.config.me;
-        let mut able = Vec::from_iter(self.members.all().filter(|&it| it != me).filter(is_able));
-        able.sort_by_key(|&node| Reverse(Speed::rank(lead.quorum.follower(node).said.speed)));
-        let able = able.into_iter();
-        lead.streams.choose_carriers(cx, self.members.voters.len().saturating_sub(1) / 2, able);
+        let stays = |node| lead.quorum.followers().any(|it| it.0 == node && !it.1.is_stopping());
+        lead.streams.carriers_mut().tick(cx, stays);
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();
         lead.intake.tick(now, timing.waiter_kept_for());

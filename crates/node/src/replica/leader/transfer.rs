@@ -205,7 +205,7 @@ impl Replica {
             (ours.is_robbed_much_more_than(its) && !its.is_slower_than(ours) && is_free(node))
                 .then_some((its.stolen_ppm(), node))
         });
-        if let Some((_, successor)) = spared.min() {
+        if let Some((_, successor)) = spared.min().filter(|_| cx.config.limits.trial & 16 == 0) {
             // No other would be given the lead back without a reason.
             if members.wanted[0] == me {
                 self.reluctance.begin(cx);
