@@ -16,7 +16,8 @@
 //! it is lifted before the next batch could leave.
 //!
 //! A view of an actor at which other kernels' transactions have voted is read in the same way. Their roots take the place of
-//! the branches, and say which of them have committed.
+//! the branches, and say which of them have committed. But at most actors such parts are soon over. So while there are
+//! few, the plain view is first tried a few more times, which needs no other kernel and holds up nobody.
 //!
 //! That holds whichever doors make passes. But one door for each actor can have them [take turns](rounds), so that they
 //! do not spoil each other. Identical reads share a pass, though only one that begins after they have arrived.
@@ -49,6 +50,10 @@ const HELD_BYTES_MAX: usize = 128 << 20;
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const REMEMBERED_MAX: usize = 1024;
 const REMEMBERED_ARGUMENT_BYTES_MAX: usize = 1024;
+
+/// A view is tried so many times before any root is asked, unless more roots than this have parts at its actor.
+const CHECKS_MAX: u32 = 4;
+const ROOTS_AWAITED_MAX: usize = 3;
 
 /// All that makes two reads identical.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +112,8 @@ struct Queue {
     wanted: Option<BranchRead>,
     readers: Vec<Reader>,
     last_joined: Instant,
+    /// How often in a row the view has asked for roots in vain.
+    checks: u32,
 }
 
 struct Running {
@@ -206,11 +213,20 @@ impl CombinedReads {
                     cx.remark(read.home, Remark::BranchesReadAgain);
                 }
                 let readers = self.end(cx, id.pass);
-                self.enqueue(cx, read, readers).wanted = Some(wanted);
+                self.enqueue(cx, read, readers).want(wanted);
+            }
+            Progress::Refused(reply) => {
+                let waits = self.split(&read.actor).rounds.pause(cx.now.steady);
+                let readers = self.end(cx, id.pass);
+                match waits {
+                    true => _ = self.enqueue(cx, read, readers),
+                    false => self.answer(cx, read.home, readers, &reply),
+                }
             }
             Progress::Plain(reply) => {
                 let readers = self.end(cx, id.pass);
-                self.enqueue(cx, Arc::clone(&read), []).wanted = None;
+                let queue = self.enqueue(cx, Arc::clone(&read), []);
+                (queue.wanted, queue.checks) = (None, 0);
                 self.answer(cx, read.home, readers, &reply);
             }
             Progress::End(reply) => {
@@ -388,6 +404,17 @@ impl CombinedReads {
             cx.tally.combined_reads += readers.len() as u64;
         }
         readers.into_iter().for_each(|reader| reader.answer(cx, home, reply.clone()));
+    }
+}
+
+impl Queue {
+    /// Notes what the view has asked for, unless it is to be tried again without.
+    fn want(&mut self, wanted: BranchRead) {
+        let is_soon_over = wanted.only.as_ref().is_some_and(|it| it.len() <= ROOTS_AWAITED_MAX);
+        match self.wanted.is_none() && is_soon_over && self.checks < CHECKS_MAX {
+            true => self.checks += 1,
+            false => self.wanted = Some(wanted),
+        }
     }
 }
 

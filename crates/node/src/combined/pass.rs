@@ -22,6 +22,8 @@ pub enum Progress {
     Answered,
     /// The readers need another pass, which reads this.
     Again(BranchRead),
+    /// A kernel has refused it for load.
+    Refused(Reply),
     /// The view has answered without branches.
     Plain(Reply),
     End(Reply),
@@ -211,6 +213,9 @@ impl Pass {
                 // A fence that an earlier pass has left behind is in the way.
                 Reply::Refused(problem) if problem.code == Code::Conflict => {
                     return Progress::Again(self.read.clone());
+                }
+                Reply::Refused(problem) if problem.code == Code::Overloaded => {
+                    return Progress::Refused(Reply::Refused(problem));
                 }
                 reply => return Progress::End(self.refusal(reply)),
             }

@@ -17,6 +17,10 @@ const SPACING_PER_BRANCH: Duration = Duration::from_micros(125);
 /// The same for each byte of a pass's results. The home's kernel runs nothing else while it adds them up, so one read
 /// gives it about 60 MB a second at most.
 const SPACING_PER_BYTE: Duration = Duration::from_nanos(16);
+/// A pass that was refused for load is made again after this long, then after twice as long, and so many times.
+const FIRST_PAUSE: Duration = Duration::from_millis(40);
+const PAUSES_MAX: u32 = 4;
+
 /// A lease is this many times what the last pass needed.
 const LEASE_FACTOR: u32 = 2;
 
@@ -30,6 +34,8 @@ pub struct Rounds {
     /// How long the last pass needed its fences, or nothing if it was refused.
     needed: Duration,
     next_start: Instant,
+    /// How many rounds in a row were refused for load, and when the last of them began.
+    refused: (u32, Instant),
 }
 
 impl Rounds {
@@ -59,7 +65,17 @@ impl Rounds {
 
     /// A pass has needed its fences until now, and lifts them.
     pub fn lift(&mut self, now: Instant) {
-        self.needed = now - self.began;
+        (self.needed, self.refused) = (now - self.began, Default::default());
+    }
+
+    /// A pass was refused for load. Says whether its readers are to wait for another.
+    pub fn pause(&mut self, now: Instant) -> bool {
+        let (rounds, began) = self.refused;
+        let rounds = rounds + u32::from(began != self.began);
+        self.next_start =
+            self.next_start.max(now + FIRST_PAUSE * (1 << rounds.min(PAUSES_MAX)) / 2);
+        self.refused = (rounds, self.began);
+        rounds <= PAUSES_MAX
     }
 
     /// A pass has the home's answer or has failed, after results of this size.

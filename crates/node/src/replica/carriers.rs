@@ -19,6 +19,7 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 
 use crate::context::Context;
+use crate::speed::Speed;
 use crate::{Instant, NodeId};
 
 /// Carrying ends once the packets have been under half of the limit for so many heartbeats.
@@ -133,8 +134,8 @@ impl Carriers {
         silent
     }
 
-    /// Called once a heartbeat, with what says whether a node is a follower that is here to stay.
-    pub fn tick(&mut self, cx: &mut Context, stays: impl Fn(NodeId) -> bool) {
+    /// Called once a heartbeat, with the followers that are here to stay.
+    pub fn tick(&mut self, cx: &mut Context, followers: &[(NodeId, Option<Speed>)]) {
         let (packets, limit) = (std::mem::take(&mut self.packets), limit(cx));
         self.quiet_ticks = if packets < limit / 2 { self.quiet_ticks + 1 } else { 0 };
         self.is_on &= self.quiet_ticks < TICKS_TO_STOP;
@@ -142,7 +143,8 @@ impl Carriers {
         self.is_crowded =
             packets > limit.saturating_mul(CROWDED_FACTOR) && cx.config.limits.trial & 4 == 0;
 
-        self.followers.retain(|&node, _| stays(node));
+        self.followers.retain(|node, _| followers.iter().any(|it| it.0 == *node));
+        let robbed = if self.is_crowded { Vec::new() } else { most_robbed(followers) };
         let least = self.followers.values().map(|it| it.delay).min().unwrap_or_default();
         for (&node, follower) in &mut self.followers {
             // One that carries may be slower than one that is to begin, or the carriers would change all the time.
@@ -152,7 +154,10 @@ impl Carriers {
                 && follower
                     .unanswered
                     .is_none_or(|(_, batches)| follower.is_able || batches < SILENT_BATCHES * 4);
-            follower.is_able = is_quick && is_there && !cx.config.placement.is_to_lead(node);
+            follower.is_able = is_quick
+                && is_there
+                && !robbed.contains(&node)
+                && !cx.config.placement.is_to_lead(node);
         }
         self.announce(cx);
     }
@@ -172,6 +177,15 @@ impl Carriers {
     fn announce(&self, cx: &mut Context) {
         cx.set_carriers(self.kernel, self.chosen());
     }
+}
+
+/// Those of the worse half whose hosts take much more time than the best one's. Their stalls are too rare to show in a mean.
+fn most_robbed(followers: &[(NodeId, Option<Speed>)]) -> Vec<NodeId> {
+    let mut known =
+        Vec::from_iter(followers.iter().filter_map(|&(node, speed)| Some((node, speed?))));
+    known.sort_by_key(|(_, speed)| speed.stolen_ppm());
+    let worse = known.iter().skip(known.len().div_ceil(2));
+    worse.filter(|(_, speed)| speed.is_robbed_much_more_than(known[0].1)).map(|it| it.0).collect()
 }
 
 /// The packets of one heartbeat, in both directions together.

@@ -7,6 +7,9 @@
 //!
 //! A fence also falls once its lease has run out and something waits behind it, and with its leader. The reader learns of
 //! that when it comes to lift it, and starts again. So no clock bears on the answer.
+//!
+//! Fences slow transactions down, and slow transactions make more reads need fences. So once they have held outputs back
+//! for more than a third of the time, a leader raises none for a while.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +19,13 @@ use crank_kernel::{ActorId, BatchIndex};
 use super::leader::intake::Origin;
 use crate::timing::FENCE_FORGOTTEN_AFTER;
 use crate::{Instant, NodeId};
+
+/// For each moment that outputs wait, so many must pass before the debt is paid.
+const DEBT_FACTOR: u32 = 3;
+
+/// New fences are refused while it would take longer than the first to pay the debt, which never grows beyond the second.
+const DEBT_TOLERATED: Duration = Duration::from_millis(300);
+const DEBT_MAX: Duration = Duration::from_millis(800);
 
 /// Names a pass among those of all doors.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,11 +61,20 @@ struct Fence {
 pub struct Fences<T> {
     standing: VecDeque<Fence>,
     waiting: VecDeque<(BatchIndex, T)>,
+    /// Since when something has waited, as far as that is not in the debt yet.
+    held_since: Option<Instant>,
+    paid_at: Instant,
 }
 
 impl<T> Fences<T> {
     pub fn new() -> Self {
-        Self { standing: VecDeque::new(), waiting: VecDeque::new() }
+        let (standing, waiting, held_since, paid_at) = Default::default();
+        Self { standing, waiting, held_since, paid_at }
+    }
+
+    /// Whether fences have lately held outputs back for so long that there is to be no new one.
+    pub fn need_rest(&self, now: Instant) -> bool {
+        self.paid_at > now + DEBT_TOLERATED
     }
 
     /// Raises a fence behind the last batch that has been run.
@@ -90,7 +109,12 @@ impl<T> Fences<T> {
     /// The next thing that has waited and may now leave.
     pub fn pass(&mut self, now: Instant) -> Option<(BatchIndex, T)> {
         let &(batch, _) = self.waiting.front()?;
+        if let Some(since) = self.held_since.take() {
+            self.paid_at =
+                (self.paid_at.max(since) + (now - since) * DEBT_FACTOR).min(now + DEBT_MAX);
+        }
         if self.deadline().is_some_and(|until| now < until) {
+            self.held_since = Some(now);
             return None;
         }
         while self.standing.pop_front_if(|fence| fence.batch < batch).is_some() {}
@@ -152,6 +176,22 @@ mod tests {
         assert_eq!([(); 2].map(|()| fences.pass(at(3))), [Some((BatchIndex(6), "six")), None]);
         assert!(fences.lift(reader(2), BatchIndex(6)));
         assert_eq!(fences.pass(at(4)), Some((BatchIndex(7), "seven")));
+    }
+
+    #[test]
+    fn fences_that_hold_outputs_back_for_over_a_third_of_the_time_get_a_rest() {
+        let needs_rest = |held_ms| {
+            let mut fences = Fences::new();
+            for round in 0..100 {
+                assert!(raise(&mut fences, round, "a", round, round * 30));
+                assert_eq!(fences.admit(BatchIndex(round + 1), "later"), None);
+                assert_eq!(fences.pass(at(round * 30)), None);
+                assert!(fences.lift(reader(round), BatchIndex(round)));
+                assert!(fences.pass(at(round * 30 + held_ms)).is_some());
+            }
+            [3_000, 3_500].map(|ms| fences.need_rest(at(ms)))
+        };
+        assert_eq!([10, 20].map(needs_rest), [[false, false], [true, false]]);
     }
 
     #[test]

@@ -231,6 +231,9 @@ impl Replica {
                 ref query @ Query::Branch { ref actor, .. },
                 Freshness::Fenced { pass, lease },
             ) => {
+                if lead.fences.need_rest(since) {
+                    return Err(self.overloaded(cx, Overload::Sender));
+                }
                 let lease = lease.min(cx.config.timing.longest_lease());
                 let wish = Wish { reader: Reader::new(origin, pass), actor: actor.clone(), lease };
                 // The lift will prove that it still leads.

@@ -478,8 +478,9 @@ impl Replica {
         if calls {
             self.consensus.heartbeat();
         }
-        let stays = |node| lead.quorum.followers().any(|it| it.0 == node && !it.1.is_stopping());
-        lead.streams.carriers_mut().tick(cx, stays);
+        let staying = lead.quorum.followers().filter(|(_, it)| !it.is_stopping());
+        let staying = Vec::from_iter(staying.map(|(node, it)| (node, it.said.speed)));
+        lead.streams.carriers_mut().tick(cx, &staying);
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();
         lead.intake.tick(now, timing.waiter_kept_for());

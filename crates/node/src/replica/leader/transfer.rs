@@ -202,7 +202,10 @@ impl Replica {
         let is_free = |node| !placement.is_control(self.id) && placement.is_only_for(node, self.id);
         let spared = ready.clone().filter_map(|(node, follower)| {
             let (ours, its) = speeds(follower)?;
-            (ours.is_robbed_much_more_than(its) && !its.is_slower_than(ours) && is_free(node))
+            (ours.is_robbed_much_more_than(its)
+                && !its.is_slower_than(ours)
+                && is_free(node)
+                && (cx.config.limits.trial & 32 == 0 || ours.stolen_ppm() > 150_000))
                 .then_some((its.stolen_ppm(), node))
         });
         if let Some((_, successor)) = spared.min().filter(|_| cx.config.limits.trial & 16 == 0) {
