@@ -316,6 +316,11 @@ impl Message {
         matches!(self.body, Body::Stream { .. })
     }
 
+    /// Whether it goes through a leader's followers, to save that leader packets.
+    pub fn is_carried(&self) -> bool {
+        self.detour.as_ref().is_some_and(|it| it.way.is_carried())
+    }
+
     /// The node that wrote it, if it comes through others.
     pub fn relayed_from(&self) -> Option<NodeId> {
         self.detour.as_ref().filter(|it| it.has_arrived).map(|it| it.from)

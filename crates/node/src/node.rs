@@ -374,8 +374,8 @@ impl Node {
             Some(_) if !message.body.may_detour() => {}
             Some(&mut Detour { from, way, has_arrived: true, .. }) => self.hear(from, way, message),
             Some(detour) => {
-                let (next, is_carried) = (detour.pass(self.cx.config.me), detour.way.is_carried());
-                match is_carried {
+                let next = detour.pass(self.cx.config.me);
+                match message.is_carried() {
                     true => self.carry(next, message),
                     false => self.cx.post(next, message),
                 }

@@ -39,6 +39,9 @@ struct Arguments {
     /// Use this cluster, with the production limits, instead of drawing one.
     #[arg(long, num_args = 3, value_names = ["NODES", "KERNELS", "REPLICAS"])]
     cluster: Option<Vec<u32>>,
+    /// In that cluster, followers carry for a leader that has more packets a second than this.
+    #[arg(long, requires = "cluster", default_value_t = crank_node::Limits::default().direct_packets)]
+    direct_packets: u32,
     // Gains requests that fail midway. Off because it takes the place of the trades. Turn it on
     // after a change to undos. No gain was measured, and there is no journal entry.
     /// Run the app of sagas, and not Tidewater.
@@ -127,7 +130,9 @@ impl Arguments {
         simulator.allowed = &simulator.allowed - &without;
         simulator.forced.extend(&self.with);
         if let Some(&[nodes, kernels, replicas]) = self.cluster.as_deref() {
-            simulator.shape = Some(Shape::new(nodes.into(), kernels, replicas as usize));
+            let mut shape = Shape::new(nodes.into(), kernels, replicas as usize);
+            shape.limits.direct_packets = self.direct_packets;
+            simulator.shape = Some(shape);
         }
         simulator.tracing = match self.trace {
             0 if self.digest => Tracing::Digest,
@@ -164,6 +169,7 @@ impl Arguments {
             }
             if let Some([nodes, kernels, replicas]) = self.cluster.as_deref() {
                 again += &format!(" --cluster {nodes} {kernels} {replicas}");
+                again += &format!(" --direct-packets {}", self.direct_packets);
             }
             println!("seed {seed} ({shape}) failed {failure}\n    {again}");
         }

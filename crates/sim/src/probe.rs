@@ -84,6 +84,8 @@ pub(crate) enum Probe {
     HoldEndedAtHome,
     ChangeReachedClosedBranch,
     ReadCombined,
+    StreamCarried,
+    ReadCarried,
     RequestCancelled,
     CancelTooLate,
 }

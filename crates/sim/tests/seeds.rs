@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::sync::LazyLock;
 
-use crank_sim::{Fault, Optimize, Simulator, Tracing, programs, sagas, tidewater};
+use crank_sim::{Fault, Optimize, Shape, Simulator, Tracing, programs, sagas, tidewater};
 
 static SIMULATOR: LazyLock<Simulator> =
     LazyLock::new(|| Simulator::new(tidewater::app(Optimize::None), tidewater::workloads));
@@ -71,6 +71,16 @@ fn assert_pass_and_reach(simulator: &Simulator, seeds: std::ops::Range<u64>, pro
     }
     for probe in probes {
         assert!(sweep.probes.counts().any(|it| it.0.ends_with(probe) && it.1 > 0), "{probe}");
+    }
+}
+
+/// Few drawn clusters have followers that lead nothing. With the higher limit, carrying begins and ends with the load.
+#[test]
+fn streams_and_reads_that_followers_carry_are_right_whatever_fails() {
+    for (mut shape, limit) in [(Shape::new(9, 3, 3), 0), (Shape::new(10, 2, 5), 40)] {
+        shape.limits.direct_packets = limit;
+        let simulator = Simulator { shape: Some(shape), ..SIMULATOR.clone() };
+        assert_pass_and_reach(&simulator, 0..20, &["stream_carried", "read_carried"]);
     }
 }
 

@@ -337,6 +337,9 @@ impl World {
                 self.post(node, Event::Message(node, message))
             }
             Effect::Send(to, message) => {
+                let probe =
+                    if message.is_stream() { Probe::StreamCarried } else { Probe::ReadCarried };
+                self.probes.reach_if(message.is_carried(), probe);
                 let disks = self.machines[&node].disks.clone();
                 self.send(Letter { from: node, to, message, disks });
             }
