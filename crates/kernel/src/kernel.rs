@@ -57,6 +57,12 @@ impl Kernel {
         self.state.handler_log.get_or_insert_default()
     }
 
+    /// A moment between all that its handler log has, and whatever a batch of this time would add.
+    pub fn moment(&mut self, time: crate::Time) -> crate::Moment {
+        let time = self.state.txns.next_tick(self.state.head.time.max(time));
+        self.handler_log().next_moment(time)
+    }
+
     /// Ends that.
     pub fn drop_handler_log(&mut self) {
         self.state.handler_log = None;
@@ -136,6 +142,15 @@ impl Kernel {
     /// The keys of the calls to the outside that are open or withheld.
     pub fn open_calls(&self) -> Result<Vec<crate::FetchKey>, Fault> {
         self.state.fetches.keys()
+    }
+
+    /// The requests that it has admitted and that have not ended, oldest first.
+    pub fn open_requests(&self) -> Vec<crate::RequestId> {
+        let running = self.state.keys.running();
+        let mut open =
+            Vec::from_iter(running.map(|(key, batch)| self.state.request_id(key, batch)));
+        open.sort_unstable();
+        open
     }
 
     /// How many transactions it has a part in that have not ended.
