@@ -118,7 +118,7 @@ impl Routes {
         if let Some(((pick, hosts), leader)) = VIA.zip(hosts).zip(leader).filter(|_| failures == 0)
         {
             let mut followers = hosts.replicas.iter().filter(|it| !Arc::ptr_eq(it, leader));
-            let pick = pick + table.kernel_of(actor).unwrap_or(0) as usize;
+            let pick = pick + kernel.unwrap_or(0) as usize;
             let follower =
                 pick.checked_rem(followers.clone().count()).and_then(|it| followers.nth(it));
             if let Some(follower) = follower.filter(|it| it.is_responsive()) {
