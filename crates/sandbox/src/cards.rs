@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::image::LINE_BYTES;
 use crate::ledger::{CARD_BYTES, REACH_BYTES};
 
 const WORD_CARDS: usize = u64::BITS as usize;
@@ -53,8 +54,28 @@ impl Cards {
         }
     }
 
-    pub fn clear(&mut self) {
-        self.words[std::mem::take(&mut self.used)].fill(0);
+    /// Empties the set, and visits each card that its [`parts`](Self::parts) reach.
+    #[inline(always)]
+    pub fn drain(&mut self, mut visit: impl FnMut(usize, Reached)) {
+        const { assert!(REACH_BYTES == 2 * CARD_BYTES + LINE_BYTES) };
+        let used = std::mem::take(&mut self.used);
+        // A word's last cards reach into the next.
+        let (end, mut before) = (self.words.len().min(used.end + 1), 0);
+        for (word, bits) in (used.start..end).zip(&mut self.words[used.start..end]) {
+            let bits = std::mem::take(bits);
+            let mut whole = bits | bits << 1 | before >> 63;
+            let mut begun = (bits << 2 | before >> 62) & !whole;
+            let first = word.wrapping_mul(WORD_CARDS);
+            while whole != 0 {
+                visit(first | whole.trailing_zeros() as usize, Reached::Whole);
+                whole &= whole - 1;
+            }
+            while begun != 0 {
+                visit(first | begun.trailing_zeros() as usize, Reached::FirstLine);
+                begun &= begun - 1;
+            }
+            before = bits;
+        }
     }
 
     /// At least as many bytes as the [`parts`](Self::parts) have, in a time that depends only on the size of memory.
@@ -77,6 +98,13 @@ impl Cards {
             (self.used.clone(), self.words.len() * WORD_CARDS * CARD_BYTES);
         Parts { words: &self.words[..end], next_word: start, bits: 0, memory_bytes: bytes }
     }
+}
+
+/// How much of a card may have changed.
+#[derive(Clone, Copy)]
+pub enum Reached {
+    Whole,
+    FirstLine,
 }
 
 pub struct Parts<'a> {
@@ -152,6 +180,13 @@ mod tests {
             assert!(covered(cards.parts()) == expected);
             assert!(cards.parts().is_sorted_by(|one, next| one.end < next.start));
             assert!(cards.parts().map(|part| part.len()).sum::<usize>() <= cards.bytes_max());
+
+            let mut drained = Vec::new();
+            cards.drain(|card, reached| {
+                let bytes = if let Reached::Whole = reached { CARD_BYTES } else { LINE_BYTES };
+                drained.push(card * CARD_BYTES..card * CARD_BYTES + bytes);
+            });
+            assert!(covered(drained.into_iter()) == expected && cards.parts().next().is_none());
         }
     }
 }

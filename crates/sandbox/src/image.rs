@@ -71,7 +71,7 @@ impl<'a> ImageWriter<'a> {
     }
 
     /// Records where `now` differs from `pristine`, looking only within `parts`, which are in
-    /// order, apart from each other and in whole lines.
+    /// order, apart from each other and in whole lines. Beyond its end, `pristine` is zero.
     #[inline(always)]
     pub fn patch(
         &mut self,
@@ -83,9 +83,8 @@ impl<'a> ImageWriter<'a> {
         let mut next_line = 0;
         for part in parts {
             let lines = part.start / LINE_BYTES..part.end / LINE_BYTES;
-            let pairs = now[lines.clone()].iter().zip(&pristine[lines.clone()]);
-            for (line, (now, pristine)) in lines.zip(pairs) {
-                let mask = simd.differing_words(now, pristine);
+            for (line, now) in lines.clone().zip(&now[lines]) {
+                let mask = simd.differing_words(now, pristine.get(line).unwrap_or(&[0; _]));
                 if mask != 0 {
                     self.line(line - next_line, mask, now);
                     next_line = line + 1;

@@ -3,8 +3,6 @@
 //! Every refusal is made here, before the engine sees the module. Whatever the engine then objects
 //! to is a fault of the machine.
 
-use std::ops::Range;
-
 use crank_abi::{EXPORT_MEMORY, EXPORT_RUN};
 use wasmparser::{
     ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType, KnownCustom, Name,
@@ -13,6 +11,7 @@ use wasmparser::{
 
 use crate::function::Function;
 use crate::image::LINE_BYTES;
+use crate::ledger::CARD_BYTES;
 use crate::refusal::{Refusal, at_most};
 use crate::rules::{
     MAX_CODE_BYTES, MAX_ITEMS, MAX_MEMORY_BYTES, MAX_MODULE_BYTES, MAX_MODULE_COMPLEXITY,
@@ -53,13 +52,14 @@ pub struct MutableGlobal {
 
 /// The state in which every delivery finds the guest.
 pub(crate) struct Pristine {
-    /// As long as memory can ever grow, so that grown pages too have something to differ from.
-    /// The zeros cost address space only.
+    /// Up to the end of the last card that has data. All beyond is zero.
     pub memory: Vec<u8>,
-    /// How much of `memory` the guest starts with.
+    /// How much memory the guest starts with.
     pub memory_bytes: usize,
-    /// All of `memory` outside this is zero.
-    pub data: Range<usize>,
+    /// How much it may have.
+    pub memory_bytes_max: usize,
+    /// All of `memory` before this is zero.
+    pub data_start: usize,
     /// The mutable globals, one word each, and zeros to the end of a line.
     pub globals: Vec<u8>,
     /// Which of those is the pointer of a stack that grows down to address zero, if any.
@@ -106,14 +106,14 @@ pub fn inspect(wasm: &[u8]) -> Result<Outline<'_>, Refusal> {
 impl<'a> Outline<'a> {
     /// The state in which the module starts.
     pub fn pristine(&self) -> Pristine {
-        let mut memory = vec![0; self.maximum_pages as usize * PAGE_BYTES];
+        let data_end = self.data.iter().map(|&(address, bytes)| address + bytes.len()).max();
+        let mut memory = vec![0; data_end.unwrap_or(0).next_multiple_of(CARD_BYTES)];
         for &(address, bytes) in &self.data {
             memory[address..][..bytes.len()].copy_from_slice(bytes);
         }
         let globals = self.mutable_globals.iter();
         // Unless the stack comes first, we cannot tell where it ends and zeroed statics begin.
         let lowest_data = self.data.iter().map(|&(address, _)| address as u64).min();
-        let data_end = self.data.iter().map(|&(address, bytes)| address + bytes.len()).max();
         let stack_pointer = globals.clone().position(|global| {
             Some(global.index) == self.stack_pointer
                 && global.value_type == ValType::I32
@@ -125,7 +125,8 @@ impl<'a> Outline<'a> {
         Pristine {
             memory,
             memory_bytes: self.initial_pages as usize * PAGE_BYTES,
-            data: lowest_data.unwrap_or(0) as usize..data_end.unwrap_or(0),
+            memory_bytes_max: self.maximum_pages as usize * PAGE_BYTES,
+            data_start: lowest_data.unwrap_or(0) as usize,
             globals,
             stack_pointer,
         }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use crank_abi::{DONE, EXPORT_MEMORY, EXPORT_RUN, Failure, FailureKind, WAITING};
 use wasmtime::{Store, Trap, TypedFunc};
 
-use crate::cards::Cards;
-use crate::image::{ImageReader, ImageWriter, WORD_BYTES, image_bytes_max};
+use crate::cards::{Cards, Reached};
+use crate::image::{ImageReader, ImageWriter, LINE_BYTES, WORD_BYTES, image_bytes_max};
 use crate::imports::{Ended, Link};
-use crate::ledger::{self, Verdict};
+use crate::ledger::{self, CARD_BYTES, Verdict};
 use crate::memories::Memories;
 use crate::module::Compiled;
 use crate::rules::{
@@ -199,7 +199,7 @@ impl Instance {
                 return Err(Fault("this machine has no memory left for a guest".into()));
             }
             _ if ledger.says(Verdict::OverMemoryLimit) => {
-                let limit_kib = self.module.pristine.memory.len() >> 10;
+                let limit_kib = self.module.pristine.memory_bytes_max >> 10;
                 return Ok(format!("the actor ran out of memory: it may have {limit_kib} KiB"));
             }
             Some(Trap::UnreachableCodeReached) if ledger.is_too_deep() => "recursed too deeply",
@@ -291,18 +291,49 @@ impl Instance {
     pub fn reset(&mut self) {
         let (link, pristine) = (self.store.data_mut(), &self.module.pristine);
         let (memory, mut ledger) = link.memories().both();
-        ledger.globals(pristine.globals.len()).copy_from_slice(&pristine.globals);
-        for part in self.dirty.parts() {
-            if part.start < pristine.data.end && pristine.data.start < part.end {
-                memory[part.clone()].copy_from_slice(&pristine.memory[part]);
-            } else {
-                memory[part].fill(0);
-            }
+        let (globals, _) = ledger.globals(pristine.globals.len()).as_chunks_mut::<LINE_BYTES>();
+        match (&mut *globals, pristine.globals.as_chunks().0) {
+            ([only], [first]) => *only = *first,
+            (_, first) => globals.copy_from_slice(first),
         }
-        self.dirty.clear();
+        let (cards, pristine_cards) =
+            (memory.as_chunks_mut::<CARD_BYTES>().0, pristine.memory.as_chunks::<CARD_BYTES>().0);
+        let first_with_data = pristine.data_start / CARD_BYTES;
+        Simd::run(
+            #[inline(always)]
+            |_| {
+                self.dirty.drain(
+                    #[inline(always)]
+                    |card, reached| {
+                        let first = pristine_cards.get(card).filter(|_| card >= first_with_data);
+                        match reached {
+                            Reached::Whole => {
+                                restore::<{ CARD_BYTES / 2 }, 2>(&mut cards[card], first)
+                            }
+                            Reached::FirstLine => restore::<LINE_BYTES, 1>(&mut cards[card], first),
+                        }
+                    },
+                )
+            },
+        );
         if link.pending.capacity() > KEPT_BUFFER_BYTES {
             link.pending = Vec::new();
         }
+    }
+}
+
+/// Gives the first pieces of a card the bytes that they began with, or zeros. For a larger piece the compiler would make a call.
+#[inline(always)]
+fn restore<const BYTES: usize, const PIECES: usize>(
+    card: &mut [u8; CARD_BYTES],
+    first: Option<&[u8; CARD_BYTES]>,
+) {
+    let pieces = &mut card.as_chunks_mut::<BYTES>().0[..PIECES];
+    match first {
+        Some(first) => {
+            pieces.iter_mut().zip(first.as_chunks().0).for_each(|(it, first)| *it = *first)
+        }
+        None => pieces.iter_mut().for_each(|it| *it = [0; BYTES]),
     }
 }
 

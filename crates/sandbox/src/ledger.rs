@@ -122,13 +122,18 @@ impl Ledger<'_> {
     #[inline(always)]
     pub fn spend(&mut self, fuel: u64) -> bool {
         let (before, meter) = (self.fuel(), self.read(METER));
+        if (0..=before).contains(&fuel.cast_signed()) {
+            self.write(METER, meter.wrapping_sub_unsigned(fuel));
+            return true;
+        }
+        std::hint::cold_path();
         let after = (before - fuel.min(u32::MAX.into()) as i64).max(i32::MIN.into());
         self.write(METER, meter - before + after);
-        after >= 0
+        false
     }
 
     fn loads(&self) -> i64 {
-        (self.read(METER) - self.fuel()) / ONE_LOAD
+        self.read(METER).wrapping_sub(self.fuel()) >> ONE_LOAD.ilog2()
     }
 
     fn set_meter(&mut self, fuel: i64, loads: i64) {

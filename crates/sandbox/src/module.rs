@@ -65,8 +65,9 @@ impl Module {
         let outline = inspect(wasm)?;
         let linked = imports::link(&compiler.compile(wasm, &outline, &hash)?)?;
         let image = linked.module().image_range();
-        let bytes = image.end.addr() - image.start.addr();
-        Ok(Self::new(hash, linked, outline.pristine().into(), bytes))
+        let pristine = outline.pristine();
+        let bytes = image.end.addr() - image.start.addr() + pristine.memory.len();
+        Ok(Self::new(hash, linked, pristine.into(), bytes))
     }
 
     fn new(

@@ -9,8 +9,8 @@ use crate::{CodeCache, Fault, LoadError, Module, Optimize};
 /// How many modules are remembered. One that is forgotten lives on for as long as it is held.
 const MAX_MODULES: usize = 64;
 
-/// How much machine code is remembered that nobody holds. A module in TypeScript has 7 MiB, and keeps as much again in memory.
-const IDLE_BYTES_MAX: usize = 16 << 20;
+/// How much machine code and data is remembered that nobody holds. A module in TypeScript has 13 MiB.
+const IDLE_BYTES_MAX: usize = 28 << 20;
 
 /// Compiles modules and remembers them by hash. Clones share one cache.
 #[derive(Clone)]

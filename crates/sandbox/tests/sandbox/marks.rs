@@ -3,10 +3,11 @@
 //! Only the optimised guest leaves any out. A card that it lost would show in its fuel, which
 //! counts cards, and in its image.
 
+use crank_sandbox::End;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::guest::Guest;
+use crate::guest::{FUEL, Guest};
 
 /// How many random programs share a module, and so a compilation.
 const PROGRAMS: usize = 60;
@@ -88,5 +89,27 @@ fn random_programs_mark_the_same_cards_with_and_without_repeats() {
         let guest = Guest::new(&items, &body);
         // Each run compares the two guests.
         (0..20 * PROGRAMS).for_each(|length| _ = guest.run(length).image());
+    }
+}
+
+/// Only the optimised guest makes short copies by itself.
+#[test]
+fn a_short_copy_is_the_same_whatever_it_overlaps_and_wherever_memory_ends() {
+    let guest = Guest::new(
+        "",
+        "(call $take (i32.const 1000))
+         (call $take (i32.const 130972))
+         (memory.copy (i32.load (i32.const 1000)) (i32.load (i32.const 1004)) (i32.load (i32.const 1008)))
+         (return (i32.const 1))",
+    );
+    let places = [0, 505, 1000, 1012, 1013, 1030, 131_039, 131_040, 131_060, 131_072, u32::MAX];
+    for (to, from) in places.iter().flat_map(|to| places.map(|from| (*to, from))) {
+        for length in 0..35 {
+            let mut entry = [to, from, length].map(u32::to_le_bytes).concat();
+            entry.extend(1..=88);
+            let end = guest.run_with(&entry, None, FUEL).run.end;
+            let fits = u64::from(to.max(from)) + u64::from(length) <= 131_072;
+            assert_eq!(matches!(end, End::Waiting(_)), fits, "{length} from {from} to {to}");
+        }
     }
 }
