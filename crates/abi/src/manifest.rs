@@ -141,6 +141,7 @@ impl Manifest {
     }
 
     /// The actor type of that name.
+    #[inline]
     pub fn actor_type(&self, name: &str) -> Option<&ActorType> {
         self.types.iter().find(|actor_type| actor_type.name == name)
     }

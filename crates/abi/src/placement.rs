@@ -57,6 +57,7 @@ impl VatRule {
     }
 
     /// The vat that hosts the actor with this id.
+    #[inline]
     pub fn vat_of(self, id: &str) -> VatId {
         let in_slot = |name: &str, Slot(slot)| {
             VatId(self.own.hash(name) & !u64::from(SLOTS - 1) | u64::from(slot))
@@ -104,6 +105,7 @@ impl VatRule {
         }
     }
 
+    #[inline]
     fn neighbor(self, id: &str) -> Option<(&str, Hashing)> {
         let other = self.beside?;
         Some((prefix_of(id)?, other))
@@ -117,10 +119,12 @@ pub fn prefix_of(id: &str) -> Option<&str> {
 }
 
 impl Hashing {
+    #[inline]
     fn hash(self, id: &str) -> u64 {
         xxh3_64_with_seed(id.as_bytes(), self.type_hash)
     }
 
+    #[inline]
     fn vat_of(self, id: &str) -> VatId {
         VatId(match self.vats {
             Vats::OneEach => self.hash(id),

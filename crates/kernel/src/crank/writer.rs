@@ -20,7 +20,7 @@ use crate::crank::old_writes::check_new_map;
 use crate::crank::parts::branches::refuse_branch;
 use crate::crank::reader::{Reader, check_row};
 use crate::crank::{Crank, conditions, conflicts};
-use crate::guest::wire::{read_ask, read_usual_ask};
+use crate::guest::wire::{read_ask, read_emit_to, read_usual_ask};
 use crate::guest::{Answers, Halt, answered_twice, check_size, malformed_question};
 use crate::messages::message::{Body, CallName, Handle, Manner, Stamp, Start, Waiter};
 use crate::parts::ESCROW;
@@ -64,27 +64,49 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        if self.needs_guard() {
-            if let Some(ask) = read_usual_ask(question) {
-                return self.answer(ask, question, answer, converted);
+        if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
+            macro_rules! guarded {
+                ($ask:expr, $answer:expr) => {{
+                    // None of these owns anything.
+                    let fuel = self.guard(&ManuallyDrop::new($ask), answer, converted)?;
+                    return if let Some(fuel) = fuel { Ok(fuel) } else { $answer };
+                }};
             }
-        } else if !conflicts::may_matter(self) && self.crank.work.effects.conditions.is_none() {
-            // None of these owns anything.
+            use Ask::*;
             match *ManuallyDrop::new(read_usual_ask(question)) {
-                Some(Ask::Get { map, key }) => {
-                    return self.lens().get((map, key), answer, converted);
+                Some(Get { map, key }) => {
+                    guarded!(Get { map, key }, self.lens().get((map, key), answer, converted))
                 }
-                Some(Ask::SetRoot(value)) => return self.set_root(value),
-                Some(Ask::Put { map, key, value }) => return self.put((map, key), value),
-                Some(Ask::Send(message)) => return self.send_one_way(&message),
-                Some(Ask::Call { message, timeout_ms }) => {
-                    return self.call_plain(&message, timeout_ms, answer);
+                Some(SetRoot(value)) => guarded!(SetRoot(value), self.set_root(value)),
+                Some(Put { map, key, value }) => {
+                    guarded!(Put { map, key, value }, self.put((map, key), value))
                 }
-                Some(Ask::Return(result)) => return self.give_result(result, question),
-                Some(Ask::Locate(actor)) => return self.locate(actor, answer),
-                Some(Ask::Escrow(ask)) if !only_reads(ask) => return self.ask_escrow(ask, answer),
-                Some(Ask::UndoByHand) => return Ok(self.promise_undo()),
-                _ => {}
+                Some(Send(message)) => guarded!(Send(message), self.send_one_way(&message)),
+                Some(Call { message, timeout_ms }) => {
+                    guarded!(
+                        Call { message, timeout_ms },
+                        self.call_plain(&message, timeout_ms, answer)
+                    )
+                }
+                Some(Return(result)) => {
+                    guarded!(Return(result), self.give_result(result, question))
+                }
+                Some(Locate(actor)) => guarded!(Locate(actor), self.tell_location(actor, answer)),
+                Some(Escrow(ask)) if !only_reads(ask) => {
+                    guarded!(Escrow(ask), self.ask_escrow(ask, answer))
+                }
+                Some(UndoByHand) => guarded!(UndoByHand, Ok(self.promise_undo())),
+                Some(CallNow(message)) => {
+                    guarded!(CallNow(message), unreachable!("the guard answers it"))
+                }
+                Some(Watch) => guarded!(Watch, conflicts::check(self, &Watch).map(|()| 0)),
+                _ => {
+                    if let Some((actor_type, ids, event)) = read_emit_to(question) {
+                        // The guard looks only at its kind.
+                        let (topic, data) = event;
+                        guarded!(Emit { topic, data }, self.emit_to(actor_type, &ids, event))
+                    }
+                }
             }
         }
         self.answer_any(question, answer, converted)
@@ -189,11 +211,7 @@ impl Answers for Writer<'_, '_> {
                 )?;
             }
             Ask::EmitTo { actor_type, ids, topic, data } => {
-                let (from, to) = ((self.crank.id, self.actor), recipients(actor_type, &ids)?);
-                check_app(self.crank.state, self.actor.actor_type, actor_type)?;
-                let data_fuel = emit(&mut self.crank.work.effects, from, (topic, data), &to)?;
-                let names_fuel = names_fuel((self.actor, topic), &to);
-                return Ok(EFFECT_FUEL + data_fuel + names_fuel);
+                return self.emit_to(actor_type, &ids, (topic, data));
             }
             Ask::Return(result) => return self.give_result(result, question),
             Ask::Undone(message) => self.declare_undone(message, question)?,
@@ -201,7 +219,7 @@ impl Answers for Writer<'_, '_> {
                 self.crank.work.effects.undos.set_bookkeeping(is_on);
                 return Ok(0);
             }
-            Ask::Locate(actor) => return self.locate(actor, answer),
+            Ask::Locate(actor) => return self.tell_location(actor, answer),
             Ask::Watch | Ask::CheckConflict => return Ok(0),
             Ask::BeginCondition => return self.begin_condition().map(|()| 0),
             Ask::EndCondition { until_ms } => append(answer, &self.end_condition(until_ms)?),
@@ -483,7 +501,27 @@ impl<'a> Writer<'a, '_> {
         Ok(true)
     }
 
-    pub(super) fn locate(&mut self, actor: Address<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
+    #[inline(never)]
+    fn emit_to(
+        &mut self,
+        actor_type: &str,
+        ids: &[&str],
+        event: (&str, &[u8]),
+    ) -> Result<u64, Halt> {
+        let (from, to) = ((self.crank.id, self.actor), recipients(actor_type, ids)?);
+        if self.program.manifest.actor_type(actor_type).is_none() {
+            check_app(self.crank.state, self.actor.actor_type, actor_type)?;
+        }
+        let data_fuel = emit(&mut self.crank.work.effects, from, event, &to)?;
+        Ok(EFFECT_FUEL + data_fuel + names_fuel((self.actor, event.0), &to))
+    }
+
+    fn tell_location(&mut self, actor: Address<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {
+        append(answer, &self.locate(actor)?);
+        Ok(EFFECT_FUEL)
+    }
+
+    pub(super) fn locate(&mut self, actor: Address<'_>) -> Result<Location, Halt> {
         check_size("an actor's type", actor.actor_type, NAME_BYTES_MAX)?;
         check_size("an actor's id", actor.id, NAME_BYTES_MAX)?;
         if let Some(advice) = refuse_branch(actor) {
@@ -499,8 +537,7 @@ impl<'a> Writer<'a, '_> {
         {
             self.crank.work.effects.located.extend(self.crank.state.apps.vat_of(actor));
         }
-        append(answer, &location);
-        Ok(EFFECT_FUEL)
+        Ok(location)
     }
 
     /// A handler can speak only for effects that it knows of.

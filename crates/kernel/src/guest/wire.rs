@@ -5,6 +5,7 @@
 use crank_abi::{
     Address, Ask, Caller, Cause, ChangeKind, Entry, Envelope, EscrowAsk, HoldEnd, HoldId, Scene,
 };
+use smallvec::SmallVec;
 
 use crate::collections::encoding::{NUMBER_BYTES_MAX, Pen, Reader, append, decode, write_within};
 
@@ -22,6 +23,7 @@ const RETURN: u8 = 15;
 const LOCATE: u8 = 23;
 const ESCROW: u8 = 24;
 const WATCH: u8 = 25;
+const EMIT_TO: u8 = 29;
 const CALL_NOW: u8 = 35;
 
 /// Writes an [`Entry::Deliver`] in place of what the buffer held.
@@ -131,6 +133,22 @@ pub(crate) fn read_usual_ask(question: &[u8]) -> Option<Ask<'_>> {
     })
 }
 
+/// The type and the ids of an event's recipients, and its topic and data.
+pub(crate) type EmitTo<'a> = (&'a str, SmallVec<[&'a str; 2]>, (&'a str, &'a [u8]));
+
+/// Reads an [`Ask::EmitTo`], which would keep its ids on the heap.
+#[inline(always)]
+pub(crate) fn read_emit_to(question: &[u8]) -> Option<EmitTo<'_>> {
+    let rest = &mut Reader(question.strip_prefix(&[EMIT_TO])?);
+    let (actor_type, mut ids) = (rest.text().ok()?, SmallVec::new());
+    let [count @ ..0x80] = rest.fixed()? else { return None };
+    for _ in 0..count {
+        ids.push(rest.text().ok()?);
+    }
+    let event = (rest.text().ok()?, rest.bytes().ok()?);
+    rest.0.is_empty().then_some((actor_type, ids, event))
+}
+
 /// The result in an [`Ask::Return`].
 #[inline(always)]
 pub(crate) fn read_result(question: &[u8]) -> Option<&[u8]> {
@@ -168,6 +186,12 @@ mod tests {
 
     #[test]
     fn a_usual_ask_is_read_as_postcard_would_however_it_is_cut_or_altered() {
+        fn by_hand(question: &[u8]) -> Option<Ask<'_>> {
+            read_usual_ask(question).or_else(|| {
+                let (actor_type, ids, (topic, data)) = read_emit_to(question)?;
+                Some(Ask::EmitTo { actor_type, ids: ids.to_vec(), topic, data })
+            })
+        }
         let message = Envelope { to: ACTOR, method: "decide", argument: &[7; 130] };
         for ask in [
             Ask::SetRoot(b"root"),
@@ -179,6 +203,7 @@ mod tests {
             Ask::Locate(ACTOR),
             Ask::CallNow(message),
             Ask::Watch,
+            Ask::EmitTo { actor_type: "t", ids: vec!["a", "é", ""], topic: "news", data: b"d" },
             Ask::Escrow(EscrowAsk::Standing),
             Ask::Escrow(EscrowAsk::Change(ChangeKind::ApplyUndoable, b"list")),
             Ask::Escrow(EscrowAsk::Change(ChangeKind::Apply, b"list")),
@@ -186,14 +211,12 @@ mod tests {
             Ask::Escrow(EscrowAsk::EndHold(HoldId(5), HoldEnd::Commit)),
         ] {
             let whole = postcard::to_allocvec(&ask).unwrap();
-            assert_eq!(read_usual_ask(&whole), Some(ask));
+            assert_eq!(by_hand(&whole), Some(ask));
             for (at, byte) in (0..=whole.len()).flat_map(|at| (0..=255).map(move |it| (at, it))) {
                 let altered =
                     [&whole[..at], &[byte], whole.get(at + 1..).unwrap_or_default()].concat();
                 for question in [&altered[..], &altered[..=at]] {
-                    assert!(
-                        read_usual_ask(question).is_none_or(|it| Some(it) == read_ask(question))
-                    );
+                    assert!(by_hand(question).is_none_or(|it| Some(it) == read_ask(question)));
                 }
             }
         }

@@ -1,12 +1,12 @@
 //! What a handler may ask in its role, and the locks that each ask takes.
 
-use crank_abi::{Ask, ChangeKind, EscrowAsk, Location, parse_branch_id};
+use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Location, parse_branch_id};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::VALUE_BYTES_MAX;
 use crate::actors::ActorName;
 use crate::api::rules::EFFECT_FUEL;
-use crate::collections::encoding::{append, decode, encode};
+use crate::collections::encoding::{append, encode};
 use crate::crank::writer::Writer;
 use crate::guest::{Halt, answered_twice, check_size};
 use crate::messages::message::{Lane, Sender};
@@ -16,12 +16,6 @@ use crate::txn::scope::Role;
 use crate::txn::tape::Pin;
 
 impl Writer<'_, '_> {
-    /// Whether [`Self::guard`] could do anything for one of the usual asks.
-    #[inline(always)]
-    pub fn needs_guard(&self) -> bool {
-        self.crank.work.scope.run.is_atomic || self.crank.minds_locks()
-    }
-
     /// Takes the locks with which a handler begins. A transaction's says when it reads its fields.
     #[inline]
     pub fn enter(&mut self) -> Result<(), Halt> {
@@ -38,6 +32,9 @@ impl Writer<'_, '_> {
     }
 
     /// Precedes every ask that may matter to a transaction. Gives its fuel if it has answered it.
+    ///
+    /// Where the kind of ask is known, only a few tests are left of this.
+    #[inline(always)]
     pub fn guard(
         &mut self,
         ask: &Ask<'_>,
@@ -54,45 +51,19 @@ impl Writer<'_, '_> {
         Ok(Some(match ask {
             Ask::RollBack(result) => return Err(self.roll_back_with(result)),
             _ if role == Role::Alone => return Ok(None),
-            Ask::CallNow(envelope) => self.call_now(&[*envelope], answer, converted)?,
-            Ask::CallAllNow(envelopes) => self.call_now(envelopes, answer, converted)?,
+            Ask::CallNow(envelope) => self.call_now(*envelope, answer, converted)?,
+            Ask::CallAllNow(envelopes) => self.call_all_now(envelopes, answer, converted)?,
             Ask::Escrow(ask) => return self.change_in_transaction(*ask, answer),
             Ask::Locate(actor) => {
-                let (ask, what) = self.next_pin(&(actor.actor_type, actor.id));
-                if let Some(Pin::Location(location)) =
-                    self.crank.work.scope.record.tape.pinned(ask, what)
-                {
-                    append(answer, location);
-                    return Ok(Some(EFFECT_FUEL));
-                }
-                let fuel = self.locate(*actor, answer)?;
-                let location = decode(answer).expect("it was just written");
-                if let (Location::Absent, Some(vat)) =
-                    (location, self.crank.state.apps.vat_of(*actor))
-                {
-                    self.crank.lock(&ActorName::new(vat, *actor), Item::Existence, Mode::Shared)?;
-                }
-                self.crank.work.scope.record.tape.pin(ask, what, Pin::Location(location));
-                fuel
+                append(answer, &self.locate_once(*actor)?);
+                EFFECT_FUEL
             }
             Ask::SetTimer { .. } => {
-                let (ask, what) = self.next_pin(&());
-                let timer = match self.crank.work.scope.record.tape.pinned(ask, what) {
-                    Some(&Pin::Timer(timer)) => timer,
-                    _ => self.crank.new_timer(self.actor),
-                };
-                self.crank.work.scope.record.tape.pin(ask, what, Pin::Timer(timer));
-                self.crank.work.scope.run.timer = Some(timer);
+                self.number_timer();
                 return Ok(None);
             }
             Ask::Random => {
-                let effects = &mut self.crank.work.effects;
-                effects.draws += 1;
-                let draw =
-                    (self.crank.work.scope.record.terms.seed, self.task.lineage, effects.draws);
-                answer.extend_from_slice(
-                    blake3::hash(encode(&mut self.crank.work.scratch, &draw)).as_bytes(),
-                );
+                answer.extend_from_slice(self.draw().as_bytes());
                 EFFECT_FUEL
             }
             // It has no await in which another could overtake it.
@@ -102,12 +73,54 @@ impl Writer<'_, '_> {
         }))
     }
 
-    /// The number of an ask whose answer may be pinned, and a hash of what it is about.
-    pub(super) fn next_pin(&mut self, what: &impl serde::Serialize) -> (u32, u64) {
+    /// Every run of an attempt finds an actor where the first did.
+    #[inline(never)]
+    fn locate_once(&mut self, actor: Address<'_>) -> Result<Location, Halt> {
+        let hash = |seed, name: &str| xxh3_64_with_seed(name.as_bytes(), seed);
+        let what = hash(hash(self.name.vat().0, actor.actor_type), actor.id);
+        let ask = self.next_ask();
+        if let Some(Pin::Location(location)) = self.crank.work.scope.record.tape.pinned(ask, what) {
+            return Ok(*location);
+        }
+        let location = self.locate(actor)?;
+        if location == Location::Absent
+            && let Some(vat) = self.crank.state.apps.vat_of(actor)
+        {
+            self.crank.lock(&ActorName::new(vat, actor), Item::Existence, Mode::Shared)?;
+        }
+        self.crank.work.scope.record.tape.pin(ask, what, Pin::Location(location));
+        Ok(location)
+    }
+
+    #[inline(never)]
+    fn number_timer(&mut self) {
+        let (ask, what) = self.next_pin(&());
+        let timer = match self.crank.work.scope.record.tape.pinned(ask, what) {
+            Some(&Pin::Timer(timer)) => timer,
+            _ => self.crank.new_timer(self.actor),
+        };
+        self.crank.work.scope.record.tape.pin(ask, what, Pin::Timer(timer));
+        self.crank.work.scope.run.timer = Some(timer);
+    }
+
+    #[inline(never)]
+    fn draw(&mut self) -> blake3::Hash {
+        let effects = &mut self.crank.work.effects;
+        effects.draws += 1;
+        let draw = (self.crank.work.scope.record.terms.seed, self.task.lineage, effects.draws);
+        blake3::hash(encode(&mut self.crank.work.scratch, &draw))
+    }
+
+    fn next_ask(&mut self) -> u32 {
         let run = &mut self.crank.work.scope.run;
         run.asks = run.asks.saturating_add(1);
+        run.asks
+    }
+
+    /// The number of an ask whose answer may be pinned, and a hash of what it is about.
+    pub(super) fn next_pin(&mut self, what: &impl serde::Serialize) -> (u32, u64) {
         (
-            run.asks,
+            self.next_ask(),
             xxh3_64_with_seed(
                 encode(&mut self.crank.work.scratch, what),
                 xxh3_64(self.name.bytes()),
@@ -115,6 +128,7 @@ impl Writer<'_, '_> {
         )
     }
 
+    #[inline(always)]
     fn check_role(&self, role: Role, ask: &Ask<'_>) -> Result<(), Halt> {
         let what = match ask {
             Ask::CallNow(_) | Ask::CallAllNow(_) if role != Role::Atomic => {
@@ -151,12 +165,18 @@ impl Writer<'_, '_> {
             ) => "hold amounts",
             _ => return Ok(()),
         };
-        Err(Halt::violation(format!(
-            "a handler of {}/{} is part of a transaction, and so cannot {what}; only a workflow can, and no transaction may call one",
-            self.actor.actor_type, self.actor.id
-        )))
+        Err(self.refuse_in_transaction(what))
     }
 
+    #[cold]
+    fn refuse_in_transaction(&self, what: &str) -> Halt {
+        Halt::violation(format!(
+            "a handler of {}/{} is part of a transaction, and so cannot {what}; only a workflow can, and no transaction may call one",
+            self.actor.actor_type, self.actor.id
+        ))
+    }
+
+    #[inline(never)]
     fn lock_for(&mut self, ask: &Ask<'_>) -> Result<(), Halt> {
         match *ask {
             Ask::Watch => self.lock(Item::Fields, Mode::Shared),

@@ -1,7 +1,7 @@
 //! A call inside a transaction. On this kernel the callee runs at once, nested. For any other, control leaves by way of [the tape](crate::txn::tape).
 
-use std::mem;
 use std::sync::Arc;
+use std::{mem, slice};
 
 use crank_abi::{
     Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
@@ -40,9 +40,8 @@ use crate::{ActorId, Fault, KernelId};
 /// What a callee that has succeeded gives its caller.
 pub(super) struct Success {
     pub result: SmallVec<[u8; 32]>,
-    /// Its undos are apart.
-    handover: Handover<'static>,
-    undos: Vec<u8>,
+    /// Nothing unless a workflow has begun the transaction. Its undos are apart.
+    handover: Option<Box<(Handover<'static>, Vec<u8>)>>,
 }
 
 /// The code that a call runs, in which role, and in which vat.
@@ -52,90 +51,154 @@ pub(super) type Outcome = Result<Success, Failure>;
 pub(super) type Outcomes = SmallVec<[Outcome; 1]>;
 
 impl Success {
+    #[inline(always)]
     fn new(result: &[u8], handover: Handover<'_>) -> Self {
-        Self {
-            result: SmallVec::from_slice(result),
-            undos: handover.undos.to_vec(),
-            handover: Handover { undos: &[], ..handover },
-        }
+        let Handover { has_effects, is_marked, has_changed_escrow, undos } = handover;
+        let is_blank = !(has_effects | is_marked | has_changed_escrow) && undos.is_empty();
+        let own = || Box::new((Handover { undos: &[], ..handover }, undos.to_vec()));
+        Self { result: SmallVec::from_slice(result), handover: (!is_blank).then(own) }
     }
 
     fn handover(&self) -> Handover<'_> {
-        Handover { undos: &self.undos, ..self.handover }
+        let lend = self.handover.as_deref().map(|(flags, undos)| Handover { undos, ..*flags });
+        lend.unwrap_or_default()
     }
 }
 
-impl Writer<'_, '_> {
-    /// Answers a handler's calls.
+impl<'a> Writer<'a, '_> {
+    /// Answers a handler's call.
+    #[inline(never)]
     pub(super) fn call_now(
+        &mut self,
+        envelope: Envelope<'_>,
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        self.check_call(envelope)?;
+        self.leave_for_guests()?;
+        let outcome = self.call_one(envelope)?;
+        self.answer_calls(slice::from_ref(&outcome), answer, converted)
+    }
+
+    /// The same for several.
+    #[inline(never)]
+    pub(super) fn call_all_now(
         &mut self,
         envelopes: &[Envelope<'_>],
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
-        for &message in envelopes {
-            check_envelope(message)?;
-            conflicts::check(self, &Ask::Call { message, timeout_ms: None })?;
-        }
-        let (outcomes, is_touched) = self.call_guests(envelopes)?;
-        let lens = self.lens();
-        let root = if is_touched { lens.state.actors.root(self.name)? } else { None };
-        let root = root.map(|stored| lens.show(None, stored, converted)).transpose()?;
-        let own_state =
-            if is_touched { OwnState::Touched(root.as_deref()) } else { OwnState::Untouched };
-        let reply =
-            |outcome| Outcome::as_ref(outcome).map(|it| serde_bytes::Bytes::new(&it.result));
-        // These are the bytes of a `Called`.
-        append(answer, &(own_state, outcomes.len()));
-        outcomes.iter().for_each(|outcome| append(answer, &reply(outcome)));
-        Ok(CALL_FUEL * envelopes.len() as u64)
+        envelopes.iter().try_for_each(|it| self.check_call(*it))?;
+        self.leave_for_guests()?;
+        let outcomes = self.call_all(envelopes)?;
+        self.answer_calls(&outcomes, answer, converted)
     }
 
-    /// Makes calls that may come back to this actor, and says whether any has. For the rules of undos and of old code, that is like an await.
-    fn call_guests(&mut self, envelopes: &[Envelope<'_>]) -> Result<(Outcomes, bool), Halt> {
+    #[inline(always)]
+    fn check_call(&mut self, message: Envelope<'_>) -> Result<(), Halt> {
+        check_envelope(message)?;
+        match conflicts::may_matter(self) {
+            true => conflicts::check(self, &Ask::Call { message, timeout_ms: None }),
+            false => Ok(()),
+        }
+    }
+
+    /// Writes the bytes of a [`Called`](crank_abi::Called).
+    #[inline(always)]
+    fn answer_calls(
+        &mut self,
+        outcomes: &[Outcome],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        match self.return_from_guests(outcomes) {
+            true => self.tell_own_state(answer, converted)?,
+            false => append(answer, &OwnState::Untouched),
+        }
+        append(answer, &outcomes.len());
+        for outcome in outcomes {
+            append(answer, &outcome.as_ref().map(|it| serde_bytes::Bytes::new(&it.result)));
+        }
+        Ok(CALL_FUEL * outcomes.len() as u64)
+    }
+
+    #[cold]
+    fn tell_own_state(&self, answer: &mut Vec<u8>, converted: &mut u64) -> Result<(), Halt> {
+        let lens = self.lens();
+        let root = lens.state.actors.root(self.name)?;
+        let root = root.map(|stored| lens.show(None, stored, converted)).transpose()?;
+        append(answer, &OwnState::Touched(root.as_deref()));
+        Ok(())
+    }
+
+    /// Precedes calls that may come back to this actor. For the rules of undos and of old code, that is like an await.
+    #[inline(always)]
+    fn leave_for_guests(&mut self) -> Result<(), Halt> {
         self.end_stretch()?;
         self.crank.work.scope.run.callers.push((self.name.clone(), false));
-        let outcomes = self.call_all(envelopes)?;
+        Ok(())
+    }
+
+    /// Follows them, and says whether any has come back.
+    #[inline(always)]
+    fn return_from_guests(&mut self, outcomes: &[Outcome]) -> bool {
         let (_, is_touched) = self.crank.work.scope.run.callers.pop().expect("it was pushed");
         self.crank.work.effects.life = self.crank.work.scope.life_of(self.name);
         self.crank.state.actors.begin_stretch();
         outcomes.iter().flatten().for_each(|success| self.take_undos(success));
-        Ok((outcomes, is_touched))
+        is_touched
     }
 
-    /// Makes calls, and leaves their undos to the caller of this.
+    /// Makes a call, and leaves its undos to the caller of this.
+    #[inline(always)]
+    fn call_one(&mut self, envelope: Envelope<'_>) -> Result<Outcome, Halt> {
+        let call = self.next_call(envelope);
+        self.with_handler_aside(|crank| {
+            let vat = crank.vat_of_callee(&call);
+            crank.consider_move(&[vat])?;
+            crank.call_in(&call, vat)
+        })
+    }
+
+    /// The same for several.
     pub(super) fn call_all(&mut self, envelopes: &[Envelope<'_>]) -> Result<Outcomes, Halt> {
-        let frame = &mut self.crank.work.scope.run.frame;
-        let (depth, used) = (frame.depth.saturating_add(1), frame.fuel_given - frame.fuel_left);
-        self.crank.count_fuel(used);
+        let calls = SmallVec::<[_; 2]>::from_iter(envelopes.iter().map(|it| self.next_call(*it)));
+        self.with_handler_aside(|crank| crank.call_all(&calls))
+    }
+
+    #[inline(always)]
+    fn next_call<'c>(&mut self, envelope: Envelope<'c>) -> Call<'c>
+    where
+        'a: 'c,
+    {
+        let (apps, Work { effects, scope, .. }) = (&self.crank.state.apps, &mut *self.crank.work);
         // A candidate's calls are compared with those that the active module has made.
-        let (apps, is_rehearsal) = (&self.crank.state.apps, self.crank.work.scope.run.is_rehearsal);
-        let active = is_rehearsal.then(|| apps.active_for(self.actor.actor_type)).flatten();
-        let program = active.map_or(self.program, |it| it);
-        let calls = SmallVec::<[_; 2]>::from_iter(envelopes.iter().map(|&envelope| {
-            let offspring = &mut self.crank.work.effects.offspring;
-            Call {
-                caller: Caller::Actor(self.actor),
-                caller_vat: self.name.vat(),
-                envelope,
-                written_for: apps.written_for(program, envelope.to),
-                lineage: self.task.lineage.next_message(
-                    envelope.method,
-                    self.task.offspring,
-                    offspring,
-                ),
-                depth,
-            }
-        }));
+        let active = scope.run.is_rehearsal.then(|| apps.active_for(self.actor.actor_type));
+        let (lineage, earlier) = (self.task.lineage, self.task.offspring);
+        Call {
+            caller: Caller::Actor(self.actor),
+            caller_vat: self.name.vat(),
+            envelope,
+            written_for: apps.written_for(active.flatten().unwrap_or(self.program), envelope.to),
+            lineage: lineage.next_message(envelope.method, earlier, &mut effects.offspring),
+            depth: scope.run.frame.depth.saturating_add(1),
+        }
+    }
+
+    /// Lets callees have the crank.
+    #[inline(always)]
+    fn with_handler_aside<T>(&mut self, call: impl FnOnce(&mut Crank<'_>) -> T) -> T {
+        let frame = &self.crank.work.scope.run.frame;
+        self.crank.count_fuel(frame.fuel_given - frame.fuel_left);
         let Work { effects, scope, .. } = self.crank.work;
         let (mut aside, frame) = (scope.spare.effects(), mem::take(&mut scope.run.frame));
         effects.swap_own(&mut aside);
-        let outcomes = self.crank.call_all(&calls);
+        let outcome = call(self.crank);
         let Work { effects, scope, .. } = self.crank.work;
         effects.swap_own(&mut aside);
         scope.spare.keep_effects(aside);
         (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
-        outcomes
+        outcome
     }
 
     pub(super) fn take_undos(&mut self, callee: &Success) {
@@ -159,6 +222,7 @@ impl Writer<'_, '_> {
         Ok(())
     }
 
+    #[inline(always)]
     fn leave_life(&mut self) {
         let life = &self.crank.work.effects.life;
         if *life != Default::default() {
@@ -178,6 +242,7 @@ impl Writer<'_, '_> {
             Writer { crank: &mut *self.crank, task, program, actor, name }.run(cause, None)?;
         let end = match end {
             _ if self.crank.work.scope.is_interrupted() => return Ok(end.map(drop)),
+            Ok(None) if read_result(&self.crank.work.effects.answer).is_some() => Ok(()),
             Ok(None) => self.pass_on_forward(),
             Ok(Some(_)) => Err(Halt::violation("a transaction cannot wait")),
             Err(failure) => Err(Halt::Failure(failure)),
@@ -190,16 +255,16 @@ impl Writer<'_, '_> {
     }
 
     /// A forward is a last call.
+    #[inline(never)]
     fn pass_on_forward(&mut self) -> Result<(), Halt> {
-        if read_result(&self.crank.work.effects.answer).is_some() {
-            return Ok(());
-        }
         let answer = mem::take(&mut self.crank.work.effects.answer);
         let Some(Ask::Forward(envelope)) = decode(&answer) else {
             return Err(Halt::violation("a transaction must return a result or forward"));
         };
-        let success = self.call_guests(&[envelope])?.0.remove(0).map_err(Halt::Failure)?;
-        self.crank.answer_instead(&success.result);
+        self.leave_for_guests()?;
+        let outcome = self.call_one(envelope)?;
+        self.return_from_guests(slice::from_ref(&outcome));
+        self.crank.answer_instead(&outcome.map_err(Halt::Failure)?.result);
         Ok(())
     }
 }
@@ -253,10 +318,7 @@ impl Crank<'_> {
 
     /// Has the result of making the calls one after another.
     pub(super) fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
-        // One for an unknown type fails here.
-        let vats =
-            calls.iter().map(|it| self.state.apps.vat_of(it.envelope.to).unwrap_or(it.caller_vat));
-        let vats = SmallVec::<[_; 2]>::from_iter(vats);
+        let vats = SmallVec::<[_; 2]>::from_iter(calls.iter().map(|it| self.vat_of_callee(it)));
         self.consider_move(&vats)?;
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
@@ -271,12 +333,24 @@ impl Crank<'_> {
         }
         let mut outcomes = Outcomes::with_capacity(calls.len());
         for (call, &vat) in calls.iter().zip(&vats) {
-            match self.kernel_of(vat) == self.state.id {
-                true => outcomes.push(self.call_here(call, None)?),
-                false => outcomes.append(&mut self.call_away(&[(*call, vat)], false)?),
-            }
+            outcomes.push(self.call_in(call, vat)?);
         }
         Ok(outcomes)
+    }
+
+    /// A call to an unknown type fails where it is made.
+    #[inline(always)]
+    fn vat_of_callee(&self, call: &Call<'_>) -> VatId {
+        self.state.apps.vat_of(call.envelope.to).unwrap_or(call.caller_vat)
+    }
+
+    #[inline(always)]
+    fn call_in(&mut self, call: &Call<'_>, vat: VatId) -> Result<Outcome, Halt> {
+        match self.kernel_of(vat) == self.state.id {
+            true => self.call_here(call, None),
+            false if self.work.scope.run.is_leaf => Err(self.set_back(Setback::NotALeaf)),
+            false => Ok(self.call_away(&[(*call, vat)], false)?.remove(0)),
+        }
     }
 
     /// Kernels share no state. So as long as no callee calls another kernel, only the order within each matters.
@@ -603,7 +677,10 @@ impl Crank<'_> {
             }
         };
         let bytes = outcomes.iter().map(|it| {
-            it.as_ref().map_or_else(|it| it.message.len(), |it| it.result.len() + it.undos.len())
+            it.as_ref().map_or_else(
+                |it| it.message.len(),
+                |it| it.result.len() + it.handover().undos.len(),
+            )
         });
         if are_side_by_side && bytes.sum::<usize>() > SIDE_BY_SIDE_BYTES_MAX {
             return Err(self.set_back(Setback::NotALeaf));
