@@ -134,9 +134,17 @@ pub struct Totals<'a> {
 #[inline]
 pub fn write_amount(list: &mut Vec<u8>, asset: &str, amount: i64) {
     list.reserve(12 + asset.len());
-    list.extend_from_slice(&(asset.len() as u32).to_le_bytes());
-    list.extend_from_slice(&amount.to_le_bytes());
+    list.extend_from_slice(&amount_head(asset, amount));
     list.extend_from_slice(asset.as_bytes());
+}
+
+/// What comes before the name there.
+#[inline(always)]
+pub fn amount_head(asset: &str, amount: i64) -> [u8; 12] {
+    let mut head = [0; 12];
+    head[..4].copy_from_slice(&(asset.len() as u32).to_le_bytes());
+    head[4..].copy_from_slice(&amount.to_le_bytes());
+    head
 }
 
 /// The amounts of a list that [`write_amount`] has made. Where it is malformed, the last item is `None`.

@@ -35,7 +35,7 @@ pub use branch::{BRANCH_SUFFIX_BYTES_MAX, Location, branch_id, home_id, parse_br
 pub use entry::{Address, Caller, Cause, Conversion, Direction, Entry, Scene};
 pub use escrow::{
     ChangeKind, EscrowAsk, HoldEnd, HoldId, Leg, Progress, Splitting, Standing, Totals,
-    read_amounts, read_amounts_with, write_amount,
+    amount_head, read_amounts, read_amounts_with, write_amount,
 };
 pub use failure::{Failure, FailureKind};
 pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};

@@ -164,11 +164,12 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
                     #initial
                 }
 
+                #[inline(always)]
                 fn start(__method: &str, __bytes: &[u8]) {
-                    match __method {
-                        #(#names => __sdk::handle(__bytes, |__bytes| { #handlers }),)*
-                        _ => __sdk::unknown_method(#name, __method),
-                    }
+                    #(if __sdk::is_named(__method, #names) {
+                        return __sdk::handle(__bytes, |__bytes| { #handlers });
+                    })*
+                    __sdk::unknown_method(#name, __method)
                 }
 
                 fn describe() -> __sdk::abi::ActorType {
@@ -237,15 +238,16 @@ fn handler(method: &Method) -> TokenStream {
         true => quote!(__sdk::answer(#result)),
         false => quote!(__sdk::answer_data(#result, #codec)),
     };
-    match (method.kind, method.is_async) {
+    let handler = match (method.kind, method.is_async) {
         (Kind::Transaction { .. }, true) => quote! {
             __sdk::begin_transaction(); #decode __sdk::run_transaction(async move { #answer });
         },
         (Kind::Transaction { .. }, false) => quote!(__sdk::begin_transaction(); #decode #answer;),
-        (_, true) => quote!(#decode __sdk::spawn(async move { #answer });),
+        (_, true) => return quote!(#decode __sdk::spawn(async move { #answer });),
         _ if method.is_view => quote!(__sdk::begin_view(); #decode #answer;),
         _ => quote!(#decode #answer;),
-    }
+    };
+    quote!(__sdk::open_nursery(); #handler)
 }
 
 fn description(method: &Method) -> TokenStream {
@@ -300,6 +302,7 @@ fn stub(actor_type: &str, method: &Method) -> TokenStream {
     };
     quote! {
         #[doc = #docs]
+        #[inline]
         pub fn #ident(&self, #parameter) -> ::crankworks::Call<#result> {
             self.0.call_with((#actor_type, #name), &#argument, #argument_codec, #receive)
         }

@@ -2,7 +2,8 @@
 
 use proc_macro2::{Literal, TokenStream};
 use quote::{ToTokens, format_ident, quote};
-use syn::{DeriveInput, Ident};
+use syn::PathArguments::AngleBracketed;
+use syn::{DeriveInput, Ident, Type};
 
 use crate::layout::{Body, Field, Form, Layout};
 
@@ -32,6 +33,10 @@ pub fn expand(item: &DeriveInput) -> Option<TokenStream> {
         check = Some(quote!(let __source = &self.#member; #convert?;));
         reads = quote!(let __source = &#codec.read(__from)?; #convert);
     }
+    let read_sent = match &forms[..] {
+        [form] if !is_checked => read_in_any_order(form),
+        _ => None,
+    };
     Some(quote! {
         #[allow(deprecated, unreachable_code, unused, clippy::all, clippy::restriction)]
         const _: () = {
@@ -62,6 +67,8 @@ pub fn expand(item: &DeriveInput) -> Option<TokenStream> {
                 fn read(__from: &mut __sdk::Reader<'_>) -> __sdk::Option<Self> {
                     __from.with_copy(#[inline(always)] |__from| { #reads })
                 }
+
+                #read_sent
             }
         };
     })
@@ -90,7 +97,16 @@ fn condition(form: &Form) -> TokenStream {
         () if may_lose => quote!(__place.is_free()),
         () => quote!(true),
     };
-    quote!(#own #(&& #parts)*)
+    let is_map = |field: &Field| {
+        let Type::Path(path) = &field.kind else { return false };
+        path.path.segments.last().is_some_and(|last| match &last.arguments {
+            AngleBracketed(generics) => last.ident == "Map" && generics.args.len() == 3,
+            _ => false,
+        })
+    };
+    let skips = form.fields.iter().any(|it| it.is_skipped && !is_map(it));
+    let skips = skips.then(|| quote!(&&__place.may_skip()));
+    quote!(#own #skips #(&& #parts)*)
 }
 
 fn bytes_max(form: &Form) -> TokenStream {
@@ -183,6 +199,45 @@ fn read(form: &Form) -> TokenStream {
             }
         }
     }
+}
+
+/// `read_sent`, for a struct that always has all its members.
+fn read_in_any_order(form: &Form) -> Option<TokenStream> {
+    let is_struct = matches!(&form.body, Body::Members { tag } if tag.is_empty());
+    let is_fixed = form.fields.iter().all(|it| !it.is_skipped && it.skip_if.is_none());
+    if !(is_struct && is_fixed && form.prefix.is_empty()) {
+        return None;
+    }
+    let (path, count) = (&form.path, form.fields.len());
+    let (members, names): (Vec<_>, Vec<_>) =
+        parts(form).map(|(field, name, _)| (&field.member, name)).unzip();
+    let tries = parts(form).map(|(field, name, codec)| {
+        let key = Literal::byte_string(&field.key);
+        quote! {
+            if #name.is_none() && __from.takes(#key) {
+                #name = __sdk::Some(#codec.read_sent(__from)?);
+                __left = __left.wrapping_sub(1);
+            }
+        }
+    });
+    Some(quote! {
+        #[inline]
+        fn read_sent(__from: &mut __sdk::Reader<'_>) -> __sdk::Option<Self> {
+            __from.with_copy(#[inline(always)] |__from| {
+                let mut __left = __from.members().filter(|it| *it == #count)?;
+                #(let mut #names = __sdk::None;)*
+                // Members in their own order take one round.
+                while __left > 0 {
+                    let __before = __left;
+                    #(#tries)*
+                    if __left == __before {
+                        return __sdk::None;
+                    }
+                }
+                __sdk::Some(#path { #(#members: #names?),* })
+            })
+        }
+    })
 }
 
 /// What a field is if it is left out. The expression returns `None` if it may not be.

@@ -94,6 +94,13 @@ pub fn handle(bytes: &[u8], handler: impl FnOnce(&[u8])) {
     handler(bytes);
 }
 
+/// Says that the handler will never wait, so that nothing it frees can become part of a task.
+#[inline(always)]
+pub fn open_nursery() {
+    #[cfg(target_arch = "wasm32")]
+    crate::allocator::guest::open_nursery();
+}
+
 /// Decodes a method's argument, or fails the crank.
 #[inline(always)]
 pub fn argument<T: Data>(bytes: &[u8], codec: Codec<T>) -> T {
@@ -114,6 +121,8 @@ pub fn no_argument(bytes: &[u8]) {
 }
 
 /// Fails a crank that names no method of its actor.
+#[cold]
+#[inline(never)]
 pub fn unknown_method(actor_type: &str, method: &str) -> ! {
     host::fail(FailureKind::UnknownMethod, format!("{actor_type} has no method `{method}`"))
 }
@@ -140,14 +149,17 @@ fn answer_if<T: Serialize>(
         Ok(Answer::Value(value)) => {
             let tag = if transaction::is_rolled_back() { Tag::RollBack } else { Tag::Return };
             let mut question = Question::new(tag);
-            question.measured(|bytes| {
-                codec.send_onto(bytes, &value, |value| {
-                    // A client is given only the JSON, in which a variant has no name to lose.
-                    if matches!(crank::with(|crank| crank.caller()), Caller::Actor { .. }) {
-                        check_untagged(value);
-                    }
-                });
-            });
+            question.measured(
+                #[inline(always)]
+                |bytes| {
+                    codec.send_onto(bytes, &value, |value| {
+                        // A client is given only the JSON, in which a variant has no name to lose.
+                        if matches!(crank::with(|crank| crank.caller()), Caller::Actor { .. }) {
+                            check_untagged(value);
+                        }
+                    });
+                },
+            );
             question.tell();
         }
         Ok(Answer::Forward(call)) => {

@@ -1,6 +1,6 @@
 //! The guest's allocator, made for memory that is thrown away after a crank or kept as a diff.
 //!
-//! Most cranks allocate a few hundred bytes and end, and the host resets the heap. So the allocator
+//! A handler that never waits begins in the [nursery](crate::nursery). The heap behind that
 //! starts from all zeroes, with nothing to set up, and mostly bumps a pointer. Freed blocks go on one
 //! list for each size, and are never split or merged: a heap lasts only as long as one handler.
 //!
@@ -109,15 +109,16 @@ impl Heap {
     }
 }
 
-/// The heap as the guest's global allocator: from the end of its data to the end of its memory.
+/// The nursery and the heap as the guest's global allocator: from the end of its data to the end of its memory.
 #[cfg(target_arch = "wasm32")]
-mod guest {
+pub mod guest {
     use std::alloc::{GlobalAlloc, Layout};
     use std::arch::wasm32;
     use std::cell::UnsafeCell;
-    use std::ptr::{self, null_mut};
+    use std::ptr::{self, NonNull};
 
     use super::{Heap, class_of};
+    use crate::nursery::{NURSERY_BYTES, Nursery};
 
     const PAGE_BYTES: usize = 65536;
 
@@ -128,36 +129,71 @@ mod guest {
         static mut __heap_end: u8;
     }
 
-    struct Allocator(UnsafeCell<Heap>);
+    struct Allocator {
+        nursery: UnsafeCell<Nursery>,
+        heap: UnsafeCell<Heap>,
+    }
 
     // SAFETY: the sandbox allows no threads.
     unsafe impl Sync for Allocator {}
 
     #[global_allocator]
-    static ALLOCATOR: Allocator =
-        Allocator(UnsafeCell::new(Heap::new(&raw mut __heap_base, &raw mut __heap_end)));
+    static ALLOCATOR: Allocator = Allocator {
+        nursery: UnsafeCell::new(Nursery::new(&raw mut __heap_base)),
+        heap: UnsafeCell::new(Heap::new(nursery_end(), &raw mut __heap_end)),
+    };
 
-    /// Grows the memory.
-    #[cold]
-    #[inline(never)]
-    fn extend_and_allocate(heap: &mut Heap, layout: Layout) -> *mut u8 {
-        let wanted = class_of(layout.size()).1.saturating_add(layout.align());
-        let pages = wanted.saturating_sub(heap.room()).div_ceil(PAGE_BYTES);
-        if wasm32::memory_grow::<0>(pages) == usize::MAX {
-            return null_mut();
-        }
-        heap.end = heap.end.with_addr(wasm32::memory_size::<0>() * PAGE_BYTES);
-        heap.allocate(layout)
+    #[inline(always)]
+    const fn nursery_end() -> *mut u8 {
+        (&raw mut __heap_base).wrapping_add(NURSERY_BYTES)
     }
 
-    // SAFETY: `Heap` hands out disjoint, aligned blocks, and each method is its only user.
+    #[inline(always)]
+    pub fn open_nursery() {
+        // SAFETY: there is one thread, and it is not inside the allocator.
+        unsafe { (*ALLOCATOR.nursery.get()).open(nursery_end().addr()) }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn allocate_in_heap(layout: Layout) -> NonNull<u8> {
+        // SAFETY: there is one thread, and the heap never calls back into the allocator.
+        let heap = unsafe { &mut *ALLOCATOR.heap.get() };
+        NonNull::new(heap.allocate(layout)).unwrap_or_else(|| extend_and_allocate(heap, layout))
+    }
+
+    /// # Safety
+    ///
+    /// That of [`Heap::release`].
+    #[cold]
+    #[inline(never)]
+    unsafe fn release_in_heap(block: *mut u8, size: usize) {
+        // SAFETY: as above, and the contract is the same.
+        unsafe { (*ALLOCATOR.heap.get()).release(block, size) }
+    }
+
+    /// Grows the memory. The sandbox ends a run that asks for too much, so no allocation fails.
+    #[cold]
+    #[inline(never)]
+    fn extend_and_allocate(heap: &mut Heap, layout: Layout) -> NonNull<u8> {
+        let wanted = class_of(layout.size()).1.saturating_add(layout.align());
+        let pages = wanted.saturating_sub(heap.room()).div_ceil(PAGE_BYTES);
+        wasm32::memory_grow::<0>(pages);
+        heap.end = heap.end.with_addr(wasm32::memory_size::<0>() * PAGE_BYTES);
+        NonNull::new(heap.allocate(layout)).unwrap_or_else(|| wasm32::unreachable())
+    }
+
+    // SAFETY: both hand out disjoint, aligned blocks, and each method is their only user.
     unsafe impl GlobalAlloc for Allocator {
-        #[inline]
+        #[inline(always)]
         unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-            // SAFETY: there is one thread, and the heap never calls back into the allocator.
-            let heap = unsafe { &mut *self.0.get() };
-            let block = heap.allocate(layout);
-            if block.is_null() { extend_and_allocate(heap, layout) } else { block }
+            // SAFETY: there is one thread, and the nursery calls nothing.
+            match unsafe { (*self.nursery.get()).allocate(layout) } {
+                // SAFETY: it lies behind the guest's data. Callers can then leave out their test.
+                Some(block) => unsafe { NonNull::new_unchecked(block) },
+                None => allocate_in_heap(layout),
+            }
+            .as_ptr()
         }
 
         unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -165,25 +201,30 @@ mod guest {
             unsafe { self.alloc(layout) }
         }
 
+        #[inline(always)]
         unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-            // SAFETY: as in `alloc`, and by this trait's contract.
-            unsafe { (*self.0.get()).release(block, layout.size()) }
+            if block >= nursery_end() {
+                // SAFETY: by this trait's contract.
+                unsafe { release_in_heap(block, layout.size()) }
+            }
         }
 
         unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-            // A block that shrank in place would keep a tail that is never zeroed.
             // SAFETY: as in `alloc`.
-            if size >= layout.size() && unsafe { (*self.0.get()).grow(block, layout.size(), size) }
-            {
+            let (nursery, heap) = unsafe { (&mut *self.nursery.get(), &mut *self.heap.get()) };
+            let stays = match block < nursery_end() {
+                true => nursery.resize(block, layout.size(), size),
+                // A block that shrank in place would keep a tail that is never zeroed.
+                false => size >= layout.size() && heap.grow(block, layout.size(), size),
+            };
+            if stays {
                 return block;
             }
             // SAFETY: by this trait's contract; and a new block never overlaps a live one.
             unsafe {
                 let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
-                if !moved.is_null() {
-                    ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
-                    self.dealloc(block, layout);
-                }
+                ptr::copy_nonoverlapping(block, moved, size.min(layout.size()));
+                self.dealloc(block, layout);
                 moved
             }
         }

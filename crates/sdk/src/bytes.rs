@@ -1,6 +1,9 @@
 //! Copying, comparing and searching short bytes, a word at a time.
 //!
-//! In WebAssembly the standard library does these a byte at a time.
+//! In WebAssembly the standard library does these a byte at a time, or behind a call.
+
+use std::alloc::{Layout, alloc, handle_alloc_error};
+use std::ptr::NonNull;
 
 const LOW_BITS: u64 = u64::from_le_bytes([0x01; 8]);
 const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
@@ -11,63 +14,42 @@ const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
 pub fn append(target: &mut Vec<u8>, first: &[u8], second: &[u8]) {
     // No slice has more than half of all addresses, so neither sum wraps.
     let added = first.len().wrapping_add(second.len());
+    let length = target.len();
     target.reserve(added);
     // SAFETY: there is room for both, which cannot lie in `target`, and both are written.
     unsafe {
-        let end = target.as_mut_ptr().add(target.len());
-        copy(first, end);
-        copy(second, end.add(first.len()));
-        target.set_len(target.len().wrapping_add(added));
+        let end = target.as_mut_ptr().add(length);
+        end.copy_from_nonoverlapping(first.as_ptr(), first.len());
+        end.add(first.len()).copy_from_nonoverlapping(second.as_ptr(), second.len());
+        target.set_len(length.wrapping_add(added));
     }
 }
 
-/// Copies short bytes as a few words that may overlap, since `memory.copy` is a call out of the guest's code.
-///
-/// # Safety
-///
-/// `to` has room for the bytes, and does not overlap them.
-#[inline(always)]
-#[allow(unsafe_code, reason = "the room is not yet initialised")]
-pub unsafe fn copy(bytes: &[u8], to: *mut u8) {
-    /// Copies the first `N` bytes and the last. There are at least as many.
-    #[inline(always)]
-    unsafe fn ends<W, const N: usize>(bytes: &[u8], to: *mut u8) {
-        let last = bytes.len().wrapping_sub(N);
-        // SAFETY: both lie within the bytes, and within the room.
-        unsafe {
-            to.cast::<W>().write_unaligned(bytes.as_ptr().cast::<W>().read_unaligned());
-            to.add(last)
-                .cast::<W>()
-                .write_unaligned(bytes.as_ptr().add(last).cast::<W>().read_unaligned());
-        }
-    }
-    // SAFETY: each arm copies exactly the bytes.
-    unsafe {
-        match bytes.len() {
-            8..=16 => ends::<u64, 8>(bytes, to),
-            4..8 => ends::<u32, 4>(bytes, to),
-            2..4 => ends::<u16, 2>(bytes, to),
-            1 => to.write(bytes[0]),
-            0 => {}
-            17..=32 => ends::<u128, 16>(bytes, to),
-            _ => to.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()),
-        }
-    }
-}
-
+/// The standard library's own copy would be a call.
 #[inline(always)]
 #[allow(unsafe_code, reason = "the room is not yet initialised")]
 pub fn to_vec(bytes: &[u8]) -> Vec<u8> {
-    let mut owned = Vec::with_capacity(bytes.len());
-    // SAFETY: there is room, and all of it is written.
-    unsafe {
-        copy(bytes, owned.as_mut_ptr());
-        owned.set_len(bytes.len());
-    }
-    owned
+    // SAFETY: the block has that very length, and all of it is written.
+    unsafe { Vec::from_raw_parts(to_block(bytes).as_ptr(), bytes.len(), bytes.len()) }
 }
 
-#[inline(never)]
+/// The address of such a copy. Unlike a vector, a function can return that in a register.
+#[inline(always)]
+#[allow(unsafe_code, reason = "the room is not yet initialised")]
+pub fn to_block(bytes: &[u8]) -> NonNull<u8> {
+    if bytes.is_empty() {
+        return NonNull::dangling();
+    }
+    let layout = Layout::for_value(bytes);
+    // SAFETY: the size is not zero, and a new block overlaps nothing.
+    unsafe {
+        let block = NonNull::new(alloc(layout)).unwrap_or_else(|| handle_alloc_error(layout));
+        block.as_ptr().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
+        block
+    }
+}
+
+#[inline(always)]
 #[allow(unsafe_code, reason = "the standard library would check the text again")]
 pub fn to_string(text: &str) -> String {
     // SAFETY: the bytes are those of a `str`.

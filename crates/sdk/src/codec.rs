@@ -24,6 +24,7 @@ impl<T: Plain> CodecOf<T> {
         bytes_max: T::bytes_max,
         write: T::write,
         read: T::read,
+        read_sent: T::read_sent,
         missing: T::missing,
     };
 }
@@ -42,6 +43,7 @@ pub struct Codec<T> {
     bytes_max: fn(&T) -> u64,
     write: unsafe fn(&T, Writer) -> Option<Writer>,
     read: fn(&mut Reader<'_>) -> Option<T>,
+    read_sent: fn(&mut Reader<'_>) -> Option<T>,
     missing: fn() -> Option<T>,
 }
 
@@ -70,6 +72,11 @@ impl<T> Codec<T> {
     }
 
     #[inline(always)]
+    pub fn read_sent(self, from: &mut Reader<'_>) -> Option<T> {
+        (self.read_sent)(from)
+    }
+
+    #[inline(always)]
     pub fn missing(self) -> Option<T> {
         (self.missing)()
     }
@@ -83,6 +90,7 @@ impl<T> Codec<T> {
         bytes_max: |_| 0,
         write: |_, _| None,
         read: |_| None,
+        read_sent: |_| None,
         missing: || None,
     };
 
@@ -142,7 +150,7 @@ impl<T: Data> Codec<T> {
     /// Decodes an argument or a reply.
     #[inline(always)]
     pub fn receive(self, bytes: &[u8]) -> Result<T, cbor::Error> {
-        match self.read_plain(bytes) {
+        match self.is_all_plain().then(|| Reader::whole(bytes, self.read_sent)).flatten() {
             Some(value) => Ok(value),
             // No plain type needs its schema to be read, so none brings that into the module.
             None if self.is_all_plain() => cbor::decode(bytes),

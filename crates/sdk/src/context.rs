@@ -309,10 +309,10 @@ impl<A: Actor> Context<A> {
     /// `ctx.emit_to::<Firm>(&[&buyer, &seller], "settled", &trade)`. No code of theirs runs, and they need not exist.
     pub fn emit_to<B: Actor>(self, ids: &[&str], topic: &str, data: &impl Serialize) {
         let mut question = Question::new(Tag::EmitTo);
-        question.name(B::NAME);
+        question.bytes(B::NAME);
         question.number(ids.len() as u64);
         ids.iter().for_each(|id| question.bytes(id));
-        question.name(topic);
+        question.bytes(topic);
         question.measured(|bytes| encode_onto(bytes, data));
         question.tell();
     }

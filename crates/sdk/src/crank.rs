@@ -10,14 +10,14 @@ use std::mem::{self, ManuallyDrop};
 use crank_abi::{Address, Scene};
 
 use crate::told::Told;
-use crate::{Caller, bytes};
+use crate::{Caller, bytes, kept_state};
 
 pub struct Crank {
     pub actor_type: &'static str,
     pub id: &'static str,
     pub now_ms: u64,
     /// The root value as it now stands, with this crank's writes.
-    pub root: Option<Cow<'static, [u8]>>,
+    root: Option<Cow<'static, [u8]>>,
     /// The caller as the host encoded it: in the entry during a handler's first crank, and then a copy.
     caller: Cow<'static, [u8]>,
 }
@@ -33,11 +33,23 @@ thread_local! {
 
 impl Crank {
     #[inline(always)]
+    pub fn root(&self) -> Option<&[u8]> {
+        self.root.as_deref()
+    }
+
+    #[inline(always)]
+    pub fn set_root(&mut self, root: Option<Vec<u8>>) {
+        self.root = root.map(Cow::Owned);
+        kept_state::forget();
+    }
+
+    #[inline(always)]
     pub fn is_running(&self, actor: Address<'_>) -> bool {
         (actor.actor_type.len(), actor.id.len()) == (self.actor_type.len(), self.id.len())
             && (actor.actor_type, actor.id) == (self.actor_type, self.id)
     }
 
+    #[inline]
     pub fn caller(&self) -> Caller {
         self.stamped_caller().into()
     }

@@ -12,11 +12,12 @@ use std::marker::PhantomData;
 
 use crank_abi::{
     Ask, CallId, ChangeKind, EscrowAsk, FailureKind, HoldEnd, HoldId, Progress, Standing,
-    parse_branch_id, write_amount,
+    amount_head, parse_branch_id, write_amount,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::bytes::append;
 use crate::question::{Question, Tag};
 use crate::task::Reply;
 use crate::told::Told;
@@ -96,7 +97,11 @@ impl<A: Splits> Escrow<A> {
         self,
         changes: impl IntoIterator<Item = (N, i64)>,
     ) -> Result<(), Refusal> {
-        change(ChangeKind::Apply, changes).finish().await.map(drop)
+        match change(ChangeKind::Apply, changes) {
+            Stage::Done(_) => Ok(()),
+            // The future of a transaction would otherwise have to be set up and dropped for this too.
+            stage => Box::pin(stage.finish()).await.map(drop),
+        }
     }
 
     /// Makes the changes, and has them taken back should this handler or one of its callers fail.
@@ -320,9 +325,15 @@ fn change<N: Into<String>>(kind: ChangeKind, changes: impl IntoIterator<Item = (
     let mut question = Question::new(Tag::Escrow);
     question.number(CHANGE);
     question.number(kind as u64);
-    question.measured(|list| {
-        changes.into_iter().for_each(|(asset, change)| write_amount(list, &asset.into(), change));
-    });
+    question.measured(
+        #[inline(always)]
+        |list| {
+            for (asset, change) in changes {
+                let asset: String = asset.into();
+                append(list, &amount_head(&asset, change), asset.as_bytes());
+            }
+        },
+    );
     question.ask(Stage::read)
 }
 

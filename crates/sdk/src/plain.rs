@@ -40,6 +40,12 @@ pub unsafe trait Plain: Sized {
     /// Reads it, if the bytes are exactly those that it would be written as.
     fn read(from: &mut Reader<'_>) -> Option<Self>;
 
+    /// The same, but a struct's members may come in any order, as a client's do.
+    #[inline(always)]
+    fn read_sent(from: &mut Reader<'_>) -> Option<Self> {
+        Self::read(from)
+    }
+
     /// What a member of this type is if it is left out.
     #[inline(always)]
     fn missing() -> Option<Self> {
@@ -56,11 +62,16 @@ pub struct Place {
     is_optional: bool,
     /// Whether it is within a key, or within what serde may read before it knows the type.
     is_restricted: bool,
+    /// Whether the value may have parts that are not encoded, other than maps.
+    may_skip: bool,
 }
 
 impl Place {
     /// A whole value. Plain values thus stay far within the depth that CBOR may have here.
-    pub const TOP: Self = Self { levels: 16, is_optional: false, is_restricted: false };
+    pub const TOP: Self =
+        Self { levels: 16, is_optional: false, is_restricted: false, may_skip: true };
+    /// A whole value, of which nothing can change behind a shared reference, since it has nothing but what is encoded.
+    pub const WHOLE: Self = Self { may_skip: false, ..Self::TOP };
 
     /// Asks about the contents of a wrapper that adds no bytes.
     #[inline(always)]
@@ -84,6 +95,12 @@ impl Place {
     #[inline(always)]
     pub fn is_free(self) -> bool {
         !self.is_restricted
+    }
+
+    /// Whether a member that is never encoded is.
+    #[inline(always)]
+    pub fn may_skip(self) -> bool {
+        self.may_skip
     }
 
     /// Whether a type that may be null is.

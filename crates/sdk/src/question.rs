@@ -63,8 +63,12 @@ impl Question {
         if bytes.capacity() == 0 {
             bytes = ManuallyDrop::new(new_buffer());
         }
-        bytes.clear();
-        bytes.push(tag as u8);
+        #[allow(unsafe_code, reason = "saves a second test for room")]
+        // SAFETY: it has some capacity.
+        unsafe {
+            bytes.as_mut_ptr().write(tag as u8);
+            bytes.set_len(1);
+        }
         Self(ManuallyDrop::into_inner(bytes))
     }
 
@@ -94,19 +98,9 @@ impl Question {
         self.0.push(number as u8);
     }
 
+    /// Inlined, so that a constant becomes a few stores.
     #[inline(always)]
     pub fn bytes(&mut self, bytes: impl AsRef<[u8]>) {
-        self.any_bytes(bytes.as_ref());
-    }
-
-    #[inline(never)]
-    fn any_bytes(&mut self, bytes: &[u8]) {
-        self.name(bytes);
-    }
-
-    /// The same as [`bytes`](Self::bytes), but inlined, so that a constant becomes a few stores.
-    #[inline(always)]
-    pub fn name(&mut self, bytes: impl AsRef<[u8]>) {
         match bytes.as_ref() {
             bytes if bytes.len() < SHORT => append(&mut self.0, &[bytes.len() as u8], bytes),
             bytes => self.long_bytes(bytes),
@@ -121,7 +115,7 @@ impl Question {
 
     #[inline(always)]
     pub fn address(&mut self, address: Address<'_>) {
-        self.name(address.actor_type);
+        self.bytes(address.actor_type);
         self.bytes(address.id);
     }
 
@@ -192,7 +186,7 @@ impl Question {
     #[inline(always)]
     pub fn of_row(tag: Tag, map: &str, key: &(impl WriteKey + ?Sized)) -> Self {
         let mut question = Self::new(tag);
-        question.name(map);
+        question.bytes(map);
         question.measured(|bytes| key.write_key(bytes));
         question
     }

@@ -124,7 +124,7 @@ fn take_own_state(answer: &mut Told<'_>) {
 #[cold]
 #[inline(never)]
 fn replace_root(root: Option<&[u8]>) {
-    crank::with(|crank| crank.root = root.map(|root| root.to_vec().into()));
+    crank::with(|crank| crank.set_root(root.map(<[u8]>::to_vec)));
 }
 
 #[cold]

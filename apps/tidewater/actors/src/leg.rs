@@ -28,5 +28,5 @@ impl Leg {
 
 /// The name of a holding in a firm's escrow.
 pub fn shares_of(symbol: &str) -> String {
-    [SHARES, symbol].concat()
+    String::with_capacity(SHARES.len() + symbol.len()) + SHARES + symbol
 }

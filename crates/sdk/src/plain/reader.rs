@@ -3,9 +3,10 @@
 #![allow(unsafe_code, reason = "a slice would be two numbers to update at each step")]
 
 use std::marker::PhantomData;
+use std::ptr::NonNull;
 use std::slice;
 
-use crate::bytes::{is_ascii, to_vec};
+use crate::bytes::{is_ascii, to_block};
 use crate::cbor::major;
 
 /// What is left of a value. It takes integers and lengths only in their shortest form.
@@ -110,7 +111,9 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     pub(super) fn text(&mut self) -> Option<String> {
         let length = self.length(major::TEXT)?;
-        to_string(self.take(length)?)
+        let block = copy_text(self.take(length)?)?;
+        // SAFETY: it is a block of that many bytes of text.
+        Some(unsafe { String::from_raw_parts(block.as_ptr(), length, length) })
     }
 
     #[inline(always)]
@@ -170,13 +173,12 @@ fn wide(bytes: &[u8; 8]) -> u64 {
 }
 
 #[inline(never)]
-fn to_string(bytes: &[u8]) -> Option<String> {
-    let is_text = is_ascii(bytes) || is_utf8(bytes);
-    // SAFETY: that was just checked.
-    is_text.then(|| unsafe { String::from_utf8_unchecked(to_vec(bytes)) })
+fn copy_text(bytes: &[u8]) -> Option<NonNull<u8>> {
+    (is_ascii(bytes) || is_utf8(bytes)).then(|| to_block(bytes))
 }
 
 /// Slow for short text.
+#[cold]
 #[inline(never)]
 fn is_utf8(bytes: &[u8]) -> bool {
     str::from_utf8(bytes).is_ok()

@@ -276,6 +276,30 @@ fn members_may_come_in_any_order() {
     let sorted = encode(&serde_json::json!({"cash": -5, "symbol": "S"}));
     let leg = Leg { symbol: "S".into(), cash: -5, r#type: None };
     assert_eq!(CodecOf::<Leg>::CODEC.receive(&sorted).unwrap(), leg);
+
+    let whole = encode(&serde_json::json!({"cash": -5, "symbol": "S", "type": null}));
+    assert_eq!(super::Reader::whole(&whole, <Leg as super::Plain>::read_sent), Some(leg));
+}
+
+#[test]
+#[allow(dead_code, reason = "only their definitions matter")]
+fn a_state_with_a_member_that_is_not_stored_is_not_whole_unless_that_is_a_map() {
+    #[crate::data]
+    struct Counted {
+        #[serde(skip)]
+        looks: Cell<u8>,
+    }
+    #[crate::state]
+    struct Hiding {
+        all: Vec<Counted>,
+    }
+    #[crate::state]
+    struct Mapped {
+        rows: crate::Map<u8, u8>,
+    }
+    let (hiding, mapped) = (CodecOf::<Hiding>::CODEC, CodecOf::<Mapped>::CODEC);
+    assert!(hiding.is_all_plain() && !hiding.is_plain(super::Place::WHOLE));
+    assert!(mapped.is_plain(super::Place::WHOLE));
 }
 
 #[test]

@@ -4,7 +4,6 @@
 
 use std::ptr::NonNull;
 
-use crate::bytes::copy;
 use crate::cbor::major;
 
 /// Where the next byte goes. It is passed by value, so that it stays in a register.
@@ -84,13 +83,22 @@ impl Writer {
     }
 
     /// Writes a head and the text.
-    #[inline(never)]
+    #[inline(always)]
     pub(super) unsafe fn text(self, text: &str) -> Self {
         // SAFETY: there is room, which the text cannot lie in.
         unsafe {
-            let Self(at) = self.head(major::TEXT, text.len() as u64);
-            copy(text.as_bytes(), at.as_ptr());
+            let Self(at) = match text.len() {
+                short @ ..24 => self.constant(&[major::TEXT | short as u8]),
+                long => self.text_head(long),
+            };
+            at.as_ptr().copy_from_nonoverlapping(text.as_ptr(), text.len());
             Self(at.add(text.len()))
         }
+    }
+
+    #[inline(never)]
+    unsafe fn text_head(self, length: usize) -> Self {
+        // SAFETY: there is room.
+        unsafe { self.head(major::TEXT, length as u64) }
     }
 }

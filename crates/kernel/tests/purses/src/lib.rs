@@ -43,14 +43,16 @@ impl Misfit {
     }
 }
 
-fn version_of<A: crankworks::Actor>() -> (Registered, fn() -> ActorType) {
-    (Registered::of::<A>(), A::describe)
+type Start = fn(&str, &[u8]);
+
+fn version_of<A: crankworks::Actor>() -> (Registered, Start, fn() -> ActorType) {
+    (Registered::of::<A>(), A::start, A::describe)
 }
 
 #[allow(unsafe_code, dead_code, reason = "what `app!` would write")]
 #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
 extern "C" fn crank_run(entry_length: usize) -> i32 {
-    let (version, (purse, describe_purse)) = match std::hint::black_box(&MARK)[15] {
+    let (version, (purse, start, describe_purse)) = match std::hint::black_box(&MARK)[15] {
         b'1' => ("1", version_of::<first::Purse>()),
         b'2' => ("2", version_of::<second::Purse>()),
         b'3' => ("3", version_of::<third::Purse>()),
@@ -109,7 +111,7 @@ extern "C" fn crank_run(entry_length: usize) -> i32 {
         _ => ("misfit", version_of::<Misfit>()),
     };
     let describe = || describe("purses", version, vec![describe_purse()]);
-    run("purses", &[purse], describe, entry_length)
+    run(|_, method, argument| start(method, argument), &[purse], describe, entry_length)
 }
 
 /// The methods that all versions share. They reach the state through `deposit` and `count`.

@@ -48,6 +48,16 @@ impl Till {
         Ok((seen, ctx.read(|till| till.cash)?))
     }
 
+    /// Answers what it reads before a callback, after that, and after its actor's end.
+    #[public]
+    async fn read_around_changes(ctx: Context<Self>, by: String) -> Result<[i64; 3]> {
+        let before = ctx.read(|till| till.cash)?;
+        ctx.actor::<Till>(&by).add_to_caller(10).await?;
+        let after = ctx.read(|till| till.cash)?;
+        ctx.destroy();
+        Ok([before, after, ctx.read(|till| till.cash)?])
+    }
+
     #[public]
     async fn regret(ctx: Context<Self>, other: String) -> Result<i64> {
         ctx.with(|till| till.cash += 5)?;

@@ -16,6 +16,14 @@ fn a_callee_that_calls_back_sees_its_callers_writes_and_its_own_are_kept() {
 }
 
 #[test]
+fn a_state_that_was_read_is_not_shown_again_once_it_has_changed() {
+    Simulation::new().seeds(2).run(|cluster| {
+        cluster.call("till/a/add", 1).unwrap();
+        assert_eq!(cluster.call("till/a/read_around_changes", "b").unwrap(), json!([1, 11, 0]));
+    });
+}
+
+#[test]
 fn a_method_that_rolls_back_answers_and_leaves_nothing_and_its_caller_goes_on() {
     Simulation::new().seeds(6).run(|cluster| {
         assert_eq!(cluster.call("till/a/add", -3).unwrap(), -3);
