@@ -5,6 +5,7 @@ import { join, relative } from "node:path";
 import * as esbuild from "esbuild";
 import { goOnAtOnce } from "./awaits.mjs";
 import { quit, SDK } from "./complaints.mjs";
+import { inlineSmallFunctions } from "./inline.mjs";
 import { findSharedParameter } from "./parameters.mjs";
 import { askWithoutSending } from "./thenables.mjs";
 
@@ -56,7 +57,8 @@ export async function bundle(actors, rewritten) {
     quit(`${originalSource}:${originalLine + 1}:1: a function in a default value cannot share \`${shared.name}\`, which is assigned to: make that function in the body`);
   }
   const lines = `\n${sourceLines(script, sources)}`;
-  return `${OPENING}${goOnAtOnce(askWithoutSending(script))}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
+  const isSdk = (line) => sources.findEntry(line, Infinity).originalSource?.startsWith(relative(".", SDK));
+  return `${OPENING}${goOnAtOnce(askWithoutSending(inlineSmallFunctions(script, isSdk)))}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
 }
 
 /** For each line of the script, the columns at which it passes to another line of the app's own source. */

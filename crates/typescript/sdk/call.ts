@@ -9,7 +9,7 @@ import { scene } from "./runtime/scene.ts";
 import { saveForCallee } from "./runtime/state.ts";
 import { awaitReply, listen, newWaiter, readReply, type Waiter } from "./runtime/task.ts";
 import { isTransaction, requireWorkflow } from "./runtime/transaction.ts";
-import { Ask, at, begin, closeCount, cut, openLength, paste, seek, tell, writeByte, writeNames, writeString, writeVarint } from "./runtime/wire.ts";
+import { Ask, at, begin, closeCount, cut, here, openLength, paste, seek, tell, writeByte, writeNames, writeString, writeVarint } from "./runtime/wire.ts";
 
 /** A transaction's calls are put to the host in groups of about this size, which is well below the most that one ask can hold. */
 const GROUP_BYTES = 256 << 10;
@@ -90,7 +90,7 @@ export class Call<T> implements PromiseLike<T> {
   private outcome: unknown;
 
   constructor(private readonly target: Target, private readonly id: string, argument: unknown) {
-    const start = begin();
+    const start = here();
     writeValue(target.argument, argument, "argument");
     this.argument = cut(start);
   }

@@ -13,6 +13,8 @@
 //! This crate holds only text. The tools come from npm when the first app is built (`tools`).
 
 mod build;
+mod hot;
+mod inline;
 mod link;
 mod outline;
 mod patches;

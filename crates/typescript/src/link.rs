@@ -14,6 +14,8 @@ use wasm_encoder::{
 };
 use wasmparser::Operator;
 
+use crate::hot::HOT;
+use crate::inline::{Function, encoded, inline};
 use crate::outline::Outline;
 use crate::shortcuts::{self, Shortcuts};
 use crate::{Error, patches};
@@ -92,10 +94,15 @@ impl Engine {
         let boot = linker.number(Source::Glue(linker.glue.exports[EXPORT_BOOT]))?;
         let table = linker.table()?;
 
+        let mut linked = Vec::new();
+        while let Some(&source) = linker.reached.get(linked.len()) {
+            linked.push(linker.function(source)?);
+        }
+        inline(&mut linked)?;
         let (mut functions, mut code) = (FunctionSection::new(), CodeSection::new());
-        while let Some(&source) = linker.reached.get((imports.len() + code.len()) as usize) {
-            functions.function(linker.type_of(source));
-            code.raw(&linker.body(source)?);
+        for (source, function) in linker.reached.iter().zip(linked).skip(imports.len() as usize) {
+            functions.function(linker.type_of(*source));
+            code.raw(&function.body);
         }
 
         let Linker { quickjs, glue, .. } = linker;
@@ -201,6 +208,20 @@ impl<'a> Linker<'a> {
         entries.into_iter().map(|(place, source)| Ok((place, self.number(source)?))).collect()
     }
 
+    fn function(&mut self, source: Source) -> Result<Function, Error> {
+        let (outline, index) = self.home(source);
+        let signature = outline.signature(index);
+        Ok(Function {
+            parameters: signature.params().iter().copied().map(encoded).collect(),
+            result: signature.results().first().copied().map(encoded),
+            is_hot: match source {
+                Source::QuickJs(index) => HOT.contains(&index),
+                Source::Glue(_) => index >= outline.imports.len(),
+            },
+            body: self.body(source)?,
+        })
+    }
+
     /// A function's code, with its patches and shortcuts made, its calls numbered anew and the glue's named constants written out.
     fn body(&mut self, source: Source) -> Result<Vec<u8>, Error> {
         let (outline, function) = self.home(source);
@@ -228,7 +249,7 @@ impl<'a> Linker<'a> {
             count.encode(&mut out);
             value_type.encode(&mut out);
         }
-        let mut first_local = outline.parameter_counts[outline.function_types[function] as usize];
+        let mut first_local = outline.signature(function).params().len() as u32;
         for _ in 0..locals.get_count() {
             first_local += locals.read()?.0;
         }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use wasmparser::{
-    ConstExpr, DataKind, ElementItems, ElementKind, FunctionBody, Operator, Parser, Payload,
-    TypeRef,
+    ConstExpr, DataKind, ElementItems, ElementKind, FuncType, FunctionBody, Operator, Parser,
+    Payload, TypeRef,
 };
 
 use crate::Error;
@@ -15,8 +15,8 @@ pub struct Outline<'a> {
     pub type_count: u32,
     /// The types, still encoded.
     pub types: &'a [u8],
-    /// How many parameters each of them has.
-    pub parameter_counts: Vec<u32>,
+    /// The same, decoded.
+    pub signatures: Vec<FuncType>,
     /// The module and name of each imported function.
     pub imports: Vec<(&'a str, &'a str)>,
     /// The type of each function, imported ones first.
@@ -46,13 +46,17 @@ impl<'a> Outline<'a> {
         Ok(outline)
     }
 
+    pub fn signature(&self, function: usize) -> &FuncType {
+        &self.signatures[self.function_types[function] as usize]
+    }
+
     fn add(&mut self, wasm: &'a [u8], payload: Payload<'a>) -> Result<(), Error> {
         match payload {
             Payload::TypeSection(types) => {
                 self.type_count = types.count();
                 self.types = &wasm[types.original_position()..types.range().end];
                 for function in types.into_iter_err_on_gc_types() {
-                    self.parameter_counts.push(function?.params().len() as u32);
+                    self.signatures.push(function?);
                 }
             }
             Payload::ImportSection(imports) => {

@@ -7,7 +7,7 @@ import { writeValue } from "./codec.ts";
 import { clone, differs, same } from "./engine.ts";
 import { scene } from "./scene.ts";
 import type { Schema } from "./schema.ts";
-import { at, begin, seek } from "./wire.ts";
+import { at, here, seek } from "./wire.ts";
 
 export const enum Change {
   None,
@@ -95,7 +95,7 @@ function typeOfMember(type: Schema, name: string): Schema | undefined {
 
 /** A value that does not fit its type is like no other. */
 function encodeAlike(field: string, before: unknown, after: unknown): boolean {
-  const codec = scene.type.fieldCodecs[field], start = begin();
+  const codec = scene.type.fieldCodecs[field], start = here();
   scene.sortsRecords = true;
   try {
     writeValue(codec, { [field]: before }, "state");
@@ -111,5 +111,6 @@ function encodeAlike(field: string, before: unknown, after: unknown): boolean {
 }
 
 function isObject(value: unknown): value is object {
+  "inline";
   return typeof value === "object" && value !== null;
 }

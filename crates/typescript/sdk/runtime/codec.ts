@@ -41,6 +41,7 @@ export function readValue(codec: Codec, into?: object): any {
 
 /** Writes a value with its length before it. */
 export function writeValue(codec: Codec, value: unknown, what: string): void {
+  "inline";
   const end = codec.layout && writePlain(codec.layout, value, at);
   return end ? seek(end) : writeSlowly(codec, value, what);
 }

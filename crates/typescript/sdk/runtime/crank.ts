@@ -14,7 +14,7 @@ import * as state from "./state.ts";
 import { forgetReads, readStored, writeStored } from "./stored.ts";
 import { deliver, hasWaited, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
 import { beginMethod, isRolledBack, isTransaction } from "./transaction.ts";
-import { Ask, begin, cut, ENTRY, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, wipe, writeBytes } from "./wire.ts";
+import { Ask, begin, cut, ENTRY, here, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, wipe, writeBytes } from "./wire.ts";
 
 const enum Entry {
   Deliver = 1,
@@ -43,7 +43,7 @@ class Held extends Ending {
 
   constructor(value: unknown) {
     super();
-    const start = begin();
+    const start = here();
     writeValue(method.result, value, "result");
     this.encoded = cut(start);
   }
@@ -164,8 +164,8 @@ function finish(): Status {
 /** See `crank_abi::Conversion`. The value comes before the direction that says what its type is. */
 function migrate(end: number): Status {
   const { migration, before, after } = typeNamed(readString()).migrations[readVarint()];
-  const valueAt = begin();
-  seek(readVarint() + begin());
+  const valueAt = here();
+  seek(readVarint() + here());
   const direction: Direction = readByte(), isDown = direction === Direction.Down;
   const stored = direction === Direction.Merge ? readStored(after, "value") : undefined;
   seek(valueAt);

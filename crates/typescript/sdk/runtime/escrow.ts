@@ -144,6 +144,7 @@ function change(kind: ChangeKind, amounts: Amounts, waiting: Waiting | undefined
 }
 
 function open(question: Question): number {
+  "inline";
   const start = begin(Ask.Escrow);
   writeByte(question);
   return start;

@@ -29,11 +29,13 @@ export let isOvertaken = false;
 
 /** Hears that from the entry that ends at this place in the wire. */
 export function hearIfOvertaken(end: number): void {
+  "inline";
   isOvertaken = bytes[end - 1] === 1;
 }
 
 /** Isolates the rest of the task. */
 export function isolate(): void {
+  "inline";
   isUnread = !isRead;
 }
 
@@ -91,6 +93,7 @@ export function watch(): void {
 
 /** The handler is about to change something. This ends the crank if that is a conflict. */
 export function checkConflict(): void {
+  "inline";
   if (isOvertaken) tell(begin(Ask.CheckConflict));
 }
 

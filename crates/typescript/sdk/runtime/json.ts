@@ -4,7 +4,7 @@
 // the path to each long integer in the text, and only those values are replaced.
 
 import { bytes, findLongInteger, readText, writeText } from "./engine.ts";
-import { begin, checkRoom, seek } from "./wire.ts";
+import { checkRoom, here, seek } from "./wire.ts";
 
 /** From here on a `number` skips integers. */
 const ROUNDED = 2 ** 53;
@@ -25,7 +25,7 @@ const enum Word {
 export function parseExactly(text: string): any {
   const owners: any[] = [[JSON.parse(text)]];
   // Each level takes two brackets.
-  const start = begin(), end = start + writeText(start, text), wordsAt = (end + 4) & ~3, count = Word.Path + 2 + text.length;
+  const start = here(), end = start + writeText(start, text), wordsAt = (end + 4) & ~3, count = Word.Path + 2 + text.length;
   seek(wordsAt + 4 * count);
   checkRoom(start);
   bytes[end] = 0;

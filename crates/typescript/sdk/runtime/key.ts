@@ -22,7 +22,7 @@ function misfit(why: unknown): TypeError {
 }
 
 export function keyBytes(codec: KeyCodec, key: unknown, count?: number): number[] {
-  const start = wire.begin();
+  const start = wire.here();
   const length = codec.write(key, start, count) - start, list = [];
   wire.skip(length);
   wire.checkRoom(start);

@@ -18,7 +18,11 @@ export const scene = {
   sortsRecords: false,
 };
 
-export function current(what = "`ctx`"): typeof scene {
-  if (scene.type === undefined) throw outsideDelivery(what);
-  return scene;
+export function current(what?: string): typeof scene {
+  "inline";
+  return scene.type === undefined ? noScene(what) : scene;
+}
+
+function noScene(what = "`ctx`"): never {
+  throw outsideDelivery(what);
 }

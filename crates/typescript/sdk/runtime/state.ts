@@ -18,7 +18,7 @@ import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { readStored, writeStored } from "./stored.ts";
 import { isTransaction } from "./transaction.ts";
-import { Ask, at, begin, cut, ENTRY, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive, writeVarint } from "./wire.ts";
+import { Ask, at, begin, cut, ENTRY, here, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive, writeVarint } from "./wire.ts";
 
 const enum Standing {
   /** Its fields are written back. */
@@ -62,16 +62,19 @@ let standing = Standing.Absent;
 export let changes = 0;
 
 export function noteChange(): void {
+  "inline";
   changes++;
 }
 
 /** Hears where the entry has the root value: its length, or zero if there is none, and its end. */
 export function notice(lengthAt: number, length: number, end: number): void {
+  "inline";
   stored = lengthAt;
   beforeStart = end - (beforeLength = length);
 }
 
 export function isStored(): boolean {
+  "inline";
   return stored !== 0;
 }
 
@@ -82,6 +85,7 @@ export function isBranch(): boolean {
 
 /** Whether an object is the handler's `this`, and not one that is still being constructed. */
 export function isLoaded(actor: object): boolean {
+  "inline";
   return actor === self || actor === fields;
 }
 
@@ -223,9 +227,9 @@ function destroyBare(): void {
 export function rememberTouched(): (() => boolean) | undefined {
   if (!hasCopies) return undefined;
   const write = () => standing === Standing.Live && !isOvertaken && tryWrite(fields);
-  const first = begin(), seen = write() ? cut(first) : undefined;
+  const first = here(), seen = write() ? cut(first) : undefined;
   return () => {
-    const start = begin();
+    const start = here();
     if (!write()) return seen === undefined;
     const end = at, isSame = end - start === seen?.byteLength && (paste(seen), same(start, end, end - start));
     seek(start);
@@ -234,7 +238,7 @@ export function rememberTouched(): (() => boolean) | undefined {
 }
 
 function tryWrite(values: object): boolean {
-  const start = begin();
+  const start = here();
   try {
     writeValue(scene.type.state, values, "state");
     return true;

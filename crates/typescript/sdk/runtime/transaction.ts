@@ -14,8 +14,9 @@ let isWorkflow = false;
 
 /** Says what kind of method the handler is. */
 export function beginMethod(kind: Kind): void {
-  if (kind === "transaction") isTransaction = true;
-  else if (kind !== "plain") isWorkflow = true;
+  "inline";
+  if (kind === "transaction") return void (isTransaction = true);
+  if (kind !== "plain") isWorkflow = true;
 }
 
 export function rollBack(): void {

@@ -65,6 +65,7 @@ export let at = 0;
 let reached = 0;
 
 export function seek(to: number): void {
+  "inline";
   if (at > reached) reached = at;
   at = to;
 }
@@ -77,24 +78,28 @@ export function wipe(): void {
 }
 
 export function readByte(): number {
+  "inline";
   return bytes[at++];
 }
 
 export function writeByte(byte: number): void {
+  "inline";
   bytes[at++] = byte;
 }
 
 /** Moves past some bytes, and returns where they start. */
 export function skip(length: number): number {
-  const start = at;
-  at += length;
-  return start;
+  "inline";
+  return (at += length) - length;
 }
 
 export function readVarint(): number {
-  let byte = bytes[at++];
-  if (byte < 0x80) return byte;
-  let value = byte & 0x7f;
+  "inline";
+  return bytes[at] < 0x80 ? bytes[at++] : readLongVarint();
+}
+
+function readLongVarint(): number {
+  let byte = bytes[at++], value = byte & 0x7f;
   for (let scale = 0x80; byte >= 0x80; scale *= 0x80) {
     byte = bytes[at++];
     value += (byte & 0x7f) * scale;
@@ -121,14 +126,19 @@ export function writeBigVarint(value: bigint): void {
 }
 
 export function readString(): string {
-  const length = bytes[at] < 0x80 ? bytes[at++] : readVarint();
+  const length = readVarint();
   at += length;
   return readText(at - length, length);
 }
 
 export function writeString(text: string): void {
+  "inline";
   const end = writeShort(at, text);
-  if (end !== 0) return void (at = end);
+  if (end === 0) return writeAnyString(text);
+  at = end;
+}
+
+function writeAnyString(text: string): void {
   const length = writeText(at + 1, text);
   if (length !== text.length) checkWellFormed(text);
   writeVarint(length);
@@ -153,24 +163,30 @@ export function writeBytes(list: number[]): void {
 
 /** Leaves room for the length of what is about to be written. Postcard lets a varint be padded. */
 export function openLength(): number {
-  at += 3;
-  return at;
+  "inline";
+  return (at += 3);
 }
 
 /** Bytes that found no room were dropped, so what was written since `start` must not be used. */
 export function checkRoom(start: number): void {
   if (at <= WIRE_BYTES) return;
   seek(start);
+  noRoom();
+}
+
+function noRoom(): never {
   throw new RangeError("there is no room for this much beside the actor's fields and its message");
 }
 
 export function closeLength(start: number): void {
+  "inline";
   if (at > WIRE_BYTES) checkRoom(start);
   closeCount(start, at - start);
 }
 
 /** Fills that room with any number below 2^21. */
 export function closeCount(start: number, count: number): void {
+  "inline";
   bytes[start - 3] = count | 0x80;
   bytes[start - 2] = (count >> 7) | 0x80;
   bytes[start - 1] = count >> 14;
@@ -194,6 +210,7 @@ export function writeAmounts(list: [string, bigint][]): void {
 
 /** Takes a copy of what was written since `start`, and goes back there. */
 export function cut(start: number): ArrayBuffer {
+  "inline";
   if (at > WIRE_BYTES) checkRoom(start);
   const copy = copyOut(start, at - start);
   if (at > reached) reached = at;
@@ -202,15 +219,25 @@ export function cut(start: number): ArrayBuffer {
 }
 
 export function paste(copy: ArrayBuffer): void {
+  "inline";
   at += copyIn(at, copy);
 }
 
-/** Starts to write an ask, or with none something that will be cut, and returns where. */
-export function begin(ask?: Ask): number {
-  if (at === 0) throw outsideDelivery("an actor's context or table");
-  if (ask === undefined) return at;
-  bytes[at] = ask;
+/** Starts to write an ask, and returns where. */
+export function begin(ask: Ask): number {
+  "inline";
+  bytes[at || noDelivery()] = ask;
   return at++;
+}
+
+/** Starts to write something that will be cut, and returns where. */
+export function here(): number {
+  "inline";
+  return at || noDelivery();
+}
+
+function noDelivery(): never {
+  throw outsideDelivery("an actor's context or table");
 }
 
 /** Room for the kind of an ask, a table's name, and the padded length of an empty key. */
@@ -226,7 +253,7 @@ export function rowHead(table: string): ArrayBuffer {
 
 /** Starts to write an ask for a row, and returns where. A `Put` says whether it `hasValue`. Calls are costly, so it makes few. */
 export function beginRow(ask: Ask, head: ArrayBuffer, codec: KeyCodec, key: unknown, hasValue?: 0 | 1): number {
-  const start = at || begin(), keyStart = start + copyIn(start, head), length = (at = codec.write(key, (at = keyStart))) - keyStart;
+  const start = here(), keyStart = start + copyIn(start, head), length = (at = codec.write(key, (at = keyStart))) - keyStart;
   bytes[start] = ask;
   if (length < 0x80) bytes[keyStart - 3] = length | 0x80;
   else closeLength(keyStart);
@@ -243,11 +270,13 @@ export function beginHas(head: ArrayBuffer, codec: KeyCodec, key: unknown): numb
 
 /** Puts the ask that began there. The cursor is left on its answer: read that, and `seek` back. */
 export function ask(start: number): void {
-  if (start + askForLength(start) > WIRE_BYTES) throw new RangeError("there is no room for this much beside the actor's fields and its message");
+  "inline";
+  if (start + askForLength(start) > WIRE_BYTES) noRoom();
 }
 
 /** The same, but gives the answer's length. One for which the wire has no room is left with the host. */
 export function askForLength(start: number): number {
+  "inline";
   if (at > WIRE_BYTES) checkRoom(start);
   const length = askHost(start, at - start);
   if (at > reached) reached = at;
@@ -258,6 +287,7 @@ export function askForLength(start: number): number {
 
 /** Puts an ask that has no answer. */
 export function tell(start: number): void {
+  "inline";
   if (at > WIRE_BYTES) checkRoom(start);
   askHost(start, at - start);
   if (at > reached) reached = at;
