@@ -131,7 +131,12 @@ enum Command {
     ReadPast(audit::Machine),
     /// What a node runs to try a module before it is deployed
     #[command(name = Trial::SUBCOMMAND, hide = true)]
-    Trial { memory_bytes: u64, cpu_seconds: u64 },
+    Trial {
+        memory_bytes: u64,
+        cpu_seconds: u64,
+        #[arg(long)]
+        keep: bool,
+    },
 }
 
 #[derive(Subcommand)]
@@ -217,8 +222,8 @@ impl Command {
                 report.result(&serde_json::json!({"script": script}), &script);
                 Ok(())
             }
-            Self::Trial { memory_bytes, cpu_seconds } => {
-                Ok(Trial { memory_bytes, cpu_seconds }.compile()?)
+            Self::Trial { memory_bytes, cpu_seconds, keep } => {
+                Ok(Trial { memory_bytes, cpu_seconds }.compile(keep)?)
             }
             Self::Fault(Fault::Diverge(replica)) => block_on(replica.diverge(report)),
             Self::Fault(Fault::Panic(replica)) => block_on(replica.panic(report)),

@@ -281,7 +281,7 @@ fn start(
         me,
         allow_faults: settings.allow_faults,
         inbox: inbox.clone(),
-        compiler: Compiler::new(sandbox.clone()),
+        compiler: Compiler::new(sandbox.clone(), settings.trial, settings.data_dir.clone()),
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         metrics: Arc::clone(&metrics),

@@ -5,7 +5,7 @@
 //! same on every machine, so it cannot be a kernel's rule; but here at the door it need not be.
 
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -33,12 +33,13 @@ impl Default for Trial {
 }
 
 impl Trial {
-    /// The server starts its own program as `PROGRAM trial-compile MEMORY_BYTES CPU_SECONDS`, which must
+    /// The server starts its own program as `PROGRAM trial-compile MEMORY_BYTES CPU_SECONDS [--keep]`, which must
     /// then call [`compile`](Self::compile).
     pub const SUBCOMMAND: &str = "trial-compile";
 
-    /// The child's side. Compiles its standard input, and prints why that is refused, if it is.
-    pub fn compile(self) -> io::Result<()> {
+    /// The child's side. Compiles its standard input, and prints why that is refused, if it is. With
+    /// `keep`, it leaves the machine code in the cache on disk.
+    pub fn compile(self, keep: bool) -> io::Result<()> {
         let limits = [
             (Resource::Data, self.memory_bytes),
             (Resource::Cpu, self.cpu_seconds),
@@ -49,8 +50,9 @@ impl Trial {
         }
         let mut module = Vec::new();
         io::stdin().read_to_end(&mut module)?;
-        // With no cache of machine code, since the point is what compiling costs.
-        if let Err(error) = Sandbox::new(Optimize::Speed).map_err(io::Error::other)?.load(&module) {
+        // A trial has no cache, since its point is what compiling costs.
+        let sandbox = if keep { crank_code_cache::sandbox } else { Sandbox::new };
+        if let Err(error) = sandbox(Optimize::Speed).map_err(io::Error::other)?.load(&module) {
             print!("{error}");
         }
         Ok(())
@@ -65,9 +67,7 @@ impl Trial {
                 format!("cannot try the module here ({why}); try another node"),
             )
         };
-        let patience = Duration::from_secs(self.cpu_seconds).saturating_mul(WALL_TIME_PER_CPU_TIME);
-        let ended = tokio::time::timeout(patience, self.run(module)).await;
-        let ended = ended.map_err(|late| untried(&late))?.map_err(|error| untried(&error))?;
+        let ended = self.run(module, |_| {}).await.map_err(|error| untried(&error))?;
         let detail = match ended.status.code() {
             Some(0) if ended.stdout.is_empty() => return Ok(()),
             Some(0) => String::from_utf8_lossy(&ended.stdout).into_owned(),
@@ -83,7 +83,20 @@ impl Trial {
         Err(Problem::new(Code::BadModule, detail))
     }
 
-    async fn run(self, module: &[u8]) -> io::Result<std::process::Output> {
+    /// Has a child compile a module into a node's cache on disk. The compiler takes a hundred MiB in small blocks, and the node's
+    /// own heap would never give all of that back. If this fails, the node compiles the module by itself.
+    pub(crate) async fn fill_cache(self, module: &[u8], data_dir: &Path) {
+        let keep = |command: &mut Command| {
+            command.arg("--keep").envs(crank_code_cache::child_environment(data_dir));
+        };
+        _ = self.run(module, keep).await;
+    }
+
+    async fn run(
+        self,
+        module: &[u8],
+        prepare: impl FnOnce(&mut Command),
+    ) -> io::Result<std::process::Output> {
         let mut command = Command::new(own_program()?);
         command
             .arg(Self::SUBCOMMAND)
@@ -91,10 +104,15 @@ impl Trial {
         // So that the allocator takes no more than it uses.
         command.env("MIMALLOC_ARENA_RESERVE", "32MiB");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        prepare(&mut command);
         let mut child = command.kill_on_drop(true).spawn()?;
-        // If it has died already, its status says more than the broken pipe.
-        let _ = child.stdin.take().expect("it was piped").write_all(module).await;
-        child.wait_with_output().await
+        let patience = Duration::from_secs(self.cpu_seconds).saturating_mul(WALL_TIME_PER_CPU_TIME);
+        let ended = async {
+            // If it has died already, its status says more than the broken pipe.
+            let _ = child.stdin.take().expect("it was piped").write_all(module).await;
+            child.wait_with_output().await
+        };
+        tokio::time::timeout(patience, ended).await?
     }
 }
 
