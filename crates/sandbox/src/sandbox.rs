@@ -178,6 +178,27 @@ mod tests {
     }
 
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "it is about threads")]
+    fn a_thread_that_is_idle_does_not_keep_a_module_that_is_forgotten() {
+        let sandbox = Sandbox { idle_bytes_max: 0, ..Sandbox::new(Optimize::None).unwrap() };
+        let run_once = |number| {
+            let module = sandbox.load(&numbered(number)).unwrap();
+            crate::warm::give_back(crate::warm::take(&module.0).unwrap());
+            Arc::downgrade(&module.0)
+        };
+        let (first, turn) = (OnceLock::new(), Barrier::new(2));
+        let is_kept = std::thread::scope(|scope| {
+            scope.spawn(|| (first.set(run_once(1)), turn.wait(), turn.wait()));
+            turn.wait();
+            run_once(2);
+            let is_kept = first.wait().strong_count() > 0;
+            turn.wait();
+            is_kept
+        });
+        assert!(!is_kept);
+    }
+
+    #[test]
     fn the_cache_is_bounded_and_keeps_what_is_in_demand() {
         let sandbox = Sandbox::new(Optimize::None).unwrap();
         let favourite = sandbox.load(&numbered(0)).unwrap();
