@@ -72,6 +72,12 @@ impl Node {
         self.cx.set_time(now);
     }
 
+    /// Chooses among the designs that are being compared.
+    pub fn set_trial(&mut self, trial: u32) {
+        self.cx.config.limits.trial = trial;
+        self.cx.config.limits.beat = Duration::from_millis(if trial & 128 == 0 { 2 } else { 3 });
+    }
+
     /// Takes note of an event.
     pub fn handle(&mut self, now: Now, event: Event) {
         self.cx.set_time(now);

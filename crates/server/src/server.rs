@@ -318,10 +318,7 @@ fn start(
     let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
     limits.direct_packets = DIRECT_PACKETS_A_CORE * cores;
     let switch = |name| std::env::var(name).ok()?.parse::<u32>().ok();
-    limits.direct_packets = switch("CRANK_DIRECT_PACKETS").unwrap_or(limits.direct_packets);
     limits.trial = switch("CRANK_TRIAL").unwrap_or(0);
-    limits.beat = switch("CRANK_BEAT_US")
-        .map_or(limits.beat, |it| std::time::Duration::from_micros(it.into()));
     for (shard, mail) in shards.iter().zip(mail) {
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
