@@ -9,8 +9,8 @@ use crate::{CodeCache, Fault, LoadError, Module, Optimize};
 /// How many modules are remembered. One that is forgotten lives on for as long as it is held.
 const MAX_MODULES: usize = 64;
 
-/// How much machine code is remembered that nobody holds. A module in TypeScript has 7 MiB, and keeps as much again in memory.
-const IDLE_BYTES_MAX: usize = 16 << 20;
+/// How much machine code and data is remembered that nobody holds. A module in TypeScript has 13 MiB.
+const IDLE_BYTES_MAX: usize = 28 << 20;
 
 /// Compiles modules and remembers them by hash. Clones share one cache.
 #[derive(Clone)]
@@ -175,6 +175,27 @@ mod tests {
             [false, false, false, true, true, true]
         );
         assert!(Arc::ptr_eq(&sandbox.load(&numbered(0)).unwrap().0, &held.0));
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "it is about threads")]
+    fn a_thread_that_is_idle_does_not_keep_a_module_that_is_forgotten() {
+        let sandbox = Sandbox { idle_bytes_max: 0, ..Sandbox::new(Optimize::None).unwrap() };
+        let run_once = |number| {
+            let module = sandbox.load(&numbered(number)).unwrap();
+            crate::warm::give_back(crate::warm::take(&module.0).unwrap());
+            Arc::downgrade(&module.0)
+        };
+        let (first, turn) = (OnceLock::new(), Barrier::new(2));
+        let is_kept = std::thread::scope(|scope| {
+            scope.spawn(|| (first.set(run_once(1)), turn.wait(), turn.wait()));
+            turn.wait();
+            run_once(2);
+            let is_kept = first.wait().strong_count() > 0;
+            turn.wait();
+            is_kept
+        });
+        assert!(!is_kept);
     }
 
     #[test]

@@ -44,6 +44,9 @@ use crate::timeouts::server::{
 use crate::tracer::Tracer;
 use crate::{Settings, listen, succession};
 
+/// A packet out and one in cost a small virtual machine about 200 µs, so these take a tenth of a core.
+const DIRECT_PACKETS_A_CORE: u32 = 500;
+
 /// Why a server did not start. It has changed nothing that was on its disk.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -278,7 +281,7 @@ fn start(
         me,
         allow_faults: settings.allow_faults,
         inbox: inbox.clone(),
-        compiler: Compiler::new(sandbox.clone()),
+        compiler: Compiler::new(sandbox.clone(), settings.trial, settings.data_dir.clone()),
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         metrics: Arc::clone(&metrics),
@@ -312,6 +315,10 @@ fn start(
     });
     let (timing, mut limits) = (settings.timing, settings.limits);
     limits.operations = limits.operations.div_ceil(mail.len());
+    let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
+    limits.direct_packets = DIRECT_PACKETS_A_CORE * cores;
+    let switch = |name| std::env::var(name).ok()?.parse::<u32>().ok();
+    limits.trial = switch("CRANK_TRIAL").unwrap_or(0);
     for (shard, mail) in shards.iter().zip(mail) {
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
