@@ -41,9 +41,41 @@ On three busy local nodes with eight kernels it answered 143 a second, where Pos
 A recovery with every request surviving revoked 32 of 420 confirmed transactions. Their decisions were in the lost batches, so they were redone where they were answered, and those kernels had no order among them.
 Each `Commit` of a moved request now carries a rank from the root's clock, and the redo moves a request ahead of all with a higher rank.
 
+## Holding the cooler lock for less long
+
+The second firm is locked by the 2.9% of trades that it has with the first, for three rounds each, and so are the next few. That allows about eleven trades a round, and four were made.
+The cause was a cascade. A trade between the second firm and the third holds the third's lock, while its root waits twice in the queue for the second's.
+
+- A root that takes no locks now goes first when one comes free, since it delays nobody.
+- It does not wait at all to answer a call. That answer is a guess, which its last run checks.
+- A wound had killed two of three holders that were about to commit. A circle needs each of its members to wait, so one that is pressed now goes on unless it waits itself.
+
+These three were measured only together. Wounds are now 138 in 10,000 trades.
+
+| Trades a round | 8 open | 64 | 200 | 800 |
+|---|---|---|---|---|
+| Before | 1.57 | 4.18 | 4.01 | 4.10 |
+| After | 1.64 | 6.78 | 5.93 | 5.68 |
+
+## More than a lock can take
+
+A vat admitted 1,024 waiters whatever its rate. Now it admits as many as it has lately served in a second, and a request that moves is also refused for the locks that it will need.
+Three accounts that trade only with each other make 0.72 trades a round with 8 open, and 0.61 with 64.
+
+| Offered far more | Trades a round | The longest wait |
+|---|---|---|
+| 1,024 waiters, 16 offered a round | 0.45 | 27 s |
+| By pace, 64 offered a round | 0.53 | 6 s |
+
+The longest wait is that of the first burst, which is admitted before any pace is known. On real nodes the rate had fallen from 65 or more a second to 25; that was not measured again.
+
+## SmallBank
+
+`bench-kernel small-bank --kernels 8` counts its writes in rounds. An operation takes 1.7 to 1.9 rounds with no hot customers, where the least for this mix is 1.8 by its three batches across kernels.
+With nine in ten on a hundred customers it takes 2.0 with 64 open, and 3.7 with 200. So with a fixed number open, its rate is that number over the length of a round, and no change of the protocol would double it.
+
 ## What limits it now
 
-Three accounts on three kernels that trade with each other made 65 to 130 trades a second on a busy machine, and 25 when 2,000 a second were offered. A vat admits 1,024 waiters whatever its rate, so the last ended after 47 s.
-
-The second firm is locked by the 2.9% of trades that it has with the first, for three rounds each, and so are the next few. That allows about eleven trades a round if nobody ever waited.
-A moved request takes seven batches, and a trade takes about 16 deliveries with 200 open, against 12 if none moves.
+Two busy actors on different kernels still make one trade for each three rounds. The way on is to let a part build on the votes of older ones *with the same root*, which can commit them in order without a further message.
+A queue would then pass in one go. By estimate that gives ten trades a round here, and ten times as many among three accounts. It needs several holders of an exclusive lock, aborts that cascade, a root that remembers
+its recent commits, and an order in reads and snapshots. It was designed and not built. The same holds for a busy callee whose answer depends on the call before it, which still takes a round trip each.

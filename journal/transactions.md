@@ -53,6 +53,8 @@ The two were measured only together, in a release build.
 
 That is a trim. What is left is spread over the letter, the lane and the task that each request still gets, and only leaving those out can reach 25,000.
 
+A root could also run only once, with a guess of the reply, and save its writes. By the same profile the holds, the copy and the check would cost as much as the second run, so that was not built.
+
 ## What the oracle found
 
 - An old waiter passed a lane's lock without keeping it, and so took turns with two younger ones for ever.
