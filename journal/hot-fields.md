@@ -71,7 +71,7 @@ The longest wait is that of the first burst, which is admitted before any pace i
 
 ## SmallBank
 
-`bench-kernel small-bank --kernels 8` counts its writes in rounds. An operation takes 1.7 to 1.9 rounds with no hot customers, where the least for this mix is 1.8 by its three batches across kernels.
+`bench-kernel small-bank --kernels 8` counts its writes in rounds. An operation takes 1.7 to 1.9 rounds with no hot customers, which is just what the three batches across kernels come to.
 With nine in ten on a hundred customers it takes 2.0 with 64 open, and 3.7 with 200. So with a fixed number open, its rate is that number over the length of a round, and no change of the protocol would double it.
 
 ## What limits it now

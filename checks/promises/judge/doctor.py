@@ -382,6 +382,13 @@ def a_transfer_gives_up_early(history):
     return _renoted(history, "transfer", lambda step, is_made: is_made and step["ms"], lambda note: [False, note[1], note[1]])
 
 
+@forges("transfers")
+def a_transfer_is_late_at_its_deadline(history):
+    plan, _, step, (_, began_ms, _) = next(each for each in purses.taken(history, "transfer") if each[3][0] and each[2]["ms"])
+    late = {step["tag"]: [False, began_ms, began_ms + step["ms"]], f"{step['tag']} late": [True, 0, 0]}
+    return _changed(plan.answer, "body", "result", to=lambda notes: notes | late)
+
+
 @forges("plans")
 def a_plan_stalls(history):
     return _changed(next(purses.taken(history, "transfer"))[0].answer, "status", to=500)
