@@ -105,7 +105,8 @@ fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
     let mut stage = Stage::new();
     let hot = crowded_cell(&mut stage, 0);
     let firsts = [0; 100].map(|kernel| stage.cell(kernel));
-    let program = format!("emit call {hot} {{ set }}");
+    // A callee whose answer depends on the call before it would still need a round trip each.
+    let program = format!("emit call {hot} {{ insert 1 }}");
     let tickets = firsts.map(|first| stage.start(&first, &program));
     // One at a time, they would take over 600.
     stage.steps(200);
@@ -120,9 +121,11 @@ fn a_request_that_is_refused_for_a_full_callee_sends_its_kernel_nothing() {
     let mut stage = Stage::new();
     let [first, callee] = [0, 1].map(|kernel| stage.cell(kernel));
     stage.cluster.pull(&format!("cell/{callee}"), Command::Pause);
+    // The first waits, and so has its kernel hear of the pause.
+    let program = format!("call {callee} {{ set }}");
+    stage.start(&first, &program);
     stage.cluster.drain();
-    let before = stage.cluster.deliveries();
-    let ticket = stage.start(&first, &format!("call {callee} {{ set }}"));
+    let (before, ticket) = (stage.cluster.deliveries(), stage.start(&first, &program));
     stage.cluster.drain();
     assert!(matches!(stage.cluster.fate(ticket), Fate::Refused(_)));
     assert_eq!(stage.cluster.deliveries() - before, 1);
