@@ -26,6 +26,9 @@ const PROFILE: [&str; 8] = [
     "strip='symbols'",
 ];
 
+/// What a draft sets otherwise. The app's own crate is then compiled in many small parts, of which a save changes few.
+const DRAFT: [&str; 2] = ["lto='off'", "codegen-units=256"];
+
 const LAYOUT: [&str; 4] = [
     // The stack grows down from 64 KiB to address zero, so an overflow traps. Placed after the
     // data, it would overwrite it.
@@ -55,6 +58,18 @@ pub struct Build<'a> {
 impl Build<'_> {
     /// Builds the crate unless it is up to date, and returns its module: `TARGET/apps/APP.wasm`.
     pub fn run(&self, toolchain: &Toolchain) -> Result<PathBuf, Error> {
+        self.compile(toolchain, false)
+    }
+
+    /// The same, but far sooner after a small change, and to `TARGET/drafts/APP.wasm`. Such a module uses more fuel,
+    /// and another build of the same source need not give the same bytes.
+    pub fn draft(&self, toolchain: &Toolchain) -> Result<PathBuf, Error> {
+        self.compile(toolchain, true)
+    }
+
+    fn compile(&self, toolchain: &Toolchain, is_draft: bool) -> Result<PathBuf, Error> {
+        let (profile, overrides, folder) =
+            if is_draft { ("draft", &DRAFT[..], "drafts") } else { ("actor", &[][..], "apps") };
         // A folder apart, as the compiler may differ from the one that builds the rest.
         let scratch = self.target.join("wasm");
         let _turn = lock_folder(&scratch)?;
@@ -64,13 +79,17 @@ impl Build<'_> {
             "rustc",
             "--lib",
             "--crate-type",
-            "cdylib,staticlib",
+            if is_draft { "cdylib" } else { "cdylib,staticlib" },
             "--package",
             self.package,
         ]);
-        cargo.args(["--target", TARGET, "--profile", "actor", "--target-dir"]).arg(&scratch);
-        cargo.args(PROFILE.map(|setting| format!("--config=profile.actor.{setting}")));
+        cargo.args(["--target", TARGET, "--profile", profile, "--target-dir"]).arg(&scratch);
+        let settings = PROFILE.iter().chain(overrides);
+        cargo.args(settings.map(|setting| format!("--config=profile.{profile}.{setting}")));
         cargo.arg("--message-format=json-render-diagnostics");
+        if is_draft {
+            cargo.env("CARGO_INCREMENTAL", "1");
+        }
         if self.show_progress {
             cargo.stderr(Stdio::inherit());
         }
@@ -80,26 +99,32 @@ impl Build<'_> {
         sources::note_built(&scratch, self.workspace)?;
 
         let messages = messages?;
-        let [built, archive] = ["wasm", "a"].map(|extension| {
+        let file = |extension| {
             file_in(&messages, extension).ok_or_else(|| Error::Command {
                 command: "cargo rustc".into(),
                 reason: "it named no module".into(),
             })
-        });
-        let (built, archive) = (built?, archive?);
-        let (slimmed, whole) =
-            (built.with_extension("slim.wasm"), built.with_extension("whole.wasm"));
-        let bytes = fs::read(&built).at(&built)?;
-        // `whole` is written last, and says what `slimmed` was made of.
-        if fs::read(&whole).ok().as_ref() != Some(&bytes) {
-            lay::file(&whole, &[])?;
-            lay::file(&slimmed, &slim(bytes.clone(), &archive, toolchain, &LAYOUT)?)?;
-            lay::file(&whole, &bytes)?;
-        }
-        let module = self.target.join("apps").join(format!("{}.wasm", self.app));
-        lay::file(&module, &fs::read(&slimmed).at(&slimmed)?)?;
+        };
+        // The archive of a draft has the standard library apart, and cannot be linked again.
+        let built =
+            if is_draft { file("wasm")? } else { slimmed(&file("wasm")?, &file("a")?, toolchain)? };
+        let module = self.target.join(folder).join(format!("{}.wasm", self.app));
+        lay::file(&module, &fs::read(&built).at(&built)?)?;
         Ok(module)
     }
+}
+
+/// The module without the code that describes it, which is made unless it is up to date.
+fn slimmed(built: &Path, archive: &Path, toolchain: &Toolchain) -> Result<PathBuf, Error> {
+    let (slimmed, whole) = (built.with_extension("slim.wasm"), built.with_extension("whole.wasm"));
+    let bytes = fs::read(built).at(built)?;
+    // `whole` is written last, and says what `slimmed` was made of.
+    if fs::read(&whole).ok().as_ref() != Some(&bytes) {
+        lay::file(&whole, &[])?;
+        lay::file(&slimmed, &slim(bytes.clone(), archive, toolchain, &LAYOUT)?)?;
+        lay::file(&whole, &bytes)?;
+    }
+    Ok(slimmed)
 }
 
 /// A file of what Cargo says it built last. Its name is the library's, which need not be the package's.

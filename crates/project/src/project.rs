@@ -83,10 +83,18 @@ impl Project {
     /// terminal as they come, instead of into the error.
     pub fn build(&self, show_progress: bool) -> Result<Built, Error> {
         match self.language {
-            Language::Rust => rust::build(&self.folder, show_progress),
+            Language::Rust => rust::build(&self.folder, |it, tools| it.run(tools), show_progress),
             Language::TypeScript => {
                 Ok(Built { module: crank_typescript::build(&self.folder)?, warnings: Vec::new() })
             }
+        }
+    }
+
+    /// Builds it as soon as can be, for a local cluster. In Rust, that is [not the module](crank_forge::Build::draft) to release.
+    pub fn draft(&self) -> Result<Built, Error> {
+        match self.language {
+            Language::Rust => rust::build(&self.folder, |it, tools| it.draft(tools), true),
+            Language::TypeScript => self.build(true),
         }
     }
 

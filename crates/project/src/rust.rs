@@ -1,7 +1,7 @@
 //! A project in Rust: a library crate that depends on `crankworks`.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crank_forge::{At, Build, Toolchain, lay, workspace_of};
 use include_dir::{Dir, include_dir};
@@ -76,7 +76,10 @@ impl Package {
     }
 }
 
-pub fn build(folder: &Path, show_progress: bool) -> Result<Built, Error> {
+/// [`Build::run`] or [`Build::draft`].
+pub type Compile = fn(&Build<'_>, &Toolchain) -> Result<PathBuf, crank_forge::Error>;
+
+pub fn build(folder: &Path, compile: Compile, show_progress: bool) -> Result<Built, Error> {
     let package = Package::read(folder)?.ok_or_else(|| Error::NoProject(folder.to_owned()))?;
     if package.uses_carried_sdk {
         lay_sdk(folder)?;
@@ -90,7 +93,9 @@ pub fn build(folder: &Path, show_progress: bool) -> Result<Built, Error> {
         show_progress,
     };
     let toolchain = Toolchain::find_or_install()?;
-    let module = build.run(&toolchain).map_err(|error| advise(error, &build, &toolchain))?;
+    let module = compile(&build, &toolchain);
+    let quietly = || compile(&Build { show_progress: false, ..build.clone() }, &toolchain);
+    let module = module.map_err(|error| advise(error, show_progress.then_some(quietly)))?;
 
     // Only a warning: a library may have such a path that this app never takes.
     let reads_clock = memchr::memmem::find(&fs::read(&module).at(&module)?, CLOCK_PANIC).is_some();
@@ -100,15 +105,15 @@ pub fn build(folder: &Path, show_progress: bool) -> Result<Built, Error> {
 }
 
 /// Adds what to do instead, where the compiler's own suggestions would lead astray.
-fn advise(error: crank_forge::Error, build: &Build<'_>, toolchain: &Toolchain) -> Error {
+fn advise(
+    error: crank_forge::Error,
+    again: Option<impl FnOnce() -> Result<PathBuf, crank_forge::Error>>,
+) -> Error {
     let crank_forge::Error::Command { reason, .. } = error else { return error.into() };
     // Messages that went to the terminal must be asked for again, but need not be shown again.
-    let (said, shown) = match build.show_progress {
-        true => {
-            let again = Build { show_progress: false, ..build.clone() }.run(toolchain);
-            (again.err().map(|error| error.to_string()).unwrap_or_default(), None)
-        }
-        false => (reason.clone(), Some(format!("\n{reason}"))),
+    let (said, shown) = match again {
+        Some(again) => (again().err().map(|error| error.to_string()).unwrap_or_default(), None),
+        None => (reason.clone(), Some(format!("\n{reason}"))),
     };
     let applies = |(signs, _): &&(&[&str], _)| signs.iter().all(|sign| said.contains(sign));
     let advice = ADVICE.iter().filter(applies).map(|(_, advice)| format!("\nhelp: {advice}"));

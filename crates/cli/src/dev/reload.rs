@@ -68,7 +68,7 @@ impl Reload {
     /// On a thread that nobody joins, so that Ctrl-C does not wait for the compiler.
     async fn build(&self) -> Result<Vec<u8>> {
         let (project, (done, built)) = (self.project.clone(), oneshot::channel());
-        std::thread::spawn(move || done.send(project.build(true)));
+        std::thread::spawn(move || done.send(project.draft()));
         let built = built.await??;
         built.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         read_module(&built.module)

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crank_harness::{Cluster, Setup};
+use crank_project::Project;
 use serde_json::Value;
 
 const CRANK: &str = env!("CARGO_BIN_EXE_crank");
@@ -61,7 +62,7 @@ impl Reader {
         if language == "rust" {
             // A first build compiles the SDK, which on a busy machine could outlast the harness's patience.
             std::thread::scope(|scope| {
-                scope.spawn(|| build(&project));
+                scope.spawn(|| Project::find(&project).unwrap().draft().unwrap());
                 build(&elsewhere);
             });
         }
@@ -91,6 +92,9 @@ impl Reader {
         let (path, text) = source.unwrap();
         fs::write(elsewhere.join(path), text).unwrap();
         let built = build(&elsewhere);
+        // In Rust, a save deploys only a draft.
+        let release = build(&reader.project);
+        crate::stage::crank(&reader.cluster, &["deploy", release["file"].as_str().unwrap()]);
         let deployed: Value = reader.cluster.get(1, "/v1/apps").unwrap().json().unwrap();
         assert!(
             built["module"].is_string() && built["warnings"] == Value::Array(Vec::new()),
