@@ -1,11 +1,13 @@
 //! A kernel's events or an actor's feed, in order, through any number of broken connections.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::{BodyExt, Empty};
 use hyper::Method;
 use hyper::body::Incoming;
+use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
@@ -27,6 +29,8 @@ const STOPPING: &str = "this node is stopping";
 /// The last frame of a stream that is complete.
 const END: &[u8] = b": end\n\n";
 
+static FRAME_END: LazyLock<Finder<'_>> = LazyLock::new(|| Finder::new(b"\n\n"));
+
 /// Something that an actor emitted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Event {
@@ -44,6 +48,9 @@ pub struct Event {
     /// In a feed: the request that this delivery answered, if any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request: Option<String>,
+    /// In a feed of many actors: those that it is addressed to, as `type/id`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recipients: Vec<String>,
     /// The actor's type.
     #[serde(rename = "type")]
     pub actor_type: String,
@@ -105,6 +112,8 @@ impl Client {
     }
 
     /// The events for one actor, from all kernels: those addressed to it, and those that it emits itself.
+    ///
+    /// With `*` for the id, or for both, an auditor gets the events of all such actors.
     pub fn feed(&self, actor_type: &str, id: &str) -> Events {
         let path = format!("/v1/feeds/{}/{}?", escape(actor_type), escape(id));
         Events::new(self.clone(), path)
@@ -136,6 +145,11 @@ impl Events {
     /// Only those of actors with this id. Not for a feed.
     pub fn of_id(self, id: &str) -> Self {
         self.with("id", id)
+    }
+
+    /// Only those of one app. For the feed `*/*`.
+    pub fn of_app(self, app: &str) -> Self {
+        self.with("app", app)
     }
 
     /// Only those on one topic.
@@ -250,7 +264,8 @@ impl Stream {
         while !self.is_complete {
             let frame = self.frame().await?;
             self.is_complete = frame == END;
-            let frame = String::from_utf8_lossy(&frame);
+            let frame =
+                str::from_utf8(&frame).map_or_else(|_| String::from_utf8_lossy(&frame), Into::into);
             let field = |name| frame.lines().find_map(|line| line.strip_prefix(name));
             let event = match (field("event: "), field("data: ")) {
                 (Some("error"), Some(data)) => {
@@ -274,7 +289,7 @@ impl Stream {
 
     async fn frame(&mut self) -> Result<BytesMut, Problem> {
         loop {
-            if let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
+            if let Some(end) = FRAME_END.find(&self.unread) {
                 return Ok(self.unread.split_to(end + 2));
             }
             let due = *self.silent_since.get_or_insert_with(Instant::now) + SILENCE_LIMIT;

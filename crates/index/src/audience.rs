@@ -30,6 +30,11 @@ impl Audience {
         Self { shift, prefixes }
     }
 
+    /// All feeds.
+    pub fn everyone() -> Self {
+        Self { shift: u32::BITS - 1, prefixes: vec![0, 1] }
+    }
+
     pub(crate) fn has(&self, tag: Tag) -> bool {
         self.first_from(tag) == Some(tag)
     }

@@ -28,5 +28,8 @@ fn a_token_reads_only_the_feeds_of_its_scopes_and_only_its_own_keys() {
         let responses = [feed, &key, &admins_key].map(|path| token.get(&cluster, 1, path));
         assert_eq!(responses.each_ref().map(|it| it.status), statuses, "{terms}");
         assert_eq!(frames(&responses[0].body).len(), events, "{terms}");
+        let wide = ["firm/*", "*/*"].map(|it| format!("/v1/feeds/{it}?follow=false"));
+        let status = if terms.contains("auditor") { 200 } else { 403 };
+        assert_eq!(wide.map(|path| token.get(&cluster, 1, &path).status), [status; 2], "{terms}");
     }
 }

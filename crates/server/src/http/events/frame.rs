@@ -58,6 +58,18 @@ pub fn begin(
     text
 }
 
+/// Adds the actors that an event is addressed to, if there are any.
+pub fn name_recipients(text: &mut Vec<u8>, recipients: &[ActorId]) {
+    let (mut lead, mut name) = (&b",\"recipients\":["[..], String::new());
+    for ActorId { actor_type, id } in recipients {
+        name.clear();
+        name.extend([actor_type, "/", id]);
+        text.extend_from_slice(std::mem::replace(&mut lead, b","));
+        write_string(text, &name);
+    }
+    text.extend((!recipients.is_empty()).then_some(b']'));
+}
+
 /// Adds the rest. JSON escapes line breaks, so nothing that an actor says can end the frame or forge another.
 pub fn finish(text: &mut Vec<u8>, Event { actor, topic, data, .. }: &Event) {
     for (name, value) in [("type", &actor.actor_type), ("id", &actor.id), ("topic", topic)] {

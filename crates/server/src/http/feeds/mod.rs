@@ -1,11 +1,13 @@
-//! `GET /v1/feeds/{type}/{id}`: the events for one actor from all kernels, as server-sent events.
+//! `GET /v1/feeds/{type}/{id}`: the events for one actor, or for many, from all kernels, as server-sent events.
 //!
 //! A stream that is behind has a [`Reader`] of its own, which goes no faster than its client. Once it is level it
-//! joins the node's [`Hub`], so each index is asked once for each node, however many clients follow.
+//! joins the node's [`Hub`], so each index is asked once for each node, however many clients follow. A [`WideFeed`] keeps
+//! its own reader, since the hub would otherwise have to read everything.
 
 mod frontier;
 mod hub;
 mod reader;
+mod wide;
 
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
 use crank_index::{Audience, Cursor, Place};
-use crank_kernel::{ActorId, Code, Problem};
+use crank_kernel::{ActorId, Code, KernelId, Problem};
 use crank_trust::Need;
 use serde::Deserialize;
 use serde_json::json;
@@ -26,6 +28,7 @@ pub use self::frontier::Frontier;
 pub use self::hub::Hub;
 use self::hub::Subscription;
 use self::reader::{Frame, Reader};
+use self::wide::WideFeed;
 use super::error::ApiError;
 use super::events::frame;
 use super::events::stream::{self, EVENT_STREAM};
@@ -44,8 +47,15 @@ const CHUNK_BYTES: usize = 64 << 10;
 #[derive(Deserialize)]
 struct Parameters {
     after: Option<String>,
+    app: Option<String>,
     topic: Option<String>,
     follow: Option<bool>,
+}
+
+/// Whose events a client has asked for.
+enum Feed {
+    Own(ActorId, Readership),
+    Wide(WideFeed),
 }
 
 /// The client's end of a feed.
@@ -53,8 +63,7 @@ struct Listener {
     api: Arc<ApiState>,
     pass: Pass,
     outbox: Outbox,
-    readership: Readership,
-    actor: ActorId,
+    feed: Feed,
     topic: Option<String>,
     /// How far it has read, and how far the client knows that it has.
     cursor: Cursor,
@@ -67,15 +76,17 @@ struct Listener {
 pub fn routes() -> Vec<Route> {
     let meaning = "Each event's `id` is its cursor, and its `data` is JSON: `cursor`, `kernel`, \
                    `batch`, `time_ms`, `delivery`, perhaps `request`, the emitter's `type` and \
-                   `id`, `topic` and `data`.";
+                   `id`, `topic` and `data`. With `*` for the id, or for both type and id, an \
+                   auditor gets the events of all such actors, with their `recipients`.";
     vec![
         Route::get("/v1/feeds/{type}/{id}", Need::Read, open)
             .light()
-            .named("feed", "Stream the events for one actor")
+            .named("feed", "Stream the events for one actor, or for many")
             .parameter(json!({"name": "Last-Event-ID", "in": "header", "schema": text()}))
             .query("after", text())
             .query("topic", text())
             .query("follow", json!({"type": "boolean", "default": true}))
+            .query("app", text())
             .fails_with(&[410])
             .answers_as(200, EVENT_STREAM, meaning, json!({})),
     ]
@@ -89,18 +100,31 @@ async fn open(
     actor: Result<Path<(String, String)>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let (Path((actor_type, id)), Query(Parameters { after, topic, follow })) =
+    let (Path((actor_type, id)), Query(Parameters { after, app, topic, follow })) =
         (actor?, parameters?);
     let (actor, after) = (ActorId { actor_type, id }, stream::position(&headers, after.as_deref()));
-    pass.follows(&actor)?;
+    let is_wide = actor.id == wide::ANY;
+    if is_wide { wide::require_role(&pass) } else { pass.follows(&actor) }?;
     let (is_now, follows) = (after.as_deref() == Some("now"), follow != Some(false));
     let given = after.as_deref().filter(|_| !is_now).map(str::parse::<Cursor>).transpose();
     let given = given.map_err(|error| Problem::new(Code::BadCursor, error.to_string()))?;
-    let kernel = api.kernel_of_named(&actor).await?;
+    let (kernel, audience, feed) = match app {
+        _ if is_wide => {
+            let feed = WideFeed::open(&api, actor.actor_type, app).await?;
+            (KernelId(0), Audience::everyone(), Feed::Wide(feed))
+        }
+        None => {
+            let kernel = api.kernel_of_named(&actor).await?;
+            (kernel, Audience::of([&actor]), Feed::Own(actor, Readership::default()))
+        }
+        Some(_) => return Err(wide::misplaced_app()),
+    };
     let mut places = Places::default();
     pass.allowance().charge(0, STREAM_PLACES, &mut places)?;
     let from = given.map_or(if is_now { Place::END } else { Place::START }, |it| it.place());
-    Readership::require(&api, &pass, &actor, from).await?;
+    if let Feed::Own(actor, _) = &feed {
+        Readership::require(&api, &pass, actor, from).await?;
+    }
 
     let horizon_ms = wall_time().0 + CLOCK_SLACK.as_millis() as u64;
     let suspect = given.map(|it| it.place()).filter(|place| place.time.0 > horizon_ms);
@@ -119,8 +143,7 @@ async fn open(
         None => Default::default(),
     };
     let start = if is_now { Some(Cursor::starting_after(end)) } else { given };
-    let mut reader =
-        Reader::new(Arc::clone(&api), Audience::of([&actor]), start).charged_to(outbox.clone());
+    let mut reader = Reader::new(Arc::clone(&api), audience, start).charged_to(outbox.clone());
     let first = reader.confirm().await?;
 
     let (cursor, last_sent) =
@@ -130,8 +153,7 @@ async fn open(
             api,
             pass,
             outbox,
-            readership: Readership::default(),
-            actor,
+            feed,
             topic,
             cursor,
             told: given,
@@ -144,7 +166,11 @@ async fn open(
         }
         listener.pass_on(first.into_frames(), reader.cursor()).await?;
         listener.mark_progress().await;
-        if follows { listener.follow(reader).await } else { listener.read_to(reader, &ends).await }
+        match &listener.feed {
+            _ if !follows => listener.read_to(reader, &ends).await,
+            Feed::Own(actor, _) => listener.follow(actor.clone(), reader).await,
+            Feed::Wide(_) => listener.follow_alone(reader).await,
+        }
     }))
 }
 
@@ -158,7 +184,17 @@ impl Listener {
         Ok(())
     }
 
-    async fn follow(&mut self, mut reader: Reader) -> Result<(), ApiError> {
+    /// A round that finds nothing fails unless every kernel's leader can be heard, so it warrants a heartbeat.
+    async fn follow_alone(&mut self, mut reader: Reader) -> Result<(), ApiError> {
+        loop {
+            self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
+            if self.last_sent.elapsed() >= SILENCE_MAX {
+                self.mark_progress().await;
+            }
+        }
+    }
+
+    async fn follow(&mut self, actor: ActorId, mut reader: Reader) -> Result<(), ApiError> {
         loop {
             while !reader.is_level() {
                 self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
@@ -169,16 +205,15 @@ impl Listener {
                 self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
             }
             let mut subscription =
-                Hub::subscribe(&self.api, self.actor.clone(), self.cursor, self.outbox.clone());
+                Hub::subscribe(&self.api, actor.clone(), self.cursor, self.outbox.clone());
             let start = self.keeping_alive(subscription.start()).await?;
             while start.is_some_and(|start| self.cursor.place() < start) {
                 self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
             }
             drop(reader);
             self.listen(subscription).await?;
-            reader =
-                Reader::new(Arc::clone(&self.api), Audience::of([&self.actor]), Some(self.cursor))
-                    .charged_to(self.outbox.clone());
+            reader = Reader::new(Arc::clone(&self.api), Audience::of([&actor]), Some(self.cursor))
+                .charged_to(self.outbox.clone());
         }
     }
 
@@ -217,6 +252,8 @@ impl Listener {
         self.pass.check()?;
         let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
+            // A filter may pass over a whole round, in which nothing else would yield.
+            tokio::task::consume_budget().await;
             let frame = frame?;
             match self.is_shown(&frame).await {
                 Ok(true) => {
@@ -250,22 +287,24 @@ impl Listener {
         Ok(())
     }
 
-    async fn is_shown(&mut self, frame: &Frame) -> Result<bool, ApiError> {
-        let place = frame.cursor.place();
-        if frame.event.is_end() && frame.event.feeds().contains(&self.actor) {
-            self.readership = Readership::default();
+    async fn is_shown(&mut self, Frame { cursor, event, .. }: &Frame) -> Result<bool, ApiError> {
+        let (place, subject) = (cursor.place(), crank_kernel::Event::subject(&event.topic));
+        let is_wanted = place > self.cursor.place()
+            && !event.is_end()
+            && self.topic.as_ref().is_none_or(|topic| topic == subject || *topic == event.topic);
+        match &mut self.feed {
+            Feed::Wide(feed) => Ok(is_wanted && feed.holds(&self.api, event).await?),
+            Feed::Own(actor, _) if !event.feeds().contains(actor) => Ok(false),
+            Feed::Own(actor, readership) => {
+                if event.is_end() {
+                    *readership = Readership::default();
+                }
+                if !is_wanted || !self.pass.hears(actor, subject) {
+                    return Ok(false);
+                }
+                readership.verdict(&self.api, &self.pass, (actor, place)).await?.admits_to_feed()
+            }
         }
-        if place <= self.cursor.place() || frame.event.is_end() || !self.wants(frame) {
-            return Ok(false);
-        }
-        self.readership.verdict(&self.api, &self.pass, (&self.actor, place)).await?.admits_to_feed()
-    }
-
-    fn wants(&self, Frame { event, .. }: &Frame) -> bool {
-        let subject = crank_kernel::Event::subject(&event.topic);
-        event.feeds().contains(&self.actor)
-            && self.topic.as_ref().is_none_or(|topic| topic == subject || *topic == event.topic)
-            && self.pass.hears(&self.actor, subject)
     }
 
     /// Or else the cursor of a quiet feed would grow old, and expire.

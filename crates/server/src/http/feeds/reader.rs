@@ -27,10 +27,16 @@ static ROUNDS: Turns = Turns::new(16);
 const ATTEMPTS_MIN: usize = 4;
 /// About how much is read ahead for a single client.
 const READ_AHEAD_BYTES: usize = 2 << 20;
+/// The same for one that reads all feeds. An index unpacks a whole run for each page of those, so pages must be large.
+const WIDE_READ_AHEAD_BYTES: usize = 16 << 20;
 
 /// The events of one round. Their frames are several times as large, so each is written only when it is wanted.
 #[derive(Default)]
-pub struct Round(Vec<(Cursor, Entry)>);
+pub struct Round {
+    entries: Vec<(Cursor, Entry)>,
+    /// Only a reader of all feeds may know in which others an event is.
+    names_recipients: bool,
+}
 
 /// One event, written once for all who listen.
 pub struct Frame {
@@ -42,6 +48,8 @@ pub struct Frame {
 pub struct Reader {
     sources: Sources,
     audience: Audience,
+    /// Whether it reads all feeds, for one client.
+    is_wide: bool,
     merge: Merge,
     /// Whether it may skip events that are no longer kept.
     wants_oldest: bool,
@@ -108,6 +116,7 @@ impl Reader {
         Self {
             merge: Merge::new(start, api.settings.kernel.kernels),
             sources: Sources::new(api),
+            is_wide: audience == Audience::everyone(),
             audience,
             wants_oldest: cursor.is_none(),
             next_round: Instant::now(),
@@ -120,7 +129,8 @@ impl Reader {
     pub fn charged_to(mut self, outbox: Outbox) -> Self {
         self.sources.principal = Some(outbox.principal().to_owned());
         let client = Some((outbox, Places::default()));
-        Self { merge: self.merge.holding(READ_AHEAD_BYTES), client, ..self }
+        let bytes = if self.is_wide { WIDE_READ_AHEAD_BYTES } else { READ_AHEAD_BYTES };
+        Self { merge: self.merge.holding(bytes), client, ..self }
     }
 
     /// From its cursor on, it reads for these feeds, on behalf of all who follow them.
@@ -237,7 +247,7 @@ impl Reader {
         if !(has_more || (has_moved && !self.merge.is_level())) {
             self.next_round = began + ROUND_PAUSE + ROUND_PAUSE_A_NODE * self.sources.nodes;
         }
-        Ok(Round(entries))
+        Ok(Round { entries, names_recipients: self.is_wide })
     }
 
     fn skip_to(&mut self, expired: Place) -> Result<(), ApiError> {
@@ -349,7 +359,9 @@ impl Source {
 
 impl Round {
     pub fn into_frames(self) -> impl Iterator<Item = Result<Arc<Frame>, ApiError>> + Send {
-        self.0.into_iter().map(|(cursor, entry)| Frame::new(cursor, &entry).map(Arc::new))
+        let Self { entries, names_recipients } = self;
+        let frame = move |(cursor, entry)| Frame::new(cursor, &entry, names_recipients);
+        entries.into_iter().map(move |it| frame(it).map(Arc::new))
     }
 }
 
@@ -359,7 +371,11 @@ impl Frame {
         size_of::<Self>() + self.event.data.len() + self.text.capacity()
     }
 
-    fn new(cursor: Cursor, Entry { place, record }: &Entry) -> Result<Self, ApiError> {
+    fn new(
+        cursor: Cursor,
+        Entry { place, record }: &Entry,
+        names_recipients: bool,
+    ) -> Result<Self, ApiError> {
         let Place { kernel, batch, time, .. } = *place;
         let event =
             decode_event(record).ok_or_else(|| not_indexed(kernel, "an event is damaged"))?;
@@ -370,6 +386,9 @@ impl Frame {
         }
         if let Some(request) = event.request {
             let _ = write!(text, ",\"request\":\"{request}\"");
+        }
+        if names_recipients {
+            frame::name_recipients(&mut text, &event.recipients);
         }
         frame::finish(&mut text, &event);
         Ok(Self { cursor, event, text })
