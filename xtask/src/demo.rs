@@ -57,7 +57,7 @@ impl Options {
         heading(
             "Adding up cash and every symbol at both closes, with the query in docs/operations/closing.md",
         );
-        let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB)?.join("duckdb");
+        let duckdb = crank_forge::duckdb_programs()?.join("duckdb");
         let (assets, off) = cluster.compare_closes(&duckdb)?;
         println!("{assets} assets, of whose totals {off} differ");
         ensure!(off == 0, "the closes do not agree");

@@ -145,7 +145,7 @@ fn build_format_5() -> Result<()> {
 
 fn install_programs() -> Result<()> {
     crank_forge::pypi_programs(crank_forge::MOTO)?;
-    crank_forge::pypi_programs(crank_forge::DUCKDB)?;
+    crank_forge::duckdb_programs()?;
     crank_forge::pypi_programs(crank_forge::PYTHON_CLIENT_TOOLS)?;
     crank_forge::pypi_programs(crank_forge::DEPLOY_CHECKERS)?;
     crank_forge::pypi_programs(crank_forge::OPENAPI_GENERATOR)?;
@@ -158,6 +158,12 @@ fn install_programs() -> Result<()> {
     }
     if read(&mut command("javac", &["-version"])).is_err() {
         install_from_debian(&["default-jdk-headless"]).context("tests need a JDK: install one")?;
+    }
+    if crank_forge::postgres_programs().is_none() {
+        install_from_debian(&["postgresql"]).context("tests need PostgreSQL: install it")?;
+    }
+    if read(&mut command("kcat", &["-V"])).is_err() {
+        install_from_debian(&["kcat"]).context("tests need kcat and librdkafka: install them")?;
     }
     crank_forge::debian_programs("prometheus")?;
     crank_forge::go_programs()?;

@@ -24,6 +24,7 @@
 //! | What would this fix have done? | [`what_if`](Auditor::what_if) | `what_if.rs` |
 //! | Where did this replica go wrong? | [`divergence`](Auditor::divergence) | `divergence.rs` |
 //! | What was there at a snapshot? | [`tabulate_snapshot`](Auditor::tabulate_snapshot) | `snapshot/` |
+//! | What is there now? | [`tabulate_cut`](Auditor::tabulate_cut) | `snapshot/questions.rs` |
 //! | Anything else, in SQL | [`tabulate`](Auditor::tabulate) | `tables/` |
 
 mod actor;
@@ -85,7 +86,7 @@ pub use replay::Options;
 pub use restore::{RestoreError, Restored};
 pub use sequel::Sequel;
 pub use signatures::Signed;
-pub use snapshot::{SnapshotCut, SnapshotReader, SnapshotRows};
+pub use snapshot::{CUT_TABLES, SnapshotCut, SnapshotReader, SnapshotRows};
 pub use tables::Tabulated;
 pub use trace::{Branch, EarlierAttempt, Pending, Subject, Trace};
 pub use verdict::{End, Finding, Replayed, Streams, Verdict};

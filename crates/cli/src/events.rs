@@ -1,5 +1,6 @@
 //! `crank events` and `crank feed`.
 
+use std::fmt;
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
@@ -34,15 +35,25 @@ pub struct Options {
 }
 
 #[derive(clap::Args)]
-pub struct Feed {
+pub struct Selection {
+    /// One actor; or, for an auditor, 'TYPE/*' or '*/*'
     #[arg(value_name = "TYPE/ID", value_parser = crate::actors::actor)]
     actor: ActorId,
+    /// Only those of one app, in '*/*'
+    #[arg(long)]
+    app: Option<String>,
     /// Only those on one topic
     #[arg(long)]
     topic: Option<String>,
     /// Begin after a cursor, at a time such as 2027-01-08T00:00:00Z, or `now` [default: with the oldest that is kept]
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Feed {
+    #[command(flatten)]
+    selection: Selection,
     /// Wait for more, until interrupted
     #[arg(long, short)]
     follow: bool,
@@ -50,10 +61,28 @@ pub struct Feed {
     remote: Remote,
 }
 
+impl Selection {
+    pub fn open(&self, client: &Client, follow: bool) -> Events {
+        let mut feed = client.feed(&self.actor.actor_type, &self.actor.id);
+        if let Some(app) = &self.app {
+            feed = feed.of_app(app);
+        }
+        select(feed, &self.topic, &self.after, follow)
+    }
+}
+
+/// Which events it has, wherever it begins.
+impl fmt::Display for Selection {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}", self.actor)?;
+        self.app.iter().try_for_each(|app| write!(out, " --app {app}"))?;
+        self.topic.iter().try_for_each(|topic| write!(out, " --topic {topic}"))
+    }
+}
+
 impl Feed {
     pub async fn run(self, report: Report) -> Result<()> {
-        let feed = self.remote.client().await?.feed(&self.actor.actor_type, &self.actor.id);
-        print_all([select(feed, &self.topic, &self.after, self.follow)], report).await
+        print_all([self.selection.open(&self.remote.client().await?, self.follow)], report).await
     }
 }
 
@@ -62,6 +91,12 @@ impl Options {
         let client = self.remote.client().await?;
         let actor = self.of.as_deref().and_then(|of| of.split_once('/'));
         let kernels = match (self.kernel, actor) {
+            (_, Some((actor_type, "*"))) => {
+                let words = format!(
+                    "for all such actors, leave out `/*`, or use `crank feed '{actor_type}/*'`"
+                );
+                return Err(Usage(words).into());
+            }
             (Some(kernel), _) => vec![kernel],
             (None, Some((actor_type, id))) => kernels_of(&client, actor_type, id).await?,
             (None, None) => client.cluster().await?.kernels.iter().map(|it| it.id).collect(),

@@ -24,7 +24,9 @@ mod recover;
 mod remote;
 mod report;
 mod security;
+mod sink;
 mod snapshot;
+mod sql;
 mod status;
 mod test;
 mod token;
@@ -99,10 +101,14 @@ enum Command {
     Logs(lists::Logs),
     /// Take a signed snapshot across all kernels or close the day, and write it as Parquet
     Snapshot(snapshot::Options),
+    /// Answer a query over actors, balances, rows and events, at a consistent cut
+    Sql(sql::Options),
     /// List the snapshots
     Snapshots(remote::Remote),
-    /// Show the events for one actor, from all kernels and with one cursor
+    /// Show the events for one actor or for many, from all kernels and with one cursor
     Feed(events::Feed),
+    /// Copy a feed into Postgres exactly once, or into Kafka at least once
+    Sink(sink::Options),
     /// Show what became of the call that had a key, however long ago
     Lookup(actors::Lookup),
     /// Show the nodes, kernels and replicas
@@ -192,6 +198,7 @@ impl Command {
             Self::Tasks(options) => block_on(options.run(report)),
             Self::Logs(options) => block_on(options.run(report)),
             Self::Snapshot(options) => options.run(report),
+            Self::Sql(options) => options.run(report),
             Self::Snapshots(remote) => block_on(snapshot::list(remote, report)),
             Self::ReadPast(machine) => {
                 machine.yield_if_asked()?;
@@ -199,6 +206,7 @@ impl Command {
                 Ok(crank_server::serve_past_reads(sandbox, machine.budget().memory_bytes)?)
             }
             Self::Feed(feed) => block_on(feed.run(report)),
+            Self::Sink(options) => options.run(report),
             Self::Lookup(lookup) => block_on(lookup.run(report)),
             Self::Status(options) => block_on(options.run(report)),
             Self::Operate(command) => block_on(command.run(report)),

@@ -19,6 +19,7 @@ use crate::old_program::OldFlag;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
 use crate::report::{CheckFailed, Report};
+use crate::sql::{Assertions, Breach};
 
 /// Written last, so a folder that has it is whole.
 const DESCRIPTION: &str = "snapshot.json";
@@ -39,6 +40,9 @@ pub struct Options {
     /// Close although messages between actors remain, as in a flood, because they carry no amounts
     #[arg(long, requires = "close")]
     accept_messages: bool,
+    /// Exit with 1 if a query in this file gives any row. The tables are those of `crank sql`
+    #[arg(long, value_name = "FILE")]
+    assert: Vec<PathBuf>,
     /// Take none, but write out one that was taken earlier
     #[arg(long, value_parser = id, conflicts_with = "check")]
     id: Option<String>,
@@ -63,8 +67,9 @@ impl Options {
         let folder = self.destination.display().to_string();
         let place = self.history.clone().map_or_else(|| location(&folder), Ok)?;
         self.machine.yield_if_asked()?;
+        let assertions = Assertions::read(&self.assert)?;
         if self.check {
-            return self.check(&place, report);
+            return self.check(&place, &assertions, report);
         }
         let runtime = Runtime::new()?;
         self.prepare().with_context(|| format!("cannot write to {folder}"))?;
@@ -91,10 +96,15 @@ impl Options {
             if *close { "close" } else { "snapshot" }
         );
         let is_whole = export.is_whole();
-        report.result(
-            &json!({"ok": is_whole, "id": id, "time_ms": time_ms, "close": close, "tables": rows}),
-            words,
-        );
+        let unchecked = || format!("snapshot {id} is written, but nothing is asserted");
+        let breaches =
+            assertions.check(&self.machine, || Ok(export), &snapshot).with_context(unchecked)?;
+        let json = json!({
+            "ok": is_whole && breaches.is_empty(), "id": id, "time_ms": time_ms, "close": close,
+            "tables": rows, "breaches": breaches,
+        });
+        report.result(&json, words);
+        require_none(&breaches)?;
         if !is_whole {
             bail!(CheckFailed(format!(
                 "the tables are written, but the history lacks batches; `crank replay {place}` names them"
@@ -151,10 +161,13 @@ impl Options {
         Ok((rows, export))
     }
 
-    fn check(&self, place: &str, report: Report) -> Result<()> {
+    fn check(&self, place: &str, assertions: &Assertions, report: Report) -> Result<()> {
         let snapshot = read(&self.destination.join(DESCRIPTION))?;
         let differing = self.differing_files(&snapshot, place)?;
-        let json = json!({"ok": differing.is_empty(), "id": snapshot.id, "differing": differing});
+        let breaches = assertions.check(&self.machine, || Ok(Export::at(place)?), &snapshot)?;
+        let ok = differing.is_empty() && breaches.is_empty();
+        let json =
+            json!({"ok": ok, "id": snapshot.id, "differing": differing, "breaches": breaches});
         let signed = if self.against.has_keys() {
             "a majority has signed"
         } else {
@@ -169,7 +182,7 @@ impl Options {
                 bail!(CheckFailed(format!("{} does not follow from the history", file.display())));
             }
         }
-        Ok(())
+        require_none(&breaches)
     }
 
     /// A snapshot from before an upgrade is checked by the program of its time, whichever format its history has now.
@@ -205,6 +218,13 @@ impl Options {
             None => Ok((export, proof.signed.unwrap_or_default())),
         }
     }
+}
+
+fn require_none(breaches: &[Breach]) -> Result<()> {
+    if !breaches.is_empty() {
+        bail!(CheckFailed(Vec::from_iter(breaches.iter().map(Breach::to_string)).join("\n")));
+    }
+    Ok(())
 }
 
 /// Says how much the tables prove, and no more.
@@ -265,6 +285,11 @@ pub fn find_at(place: &str, id: &str) -> Result<SnapshotCut> {
         let name = SnapshotCut::file_name(id);
         format!("{place} does not know snapshot {id}; copy its {DESCRIPTION} there, as {name}")
     })
+}
+
+/// The snapshot that was written to a folder, if one was.
+pub fn described_in(folder: &Path) -> Option<Result<SnapshotCut>> {
+    Some(folder.join(DESCRIPTION)).filter(|it| it.exists()).map(|it| read(&it))
 }
 
 /// Describes in an export the snapshots that it reaches, of those that another place or else the cluster knows.

@@ -67,6 +67,11 @@ impl Credentials {
         Ok(())
     }
 
+    /// Whom it trusts, for a connection to some other kind of server.
+    pub fn tls_config(&self) -> &ClientConfig {
+        self.tls().config()
+    }
+
     /// While this stays the same, so does the token.
     pub(crate) fn edition(&self) -> u64 {
         self.edition.load(SeqCst)

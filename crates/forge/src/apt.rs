@@ -26,6 +26,12 @@ pub fn go_programs() -> Result<PathBuf, Error> {
     Ok(versions.first().expect("Debian's Go lies there").join("bin"))
 }
 
+/// The folder of `initdb` and `postgres`, if Debian's server is installed. It needs too many libraries to be unpacked.
+pub fn postgres_programs() -> Option<PathBuf> {
+    let versions = files_in(Path::new("/usr/lib/postgresql")).ok()?;
+    versions.into_iter().map(|it| it.join("bin")).filter(|it| it.join("postgres").exists()).max()
+}
+
 /// A class path with Jackson, and with the annotations that a generated client needs.
 pub fn java_libraries() -> Result<PathBuf, Error> {
     let names = [

@@ -24,13 +24,13 @@ mod slim;
 mod sources;
 mod toolchain;
 
-pub use apt::{debian_programs, go_programs, java_libraries};
+pub use apt::{debian_programs, go_programs, java_libraries, postgres_programs};
 pub use build::{Build, workspace_of};
 pub use error::{At, Error};
 pub use old_release::OldRelease;
 pub use process::{cache_folder, lock_folder, run};
 pub use pypi::{
-    DEPLOY_CHECKERS, DUCKDB, MOTO, OPENAPI_GENERATOR, OTLP_CLASSES, PYTHON_CLIENT_TOOLS,
+    DEPLOY_CHECKERS, MOTO, OPENAPI_GENERATOR, OTLP_CLASSES, PYTHON_CLIENT_TOOLS, duckdb_programs,
     pypi_programs,
 };
 pub use repository::{APPS_ARE_BUILT, app, app_path, build_app};

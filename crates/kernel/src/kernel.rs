@@ -169,8 +169,12 @@ impl Kernel {
     }
 
     /// Gives a kernel in which every transaction is whole that one of these has committed. It is for reading, since no log leads to it.
-    pub fn with_decisions(mut self, decisions: &[Decisions]) -> Result<Self, Fault> {
-        self.state.apply_decisions(decisions).map(|()| self)
+    pub fn with_decisions(
+        mut self,
+        decisions: &[Decisions],
+        observer: &mut dyn Observer,
+    ) -> Result<Self, Fault> {
+        self.state.apply_decisions(decisions, Some(observer)).map(|()| self)
     }
 
     /// What the last batch left to do.

@@ -1,6 +1,7 @@
 //! Snapshots: consistent cuts that the cluster has taken and named.
 
 mod descriptions;
+mod questions;
 mod reader;
 mod tables;
 
@@ -11,6 +12,7 @@ use crank_kernel::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::questions::CUT_TABLES;
 pub use self::reader::SnapshotReader;
 pub use self::tables::SnapshotRows;
 use crate::{AuditError, Auditor, Finding, Signed};

@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use crank_abi::{home_id, parse_branch_id};
 use crank_kernel::{
-    ActorId, Bearing, Holdings, InFlight, Kernel, KernelId, Source, StreamPosition, Time,
+    ActorId, BatchIndex, Bearing, Delivery, Holdings, InFlight, Kernel, KernelId, Source,
+    StreamPosition, Time,
 };
 use parquet::file::serialized_reader::SerializedFileReader;
 use serde::Serialize;
@@ -53,6 +55,15 @@ pub struct SnapshotRows {
     pub undelivered: u64,
 }
 
+/// What has been written of a cut.
+pub(super) struct State {
+    rows: SnapshotRows,
+    /// The latest of the kernels'.
+    time: Time,
+    /// The parts of transactions that had committed, and that their own kernels had yet to hear of.
+    pub late_commits: Vec<Delivery>,
+}
+
 /// What one kernel leaves for the last files.
 #[derive(Default)]
 struct Remainder {
@@ -61,11 +72,14 @@ struct Remainder {
     sent: Vec<InFlight>,
     streams: Vec<StreamPosition>,
     time: Time,
+    late_commits: Vec<Delivery>,
 }
 
 /// One file of each table.
 struct Files {
     tables: [Table; 4],
+    /// The others may be left short.
+    is_wanted: [bool; 4],
     folder: PathBuf,
     open_trades: u64,
     undelivered: u64,
@@ -87,43 +101,69 @@ impl Auditor<'_> {
         signed: &[crate::Signed],
         folder: &Path,
     ) -> Result<SnapshotRows, AuditError> {
-        let (kernels, first) = (self.kernels(None), KernelId(0));
-        let checkpoint = self.history.outline(first)?.checkpoint_by(snapshot.batch(first));
-        let write = |id: KernelId, kernel: Kernel| {
-            let mut files = Files::create(folder, &format!("{:04}", id.0))?;
-            let remainder = files.add_kernel(id, &kernel)?;
-            Ok::<_, AuditError>((files.close()?, remainder))
-        };
-        // A kernel with parts of others' transactions is read again, once it is known which of those had committed.
-        let seats = self.seats(first, checkpoint);
-        let first_pass = in_turns(&kernels, seats, |&id| {
-            let kernel = self.kernel_at(snapshot, id)?;
-            let (decisions, is_whole) = (kernel.decisions(), !kernel.awaits_decisions());
-            Ok::<_, AuditError>((decisions, is_whole.then(|| write(id, kernel)).transpose()?))
-        });
-        let (decisions, early): (Vec<_>, Vec<_>) =
-            first_pass.into_iter().collect::<Result<_, _>>()?;
-        let left = kernels.iter().zip(&early).filter(|it| it.1.is_none()).map(|it| *it.0);
-        let late = in_turns(&Vec::from_iter(left), seats, |&id| {
-            let kernel = self.kernel_at(snapshot, id)?.with_decisions(&decisions);
-            write(id, kernel.map_err(|fault| Finding::in_file(id, snapshot.batch(id), "", fault))?)
-        });
-        let mut late = late.into_iter();
-        let written = early.into_iter().filter_map(|it| it.map(Ok).or_else(|| late.next()));
-        let (counts, remainders): (Vec<_>, Vec<Remainder>) = written.collect::<Result<_, _>>()?;
-        self.check_time(
-            snapshot,
-            remainders.iter().map(|it| it.time).max().unwrap_or_default(),
-            signed,
-        )?;
-        let mut files = Files::create(folder, ACROSS_KERNELS)?;
-        files.add_remainders(remainders)?;
-        let rows = counts.into_iter().fold(files.close()?, SnapshotRows::plus);
+        let kernels = (snapshot.batch(KernelId(0)), &|id| self.kernel_at(snapshot, id));
+        let State { rows, time, .. } =
+            self.tabulate_state(kernels, &TABLES.map(|it| it.0), folder)?;
+        self.check_time(snapshot, time, signed)?;
         if snapshot.close && rows.open_trades > 0 {
             let words = format!("snapshot {} is called a close, but trades were open", snapshot.id);
             return Err(AuditError::Absent(words));
         }
         Ok(rows)
+    }
+
+    /// Fills the wanted tables from the kernels of a consistent cut, the first of which is at the given batch.
+    pub(super) fn tabulate_state(
+        &self,
+        (first_batch, kernel_at): (
+            BatchIndex,
+            &(impl Fn(KernelId) -> Result<Kernel, AuditError> + Sync),
+        ),
+        wanted: &[&str],
+        folder: &Path,
+    ) -> Result<State, AuditError> {
+        let (kernels, first) = (self.kernels(None), KernelId(0));
+        let checkpoint = self.history.outline(first)?.checkpoint_by(first_batch);
+        let write = |id: KernelId, kernel: Kernel, late_commits| {
+            let mut files = Files::create(folder, &format!("{:04}", id.0), wanted)?;
+            let remainder = Remainder { late_commits, ..files.add_kernel(id, &kernel)? };
+            Ok::<_, AuditError>((files.close()?, remainder))
+        };
+        // A kernel with parts of others' transactions is written once it is known which of those had committed.
+        // Unless all kernels fit in memory, it is read again for that.
+        let seats = self.seats(first, checkpoint);
+        let all_fit = self.kernels_that_fit(first, checkpoint) >= kernels.len();
+        let kept = Vec::from_iter(kernels.iter().map(|_| Mutex::new(None)));
+        let place = |id: KernelId| kept[id.0 as usize].lock().expect("nothing panics under it");
+        let first_pass = in_turns(&kernels, seats, |&id| {
+            let kernel = kernel_at(id)?;
+            let decisions = kernel.decisions();
+            if kernel.awaits_decisions() {
+                *place(id) = all_fit.then_some(kernel);
+                return Ok((decisions, None));
+            }
+            Ok::<_, AuditError>((decisions, Some(write(id, kernel, Vec::new())?)))
+        });
+        let (decisions, early): (Vec<_>, Vec<_>) =
+            first_pass.into_iter().collect::<Result<_, _>>()?;
+        let left = kernels.iter().zip(&early).filter(|it| it.1.is_none()).map(|it| *it.0);
+        let late = in_turns(&Vec::from_iter(left), seats, |&id| {
+            let kept = place(id).take();
+            let (kernel, mut commits) = (kept.map_or_else(|| kernel_at(id), Ok)?, Vec::new());
+            let batch = kernel.batch();
+            let kernel = kernel.with_decisions(&decisions, &mut |it| commits.push(it));
+            write(id, kernel.map_err(|fault| Finding::in_file(id, batch, "", fault))?, commits)
+        });
+        let mut late = late.into_iter();
+        let written = early.into_iter().filter_map(|it| it.map(Ok).or_else(|| late.next()));
+        let (counts, mut remainders): (Vec<_>, Vec<Remainder>) =
+            written.collect::<Result<_, _>>()?;
+        let time = remainders.iter().map(|it| it.time).max().unwrap_or_default();
+        let late_commits = remainders.iter_mut().flat_map(|it| it.late_commits.drain(..)).collect();
+        let mut files = Files::create(folder, ACROSS_KERNELS, wanted)?;
+        files.add_remainders(remainders)?;
+        let rows = counts.into_iter().fold(files.close()?, SnapshotRows::plus);
+        Ok(State { rows, time, late_commits })
     }
 
     /// Works a snapshot's tables out again in `scratch`, and returns the files in `folder` that do not have the same rows.
@@ -183,7 +223,7 @@ impl Files {
     const ROWS: usize = 2;
     const IN_FLIGHT: usize = 3;
 
-    fn create(folder: &Path, name: &str) -> Result<Self, AuditError> {
+    fn create(folder: &Path, name: &str, wanted: &[&str]) -> Result<Self, AuditError> {
         let [balances, actors, rows, in_flight] = TABLES.map(|(table, columns)| {
             let (folder, schema) =
                 (folder.join(table), format!("message {table} {{ {ACTOR} {columns} }}"));
@@ -193,6 +233,7 @@ impl Files {
         });
         Ok(Self {
             tables: [balances?, actors?, rows?, in_flight?],
+            is_wanted: TABLES.map(|(table, _)| wanted.contains(&table)),
             folder: folder.into(),
             open_trades: 0,
             undelivered: 0,
@@ -205,12 +246,12 @@ impl Files {
         let mut remainder = Remainder {
             streams: kernel.streams(),
             time: kernel.pressure().time,
-
             ..Remainder::default()
         };
+        let [wants_balances, wants_actors, wants_rows, wants_in_flight] = self.is_wanted;
         for actor in kernel.actor_ids() {
             let is_branch = home_id(&actor.id) != actor.id;
-            if !is_branch {
+            if !is_branch && (wants_actors || wants_rows) {
                 let state = kernel.app_state(&actor).map_err(fault)?;
                 let root = state.root.as_deref().map(Json::of);
                 self.add(
@@ -224,7 +265,12 @@ impl Files {
                     self.add(Self::ROWS, Some(&actor), &cells)?;
                 }
             }
-            match kernel.holdings(&actor).map_err(fault)? {
+            match wants_balances
+                .then(|| kernel.holdings(&actor))
+                .transpose()
+                .map_err(fault)?
+                .flatten()
+            {
                 Some(part) if is_branch || part.branches() > 0 => {
                     remainder.parts.push((actor, part))
                 }
@@ -238,7 +284,9 @@ impl Files {
             None if added.is_ok() => added = self.add_in_flight(id, &work),
             None => {}
         };
-        kernel.visit_in_flight(add).map_err(fault)?;
+        if wants_in_flight {
+            kernel.visit_in_flight(add).map_err(fault)?;
+        }
         added.map(|()| remainder)
     }
 

@@ -15,12 +15,12 @@ use serde::Serialize;
 use self::file::{Cell, Table};
 use self::keys::WaitingKeys;
 use crate::legend::Legend;
-use crate::sweep::{Leg, Stint};
+use crate::sweep::Stint;
 use crate::{AuditError, Auditor, DeliveryView, Json, MessageView, OutcomeView, Period};
 
 /// Every table begins with these columns, which name the delivery and its actor.
 const COMMON: &str = "
-    required binary delivery (STRING); required int64 kernel; required int64 batch;
+    optional binary delivery (STRING); required int64 kernel; required int64 batch;
     required int64 position; required int64 time (TIMESTAMP(MILLIS, true));
     optional binary actor_type (STRING); optional binary actor_id (STRING);
     optional int64 branch;";
@@ -56,15 +56,49 @@ pub struct Tabulated {
     pub events: u64,
 }
 
+/// Which rows are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    All,
+    Events,
+    /// Those of deliveries that no history has yet, and that thus have no id.
+    LateEvents,
+}
+
 /// One leg's file of each table.
 struct Files([Table; 3]);
 
 impl Auditor<'_> {
     /// Writes the tables of one kernel, or of all, into a folder that has none yet.
     pub fn tabulate(&self, only: Option<KernelId>, folder: &Path) -> Result<Tabulated, AuditError> {
+        let periods = self.kernels(only).into_iter().map(|kernel| (kernel, Period::default()));
+        self.tabulate_periods(periods, Scope::All, folder)
+    }
+
+    /// Writes the events up to a cut, and those of commits that the cut takes in though their batches come after it.
+    pub(crate) fn tabulate_events(
+        &self,
+        cut: &[BatchIndex],
+        late_commits: Vec<Delivery>,
+        folder: &Path,
+    ) -> Result<(), AuditError> {
+        let periods = cut.iter().map(|&it| Period { until: Some(it), ..Period::default() });
+        self.tabulate_periods((0..).map(KernelId).zip(periods), Scope::Events, folder)?;
+        let mut files = Files::create(folder, "late")?;
+        let mut add = |it| files.add(it, None, &Legend::default(), Scope::LateEvents);
+        late_commits.into_iter().try_for_each(&mut add).map_err(|it| unwritable(folder, it))?;
+        files.close(folder).map(drop)
+    }
+
+    fn tabulate_periods(
+        &self,
+        periods: impl Iterator<Item = (KernelId, Period)>,
+        scope: Scope,
+        folder: &Path,
+    ) -> Result<Tabulated, AuditError> {
         let mut legs = Vec::new();
-        for kernel in self.kernels(only) {
-            legs.extend(self.legs(kernel, Period::default())?);
+        for (kernel, period) in periods {
+            legs.extend(self.legs(kernel, period)?);
         }
         for (name, _) in TABLES {
             // Files of an earlier, shorter history would repeat some rows.
@@ -74,7 +108,7 @@ impl Auditor<'_> {
                 .map_err(|error| unwritable(&table, error))?;
         }
         let mut all = Tabulated::default();
-        for rows in self.sweep(&legs, |stint| self.tabulate_legs(stint, folder)) {
+        for rows in self.sweep(&legs, |stint| self.tabulate_legs(stint, scope, folder)) {
             let [deliveries, writes, events] = rows?;
             all.deliveries += deliveries;
             all.writes += writes;
@@ -83,41 +117,50 @@ impl Auditor<'_> {
         Ok(all)
     }
 
-    fn tabulate_legs(&self, stint: &mut Stint<'_>, folder: &Path) -> Result<[u64; 3], AuditError> {
+    fn tabulate_legs(
+        &self,
+        stint: &mut Stint<'_>,
+        scope: Scope,
+        folder: &Path,
+    ) -> Result<[u64; 3], AuditError> {
         let mut cursor = self.cursor(stint.start.kernel, stint.start.from)?;
         let (mut legend, mut rows, mut seen) = (Legend::of(&cursor.kernel), [0; 3], Vec::new());
         let mut keys = WaitingKeys::new(self.history, cursor.id);
         for leg in stint {
-            let mut files = Files::create(folder, leg)?;
+            let mut files =
+                Files::create(folder, &format!("{:04}-{:016}", leg.kernel.0, leg.from.next().0))?;
             while cursor.batch() < leg.until {
                 let index = cursor.batch().next();
                 cursor.peek()?.into_iter().for_each(|batch| keys.add(index, batch));
                 let outputs = cursor.step(Some(&mut |delivery| seen.push(delivery)))?;
                 for delivery in seen.drain(..) {
                     legend.learn(&delivery, &cursor.kernel);
-                    let key = keys.of(&delivery)?;
-                    let added = files.add(delivery, key.as_deref(), &legend);
+                    let key = if scope == Scope::All { keys.of(&delivery)? } else { None };
+                    let added = files.add(delivery, key.as_deref(), &legend, scope);
                     added.map_err(|error| unwritable(folder, error))?;
                 }
                 outputs.iter().for_each(|outputs| keys.forget_answered(&outputs.notices));
             }
-            for (table, rows) in files.0.into_iter().zip(&mut rows) {
-                *rows += table.close().map_err(|error| unwritable(folder, error))?;
-            }
+            rows.iter_mut().zip(files.close(folder)?).for_each(|(rows, more)| *rows += more);
         }
         Ok(rows)
     }
 }
 
 impl Files {
-    fn create(folder: &Path, Leg { kernel, from, .. }: Leg) -> Result<Self, AuditError> {
-        let BatchIndex(first) = from.next();
+    fn create(folder: &Path, file: &str) -> Result<Self, AuditError> {
         let [deliveries, writes, events] = TABLES.map(|(name, columns)| {
-            let path = folder.join(name).join(format!("{:04}-{first:016}.parquet", kernel.0));
+            let path = folder.join(name).join(format!("{file}.parquet"));
             let schema = format!("message {name} {{ {COMMON} {columns} }}");
             Table::create(&path, &schema).map_err(|error| unwritable(&path, error))
         });
         Ok(Self([deliveries?, writes?, events?]))
+    }
+
+    fn close(self, folder: &Path) -> Result<[u64; 3], AuditError> {
+        let [deliveries, writes, events] =
+            self.0.map(|table| table.close().map_err(|error| unwritable(folder, error)));
+        Ok([deliveries?, writes?, events?])
     }
 
     fn add(
@@ -125,7 +168,11 @@ impl Files {
         delivery: Delivery,
         key: Option<&str>,
         legend: &Legend,
+        scope: Scope,
     ) -> parquet::errors::Result<()> {
+        if scope != Scope::All && delivery.events.is_empty() {
+            return Ok(());
+        }
         let [deliveries, writes, events] = &mut self.0;
         let actor = delivery.handler.as_ref().map(|handler| handler.actor.clone());
         let answered = delivery.finished.map(|request| request.to_string());
@@ -134,12 +181,23 @@ impl Files {
         let id = it.id.to_string();
         let actor = actor.as_ref().map(|actor| (&*actor.actor_type, &*actor.id));
         let when: [Cell<'_>; _] = [
-            id.as_str().into(),
+            (scope != Scope::LateEvents).then_some(&*id).into(),
             u64::from(it.kernel.0).into(),
             it.batch.0.into(),
             it.id.position.into(),
             it.time_ms.0.into(),
         ];
+        for ((number, event), emitter) in (0_u64..).zip(&it.events).zip(&emitters) {
+            let recipients = (!event.recipients.is_empty()).then(|| Json::plain(&event.recipients));
+            let (topic, data) = (event.topic.as_str().into(), json(Some(&event.data)));
+            let own = [number.into(), topic, data, json(recipients.as_ref())];
+            let emitter = whose(Some((&emitter.actor_type, &emitter.id)));
+            events.add(when.iter().chain(&emitter).chain(&own))?;
+        }
+        if scope != Scope::All {
+            return Ok(());
+        }
+
         let (kind, reply) = match &it.message {
             MessageView::Start(_) => ("start", None),
             MessageView::Reply(outcome) => ("reply", Some(Json::plain(outcome))),
@@ -189,13 +247,6 @@ impl Files {
                 before,
                 after,
             ]))?;
-        }
-        for ((number, event), emitter) in (0_u64..).zip(&it.events).zip(&emitters) {
-            let recipients = (!event.recipients.is_empty()).then(|| Json::plain(&event.recipients));
-            let (topic, data) = (event.topic.as_str().into(), json(Some(&event.data)));
-            let own = [number.into(), topic, data, json(recipients.as_ref())];
-            let emitter = whose(Some((&emitter.actor_type, &emitter.id)));
-            events.add(when.iter().chain(&emitter).chain(&own))?;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ pub use self::earlier::{Earlier, Unpack};
 pub use self::tables::Parquet;
 use crate::report::Report;
 pub use proof::{Against, Keys, Verify};
-pub use source::Machine;
+pub use source::{Machine, runtime, warn_of_earlier};
 
 #[derive(clap::Subcommand)]
 pub enum Audit {

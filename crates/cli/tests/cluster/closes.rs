@@ -18,7 +18,7 @@ use crate::events::{perform, puppets};
 use crate::stage::{CALM, Trading, body, crank, post, problem, setup, with_workflow};
 
 fn duckdb() -> PathBuf {
-    crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb")
+    crank_forge::duckdb_programs().unwrap().join("duckdb")
 }
 
 fn ask(cluster: &Cluster, query: &str) -> String {

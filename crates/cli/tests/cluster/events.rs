@@ -20,7 +20,7 @@ pub fn perform(puppet: &str, script: Value) -> Request {
     Request::call("puppet", puppet, "perform").args(&script).unwrap()
 }
 
-fn emit(cluster: &Cluster, puppet: &str, topic: &str) {
+pub fn emit(cluster: &Cluster, puppet: &str, topic: &str) {
     cluster.send(&perform(puppet, json!([{"Emit": topic}]))).unwrap();
 }
 

@@ -117,13 +117,37 @@ fn trades_are_heard_through_failovers_and_found_after_every_index_was_lost() {
         join deliveries ended on ended.answered = asked.request
         join 'events/*.parquet' events on events.delivery = ended.delivery
         where asked.idempotency_key = 'ref/7'";
-    let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb");
+    let duckdb = crank_forge::duckdb_programs().unwrap().join("duckdb");
     let rows = Command::new(duckdb)
         .args(["-noheader", "-list", "-c", query])
         .current_dir(tables)
         .output()
         .unwrap();
     assert_eq!(rows.stdout, b"7|[\"firm/ada\",\"firm/bob\"]\n", "{rows:?}");
+}
+
+#[test]
+fn a_wide_feed_has_each_event_of_its_type_or_app_once() {
+    let cluster = setup(1, 2).shape(1, 2, 1).flags(["--checkpoint-bytes", "2000"]).start().unwrap();
+    let market = Market::open(&cluster);
+    let mut live = cluster.with_client(async |client| client.feed("*", "*").of_app("probe"));
+    crank(&cluster, &["deploy", crank_forge::app_path("probe").to_str().unwrap()]);
+    (1..=20).for_each(|qty| _ = market.trade(&cluster, qty));
+    crate::events::emit(&cluster, "p", "hello");
+    let heard = json!(cluster.with_client(async |_| live.next().await).unwrap());
+    assert_eq!((&heard["type"], &heard["recipients"]), (&json!("puppet"), &Value::Null));
+
+    let read =
+        |it: &str| frames(&cluster.get(1, &format!("/v1/feeds/{it}follow=false")).unwrap().body);
+    let mut trades = read("firm/ada?");
+    assert!(trades.len() == 20 && trades.iter().all(|it| it["recipients"].is_null()));
+    trades.iter_mut().for_each(|it| it["recipients"] = json!(["firm/ada", "firm/bob"]));
+    for feed in ["firm/*?", "contract/*?", "*/*?app=tidewater&", "*/*?topic=settled&"] {
+        assert_eq!(read(feed), trades, "{feed}");
+    }
+    let after = format!("*/*?app=tidewater&after={}&", trades[6]["cursor"].as_str().unwrap());
+    assert_eq!(read(&after), trades[7..]);
+    assert_eq!([read("*/*?").len(), read("puppet/*?").len(), read("drill/*?").len()], [21, 1, 0]);
 }
 
 /// A replay would need memory for a second copy of the kernel. Here it is impossible, since no node has the history.
@@ -191,6 +215,11 @@ fn a_look_up_has_each_status_of_a_request_and_bad_input_is_refused() {
         (&format!("keys/firm/ada/{long}"), 400, "bad_request"),
         ("feeds/farm/ada", 404, "unknown_type"),
         (&format!("feeds/firm/{long}"), 413, "too_large"),
+        ("feeds/farm/*", 404, "unknown_type"),
+        ("feeds/*/ada", 404, "unknown_type"),
+        ("feeds/*/*?app=farm", 404, "not_found"),
+        ("feeds/firm/*?app=tidewater", 400, "bad_request"),
+        ("feeds/firm/ada?app=tidewater", 400, "bad_request"),
         ("feeds/firm/ada?kernel=0", 400, "bad_request"),
         ("feeds/firm/ada?after=42", 400, "bad_cursor"),
         ("feeds/firm/ada?after=1-2-3-4", 400, "bad_cursor"),

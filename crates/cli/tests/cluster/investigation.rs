@@ -52,7 +52,7 @@ fn the_walk_through_finds_the_trade_traces_it_and_tries_the_fix() {
     let script: String = blocks.chain([CHECKS]).collect();
 
     crank_forge::app_path("tidewater-five");
-    let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap();
+    let duckdb = crank_forge::duckdb_programs().unwrap();
     let programs = Path::new(env!("CARGO_BIN_EXE_crank")).parent().unwrap();
     let path = format!("{}:{}:{}", programs.display(), duckdb.display(), env::var("PATH").unwrap());
     let pen = Pen::new(Path::new(env!("CARGO_TARGET_TMPDIR"))).unwrap();

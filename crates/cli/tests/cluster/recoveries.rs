@@ -13,12 +13,12 @@ use crate::lost_disks::{recover, try_to_recover, wait_until_shut};
 use crate::stage::{body, fresh_id, hosts, is_open, open_firm_on, post, replica, start};
 
 /// A cluster whose kernel 0 has lost its last batches, and is shut.
-struct Loss {
-    cluster: Cluster,
+pub struct Loss {
+    pub cluster: Cluster,
     seller: String,
     /// The contracts and the answers of four trades, of 1 to 4 shares. The first lies before the cut. The second stands, the
     /// third was paid by a firm whose opening is lost, and the last is lost itself.
-    trades: [(String, Value); 4],
+    pub trades: [(String, Value); 4],
     /// The seller's feed, as it was read before the loss.
     events: Vec<Value>,
     /// One from before the cut, and one from after it.
@@ -27,6 +27,11 @@ struct Loss {
 
 impl Loss {
     fn new() -> Self {
+        Self::seen_by(|_| {})
+    }
+
+    /// The witness comes just before the disks are lost.
+    pub fn seen_by(witness: impl FnOnce(&Cluster)) -> Self {
         // Kernel 0 alone has both nodes 1 and 3.
         let mut cluster = start(5, 5);
         assert_eq!(hosts(&cluster.wait_until_serving().unwrap().kernels[0]), [1, 2, 3]);
@@ -51,6 +56,7 @@ impl Loss {
         let lost = close(&cluster);
         let events = feed(&cluster, &seller, &json!("0")).unwrap();
         assert_eq!(quantities(&events), [1, 2, 3, 4]);
+        witness(&cluster);
         cluster.kill(&[1, 3]).unwrap();
         [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
         cluster.restart(&[1, 2, 3]).unwrap();
@@ -92,13 +98,13 @@ fn close(cluster: &Cluster) -> Value {
         .clone()
 }
 
-fn settle(cluster: &Cluster, contract: &str, qty: usize) -> Value {
+pub fn settle(cluster: &Cluster, contract: &str, qty: usize) -> Value {
     let (path, trade) = (format!("contract/{contract}/settle"), json!({"qty": qty, "price": 10}));
     body(&post(cluster, 4, &path, &[("Idempotency-Key", "the-trade")], &trade.to_string()), 200)
 }
 
 /// The quantities that a reader has booked, if it takes back what it is told to.
-fn booked(events: &[Value]) -> Vec<u64> {
+pub fn booked(events: &[Value]) -> Vec<u64> {
     let mut booked = Vec::<Value>::new();
     for event in events {
         let (data, is_its) = (&event["data"], |it: &Value| it["kernel"] == event["kernel"]);

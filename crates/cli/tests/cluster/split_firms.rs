@@ -99,7 +99,7 @@ fn balances_by_sql(tables: &str) -> BTreeMap<(String, String), u64> {
     let page = std::fs::read_to_string(page).unwrap();
     let query = page.split_once("create table books as").unwrap().1.split_once(';').unwrap().0;
     let script = format!("create view writes as from '{tables}/writes/*.parquet'; {query}");
-    let duckdb = crank_forge::pypi_programs(crank_forge::DUCKDB).unwrap().join("duckdb");
+    let duckdb = crank_forge::duckdb_programs().unwrap().join("duckdb");
     let output = Command::new(duckdb).args(["-noheader", "-list", "-c", &script]).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let row = |line: &str| {

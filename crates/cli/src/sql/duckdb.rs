@@ -1,0 +1,71 @@
+//! DuckDB's command line, over a folder of tables.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail};
+use serde_json::value::RawValue;
+
+pub struct DuckDb(PathBuf);
+
+/// A folder with one of Parquet files for each of some tables.
+#[derive(Clone, Copy)]
+pub struct Tables<'a> {
+    pub folder: &'a Path,
+    pub names: &'a [&'a str],
+}
+
+impl DuckDb {
+    /// The one on the path, or else DuckDB's own package for Python, which is installed once.
+    pub fn find_or_install() -> Result<Self> {
+        if crank_forge::run(Command::new("duckdb").arg("-version")).is_ok() {
+            return Ok(Self("duckdb".into()));
+        }
+        let advice =
+            "cannot install DuckDB with pip; get it from duckdb.org, and put it on the path";
+        Ok(Self(crank_forge::duckdb_programs().context(advice)?.join("duckdb")))
+    }
+
+    pub fn boxed(&self, tables: Tables<'_>, query: &str) -> Result<String> {
+        self.run(tables, query, &["-box"])
+    }
+
+    pub fn csv(&self, tables: Tables<'_>, query: &str) -> Result<String> {
+        self.run(tables, query, &["-csv", "-header", "-nullvalue", ""])
+    }
+
+    /// The rows of each statement that has a result. Fails if none has.
+    pub fn rows(&self, tables: Tables<'_>, query: &str) -> Result<Vec<Vec<Box<RawValue>>>> {
+        let text = self.run(tables, query, &["-json"])?;
+        if text.trim().is_empty() {
+            bail!("there is no query, only comments or other statements");
+        }
+        let results = serde_json::Deserializer::from_str(&text).into_iter();
+        results.collect::<Result<_, _>>().context("JSON cannot hold the result; is there a NaN?")
+    }
+
+    fn run(
+        &self,
+        Tables { folder, names }: Tables<'_>,
+        query: &str,
+        flags: &[&str],
+    ) -> Result<String> {
+        let folder = folder.display().to_string().replace('\'', "''");
+        let view = |name| format!("create view \"{name}\" as from '{folder}/{name}/*.parquet';");
+        // Without these, a large query would spill into the user's folder, and dates would depend on the machine.
+        let settings = format!("set temp_directory = '{folder}/spill'; set timezone = 'UTC';");
+        let prelude = String::from_iter(names.iter().map(view).chain([settings]));
+        let mut duckdb = Command::new(&self.0);
+        duckdb.args(["-init", "/dev/null", "-batch", "-bail"]).args(flags);
+        let ran = duckdb.args(["-c", &prelude, "-c", query]).stdin(Stdio::null()).output();
+        let ran = ran.context("cannot run DuckDB")?;
+        if !ran.status.success() {
+            let said = String::from_utf8_lossy(&ran.stderr);
+            // Its hints are about its own flags.
+            let said =
+                Vec::from_iter(said.lines().filter(|it| !it.starts_with("hint: -"))).join("\n");
+            bail!("DuckDB: {}", if said.is_empty() { ran.status.to_string() } else { said });
+        }
+        Ok(String::from_utf8_lossy(&ran.stdout).into_owned())
+    }
+}

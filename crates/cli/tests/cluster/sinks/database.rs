@@ -1,0 +1,104 @@
+//! A real Postgres, with a password and a certificate.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::chown;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use crank_forge::run;
+use crank_harness::Cluster;
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tempfile::TempDir;
+
+pub const PASSWORD: &str = "hunter2";
+/// Postgres refuses to run as root.
+const NOBODY: u32 = 65534;
+
+/// It ends when this is dropped.
+pub struct Database {
+    folder: TempDir,
+    pub port: u16,
+    server: Option<Child>,
+}
+
+impl Database {
+    pub fn start() -> Self {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let mut database = Self { folder: tempfile::tempdir().unwrap(), port, server: None };
+        chown(&database.folder, geteuid().is_root().then_some(NOBODY), None).unwrap();
+        fs::write(database.folder.path().join("password"), PASSWORD).unwrap();
+        let init =
+            "-D data -U crank --pwfile password -A scram-sha-256 -E UTF8 --no-sync --no-locale";
+        run(database.command(&program("initdb")).args(init.split(' '))).unwrap();
+        let certify = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test \
+            -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE \
+            -keyout data/server.key -out data/server.crt";
+        run(database.command("openssl".as_ref()).args(certify.split(' '))).unwrap();
+        database.restart();
+        database.ask_in("postgres", "create database books").unwrap();
+        database
+    }
+
+    /// Commits are confirmed before they are written, so a crash takes some back, as a failover to a replica may.
+    pub fn restart(&mut self) {
+        let settings = "-D data -k . -l -c synchronous_commit=off -c wal_writer_delay=2s -p";
+        let mut server = self.command(&program("postgres"));
+        server.args(settings.split(' ')).arg(self.port.to_string()).stderr(Stdio::null());
+        let mut server = server.spawn().unwrap();
+        while self.ask_in("postgres", "select").is_err() {
+            assert_eq!(server.try_wait().unwrap(), None);
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        self.server = Some(server);
+    }
+
+    pub fn crash(&mut self) {
+        if let Some(mut server) = self.server.take() {
+            kill_process(Pid::from_child(&server), Signal::QUIT).unwrap();
+            server.wait().unwrap();
+        }
+    }
+
+    pub fn certificate(&self) -> String {
+        self.folder.path().join("data/server.crt").display().to_string()
+    }
+
+    /// The rows, with `|` between columns.
+    pub fn ask(&self, query: &str) -> String {
+        self.ask_in("books", query).unwrap()
+    }
+
+    /// Waits until the sink has written more.
+    pub fn grows(&self, cluster: &mut Cluster) {
+        let count =
+            || self.ask_in("books", "select count(*) from trades").ok()?.parse::<u64>().ok();
+        let before = count().unwrap_or(0);
+        cluster.wait_for("more rows", |_| count().filter(|&now| now > before)).unwrap();
+    }
+
+    fn ask_in(&self, database: &str, query: &str) -> Result<String, crank_forge::Error> {
+        let url = format!("postgres://crank:{PASSWORD}@127.0.0.1:{}/{database}", self.port);
+        run(Command::new(program("psql")).args(["-XAt", &url, "-c", query]))
+    }
+
+    fn command(&self, program: &Path) -> Command {
+        let mut command = Command::new(program);
+        if geteuid().is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        command.current_dir(&self.folder);
+        command
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}
+
+fn program(name: &str) -> PathBuf {
+    crank_forge::postgres_programs().expect("install Debian's postgresql").join(name)
+}

@@ -1,0 +1,157 @@
+//! Kafka, at least once: a batch is saved in a [`Spool`], and sent again from there until it is confirmed.
+//!
+//! Each partition gets its events in the feed's order, apart from repeats, and a repeat has the key of its original.
+
+mod producer;
+mod spool;
+
+use std::path::Path;
+
+use crank_client::Event;
+use tokio::task::block_in_place;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use self::producer::Producer;
+use self::spool::{Header, Spool};
+use crate::retraction::Retraction;
+use crate::{Batch, Destination, Error};
+
+/// An event's JSON can be several times the 1 MiB of its value. Batches stay below what a broker takes by default.
+const DEFAULTS: [(&str, &str); 5] = [
+    // Errors only. It would warn at every start that the guarantee below is experimental.
+    ("log_level", "3"),
+    ("client.id", "crank-sink"),
+    ("message.max.bytes", "16777216"),
+    ("batch.size", "900000"),
+    ("compression.type", "lz4"),
+];
+/// With these the library tries for ever, and sends nothing past a record that has failed.
+const REQUIRED: [(&str, &str); 7] = [
+    ("acks", "all"),
+    ("enable.idempotence", "true"),
+    ("enable.gapless.guarantee", "true"),
+    ("message.timeout.ms", "0"),
+    ("message.send.max.retries", "2147483647"),
+    ("queue.buffering.max.messages", "10000000"),
+    ("queue.buffering.max.kbytes", "2097151"),
+];
+
+/// A topic that gets every event, retractions included.
+pub struct Kafka {
+    producer: Producer,
+    spool: Spool,
+    header: Header,
+}
+
+impl Kafka {
+    /// `url` is `kafka://BROKER,BROKER/TOPIC`, and `settings` a file of librdkafka's. `feed` describes the events, so that
+    /// a folder is never given two different feeds.
+    pub fn new(
+        url: &str,
+        settings: Option<&Path>,
+        folder: &Path,
+        feed: String,
+    ) -> Result<Self, Error> {
+        let (brokers, topic) = parse_url(url)?;
+        let read = |path: &Path| {
+            let unreadable = |why| Error::Usage(format!("cannot read {}: {why}", path.display()));
+            crank_files::read_text(path).map_err(unreadable)
+        };
+        let own = settings.map(read).transpose()?.unwrap_or_default();
+        let brokers = [("bootstrap.servers", brokers)];
+        let settings = [&DEFAULTS[..], &parse_settings(&own)?, &brokers, &REQUIRED].concat();
+        let header = Header { feed, topic: topic.into(), partitions: 0, cursor: None };
+        Ok(Self { producer: Producer::new(&settings, topic)?, spool: Spool::open(folder)?, header })
+    }
+
+    fn deliver(&self, events: &[Event]) -> Result<(), Error> {
+        let (mut lines, mut ends) = (Vec::new(), Vec::with_capacity(events.len()));
+        for event in events {
+            serde_json::to_writer(&mut lines, event).expect("it is plain data");
+            ends.push(lines.len());
+            lines.push(b'\n');
+        }
+        if !events.is_empty() {
+            self.spool.save(&self.header, &lines)?;
+        }
+        let starts = [0].into_iter().chain(ends.iter().map(|end| end + 1));
+        for (event, (start, &end)) in events.iter().zip(starts.zip(&ends)) {
+            self.send(event, &lines[start..end])?;
+        }
+        self.producer.flush()?;
+        self.spool.save(&self.header, &[])
+    }
+
+    fn send(&self, event: &Event, value: &[u8]) -> Result<(), Error> {
+        let (Event { cursor, kernel, actor_type, id, .. }, count) = (event, self.header.partitions);
+        // Any partition may have the events that it takes back. Those of several kernels share a cursor.
+        if let Some(Retraction::After { .. }) = Retraction::of(event) {
+            let key = |partition| format!("{cursor}/{kernel}/{partition}");
+            return (0..count).try_for_each(|it| self.producer.send(it, &key(it), value));
+        }
+        let emitter = xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes()));
+        self.producer.send((emitter % u64::from(count)) as u32, cursor, value)
+    }
+}
+
+impl Destination for Kafka {
+    async fn resume(&mut self) -> Result<Option<String>, Error> {
+        block_in_place(|| {
+            let partitions = self.producer.partitions()?;
+            let Some((saved, unconfirmed)) = self.spool.load()? else {
+                self.header.partitions = partitions;
+                return Ok(None);
+            };
+            let whole = |it: &Header| format!("{} into {}", it.feed, it.topic);
+            if whole(&saved) != whole(&self.header) {
+                return Err(Error::other_feed("its folder", &whole(&saved), &whole(&self.header)));
+            }
+            if !(1..=partitions).contains(&saved.partitions) {
+                let words =
+                    format!("the topic had {} partitions, so this is another", saved.partitions);
+                return Err(Error::Lasting(words));
+            }
+            self.header = saved;
+            self.deliver(&unconfirmed).map(|()| self.header.cursor.clone())
+        })
+    }
+
+    async fn write(&mut self, Batch { events, cursor }: &Batch) -> Result<(), Error> {
+        self.header.cursor = Some(cursor.clone());
+        block_in_place(|| self.deliver(events))
+    }
+}
+
+fn parse_url(url: &str) -> Result<(&str, &str), Error> {
+    if url.contains(['@', '?']) {
+        return Err(Error::Usage("a password and other settings go in --kafka-config".into()));
+    }
+    let is_plain = |it: char| it.is_ascii_alphanumeric() || "._-".contains(it);
+    let parts = url.strip_prefix("kafka://").and_then(|it| it.split_once('/'));
+    parts
+        .filter(|(brokers, topic)| {
+            !brokers.is_empty() && !topic.is_empty() && topic.chars().all(is_plain)
+        })
+        .ok_or_else(|| Error::Usage("write kafka://HOST:PORT,HOST:PORT/TOPIC".into()))
+}
+
+/// A line may be a secret, so an error gives only its number.
+fn parse_settings(text: &str) -> Result<Vec<(&str, &str)>, Error> {
+    let lines = (1..).zip(text.lines().map(str::trim));
+    let is_name =
+        |it: &str| it.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'_'));
+    let lines = lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
+    lines
+        .map(|(number, line)| {
+            let pair = line.split_once('=').map(|(name, value)| (name.trim(), value.trim()));
+            let unfit = |why| Error::Usage(format!("line {number} of --kafka-config {why}"));
+            match pair.filter(|(name, _)| is_name(name)) {
+                Some((name, _)) if REQUIRED.iter().any(|it| it.0 == name) => {
+                    Err(unfit(format!("sets {name}, on which the sink's promise rests")))
+                }
+                Some(pair) => Ok(pair),
+                None => Err(unfit("is not NAME=VALUE".into())),
+            }
+        })
+        .collect()
+}
