@@ -129,6 +129,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The console](the-console.md): a p99 that adds up across nodes, and 320 of them on one screen.
 - [Addresses](addresses.md): keeping to one cluster, through tunnels, proxies and silent nodes.
 - [What a request costs at the edges](cost-at-the-edges.md): the generator, the server's HTTP, and the three clients.
+- [One feed for an app, and sinks](sinks.md): Postgres exactly once, and which client for Kafka.
+- [Questions in SQL](sql.md): DuckDB as a child, at a cut that only reads the cluster.
 - [Five clients](five-clients.md): Go and Java, the table of cases, generated clients, and what each costs.
 - [Sign-on](sign-on.md): an OpenID Connect issuer's tokens, its keys, and its outages.
 - [Spans across kernels](opentelemetry.md): following a request for OpenTelemetry, outside the history.

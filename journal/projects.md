@@ -32,6 +32,10 @@ the refusal says both.
 Changes are found by looking at sizes and times every 150 ms, and a build starts once two looks agree. The `notify` crate was not
 tried: a project has tens of files, and looking works on every file system.
 
+A save in Rust took 22 to 45 s, since a release is optimised as one unit with all its libraries. A save now builds a *draft*: incremental, in 256 units, without that step.
+It goes to `target/drafts`, so that nobody ships it. Its hash is not reproducible, and it uses more fuel. It also keeps the code that describes it, since linking its archive again failed.
+On a machine with a load of 70, Cargo took 2.3 s for the tutorial's new source. A larger app, and the time until the deploy ends, were not measured.
+
 ## Mistakes in Rust
 
 - The system clock compiles for WebAssembly, and panics when read. The panic's words are in the module only if the linker found

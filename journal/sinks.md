@@ -38,4 +38,15 @@ Neither Debian nor conda-forge has a Kafka broker. The tests use librdkafka's mo
 
 ## Speed
 
-SPEED
+One run, of the *debug* build, on a machine with a load of 70 on 32 cores. One node with 64 kernels had 511,000 settlements, which `crank sink '*/*' --once` then copied from its disk. Postgres 15 had its data in memory.
+
+| CPU for an event | To Postgres | To the mock brokers |
+|---|---|---|
+| The node, with its idle work | 10.6 µs | Not taken |
+| The sink, on three threads | 8.7 µs | 9.6 µs |
+| Postgres, on one | 9.2 µs | |
+| Events a second | 60,000 | 55,000 |
+
+The peak is 135,000 settlements a second, which leaves each thread 7.4 µs. **That the sink keeps up is not shown.** It needs a release build on a quiet machine. If Postgres's one backend is then the limit, try first without the index on `kernel, batch`, which only retractions use.
+
+This run's first attempt hung. A batch that was due waited in line for the channel, became full, and then queued behind its own wait. No test had filled a batch while the database was busy, and one now does.

@@ -19,4 +19,12 @@ A close's assertions run after it is taken, so traders do not wait for them. One
 
 ## Speed
 
-SPEED
+The *debug* build, on a machine with a load of over 70 on 32 cores: 2,000,000 contracts and 30,000 firms on 64 kernels, just opened, and then 110,000 trades. The kernel that we looked at had taken no checkpoint since, so every opening was replayed.
+
+| Query | CPU | Wall |
+|---|---|---|
+| The manual's top ten, three times | 54, 55, 55 s | 19, 21, 29 s |
+| The largest balance | 42 s | 18 s |
+
+Nearly all of it is the replay, and kernels run side by side. So 32 idle cores should take about 2 s, and 8 would miss the target. **Neither was measured,** nor was a release build.
+Under load most kernels hold such parts, and were replayed twice. They are now kept in between, if all fit in `--memory-mib`.
