@@ -61,6 +61,7 @@ class Rig:
         with tempfile.TemporaryDirectory(prefix="bench-", dir=self.folder) as folder:
             shape = flags(settings, "nodes", "kernels", "replicas")
             shape += flags(settings, "key_window_ms") if settings.get("key_window_ms") else []
+            shape += flags(settings, "sites", "site_rtt_ms") if settings.get("sites") else []
             shape += ["--secure"] if settings.get("secure") else []
             place = ["--dir", folder, "--port", "0", "--app", app]
             command = [self.build.crank, "dev", *shape, *place, *self.dev_flags]
@@ -136,7 +137,7 @@ class Node:
     def __init__(self, listing, cleanup):
         self.pid, self.url, self.cleanup = listing["pid"], listing["url"], cleanup
         # Another system's processes have only the above, and are only measured.
-        self.id, self.peer, self.command = map(listing.get, ("id", "peer", "command"))
+        self.id, self.site, self.peer, self.command = map(listing.get, ("id", "site", "peer", "command"))
         self.data_dir = Path(listing.get("data_dir", ""))
         self.log = Path(f"{self.data_dir}.log")
         self.meter = Meter(self.pid)

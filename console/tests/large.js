@@ -51,6 +51,7 @@ export function largeOverview(second, { down = [], halted = [], behind = [], stu
     node: 1,
     time_ms: Date.UTC(2027, 0, 4, 14, 30) + 1000 * second,
     outage: false,
+    sites: [],
     shared_store: true,
     rates: rates(135_000 + 4000 * wobble(0), 0),
     nodes,

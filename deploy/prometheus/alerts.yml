@@ -44,6 +44,22 @@ groups:
           summary: "So many nodes are down that none is healed around"
           action: "Mend the zone or the switch. If they will not return, `crank nodes remove` them."
 
+      - alert: CrankSiteDown
+        expr: crank_site_nodes_up == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of site {{ $labels.site }} answers"
+          action: "Unless it is back within minutes, run `crank sites lost {{ $labels.site }}`."
+
+      - alert: CrankSiteNeeded
+        expr: crank_site_needed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster could not lose site {{ $labels.site }} now"
+          action: "`crank sites list` says why. Bring back the nodes that are down in the other sites, or add some there."
+
       - alert: CrankDiskShort
         expr: crank_node_disk_short == 1
         labels: {severity: critical}

@@ -29,7 +29,7 @@ export interface Message {
 
 export class Nodes {
   current: string;
-  readonly #urls: string[];
+  #urls: string[];
   readonly #bearer: Record<string, string>;
   readonly #agents: Record<"pooled" | "batches" | "endless", { plain: http.Agent; secure: https.Agent }>;
   readonly #attemptLimitMs: number;
@@ -89,7 +89,10 @@ export class Nodes {
   async #probe(limitMs: number, signal?: AbortSignal): Promise<void> {
     const { answering, cluster } = await this.#probes.wait(limitMs, signal);
     if (this.#hasProbed) return;
-    if (!answering.includes(this.current)) this.current = answering[0]!;
+    const near = this.#probes.near(answering);
+    if (!near.includes(this.current)) this.current = near[Math.floor(Math.random() * near.length)]!;
+    // The other sites get their turns only after this one's nodes.
+    if (near.length < answering.length) this.#urls = [...new Set([this.current, ...near, ...this.#urls])];
     [this.#cluster, this.#hasProbed] = [cluster, true];
   }
 

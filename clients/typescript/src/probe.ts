@@ -29,6 +29,7 @@ export class Probes {
   readonly silent = new Set<string>();
   readonly #running = new Map<string, ClientRequest>();
   readonly #clusters = new Map<string, string | undefined>();
+  readonly #sites = new Map<string, string | undefined>();
   /** Each is called when there is nothing more to wait for. */
   readonly #waiting = new Set<() => void>();
   #isDecided = false;
@@ -64,6 +65,13 @@ export class Probes {
     // One that names no cluster may be waiting to join.
     const cluster = [...this.#clusters.values()].find((it) => it !== undefined);
     return { answering: [...this.#clusters].filter((it) => it[1] === cluster).map(([url]) => url), cluster };
+  }
+
+  /** Those of them in the site of the first address that was given. All, if there are none. */
+  near(urls: string[]): string[] {
+    const own = this.#sites.get(this.urls[0]!);
+    const near = urls.filter((url) => own && this.#sites.get(url) === own);
+    return near.length > 0 ? near : urls;
   }
 
   async #change(limitMs: number, signal?: AbortSignal): Promise<void> {
@@ -103,6 +111,7 @@ export class Probes {
       this.silent.delete(url);
       if (limitMs === undefined) return;
       this.#note(url, clusterOf(response));
+      this.#sites.set(url, response.headers["crank-site"]?.toString());
       const waitMs = 2 * this.#clusters.size > this.urls.length ? MINORITY_LIMIT_MS : STRAGGLER_LIMIT_MS;
       setTimeout(() => this.#conclude(), Math.min(waitMs, limitMs / 2)).unref();
     } catch (error) {

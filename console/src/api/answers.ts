@@ -25,9 +25,19 @@ export interface Node {
   id: number;
   url: string;
   up: boolean;
+  site: string;
   zone: string;
   standing: string;
   rates: Rates | null;
+}
+
+export interface Site {
+  name: string;
+  nodes: number;
+  up: number;
+  leads: number;
+  lost: boolean;
+  needed: string | null;
 }
 
 export interface Replica {
@@ -60,6 +70,7 @@ export interface Overview {
   outage: boolean;
   shared_store: boolean;
   rates: Rates;
+  sites: Site[];
   nodes: Node[];
   kernels: Kernel[];
   control: Kernel;

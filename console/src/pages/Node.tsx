@@ -28,6 +28,7 @@ function Held({ cluster, id }: { cluster: Cluster; id: number }) {
               <span class={node.up ? "good" : "warn"}>{node.up ? "Up" : "Does not answer"}</span>
             ),
             Standing: sentence(node.standing),
+            Site: plain(node.site) || null,
             Zone: plain(node.zone) || "None",
             Address: <code>{plain(node.url)}</code>,
             "Calls a second": node.rates && count(node.rates.calls),

@@ -7,6 +7,7 @@ import { Empty, Loaded, Needs, Panel } from "../parts/Panel";
 import { to } from "../places";
 import { clock, count, plain, plural, wait } from "../words";
 import { Cards, fitsMatrix, Legend, Matrix, NodeGrid } from "./Placement";
+import { Sites } from "./Sites";
 
 const PAUSES_NAMED = 3;
 
@@ -58,6 +59,7 @@ function Wall({ cluster, samples, news }: Watched) {
           {isSmall ? <Matrix cluster={cluster} /> : <Cards cluster={cluster} />}
         </Panel>
         <div class="stack">
+          {cluster.sites.length > 1 && <Sites sites={cluster.sites} />}
           {!isSmall && <NodeGrid cluster={cluster} />}
           <Panel title="What has changed" aside="since this page opened">
             {news.length === 0 && <Empty>Nothing. Elections, outages and halts appear here.</Empty>}

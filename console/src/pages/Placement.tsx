@@ -129,7 +129,8 @@ export function NodeGrid({ cluster }: { cluster: Cluster }) {
     if (standing !== "active") return "catching";
     return leaders.has(id) ? "leads" : "follows";
   };
-  const zones = [...new Set(cluster.nodes.map((node) => node.zone))].sort();
+  const zoneOf = ({ site, zone }: Node) => [site, zone].filter(Boolean).join(" · ");
+  const zones = [...new Set(cluster.nodes.map(zoneOf))].sort();
   const p99 = (node: Node) => node.rates?.p99_ms ?? 0;
   const slowest = cluster.nodes.reduce((a, b) => (p99(b) > p99(a) ? b : a));
   const aside = p99(slowest) > 0 && (
@@ -140,7 +141,7 @@ export function NodeGrid({ cluster }: { cluster: Cluster }) {
   return (
     <Panel title="Nodes" aside={aside}>
       {zones.map((zone) => {
-        const nodes = cluster.nodes.filter((node) => node.zone === zone);
+        const nodes = cluster.nodes.filter((node) => zoneOf(node) === zone);
         return (
           <div class="zone">
             <h3>

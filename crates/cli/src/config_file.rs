@@ -78,7 +78,7 @@ mod tests {
             panic!("another command")
         };
         let settings = node.settings().unwrap();
-        assert_eq!((&*settings.zone, &*settings.via["b:7501"]), ("west", "proxy:1"));
+        assert_eq!((&*settings.zone.name, &*settings.via["b:7501"]), ("west", "proxy:1"));
         assert_eq!((settings.kernel.kernels, settings.replicas), (8, 3));
         assert_eq!(settings.timing.election.as_millis(), 1234);
         assert!(settings.allow_faults);

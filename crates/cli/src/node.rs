@@ -43,11 +43,14 @@ pub struct Options {
     /// The cluster's name. Nodes and data folders of another name are refused
     #[arg(long, env = "CRANK_CLUSTER", value_name = "NAME", default_value = "crankworks")]
     cluster: String,
-    // Gains replicas that outlast a rack or a site: when one of three sites was lost, the longest
-    // wait was 1,614 ms (journal/first-runs-on-320-machines.md; no run without zones is given). Off because only the
-    // operator knows what fails together. Set it if there are such groups, best three or more. See
-    // journal/control-plane.md.
-    /// What this node may fail together with, such as its rack. Replicas are spread over zones
+    // Gains a cluster that outlasts a data centre. Off because only the operator knows where a node stands. Set it on
+    // every node if there are several. See journal/sites.md.
+    /// This node's data centre. With three or more, none gets a majority of any kernel's replicas
+    #[arg(long, env = "CRANK_SITE", value_name = "NAME", value_parser = crate::operate::sites::name)]
+    site: Option<String>,
+    // Gains replicas that outlast a rack; no gain was measured. Off because only the operator knows what fails
+    // together. Set it if there are such groups, best three or more. See journal/control-plane.md.
+    /// What this node may fail together with, such as its rack. Replicas are spread over a site's zones
     #[arg(long, env = "CRANK_ZONE", value_name = "NAME")]
     zone: Option<String>,
     // Gains spans in a company's traces; no gain was measured. Off because it needs a collector. Set it if there is
@@ -151,7 +154,7 @@ impl Options {
             advertise: self.advertise,
             via: self.via.into_iter().collect(),
             url: self.url,
-            zone: self.zone.unwrap_or_default(),
+            zone: crank_control::Zone { site: self.site.unwrap_or_default(), name: self.zone.unwrap_or_default() },
             peer_listen: peer_listen.unwrap_or_else(|| "127.0.0.1:7501".to_owned()),
             http_listen: self.http,
             data_dir: self.data_dir,

@@ -14,6 +14,7 @@ use crank_client::api::{Cluster, Kernel, Node, Replica, ReplicaState, StuckStrea
 use crank_node::rejoin::REMEDY;
 use serde_json::{Value, json};
 
+use crate::operate::sites;
 use crate::remote::Remote;
 use crate::report::Report;
 
@@ -75,6 +76,9 @@ impl fmt::Display for Tables<'_> {
             self.worth_showing(nodes, |node| u8::from(state(node) != "up") + u8::from(!node.up));
         let rows = rows.into_iter().map(|node| self.node_row(node));
         self.list(out, "node  state     leads  url\n", rows)?;
+        if !self.cluster.sites.is_empty() {
+            out.write_str(&sites::table(&self.cluster.sites))?;
+        }
         let rows = self.worth_showing(kernels, gravity).into_iter().map(kernel_row);
         self.list(out, "kernel  leader  batch       hash          replicas\n", rows)?;
 

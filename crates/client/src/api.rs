@@ -74,6 +74,12 @@ pub struct Cluster {
     pub kernels: Vec<Kernel>,
     /// The kernel that keeps the cluster map. Clients' requests do not need it.
     pub control: Option<Kernel>,
+    /// Every site, in order of preference for leaders. There are none unless every node names one.
+    #[serde(default)]
+    pub sites: Vec<Site>,
+    /// The longest round trip between a leader and one of its followers.
+    #[serde(default)]
+    pub round_trip_ms: u64,
     /// The version of that map.
     #[serde(default)]
     pub version: u64,
@@ -88,6 +94,28 @@ pub struct Cluster {
     pub latest_rules: u8,
 }
 
+/// One site of a [`Cluster`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Site {
+    /// What its nodes call it.
+    pub name: String,
+    /// How many it has.
+    pub nodes: usize,
+    /// How many of them answer.
+    pub up: usize,
+    /// How many replicas of each kernel it is to have.
+    pub seats: usize,
+    /// How many kernels are led from it.
+    pub leads: usize,
+    /// How many replicas must move into it or out of it.
+    pub moves: usize,
+    /// An operator has declared it lost.
+    pub lost: bool,
+    /// Why the cluster cannot do without it just now, if it cannot.
+    pub needed: Option<String>,
+}
+
 /// One node of a [`Cluster`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
@@ -97,7 +125,10 @@ pub struct Node {
     pub url: Option<String>,
     /// Whether the node that answered can reach it.
     pub up: bool,
-    /// What it may fail together with. Empty if it names nothing.
+    /// Its site. Empty if it names none.
+    #[serde(default)]
+    pub site: String,
+    /// What it may fail together with there. Empty if it names nothing.
     #[serde(default)]
     pub zone: String,
     /// `active`, `draining` or `removing`.

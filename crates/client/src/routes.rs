@@ -4,6 +4,9 @@
 //! without harm. They are refreshed in the background, and no request ever waits for that. A node that has had to
 //! forward a request also [names the leader](crate::referrals).
 //!
+//! A client's own site is that of the first address that it was given. Where any node would do, it asks one there. That also
+//! takes it round a cut between its site and a leader's.
+//!
 //! An address is used only once it has answered for this cluster. From behind a tunnel or a proxy, the
 //! advertised ones may lead nowhere, or to another cluster.
 
@@ -53,6 +56,10 @@ struct Table {
     links: Vec<Arc<Link>>,
     /// Those whose ids are known. One that was down may be back before the next refresh.
     nodes: HashMap<u64, Arc<Link>>,
+    /// The first that we were given.
+    first: Option<Arc<Link>>,
+    /// Those in its site.
+    near: Vec<Arc<Link>>,
     /// Where each kernel is, by its number.
     kernels: Vec<Hosts>,
     /// The names are the cluster's own, so the hash need not resist a chosen one.
@@ -81,6 +88,7 @@ impl Routes {
         for endpoint in given {
             table.link_to(endpoint.clone(), &shared);
         }
+        table.first = given.first().map(|it| table.link_to(it.clone(), &shared));
         Self { table: RwLock::new(table), shared, mixed: OnceLock::new() }
     }
 
@@ -114,8 +122,9 @@ impl Routes {
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
         match leader.filter(|leader| failures % 3 != 2 && leader.is_responsive()) {
             Some(leader) => leader.clone(),
-            None => hosts
-                .and_then(|hosts| any_of(&hosts.replicas, Link::is_responsive))
+            // Our own site may be the one that is cut off.
+            None => any_of(&table.near, |link| failures < 3 && link.is_responsive())
+                .or_else(|| any_of(&hosts?.replicas, Link::is_responsive))
                 .unwrap_or_else(|| table.any()),
         }
     }
@@ -187,7 +196,7 @@ impl Routes {
         if !sees_most && !table.kernels.is_empty() {
             return self.doubt();
         }
-        let (mut nodes, mut known) = (HashMap::new(), HashMap::new());
+        let (mut nodes, mut known, mut sites) = (HashMap::new(), HashMap::new(), Vec::new());
         for node in cluster.nodes {
             let Some(Ok(endpoint)) = node.url.map(|url| from.sibling(&url)) else { continue };
             let link = if node.up {
@@ -197,7 +206,11 @@ impl Routes {
             };
             link.inspect(|link| link.set_stranded(sees_most && !node.up));
             known.extend(link.map(|link| (node.id, link.clone())));
+            sites.extend(link.filter(|_| !node.site.is_empty()).map(|it| (it.clone(), node.site)));
         }
+        let is_first = |link| table.first.as_ref().is_some_and(|first| Arc::ptr_eq(first, link));
+        let own = sites.iter().find(|(link, _)| is_first(link)).map(|(_, site)| site);
+        table.near = sites.iter().filter(|it| Some(&it.1) == own).map(|it| it.0.clone()).collect();
         let link = |node: u64| nodes.get(&node).cloned();
         let hosts = cluster.kernels.iter().map(|kernel| Hosts {
             leader: kernel.leader.and_then(link),
@@ -225,7 +238,8 @@ impl Table {
     }
 
     fn any(&self) -> Arc<Link> {
-        let best = any_of(&self.links, Link::is_responsive);
+        let near = any_of(&self.near, Link::is_responsive);
+        let best = near.or_else(|| any_of(&self.links, Link::is_responsive));
         best.or_else(|| any_of(&self.links, Link::is_up)).unwrap_or_else(|| self.links[0].clone())
     }
 

@@ -1,4 +1,4 @@
-//! Evening out: zones first, then replicas, then leaders.
+//! Evening out, within each site: zones first, then replicas, then leaders.
 //!
 //! Every step makes something strictly better and nothing that comes before it worse, so it ends, and
 //! nothing moves back and forth.
@@ -98,7 +98,9 @@ fn pass_lead(layout: &mut Layout, free: Free) -> bool {
             }
             for kernel in layout.kernels_on(node).filter(|&kernel| free(layout, kernel)) {
                 let wanted = &layout.group(kernel).wanted;
-                for &next in wanted.iter().filter(|it| wanted[0] == node && homes.contains(it)) {
+                let site = |node| layout.sites().rank(node);
+                let may_take = |it: &&NodeId| homes.contains(it) && site(**it) == site(node);
+                for &next in wanted.iter().filter(|it| wanted[0] == node && may_take(it)) {
                     reached.entry(next).or_insert_with(|| {
                         frontier.push_back(next);
                         Some(kernel)

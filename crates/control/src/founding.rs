@@ -6,7 +6,7 @@ use crank_kernel::{KernelId, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
-use crate::{Fact, Group, Map, Member, Policy, Profile, Standing, balance};
+use crate::{Fact, Group, Map, Member, Policy, Profile, Sites, Standing, balance};
 
 /// What can never change, since every hash or every disk depends on it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,9 +30,10 @@ pub fn check_replicas(replicas: usize, nodes: usize) -> Result<(), String> {
     }
 }
 
-/// The control kernel costs next to nothing, so it has as many replicas as it can.
-pub(crate) fn control_size(nodes: usize) -> usize {
-    [5, 3].into_iter().find(|&size| size <= nodes).unwrap_or(1)
+/// The control kernel costs next to nothing, so it has as many replicas as it can, unless fewer would outlast a site.
+pub(crate) fn control_size(nodes: usize, sites: &Sites) -> usize {
+    let fits = |size| sites.is_empty() || (size <= sites.room() && sites.check_spread(size).is_ok());
+    [5, 3].into_iter().find(|&size| size <= nodes && (size == 3 || fits(size))).unwrap_or(1)
 }
 
 impl Map {
@@ -45,8 +46,9 @@ impl Map {
         let (mut map, control) = (Self::empty(charter.clone()), charter.kernel.control());
         let rules = founders.iter().map(|founder| founder.rules).min().expect("it has founders");
         let mut facts = vec![Fact::Policy(Policy { rules, ..Policy::default() })];
+        let control_size = control_size(founders.len(), &Sites::of_founders(&founders));
         for kernel in (0..=control.0).map(KernelId) {
-            let size = if kernel == control { control_size(founders.len()) } else { replicas };
+            let size = if kernel == control { control_size } else { replicas };
             facts.push(Fact::Group(kernel, Group { size, ..Group::default() }));
         }
         for (node, profile) in (1..).map(crank_node::NodeId).zip(founders) {
@@ -65,11 +67,13 @@ impl Map {
                 layout.leads(node) - usize::from(seat == 0 && kernel != control)
             });
             layout.edit(kernel, |group| group.prefer(idlest.expect("it has members").1));
+            layout.order_by_site(kernel);
         }
         // Dealing in turn leaves little to even out, and now that costs nothing.
         while balance::even_out(&mut layout, |_| true, usize::MAX) {
             layout.groups().for_each(|kernel| layout.edit(kernel, Group::settle));
         }
+        layout.groups().for_each(|kernel| layout.order_by_site(kernel));
         facts.retain(|fact| !matches!(fact, Fact::Group(..)));
         facts.extend(layout.changes());
 

@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 
-use crate::{Fact, Group, Map, Standing};
+use crate::{Fact, Group, Map, Sites, Standing, Zone};
 
 pub struct Layout<'a> {
     map: &'a Map,
+    sites: Sites,
     edited: BTreeMap<KernelId, Group>,
     burdens: BTreeMap<NodeId, Burden>,
     /// The nodes that may be given replicas: by zone, and there the best first.
-    homes: BTreeMap<&'a str, BTreeSet<Home>>,
+    homes: BTreeMap<Option<&'a Zone>, BTreeSet<Home>>,
 }
 
 #[derive(Default)]
@@ -40,15 +41,19 @@ impl<'a> Layout<'a> {
     /// The map as it is. Replicas go only to active nodes that are `ready`.
     pub fn new(map: &'a Map, ready: impl Fn(NodeId) -> bool) -> Self {
         let (edited, burdens, homes) = Default::default();
-        let mut layout = Self { map, edited, burdens, homes };
+        let mut layout = Self { map, sites: Sites::of(map), edited, burdens, homes };
         map.groups().for_each(|(kernel, group)| layout.count(kernel, group, true));
         for (node, member) in map.nodes() {
-            if member.standing == Standing::Active && ready(node) {
+            if member.standing == Standing::Active && ready(node) && !layout.sites.has_lost(node) {
                 let home = layout.home(node);
-                layout.homes.entry(&member.profile.zone).or_default().insert(home);
+                layout.homes.entry(Some(&member.profile.zone)).or_default().insert(home);
             }
         }
         layout
+    }
+
+    pub fn sites(&self) -> &Sites {
+        &self.sites
     }
 
     /// Every kernel.
@@ -82,9 +87,10 @@ impl<'a> Layout<'a> {
 
     /// The best place for one more of a kernel's replicas, or for one instead of another.
     pub fn best_home(&self, kernel: KernelId, instead_of: Option<NodeId>) -> Option<Home> {
-        let wanted = &self.group(kernel).wanted;
-        let best_in = |(&zone, homes): (&&str, &BTreeSet<Home>)| {
-            let home = homes.iter().find(|home| !wanted.contains(&home.node))?;
+        let (wanted, has_seat) = (&self.group(kernel).wanted, self.has_seat(kernel, instead_of));
+        let best_in = |(&zone, homes): (&Option<&Zone>, &BTreeSet<Home>)| {
+            let home = homes.iter().find(|home| !wanted.contains(&home.node));
+            let home = home.filter(|home| has_seat(home.node))?;
             Some(Home { crowding: self.crowding(kernel, zone, instead_of), ..*home })
         };
         self.homes.iter().filter_map(best_in).min()
@@ -92,13 +98,38 @@ impl<'a> Layout<'a> {
 
     /// The place for a replica whose copy has hung. Nodes that this move has tried come last, and then in turn.
     pub fn next_home(&self, kernel: KernelId, instead_of: NodeId) -> Option<Home> {
-        let group = self.group(kernel);
+        let (group, has_seat) = (self.group(kernel), self.has_seat(kernel, Some(instead_of)));
         let free = self.homes().filter(|home| !home.is_busy && !group.wanted.contains(&home.node));
-        free.copied().min_by_key(|&home| {
+        free.copied().filter(|home| has_seat(home.node)).min_by_key(|&home| {
             let tried = group.leaving.iter().position(|&node| node == home.node);
             let crowding = self.crowding(kernel, self.zone(home.node), Some(instead_of));
             (tried, Home { crowding, ..home })
         })
+    }
+
+    /// Whether a replica's site has more of that kernel's than it has seats.
+    pub fn is_surplus(&self, kernel: KernelId, node: NodeId) -> bool {
+        self.sites.rank(node).is_some() && !self.has_seat(kernel, Some(node))(node)
+    }
+
+    /// Puts a kernel's replicas in the order of their sites, in which they lead and stand for election. A site that has
+    /// no node ready comes last. A leader that an operator has chosen stays first.
+    pub fn order_by_site(&mut self, kernel: KernelId) {
+        let ready = self.homes.values().filter_map(|homes| self.sites.rank(homes.first()?.node));
+        let ready: BTreeSet<_> = ready.collect();
+        if ready.is_empty() {
+            return;
+        }
+        let place = |node| self.sites.rank(node).map(|rank| (!ready.contains(&rank), rank));
+        let Group { wanted, joining, pinned, .. } = self.group(kernel);
+        let mut ordered = wanted.clone();
+        ordered[usize::from(*pinned)..].sort_by_key(|&node| (place(node).is_none(), place(node)));
+        if ordered[0] != wanted[0] {
+            let first = place(ordered[0]);
+            let rivals = ordered.iter().take_while(|&&node| place(node) == first).count();
+            ordered[..rivals].sort_by_key(|&node| (joining.contains(&node), self.leads(node)));
+        }
+        self.edit(kernel, |group| group.wanted = ordered);
     }
 
     pub fn edit(&mut self, kernel: KernelId, change: impl FnOnce(&mut Group)) {
@@ -136,7 +167,7 @@ impl<'a> Layout<'a> {
             step(&mut burden.leads, node == group.wanted[0]);
             step(&mut burden.incoming, group.joining.contains(&node));
             let (now, zone) = (self.home(node), self.zone(node));
-            if let Some(homes) = self.homes.get_mut(zone)
+            if let Some(homes) = self.homes.get_mut(&zone)
                 && homes.remove(&was)
             {
                 homes.insert(now);
@@ -150,11 +181,22 @@ impl<'a> Layout<'a> {
         Home { crowding: 0, load, is_busy: incoming > 0, node }
     }
 
-    fn zone(&self, node: NodeId) -> &'a str {
-        self.map.node(node).map_or("", |member| &member.profile.zone)
+    /// Tells whether a node's site has a seat left for a kernel, once one of its replicas has gone.
+    fn has_seat(&self, kernel: KernelId, besides: Option<NodeId>) -> impl Fn(NodeId) -> bool {
+        let group = self.group(kernel);
+        let mut free = self.sites.seats(group.size);
+        let others = group.wanted.iter().filter(|&&node| Some(node) != besides);
+        for rank in others.filter_map(|&node| self.sites.rank(node)) {
+            free[rank] = free[rank].saturating_sub(1);
+        }
+        move |node| self.sites.rank(node).is_none_or(|rank| free[rank] > 0)
     }
 
-    fn crowding(&self, kernel: KernelId, zone: &str, besides: Option<NodeId>) -> usize {
+    fn zone(&self, node: NodeId) -> Option<&'a Zone> {
+        self.map.node(node).map(|member| &member.profile.zone)
+    }
+
+    fn crowding(&self, kernel: KernelId, zone: Option<&Zone>, besides: Option<NodeId>) -> usize {
         let others = self.group(kernel).wanted.iter().filter(|&&node| Some(node) != besides);
         others.filter(|&&node| self.zone(node) == zone).count()
     }

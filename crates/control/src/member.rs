@@ -9,7 +9,7 @@ use crank_kernel::{Code, Problem};
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fact, Map};
+use crate::{Fact, Map, Sites, Zone};
 
 /// One node of the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,8 +27,8 @@ pub struct Profile {
     pub peer: String,
     /// Where it serves clients.
     pub url: String,
-    /// Nodes of one zone may fail together. All that name none count as one zone.
-    pub zone: String,
+    /// What it may fail together with.
+    pub zone: Zone,
     /// Its program's version, for people.
     pub release: String,
     /// The highest version of the rules that it can run.
@@ -57,7 +57,7 @@ impl Map {
 
     /// Gives a newcomer the next number. Nothing changes if its address is known.
     pub fn admit(&self, profile: &Profile) -> Result<Vec<Fact>, Problem> {
-        self.policy().check_rules(profile)?;
+        self.check_profile(profile)?;
         let member = Member { profile: profile.clone(), standing: Standing::Active };
         let is_new = self.node_at(&profile.peer).is_none();
         Ok(is_new.then(|| Fact::Node(self.next_node(), member)).into_iter().collect())
@@ -72,10 +72,20 @@ impl Map {
                 "node {node} was removed from the cluster; with an empty data folder it joins as a new node"
             ))
         })?;
-        self.policy().check_rules(profile)?;
+        self.check_profile(profile)?;
         let renewed = Member { profile: profile.clone(), ..*member };
         let is_news = renewed != *member || self.is_forgotten(node);
         Ok(is_news.then_some(Fact::Node(node, renewed)).into_iter().collect())
+    }
+
+    /// Refuses a node whose program is too old, or that would leave the cluster without its sites.
+    pub fn check_profile(&self, profile: &Profile) -> Result<(), Problem> {
+        self.policy().check_rules(profile)?;
+        if profile.zone.site.is_empty() && !Sites::of(self).is_empty() {
+            let detail = format!("every node of this cluster has a site; give {} its --site", profile.peer);
+            return Err(Problem::new(Code::Conflict, detail));
+        }
+        Ok(())
     }
 
     /// How many nodes take replicas.

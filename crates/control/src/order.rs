@@ -6,7 +6,7 @@
 use crank_kernel::{Code, KernelId, Problem};
 use crank_node::NodeId;
 
-use crate::{Fact, Group, Map, Member, Policy, Standing, Survey, check_replicas};
+use crate::{Fact, Group, Map, Member, Policy, Sites, Standing, Survey, check_replicas};
 
 /// One thing to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -131,12 +131,28 @@ fn stand(map: &Map, node: NodeId, standing: Standing) -> Facts {
         Standing::Active if map.active() <= needed => refuse(format!(
             "without node {node} there are too few nodes for {needed} replicas; add a node first"
         )),
-        _ => Ok(vec![Fact::Node(node, Member { standing, ..member.clone() })]),
+        before => {
+            // A node that must be shut out at once is not kept for the sake of its site.
+            if before == Standing::Active && standing != Standing::Removed {
+                keep_spread(map, node, needed)?;
+            }
+            Ok(vec![Fact::Node(node, Member { standing, ..member.clone() })])
+        }
     }
 }
 
+/// Fails if only this node keeps some site from a majority.
+fn keep_spread(map: &Map, node: NodeId, size: usize) -> Result<(), Problem> {
+    let sites = Sites::of(map);
+    if sites.check_spread(size).is_err() {
+        return Ok(());
+    }
+    let spread = sites.without(node).check_spread(size);
+    spread.map_err(|why| conflict(format!("without node {node} {why}")))
+}
+
 fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
-    let group = group(map, kernel)?;
+    let (group, sites) = (group(map, kernel)?, Sites::of(map));
     match (group.wanted.contains(&from), group.wanted.contains(&to)) {
         (false, true) => Ok(Vec::new()),
         (false, false) => refuse(format!("node {from} has no replica of kernel {kernel}")),
@@ -144,6 +160,9 @@ fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
         _ if map.node(to).is_none_or(|member| member.standing != Standing::Active) => {
             refuse(format!("there is no active node {to}"))
         }
+        _ if sites.rank(from) != sites.rank(to) => refuse(format!(
+            "nodes {from} and {to} are in different sites; `crank policy --sites` moves replicas between sites"
+        )),
         _ if group.is_moving() && !group.joining.contains(&from) => {
             refuse(format!("kernel {kernel} is moving already; wait until that is done"))
         }
@@ -156,6 +175,7 @@ fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
 
 fn resize(map: &Map, kernel: Option<KernelId>, size: usize) -> Facts {
     check_replicas(size, map.active()).map_err(conflict)?;
+    Sites::of(map).check_spread(size).map_err(conflict)?;
     if kernel == Some(map.control()) {
         return refuse("the control kernel's size follows the cluster's".to_owned());
     }

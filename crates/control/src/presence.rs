@@ -10,7 +10,7 @@ use crank_kernel::KernelId;
 use crank_node::{Instant, NodeId};
 
 use crate::copies::Copies;
-use crate::{Map, Standing, Survey, is_outage};
+use crate::{Map, Sites, Standing, Survey, is_outage};
 
 /// A node that has answered for less long may be about to go again, or be the first of many newcomers.
 const STEADY: Duration = Duration::from_secs(3);
@@ -58,8 +58,9 @@ impl Presence {
         }
         self.copies.note(map, survey, now, self.patience());
         // Only a kernel that is short of a replica, or must leave a node, is worth a new start.
+        let sites = Sites::of(map);
         let must_go = |node| {
-            self.is_lost(node) || map.node(node).is_none_or(|it| it.standing != Standing::Active)
+            self.is_lost(node) || sites.has_lost(node) || map.node(node).is_none_or(|it| it.standing != Standing::Active)
         };
         let is_urgent = |kernel| map.group(kernel).is_some_and(|it| it.holders().any(must_go));
         self.hung = self.copies.stalled().filter(|&(kernel, _)| is_urgent(kernel)).collect();

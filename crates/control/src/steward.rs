@@ -2,7 +2,8 @@
 //!
 //! A move costs its kernel a checkpoint and a history over the network, so moves are rationed: one for a
 //! kernel, one into a node, and so many in the cluster. The kernels that miss most replicas go first,
-//! and evening out gets what is left. A move that is overdue holds up no other.
+//! and evening out gets what is left. A move that is overdue holds up no other. The replicas of a lost site
+//! wait only for a node that is free to take them.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,7 +45,8 @@ impl Steward {
         let mut layout = Layout::new(map, |node| {
             self.presence.is_steady(node) && self.presence.has_room(node) && !slow.contains(&node)
         });
-        layout.edit(map.control(), |group| group.size = control_size(map.active()));
+        let control_size = control_size(map.active(), layout.sites());
+        layout.edit(map.control(), |group| group.size = control_size);
 
         let mut led: Vec<_> =
             layout.groups().filter(|&it| survey.leader(map, it).is_some()).collect();
@@ -69,13 +71,17 @@ impl Steward {
             }
         }
         for &kernel in &led {
-            budget -= usize::from(budget > 0 && self.mend(map, survey, &mut layout, kernel));
+            let is_urgent = layout.group(kernel).holders().any(|it| layout.sites().has_lost(it));
+            if (budget > 0 || is_urgent) && self.mend(map, survey, &mut layout, kernel) {
+                budget = budget.saturating_sub(1);
+            }
         }
         if map.policy().balance && !self.presence.is_outage && !self.presence.is_growing() {
-            let is_led: BTreeSet<_> = led.into_iter().collect();
+            let is_led: BTreeSet<_> = led.iter().copied().collect();
             let is_whole = |it| is_led.contains(&it) && survey.missing(map, it) == 0;
             balance::even_out(&mut layout, is_whole, budget);
         }
+        led.into_iter().for_each(|kernel| layout.order_by_site(kernel));
         let removals: Vec<_> = removals(map, &layout).collect();
         let facts = layout.changes().chain(removals).collect();
         Decisions { facts, repairs: self.repairs(map, survey, now) }
@@ -83,39 +89,68 @@ impl Steward {
 
     /// Takes a kernel off a node where it cannot stay, or nearer to its size. Whether it did.
     fn mend(&self, map: &Map, survey: &Survey, layout: &mut Layout, kernel: KernelId) -> bool {
-        let group = layout.group(kernel);
-        let has_hung = |node| group.joining.contains(&node) && self.presence.has_hung(kernel, node);
+        let before = layout.group(kernel).clone();
+        if !self.mend_one(map, survey, layout, kernel, &before) {
+            return false;
+        }
+        // Two of four replicas in one site would stop with it, so among sites a kernel takes its new size in one move.
+        let is_resizing = before.wanted.len() != layout.group(kernel).wanted.len();
+        while is_resizing && layout.group(kernel).wanted.len() != before.size {
+            if !layout.sites().can_spread(before.size) {
+                break;
+            }
+            if !self.mend_one(map, survey, layout, kernel, &before) {
+                layout.edit(kernel, |group| *group = before);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Changes one replica of a group that was as given when this round began.
+    fn mend_one(
+        &self,
+        map: &Map,
+        survey: &Survey,
+        layout: &mut Layout,
+        kernel: KernelId,
+        before: &Group,
+    ) -> bool {
+        let (group, is_moving) = (layout.group(kernel), before.is_moving());
+        let has_hung = |node| before.joining.contains(&node) && self.presence.has_hung(kernel, node);
         let must_go = |node| {
             self.presence.is_lost(node)
+                || layout.is_surplus(kernel, node)
                 || map.node(node).is_none_or(|it| it.standing != Standing::Active)
                 || (group.joining.contains(&node) && survey.short_of_room.contains(&node))
                 || has_hung(node)
         };
         // A move is seen through before the next, unless it is the move itself that may never end.
-        let is_awaited = group.is_moving() && !self.presence.is_overdue(kernel);
-        let candidates = if is_awaited { &group.joining } else { &group.wanted };
-        let is_shrinking = group.wanted.len() > group.size && !group.is_moving();
-        let worst = candidates.iter().copied().max_by_key(|&node| {
+        let is_awaited = is_moving && !self.presence.is_overdue(kernel);
+        let mut candidates = if is_awaited { &group.joining } else { &group.wanted }.clone();
+        let is_shrinking = group.wanted.len() > group.size && !is_moving;
+        candidates.retain(|&node| must_go(node) || !is_moving);
+        candidates.sort_by_cached_key(|&node| {
             let (is_down, is_idle) = (!survey.is_up(node), !survey.serves(node, kernel));
             // The smaller group needs a majority of its own, so those that cannot vote go first.
             let is_useless = (is_shrinking && is_down, is_shrinking && is_idle);
             let is_unsteady = !self.presence.is_steady(node);
             let urgency = (must_go(node), self.presence.is_lost(node), is_down, is_unsteady);
-            (is_useless, urgency, layout.present_home(kernel, node))
+            (layout.is_surplus(kernel, node), is_useless, urgency, layout.present_home(kernel, node))
         });
-        let Some(worst) = worst.filter(|&node| must_go(node) || !group.is_moving()) else {
-            return false;
-        };
+        let Some(&worst) = candidates.last() else { return false };
         let home = |instead_of| layout.best_home(kernel, instead_of).filter(|it| !it.is_busy);
+        // One whose site has no other node must not hold up the rest.
+        let replacement = candidates.iter().rev().filter(|&&node| must_go(node)).find_map(|&node| {
+            let home = if has_hung(node) { layout.next_home(kernel, node) } else { home(Some(node)) };
+            Some((node, home?.node))
+        });
+        let addition = || home(None).filter(|_| group.wanted.len() < group.size && !is_moving);
         if group.wanted.len() > group.size {
             layout.edit(kernel, |group| group.remove(worst));
-        } else if must_go(worst) {
-            let next = || layout.next_home(kernel, worst);
-            match if has_hung(worst) { next() } else { home(Some(worst)) } {
-                Some(home) => layout.edit(kernel, |group| group.replace(worst, home.node)),
-                None => return false,
-            }
-        } else if let Some(home) = home(None).filter(|_| group.wanted.len() < group.size) {
+        } else if let Some((from, to)) = replacement {
+            layout.edit(kernel, |group| group.replace(from, to));
+        } else if let Some(home) = addition() {
             layout.edit(kernel, |group| group.add(home.node));
         } else {
             return false;

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::KernelId;
-use crank_node::{NodeId, ReplicaState};
+use crank_node::{Members, NodeId, ReplicaState};
 
-use crate::{Group, Map};
+use crate::{Group, Map, Sites};
 
 /// What all nodes said.
 #[derive(Debug, Clone, Default)]
@@ -14,6 +14,10 @@ pub struct Survey {
     pub nodes: BTreeMap<NodeId, BTreeMap<KernelId, Sighting>>,
     /// Those of them whose disks are short of room.
     pub short_of_room: BTreeSet<NodeId>,
+    /// Those of them that are seeds with the authority's key.
+    pub issuers: BTreeSet<NodeId>,
+    /// Each kernel's members, by its leader's word.
+    pub members: BTreeMap<KernelId, Members>,
 }
 
 /// What one replica said.
@@ -21,6 +25,8 @@ pub struct Survey {
 pub struct Sighting {
     /// Whether it serves.
     pub state: ReplicaState,
+    /// Whether it votes, as it does already while it fetches its history.
+    pub votes: bool,
     /// Whether it takes itself for the leader, and has committed something.
     pub leads: bool,
     /// The epoch that it was last told of, if its kernel has just the members wanted in that.
@@ -50,6 +56,10 @@ impl Survey {
         self.of(node, kernel).is_some_and(|it| it.state == ReplicaState::Serving)
     }
 
+    pub(crate) fn votes(&self, node: NodeId, kernel: KernelId) -> bool {
+        self.of(node, kernel).is_some_and(|it| it.votes)
+    }
+
     /// Whether most of a group's wanted replicas have a history without a gap.
     pub(crate) fn has_history(&self, kernel: KernelId, group: &Group) -> bool {
         let whole = |&&node: &&NodeId| self.of(node, kernel).is_some_and(|it| it.has_history);
@@ -64,10 +74,11 @@ impl Survey {
 }
 
 /// Whether so many nodes are down that they probably share one cause, and will come back together.
-/// Those that were healed around long ago do not count.
+/// Those that were healed around long ago do not count, nor those of a site that was declared lost.
 pub fn is_outage(map: &Map, is_up: impl Fn(NodeId) -> bool) -> bool {
     let holders: BTreeSet<_> = map.groups().flat_map(|(_, group)| group.wanted.clone()).collect();
-    let down = holders.into_iter().filter(|&node| !is_up(node)).count();
+    let sites = Sites::of(map);
+    let down = holders.into_iter().filter(|&node| !is_up(node) && !sites.has_lost(node)).count();
     let up = map.nodes().filter(|&(node, _)| is_up(node)).count();
     down > 1 && down * 100 > (up + down) * usize::from(map.policy().outage_percent)
 }

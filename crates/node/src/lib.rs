@@ -64,4 +64,4 @@ pub use shard::{Shard, Shards};
 pub use speed::Usage;
 pub use status::{ReplicaState, ReplicaStatus, StuckStream};
 pub use tally::Tally;
-pub use timing::{LONGEST_HOLD, Timing};
+pub use timing::{LONGEST_HOLD, Timing, longest_hold};

@@ -182,6 +182,8 @@ pub(crate) struct Outcome {
 /// What a leader tells a follower: what a majority agrees on.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReleaseNotice {
+    /// Between the leader and its furthest follower.
+    pub round_trip_ms: u8,
     /// The term in which it leads, unless it is only a caretaker.
     pub leading: Option<u64>,
     /// Agreed hashes for batches that the follower has run and not released.

@@ -26,6 +26,8 @@ pub struct ReplicaStatus {
     pub voters: Vec<NodeId>,
     /// The leader that it knows of.
     pub leader: Option<NodeId>,
+    /// Between its group's leader and the furthest follower.
+    pub round_trip_ms: u8,
     /// Its Raft term.
     pub term: u64,
     /// The last batch that has passed its gate.

@@ -1,6 +1,6 @@
 //! Every timeout of the node, and the reason for each.
 //!
-//! Nearly all follow from the two that an operator can set. None of them bears on safety. The server's own are in its
+//! Nearly all follow from the two that an operator can set, and a few also from a group's measured round trip. None of them bears on safety. The server's own are in its
 //! `timeouts.rs`. The periods of what measures or paces, such as the [beat](crate::beat), stay with their rules.
 
 use std::time::Duration;
@@ -41,10 +41,6 @@ timeouts! {
     pub(crate) vote_after = election * 3 / 4;
     /// A candidate that has asked for real votes gives them this long to come, since each must be synced.
     pub(crate) candidacy = election / 2;
-    /// Voters stand this far apart, which is time for one election on a sound network, so votes seldom split.
-    pub(crate) campaign_turn = heartbeat / 3;
-    /// After a campaign that failed. It doubles with each, for slow disks and distant peers.
-    pub(crate) first_campaign_pause = heartbeat / 2;
     /// Between looks at whether a replica that wants to stand has synced its log. Clients are waiting.
     pub(crate) sync_poll = heartbeat / 20;
     /// A replica on an unfit node stands only after this long without a leader, so that any fit one wins.
@@ -168,10 +164,27 @@ timeouts! {
     pub(crate) stream_stuck_after = election * 4;
 }
 
+impl Timing {
+    /// Voters stand this far apart, so votes seldom split. It is time for one election, or between sites for its trial.
+    pub(crate) fn campaign_turn(&self, round_trip: Duration) -> Duration {
+        (self.heartbeat / 3).max(round_trip * 5 / 4)
+    }
+
+    /// After a campaign that failed. It doubles with each, for slow disks.
+    pub(crate) fn first_campaign_pause(&self, round_trip: Duration) -> Duration {
+        (self.heartbeat / 2).max(round_trip * 3 / 2)
+    }
+}
+
+/// How long a close may keep requests waiting. Open trades take up to five round trips to end, and each cut takes two.
+pub fn longest_hold(round_trip: Duration) -> Duration {
+    LONGEST_HOLD.max(round_trip * 12)
+}
+
 /// Doors that are in touch hear of a revocation well within this, so their calls are not refused.
 pub const REVOCATION_GRACE: Duration = Duration::from_secs(5);
 
-/// A close keeps requests waiting for no longer than this, which leaves 20 ms of the 300 that traders are promised for catching up.
+/// Within one site, a close keeps requests waiting for no longer than this, which leaves 20 ms of the 300 that traders are promised for catching up.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(280);
 
 /// A fence that holds nothing back may outlast its lease by this long. By then its reader has given up.

@@ -25,8 +25,8 @@ pub struct Settings {
     pub via: BTreeMap<String, String>,
     /// Where clients are told to find this node, unless that follows from `http_listen`.
     pub url: Option<String>,
-    /// Nodes of one zone may fail together.
-    pub zone: String,
+    /// What this node may fail together with.
+    pub zone: crank_control::Zone,
     /// The `host:port` on which to listen for peers.
     pub peer_listen: String,
     /// The `host:port` on which to listen for clients.

@@ -464,6 +464,8 @@ pub mod http_probes {
     pub const LOOK_SPACING: Duration = Duration::from_millis(2);
     /// How long a node that stops goes on serving, so that a balancer which probes every 2 seconds fails it twice.
     pub const BALANCER_NOTICE: Duration = Duration::from_secs(5);
+    /// For a read that goes round a cut link, by a node that hears no leader itself. A balancer waits a second.
+    pub const DETOUR_LIMIT: Duration = Duration::from_millis(800);
     /// After this long without a probe, no balancer is taken to be there.
     pub const BALANCER_SILENCE_MAX: Duration = Duration::from_secs(60);
 }
@@ -476,6 +478,14 @@ pub mod http_relay {
     pub const PING_LIMIT: Duration = Duration::from_secs(3);
     /// And then to send its answer, which may take a replay.
     pub const ANSWER_LIMIT: Duration = Duration::from_secs(25);
+}
+
+/// For `http/sites.rs`.
+pub mod http_sites {
+    use super::Duration;
+
+    /// For a node of another site to answer, over a new connection if need be, before it counts as down.
+    pub const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
 }
 
 /// For `http/stream.rs`.

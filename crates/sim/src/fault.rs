@@ -94,6 +94,8 @@ pub enum Fault {
     TwoMachines,
     /// A whole group comes back on old copies, or most of one loses what only a running replica has been told of. Its kernel must stay shut.
     OldMajority,
+    /// A whole site loses power or is cut off, or the link between two is cut. Only a cluster in sites has this.
+    Site,
 }
 
 /// A set of kinds of fault.
@@ -120,8 +122,8 @@ impl Fault {
             Self::PausedVat => 0.75,
             _ => share,
         };
-        // Another draw would change what every seed means, so the simulator adds that one itself.
-        let drawn = Self::all().into_iter().filter(|&fault| fault != Self::OldMajority);
+        // Another draw would change what every seed means, so the simulator adds these itself.
+        let drawn = Self::all().into_iter().filter(|it| !matches!(it, Self::OldMajority | Self::Site));
         drawn.filter(|&fault| chance.odds(odds(fault))).collect()
     }
 }

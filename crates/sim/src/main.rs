@@ -1,7 +1,7 @@
 //! The simulator's command line, which `cargo xtask sim` builds and runs.
 
 use std::process::ExitCode;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use clap::Parser;
 use crank_sim::{
@@ -39,6 +39,9 @@ struct Arguments {
     /// Use this cluster, with the production limits, instead of drawing one.
     #[arg(long, num_args = 3, value_names = ["NODES", "KERNELS", "REPLICAS"])]
     cluster: Option<Vec<u32>>,
+    /// Deal that cluster's nodes out to three sites, with this round trip between them.
+    #[arg(long, value_name = "MS", requires = "cluster")]
+    site_rtt_ms: Option<u64>,
     // Gains requests that fail midway. Off because it takes the place of the trades. Turn it on
     // after a change to undos. No gain was measured, and there is no journal entry.
     /// Run the app of sagas, and not Tidewater.
@@ -127,7 +130,9 @@ impl Arguments {
         simulator.allowed = &simulator.allowed - &without;
         simulator.forced.extend(&self.with);
         if let Some(&[nodes, kernels, replicas]) = self.cluster.as_deref() {
-            simulator.shape = Some(Shape::new(nodes.into(), kernels, replicas as usize));
+            let shape = Shape::new(nodes.into(), kernels, replicas as usize);
+            let in_sites = |ms| shape.clone().in_sites(3, Duration::from_millis(ms));
+            simulator.shape = Some(self.site_rtt_ms.map(in_sites).unwrap_or(shape));
         }
         simulator.tracing = match self.trace {
             0 if self.digest => Tracing::Digest,

@@ -1,5 +1,6 @@
 //! The cluster that a seed builds.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -17,6 +18,10 @@ const LONG_WINDOW_MS: u64 = 900_000;
 pub struct Shape {
     /// How many nodes there are. They are numbered from 1.
     pub nodes: u64,
+    /// They are dealt out to so many sites.
+    pub sites: u64,
+    /// Between any two of those.
+    pub site_round_trip: Duration,
     /// How many shards each is split into.
     pub shards: usize,
     /// Where the replicas are.
@@ -63,6 +68,8 @@ impl Shape {
         let millisecond = Duration::from_millis(1);
         Self {
             nodes,
+            sites: 1,
+            site_round_trip: Duration::ZERO,
             shards: 1,
             placement: Placement::spread(&ids, kernels, replicas),
             settings: Settings::new(kernels),
@@ -144,6 +151,21 @@ impl Shape {
 
             ..Self::new(nodes, kernels, replicas)
         }
+    }
+
+    /// The same in several sites. If each has as many nodes, every kernel's replicas are spread evenly over them.
+    pub fn in_sites(self, sites: u64, site_round_trip: Duration) -> Self {
+        Self { sites, site_round_trip, ..self }
+    }
+
+    /// The nodes of one site. The sites are numbered from 0.
+    pub fn site(&self, site: u64) -> BTreeSet<NodeId> {
+        self.node_ids().filter(|&node| self.site_of(node) == site).collect()
+    }
+
+    /// The site of one node.
+    pub fn site_of(&self, node: NodeId) -> u64 {
+        (node.0 - 1) % self.sites
     }
 
     /// Every node.

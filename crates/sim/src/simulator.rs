@@ -109,6 +109,7 @@ impl Simulator {
         if NEWER_SEEDS.iter().any(|it| it.contains(&seed)) && mixer.one_in(10) {
             mix.insert(Fault::OldMajority);
         }
+        mix.extend((shape.sites > 1).then_some(Fault::Site));
         let faults = &(&mix & &self.allowed) | &self.forced;
         let app = if chance.one_in(50) { self.app.clone() } else { self.app.abridged() };
         let (of_world, of_nemesis) = (chance.fork(), chance.fork());

@@ -23,6 +23,14 @@ fn the_first_seeds_pass() {
 }
 
 #[test]
+fn three_distant_sites_keep_every_promise() {
+    let mut simulator = Simulator::new(tidewater::app(Optimize::None), tidewater::workloads);
+    let round_trip = std::time::Duration::from_millis(70);
+    simulator.shape = Some(crank_sim::Shape::new(6, 2, 5).in_sites(3, round_trip));
+    assert_pass_and_reach(&simulator, 0..20, &[]);
+}
+
+#[test]
 fn sagas_leave_nothing_when_they_fail_whichever_version_runs() {
     let simulator = Simulator::new(sagas::app(Optimize::None), sagas::workloads);
     let sweep = simulator.sweep(0..60, 2, 1, |_| {});

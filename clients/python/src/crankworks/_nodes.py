@@ -89,8 +89,12 @@ class Nodes:
         deadline = time.monotonic() + limit_s
         answering, cluster = self._probes.wait(limit_s)
         if not self._has_probed:
-            if self.current not in answering:
-                self.current = random.choice(answering)
+            near = self._probes.near(answering)
+            if self.current not in near:
+                self.current = random.choice(near)
+            # The other sites get their turns only after this one's nodes.
+            if len(near) < len(answering):
+                self._urls = sorted(self._urls, key=lambda it: (it != self.current, it not in near))
             self._cluster, self._has_probed = cluster, True
         return max(0.001, deadline - time.monotonic())
 

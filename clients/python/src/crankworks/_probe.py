@@ -37,6 +37,7 @@ class Probes:
         self._urls, self._connections = urls, connections
         self._running: dict[int, Running] = {}
         self._clusters: dict[str, str | None] = {}
+        self._sites: dict[str, str | None] = {}
         self._first_answer_at = float("inf")
         self._failure: Problem | None = None
         self._mixed: Problem | None = None
@@ -73,6 +74,11 @@ class Probes:
             ours = next(filter(None, self._clusters.values()), None)
             return [url for url, cluster in self._clusters.items() if cluster == ours], ours
 
+    def near(self, urls: Sequence[str]) -> list[str]:
+        """Those of them in the site of the first address that was given. All, if there are none."""
+        own = self._sites.get(self._urls[0])
+        return [url for url in urls if own and self._sites.get(url) == own] or list(urls)
+
     def _decided_at(self, limit_s: float) -> float:
         have_most = 2 * len(self._clusters) > len(self._urls)
         wait_s = MINORITY_LIMIT_S if have_most else STRAGGLER_LIMIT_S
@@ -95,7 +101,7 @@ class Probes:
             self.silent.discard(url)
             if not is_first:
                 return
-            self._clusters[url] = result
+            self._clusters[url], self._sites[url] = result
             self._first_answer_at = min(self._first_answer_at, time.monotonic())
             named = {cluster: url for url, cluster in self._clusters.items() if cluster}
             if len(named) > 1:
@@ -105,7 +111,8 @@ class Probes:
                 self._mixed = Problem(status=409, code=code, outcome="refused", detail=detail)
 
 
-def _probe(connections: Connections, url: str) -> Problem | str | None:
+def _probe(connections: Connections, url: str) -> Problem | tuple[str | None, str | None]:
+    """The cluster and the site that an address leads to."""
     try:
         with connections.exchange(url, HEALTH, {}, PROBE_LIMIT_S) as response:
             response.read()
@@ -115,7 +122,7 @@ def _probe(connections: Connections, url: str) -> Problem | str | None:
     # A proxy may keep `/healthz` to itself, and says 5xx if it has no node.
     if response.status >= 500:
         return unsent(f"{url} answers with status {response.status}")
-    return response.getheader(CLUSTER)
+    return response.getheader(CLUSTER), response.getheader("crank-site")
 
 
 def has_passed_a_proxy(response: HTTPResponse) -> bool:

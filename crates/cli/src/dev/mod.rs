@@ -4,6 +4,7 @@
 //! DIR/plan.json      the cluster's shape and ports, so that the same DIR resumes
 //! DIR/cluster.json   for scripts; there only while the cluster serves
 //! DIR/authority/     with `--secure`: the cluster's keys
+//! DIR/cut            with `--sites`: the [links] that are cut
 //! DIR/node-1/        a node's data
 //! DIR/node-1.log     and its log
 //! ```
@@ -12,6 +13,7 @@
 
 mod children;
 pub mod keys;
+mod links;
 mod plan;
 mod reload;
 
@@ -45,7 +47,7 @@ const DEPLOY_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// How many nodes [default: 3]
+    /// How many nodes [default: 3, or 3 for each site]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: Option<u16>,
     /// How many kernels [default: 4]
@@ -54,6 +56,12 @@ pub struct Options {
     /// Replicas of each kernel: 1, 3 or 5 [default: 3, or 1 on fewer nodes]
     #[arg(long, value_name = "R")]
     replicas: Option<usize>,
+    /// Deal the nodes out to so many sites, named a, b, c and so on. To cut a link, write a line such as `a b` in DIR/cut
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=5))]
+    sites: Option<u8>,
+    /// The round trip between any two sites [default: 0, or that of the last run]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=500))]
+    site_rtt_ms: Option<u16>,
     /// Where the cluster keeps everything. The same folder resumes it
     #[arg(long, default_value = ".crank")]
     dir: PathBuf,
@@ -146,8 +154,9 @@ async fn live(
     write_json(description, &cluster)?;
 
     let mut words = format!("The cluster serves. {} describes it.\n\n", description.display());
-    for Launch { id, pid, url, log, .. } in &launches {
-        words += &format!("  node {id}  {url}  pid {pid}  {}\n", log.display());
+    for Launch { id, pid, url, log, site, .. } in &launches {
+        let site = site.as_ref().map(|site| format!("  site {site}")).unwrap_or_default();
+        words += &format!("  node {id}{site}  {url}  pid {pid}  {}\n", log.display());
     }
     if let Some(ca_cert) = &admin.ca_cert {
         let (ca_cert, description) = (ca_cert.display(), description.display());

@@ -1,17 +1,21 @@
 //! A local cluster's shape and ports: chosen at its first run, and remembered.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::{Ipv4Addr, TcpListener};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail};
 use crank_audit::Export;
+use crank_control::{Profile, Sites, Zone};
 use crank_server::Shape;
 use serde::{Deserialize, Serialize};
 
+use super::links::Links;
 use super::{Options, write_json};
 use crate::node::default_replicas;
 use crate::report::Usage;
@@ -38,6 +42,11 @@ pub struct Plan {
     nodes: u16,
     kernels: u32,
     replicas: usize,
+    /// 0 if the nodes name none.
+    #[serde(default)]
+    sites: u8,
+    #[serde(default)]
+    site_rtt_ms: u16,
     key_window_ms: Option<NonZeroU64>,
     #[serde(default)]
     pub secure: bool,
@@ -71,6 +80,7 @@ impl Origin {
 #[derive(Serialize)]
 pub struct Launch {
     pub id: u16,
+    pub site: Option<String>,
     pub pid: u32,
     pub url: String,
     pub peer: String,
@@ -92,6 +102,7 @@ impl Plan {
         plan.check(dir, options)?;
         plan.check_origin(dir, options)?;
         plan.secure |= options.secure;
+        plan.site_rtt_ms = options.site_rtt_ms.unwrap_or(plan.site_rtt_ms);
         if let Some(port @ 1..) = options.port {
             (plan.port, plan.picked) = (port, false);
         }
@@ -116,6 +127,7 @@ impl Plan {
         let mut tuning = options.tuning.clone();
         tuning.key_window_ms = self.key_window_ms;
         tuning.share_cores(self.nodes.into());
+        let detours = self.detours(dir, peer).context("cannot link the sites")?;
 
         let launch = |id: u16| {
             let data_dir = dir.join(format!("node-{id}"));
@@ -133,6 +145,10 @@ impl Plan {
             ] {
                 command.extend([flag.to_owned(), value]);
             }
+            let site = self.site(id);
+            if let Some(site) = &site {
+                command.extend(["--site", site, "--via", &detours[site].join(",")].map(str::to_owned));
+            }
             command.push("--auto-init".to_owned());
             command.extend(tuning.restore.is_some().then(|| "--drill".to_owned()));
             command.extend(options.allow_faults.then(|| "--allow-faults".to_owned()));
@@ -142,13 +158,35 @@ impl Plan {
             }
             command.extend(options.limits.flags().chain(tuning.flags()));
             let log = data_dir.with_extension("log");
-            Launch { id, pid: 0, url: url(id), peer: peer(id), data_dir, log, command }
+            Launch { id, site, pid: 0, url: url(id), peer: peer(id), data_dir, log, command }
         };
         Ok((1..=self.nodes).map(launch).collect())
     }
 
+    fn site(&self, node: u16) -> Option<String> {
+        let place = (node - 1).checked_rem(self.sites.into())?;
+        Some(char::from(b'a' + place as u8).into())
+    }
+
+    /// Starts the links between sites, and gives each site's `--via`.
+    fn detours(&self, dir: &Path, peer: impl Fn(u16) -> String) -> io::Result<BTreeMap<String, Vec<String>>> {
+        let mut detours = BTreeMap::<_, Vec<_>>::new();
+        if self.sites == 0 {
+            return Ok(detours);
+        }
+        let links = Links::start(Duration::from_millis(self.site_rtt_ms.into()), dir.join("cut"))?;
+        for from in (1..=self.sites.into()).filter_map(|node| self.site(node)) {
+            for node in 1..=self.nodes {
+                let Some(to) = self.site(node).filter(|to| *to != from) else { continue };
+                let proxy = links.proxy([&from, &to], peer(node))?;
+                detours.entry(from.clone()).or_default().push(format!("{}={proxy}", peer(node)));
+            }
+        }
+        Ok(detours)
+    }
+
     fn new(options: &Options) -> Result<Self> {
-        let nodes = options.nodes.unwrap_or(3);
+        let nodes = options.nodes.unwrap_or(3 * u16::from(options.sites.unwrap_or(1)));
         let export = options.tuning.restore.as_deref().map(Export::at).transpose()?;
         let restored = export.as_ref().map(|export| export.settings());
         let key_window_ms = restored.and_then(|it| NonZeroU64::new(it.key_window_ms));
@@ -158,6 +196,8 @@ impl Plan {
             nodes,
             kernels: restored.map(|it| it.kernels).or(options.kernels).unwrap_or(4),
             replicas: options.replicas.unwrap_or(default_replicas(nodes.into())),
+            sites: options.sites.unwrap_or(0),
+            site_rtt_ms: 0,
             key_window_ms: key_window_ms.or(options.tuning.key_window_ms),
             port: options.port.unwrap_or(DEFAULT_PORT),
             secure: false,
@@ -174,6 +214,16 @@ impl Plan {
         unchanged(dir, "--nodes", self.nodes, options.nodes)?;
         unchanged(dir, "--kernels", self.kernels, options.kernels)?;
         unchanged(dir, "--replicas", self.replicas, options.replicas)?;
+        unchanged(dir, "--sites", self.sites, options.sites)?;
+        if self.nodes < self.sites.into() {
+            bail!(Usage(format!("{} sites need as many nodes", self.sites)));
+        }
+        if self.sites == 0 && options.site_rtt_ms.is_some() {
+            bail!(Usage("--site-rtt-ms needs --sites".to_owned()));
+        }
+        let zone = |node| Zone { site: self.site(node).unwrap_or_default(), ..Zone::default() };
+        let founders = (1..=self.nodes).map(|it| Profile { zone: zone(it), ..Profile::default() });
+        Sites::check_founders(&Vec::from_iter(founders), self.replicas).map_err(Usage)?;
         unchanged(dir, "--key-window-ms", kernel.key_window_ms, key_window_ms)?;
         let (seeds, founders) = (vec![String::new()], self.nodes.into());
         let shape =
@@ -256,6 +306,8 @@ fn picked_ports_are_distinct_before_any_node_listens_on_them() {
             nodes,
             kernels: 1,
             replicas: 1,
+            sites: 0,
+            site_rtt_ms: 0,
             key_window_ms,
             secure,
             origin: None,

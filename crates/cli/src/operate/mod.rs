@@ -6,6 +6,7 @@ mod levers;
 mod nodes;
 mod order;
 mod placement;
+pub mod sites;
 mod survey;
 mod table;
 mod top;
@@ -24,6 +25,9 @@ pub enum Command {
     /// List, drain and remove nodes
     #[command(subcommand)]
     Nodes(nodes::Command),
+    /// List sites, declare one lost, or take it back
+    #[command(subcommand)]
+    Sites(sites::Command),
     /// Move a replica or a leader
     #[command(subcommand)]
     Move(placement::Move),
@@ -59,6 +63,7 @@ impl Command {
     pub async fn run(self, report: Report) -> Result<()> {
         match self {
             Self::Nodes(command) => command.run(report).await,
+            Self::Sites(command) => command.run(report).await,
             Self::Move(command) => command.run(report).await,
             Self::Replicas(replicas) => replicas.run(report).await,
             Self::Policy(policy) => policy.run(report).await,

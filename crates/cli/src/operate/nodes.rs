@@ -17,7 +17,7 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show every node, with its zone, its release and what it holds
+    /// Show every node, with its site, its zone, its release and what it holds
     List(Remote),
     /// Move all replicas off nodes, and give them none
     Drain(Nodes),
@@ -178,7 +178,7 @@ async fn list(remote: &Remote, report: Report) -> Result<()> {
         row
     };
     let columns =
-        ["id", "up", "standing", "zone", "replicas", "leads", "release", "rules", "peer", "url"];
+        ["id", "up", "standing", "site", "zone", "replicas", "leads", "release", "rules", "peer", "url"];
     let rows: Vec<_> = items(&listed["nodes"]).map(row).collect();
     report.result(&listed, table("nodes", &columns, &rows));
     Ok(())

@@ -1,5 +1,7 @@
 //! `crank move`, `crank replicas` and `crank policy`: where replicas go, and when.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use crank_client::Method;
 use crank_client::api::{Cluster, Kernel};
@@ -7,6 +9,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::order::Orders;
+use super::sites;
 use crate::remote::Remote;
 use crate::report::Report;
 
@@ -73,6 +76,12 @@ pub struct Policy {
     /// Rebuild a halted replica without waiting for `crank repair`
     #[arg(long, value_name = "BOOL")]
     repair_halted: Option<bool>,
+    /// Each kernel's replicas in each site, such as a=2,b=2,c=1. Their sum becomes the number of replicas. `auto` spreads them evenly
+    #[arg(long, value_name = "SITE=N,..", value_parser = seats)]
+    sites: Option<BTreeMap<String, usize>>,
+    /// Leaders go to the first of these sites that is up. `auto` is the order of the sites' first nodes
+    #[arg(long, value_name = "SITE,..", value_parser = site_list)]
+    lead: Option<::std::vec::Vec<String>>,
     #[command(flatten)]
     #[serde(skip)]
     remote: Remote,
@@ -146,6 +155,22 @@ impl Policy {
         report.result(&policy, members(policy.clone()).into_iter().map(line).collect::<String>());
         Ok(())
     }
+}
+
+fn seats(text: &str) -> Result<BTreeMap<String, usize>, String> {
+    let mut seats = BTreeMap::new();
+    for item in text.split(',').filter(|_| text != "auto") {
+        let parts = item.split_once('=').and_then(|(site, count)| Some((site, count.parse().ok()?)));
+        let (site, count) = parts.ok_or_else(|| format!("`{item}` is not SITE=N"))?;
+        if seats.insert(sites::name(site)?, count).is_some() {
+            return Err(format!("site {site} is named twice"));
+        }
+    }
+    Ok(seats)
+}
+
+fn site_list(text: &str) -> Result<Vec<String>, String> {
+    text.split(',').filter(|_| text != "auto").map(sites::name).collect()
 }
 
 fn members(object: Value) -> serde_json::Map<String, Value> {

@@ -176,7 +176,7 @@ fn a_stand_in_runs_only_if_the_map_gives_it_a_replica() {
     let profile = |it: u64| Profile {
         peer: it.to_string(),
         url: text(),
-        zone: text(),
+        zone: text().into(),
         release: text(),
         rules: 1,
     };

@@ -187,7 +187,7 @@ impl Participant<'_> {
 
         let mut command = OldNode::command(self.old, &map.charter().kernel, &self.ports, &data);
         command.arg(format!("--cluster={}", map.charter().name));
-        command.arg(format!("--zone={}", member.profile.zone));
+        command.arg(format!("--zone={}", member.profile.zone.name));
         command.args(["--advertise", &seat.address, "--url", &member.profile.url]);
         command.args(nodes.values().map(|seat| format!("--seeds={}", seat.address)));
         command

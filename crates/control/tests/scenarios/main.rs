@@ -2,6 +2,7 @@
 
 mod forks;
 mod former_members;
+mod sites;
 mod stuck_moves;
 mod world;
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_control::{
-    Charter, Fact, Map, Order, Policy, Profile, Sighting, Standing, Steward, Survey,
+    Charter, Fact, Map, Order, Policy, Profile, Sighting, Standing, Steward, Survey, Zone,
 };
 use crank_kernel::{KernelId, Settings};
-use crank_node::{Instant, NodeId, ReplicaState};
+use crank_node::{Instant, Members, NodeId, ReplicaState};
 
 pub const GRACE_S: u32 = 20;
 
@@ -39,13 +39,18 @@ pub struct World {
 
 pub fn profile(number: u64, zones: u64) -> Profile {
     let (peer, zone) = (format!("host-{number}:7501"), format!("zone-{}", number % zones));
-    Profile { url: format!("http://{peer}"), peer, zone, release: "1".to_owned(), rules: 1 }
+    Profile { url: format!("http://{peer}"), peer, zone: zone.into(), release: "1".to_owned(), rules: 1 }
 }
 
 impl World {
     pub fn found(seed: u64, (nodes, zones): (u64, u64), kernels: u32, replicas: usize) -> Self {
+        let founders = (1..=nodes).map(|it| profile(it, zones)).collect();
+        Self::found_by(seed, (founders, zones), kernels, replicas)
+    }
+
+    pub fn found_by(seed: u64, (founders, zones): (Vec<Profile>, u64), kernels: u32, replicas: usize) -> Self {
         let charter = Charter { name: "toy".to_owned(), id: seed, kernel: Settings::new(kernels) };
-        let map = Map::found(charter, (1..=nodes).map(|it| profile(it, zones)).collect(), replicas);
+        let map = Map::found(charter, founders, replicas);
         let voters = map.groups().map(|(id, group)| (id, (0, group.wanted.clone()))).collect();
         let (steward, second, down, full, hung, halted, moves, repairs) = Default::default();
         let random = fastrand::Rng::with_seed(seed);
@@ -98,6 +103,7 @@ impl World {
         let mut survey = Survey {
             nodes: up.map(|node| (node, BTreeMap::new())).collect(),
             short_of_room: self.full.clone(),
+            ..Survey::default()
         };
         for (kernel, group) in self.map.groups() {
             self.copied.retain(|&(of, node), _| of != kernel || group.joining.contains(&node));
@@ -118,6 +124,7 @@ impl World {
             let (epoch, voters) = &self.voters[&kernel];
             let leader =
                 voters.iter().find(|node| is_led && survey.nodes.contains_key(node)).copied();
+            survey.members.extend(leader.map(|_| (kernel, Members::founders(voters))));
             let left = self.leftovers.iter().filter(|it| it.1 == kernel).map(|it| it.0);
             for node in group.holders().chain(left) {
                 let state = match voters.contains(&node) && is_led {
@@ -128,6 +135,7 @@ impl World {
                 let progress = self.copied.get(&(kernel, node)).filter(|_| !self.is_silent);
                 let sighting = Sighting {
                     state,
+                    votes: state == ReplicaState::Serving,
                     leads: leader == Some(node),
                     settled: Some(*epoch),
                     has_history: state == ReplicaState::Serving && !self.gaps.contains(&kernel),
@@ -195,7 +203,7 @@ impl World {
         (last - start, most)
     }
 
-    fn zone(&self, node: NodeId) -> &str {
+    fn zone(&self, node: NodeId) -> &Zone {
         &self.map.node(node).unwrap().profile.zone
     }
 
@@ -212,15 +220,19 @@ impl World {
             }
         }
         for (kernel, group) in self.map.groups() {
+            let site = |node| &self.zone(node).site;
             let in_zone =
                 |node| group.wanted.iter().filter(|&&it| self.zone(it) == self.zone(node)).count();
-            let most = group.wanted.iter().map(|&node| in_zone(node)).max().unwrap();
-            let is_better = |node: &&NodeId| !group.holds(**node) && in_zone(**node) + 1 < most;
+            let most = |near| {
+                let there = group.wanted.iter().filter(|&&it| site(it) == site(near));
+                there.map(|&node| in_zone(node)).max().unwrap_or(0)
+            };
+            let is_better = |node: &&NodeId| !group.holds(**node) && in_zone(**node) + 1 < most(**node);
             assert_eq!(loads.keys().find(is_better), None, "{kernel} {group}");
         }
         for zone in loads.keys().map(|&node| self.zone(node)).collect::<BTreeSet<_>>() {
             let there = loads.iter().filter(|(node, _)| self.zone(**node) == zone);
-            assert!(spread(there.map(|(_, load)| *load)) <= 1, "{zone} in {loads:?}");
+            assert!(spread(there.map(|(_, load)| *load)) <= 1, "{zone:?} in {loads:?}");
         }
     }
 

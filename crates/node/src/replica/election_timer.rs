@@ -30,6 +30,7 @@ pub struct ElectionTimer {
     campaigns: u32,
     /// The votes that it has cast since then, for itself or for others.
     ballots: u32,
+    round_trip: Duration,
 }
 
 impl ElectionTimer {
@@ -45,6 +46,7 @@ impl ElectionTimer {
             campaign_at: now,
             campaigns: 0,
             ballots: 0,
+            round_trip: Duration::ZERO,
         };
         timer.seat(members);
         timer
@@ -56,6 +58,10 @@ impl ElectionTimer {
 
     pub fn set_turn(&mut self, turn: Option<u8>) {
         self.turn = turn;
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
     }
 
     pub fn campaign_at(&self) -> Instant {
@@ -99,7 +105,7 @@ impl ElectionTimer {
         let contenders = self.group.iter().filter(|&&node| Some(node) != self.last_leader);
         let turn = contenders.take_while(|&&node| node != self.me).count() as u32;
         let turn = self.turn.map_or(turn, u32::from);
-        let slot = cx.config.timing.campaign_turn();
+        let slot = cx.config.timing.campaign_turn(self.round_trip);
         let jitter = slot / 4 * (cx.random.next_u32() % 256) / 256;
         self.campaign_at = cx.now.steady + pause + slot * turn + jitter;
     }
@@ -115,7 +121,7 @@ impl ElectionTimer {
 
     /// A peer has asked whether it could win, and its log is good enough for this replica. It gets a turn before this one stands.
     pub fn give_way(&mut self, cx: &Context) {
-        self.campaign_at = self.campaign_at.max(cx.now.steady + cx.config.timing.campaign_turn());
+        self.campaign_at = self.campaign_at.max(cx.now.steady + cx.config.timing.campaign_turn(self.round_trip));
     }
 
     /// The same, but its log is too short. It has given up on the leader too, so it would now vote for this replica.
@@ -129,7 +135,7 @@ impl ElectionTimer {
     /// distant peers.
     pub fn campaigned(&mut self, cx: &mut Context) {
         let timing = cx.config.timing;
-        let pause = timing.first_campaign_pause() * (1 << self.campaigns.min(8));
+        let pause = timing.first_campaign_pause(self.round_trip) * (1 << self.campaigns.min(8));
         self.campaigns = self.campaigns.saturating_add(1);
         let pause = pause.min(timing.election);
         let spread = pause / 2 * (cx.random.next_u32() % 256) / 256;

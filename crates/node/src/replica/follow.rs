@@ -15,7 +15,7 @@ use crate::way::Way;
 /// The most hashes in one report: far more than a leader has batches in flight.
 const REPORT_HASHES: u64 = 64;
 
-/// A follower that is further behind than this is catching up.
+/// A follower that is further behind than this is catching up, apart from the batches that are on their way.
 pub const KEEPING_UP: u64 = 64;
 
 impl Replica {
@@ -30,6 +30,7 @@ impl Replica {
             following.is_called |= notice.roll_call;
             following.pace.set(notice.is_standby);
             self.timer.set_turn(notice.turn);
+            self.round_trips.follow(Duration::from_millis(notice.round_trip_ms.into()));
             self.archived = notice.archived;
             self.blocked = notice.blocked;
             following.is_unheard = notice.is_unheard;
@@ -169,7 +170,7 @@ impl Replica {
         let keeps_up = match &self.role {
             Role::Leader(lead) => released >= lead.first,
             Role::Follower(following) => following.leader_released.is_some_and(|theirs| {
-                released > BatchIndex(0) && released.0 + KEEPING_UP >= theirs.0
+                released > BatchIndex(0) && released.0 + KEEPING_UP + self.round_trips.batches() >= theirs.0
             }),
         };
         let is_whole = self.rejoin.is_caught_up();

@@ -119,6 +119,9 @@ impl Replica {
         if matches!(speech, Speech::ReleaseNotice(_) | Speech::StatusReport(_)) {
             self.attendance.hear_echo(reading.echo_ms);
         }
+        if matches!(speech, Speech::StatusReport(_)) {
+            self.round_trips.measure(from, reading.echo_ms, cx.now.steady);
+        }
         self.hear_speech(cx, from, speech);
     }
 

@@ -36,6 +36,7 @@ mod release;
 mod restart;
 mod retirement;
 mod role;
+mod round_trips;
 mod serve;
 mod standby;
 mod steps;
@@ -65,6 +66,7 @@ pub use self::leader::sender::Sender;
 use self::leader::transfer::Reluctance;
 pub use self::outbound::Outbound;
 use self::role::Role;
+use self::round_trips::RoundTrips;
 use self::serve::Register;
 
 use self::steps::Steps;
@@ -114,6 +116,7 @@ pub struct Replica {
     damage: Damage,
     timer: ElectionTimer,
     attendance: Attendance,
+    round_trips: RoundTrips,
     clock: Clock,
     latecomers: Latecomers,
     steps: Steps,
@@ -183,6 +186,7 @@ impl Replica {
             damage: Damage::default(),
             timer: ElectionTimer::new(cx, &label.members),
             attendance: Attendance::default(),
+            round_trips: RoundTrips::default(),
             members: Arc::default(),
             peers: Vec::new(),
             donors: None,
@@ -312,6 +316,8 @@ impl Replica {
             return self.order(cx, crate::archive::Order::Tick);
         }
         self.level = (self.told_committed.index, self.gate.released() >= self.level.0);
+        self.round_trips.tidy(&self.peers);
+        self.timer.set_round_trip(self.round_trips.longest());
         self.name_donors(cx);
         self.order(cx, crate::archive::Order::Tick);
         self.executor.scrub_some();
@@ -419,6 +425,7 @@ impl Replica {
         };
         let (batch, hash) = self.released();
         ReplicaStatus {
+            round_trip_ms: self.round_trips.longest().as_millis() as u8,
             kernel: self.id,
             state,
             reason,

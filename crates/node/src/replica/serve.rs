@@ -217,6 +217,7 @@ impl Replica {
             Operation::Read(query, Freshness::Linearizable) => lead.reads.push(query, origin),
             Operation::Read(query, Freshness::Cutting { number, hold }) => {
                 lead.intake.push_sequel(Input::Command(Command::Cut { number }));
+                let hold = hold.min(crate::longest_hold(self.round_trips.longest()));
                 lead.intake.hold_for(hold, since, &cx.config.limits);
                 lead.reads.push(query, origin);
             }

@@ -164,12 +164,14 @@ impl Desk {
             tokio::spawn(async move { surveyor.catch_up(&peers, asker, theirs).await });
         }
         let replicas = self.inbox.status().await;
+        self.surveyor.note_round_trips(&replicas);
+        let is_issuer = peers.is_issuing_seed();
         let certificate_left_s = peers.certificate_overdue_s();
         let reading = self.metrics.pulse.latest();
         let is_short_of_room = self.metrics.disk_short.load(Relaxed)
             || self.metrics.memory.lock().0 != crank_kernel::Memory::Enough;
         let fetched = self.metrics.files_fetched.lock().clone();
-        NodeStatus { version, replicas, reading, certificate_left_s, is_short_of_room, fetched }
+        NodeStatus { version, replicas, reading, certificate_left_s, is_issuer, is_short_of_room, fetched }
     }
 
     async fn intervene(

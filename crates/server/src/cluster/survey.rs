@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use crank_control::Version;
@@ -40,6 +40,8 @@ pub struct NodeStatus {
     pub reading: Reading,
     /// The seconds that its certificate has left, if it should have been renewed long ago.
     pub certificate_left_s: Option<u64>,
+    /// Whether it is a seed with the authority's key.
+    pub is_issuer: bool,
     /// On its disk or in its memory.
     pub is_short_of_room: bool,
     /// How many files each archive has fetched from its peers, if any.
@@ -55,12 +57,13 @@ pub struct Surveyor {
     shelf: tokio::sync::Mutex<Option<(Vec<NodeId>, Instant, Survey)>>,
     fetching: tokio::sync::Mutex<()>,
     was_asked: AtomicBool,
+    round_trip_ms: AtomicU8,
 }
 
 impl Surveyor {
     pub fn new(control: Arc<Control>) -> Self {
-        let (silent, shelf, fetching, was_asked) = Default::default();
-        Self { control, silent, shelf, fetching, was_asked }
+        let (silent, shelf, fetching, was_asked, round_trip_ms) = Default::default();
+        Self { control, silent, shelf, fetching, was_asked, round_trip_ms }
     }
 
     /// Asks every node. In a large cluster this may take three times the `patience` that each is given.
@@ -142,6 +145,17 @@ impl Surveyor {
         }
     }
 
+    /// The longest round trip within a kernel that has a replica here, as of the last survey. None is noted without sites.
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_millis(self.round_trip_ms.load(Relaxed).into())
+    }
+
+    pub fn note_round_trips(&self, replicas: &[ReplicaStatus]) {
+        let has_sites = self.control.map().nodes().all(|(_, it)| !it.profile.zone.site.is_empty());
+        let longest = replicas.iter().map(|replica| replica.round_trip_ms).max();
+        longest.filter(|_| has_sites).inspect(|&it| self.round_trip_ms.store(it, Relaxed));
+    }
+
     pub fn note_asked(&self) {
         self.was_asked.store(true, Relaxed);
     }
@@ -169,6 +183,10 @@ impl Survey {
 
     pub fn short_of_room(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().filter(|(_, status)| status.is_short_of_room).map(|(&node, _)| node)
+    }
+
+    pub fn issuers(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(|(_, status)| status.is_issuer).map(|(&node, _)| node)
     }
 
     pub fn fetched(&self, node: NodeId, kernel: KernelId) -> u64 {

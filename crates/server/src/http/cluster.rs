@@ -20,6 +20,7 @@ use super::error::ApiError;
 use super::identity::ClusterId;
 use super::route::{Route, list_of, number, object, shared, text};
 use super::{ApiState, Author, Shared};
+use crate::cluster::control::sightings;
 use crate::cluster::desk::{Permit, Question, Response};
 use crate::cluster::survey::Survey;
 use crate::timeouts::http_cluster::SURVEY_LIMIT_MIN;
@@ -29,7 +30,7 @@ pub fn schema() -> Value {
     let leader = json!({"type": ["integer", "null"]});
     let (switch, nodes) = (json!({"type": "boolean"}), list_of(number()));
     let mut node = object(json!({
-        "id": number(), "url": text(), "up": switch, "zone": text(), "standing": text(),
+        "id": number(), "url": text(), "up": switch, "site": text(), "zone": text(), "standing": text(),
     }));
     node["properties"]["certificate_left_s"] = number();
     let kernel = object(json!({
@@ -39,6 +40,7 @@ pub fn schema() -> Value {
     object(json!({
         "id": text(), "name": text(), "version": number(), "outage": switch,
         "rules": number(), "latest_rules": number(),
+        "sites": list_of(super::sites::schema()), "round_trip_ms": number(),
         "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
     }))
 }
@@ -71,8 +73,8 @@ async fn describe(State(api): Shared) -> Json<Value> {
 
 pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
     let node = |(id, Member { profile, standing }): (_, &Member)| {
-        let (url, zone) = (&profile.url, &profile.zone);
-        let mut node = json!({"id": id, "url": url, "up": survey.is_up(id), "zone": zone, "standing": standing});
+        let (url, site, zone) = (&profile.url, &profile.zone.site, &profile.zone.name);
+        let mut node = json!({"id": id, "url": url, "up": survey.is_up(id), "site": site, "zone": zone, "standing": standing});
         if let Some(left_s) = survey.certificate_left_s(id) {
             node["certificate_left_s"] = left_s.into();
         }
@@ -81,6 +83,7 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
     let mut kernels: Vec<_> =
         map.groups().map(|(kernel, group)| describe_kernel(survey, kernel, group)).collect();
     let control = kernels.pop();
+    let round_trips = survey.nodes().flat_map(|(_, replicas)| replicas).map(|it| it.round_trip_ms);
     json!({
         "id": ClusterId::text(map.charter().id),
         "name": map.charter().name,
@@ -88,6 +91,8 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
         "outage": is_outage(map, |node| survey.is_up(node)),
         "rules": map.policy().rules,
         "latest_rules": crank_kernel::RULES,
+        "sites": map.site_reports(&sightings(survey)),
+        "round_trip_ms": round_trips.max().unwrap_or(0),
         "nodes": map.nodes().map(node).collect::<Value>(),
         "kernels": kernels,
         "control": control,
@@ -225,9 +230,9 @@ impl ApiState {
         self.surveyor.ask_all(&self.peers, self.survey_patience()).await
     }
 
-    /// A cluster whose nodes are far apart has been given a longer election timeout.
+    /// A question to another site takes four round trips if it needs a new connection.
     fn survey_patience(&self) -> Duration {
-        SURVEY_LIMIT_MIN.max(self.settings.timing.election / 4)
+        SURVEY_LIMIT_MIN.max(self.settings.timing.election / 4).max(self.surveyor.round_trip() * 5)
     }
 
     fn holders(&self, kernel: KernelId) -> Vec<NodeId> {

@@ -48,6 +48,7 @@ mod referrals;
 mod relay;
 mod request_scope;
 mod route;
+mod sites;
 mod snapshots;
 mod stream;
 mod tokens;
@@ -153,6 +154,7 @@ fn routes() -> impl Iterator<Item = Route> {
         portraits::routes,
         probes::routes,
         recovery::routes,
+        sites::routes,
         snapshots::routes,
         stream::routes,
         tokens::routes,

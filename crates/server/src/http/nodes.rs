@@ -3,6 +3,8 @@
 //! Each only changes what the map wants, and answers as soon as that is saved. The steward and the
 //! kernels then see to it, and `/v1/cluster` shows how far they are. Any may be sent again.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -20,6 +22,7 @@ use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Shared};
 use crate::cluster::control::issuers::{seeds, spare_last_issuer};
 use crate::cluster::control::{Unamended, sightings, vacancies};
+use crate::cluster::survey::Survey;
 use crate::timeouts::http_nodes::EXPEL_PAUSE;
 
 /// How often, and how far apart, the nodes are asked before an expulsion is refused.
@@ -67,6 +70,8 @@ struct Changes {
     outage_percent: Option<u8>,
     balance: Option<bool>,
     repair_halted: Option<bool>,
+    sites: Option<BTreeMap<String, usize>>,
+    lead: Option<Vec<String>>,
 }
 
 pub fn routes() -> Vec<Route> {
@@ -81,9 +86,10 @@ pub fn routes() -> Vec<Route> {
     let settings = json!({
         "heal_after_s": number(), "moves_percent": number(), "outage_percent": number(),
         "balance": switch, "repair_halted": switch,
+        "sites": {"type": "object", "additionalProperties": number()}, "lead": list_of(text()),
     });
     let node = object(json!({
-        "id": number(), "up": switch, "standing": {"enum": ["active", "draining", "removing"]}, "zone": text(),
+        "id": number(), "up": switch, "standing": {"enum": ["active", "draining", "removing"]}, "site": text(), "zone": text(),
         "peer": text(), "url": text(), "release": text(), "rules": number(),
         "kernels": list_of(number()), "leads": list_of(number()),
     }));
@@ -160,6 +166,8 @@ async fn list(State(api): Shared) -> Json<Value> {
         let mut described = json!(member.profile);
         for (name, value) in [
             ("id", json!(id)),
+            ("site", json!(member.profile.zone.site)),
+            ("zone", json!(member.profile.zone.name)),
             ("up", json!(survey.is_up(id))),
             ("standing", json!(member.standing)),
             ("leads", json!(kernels.iter().filter(leads).collect::<Vec<_>>())),
@@ -210,8 +218,13 @@ async fn readdress(State(api): Shared, by: Author, node: Node, body: Body) -> An
 /// This changes no map, since the control kernel may be among those that wait.
 async fn give_up(State(api): Shared, body: Body) -> Answered {
     let Lost { nodes } = api.read_json(body).await?;
-    let (survey, incarnations) = (api.survey_all().await, &api.control.incarnations);
-    let lost = vacancies::give_up(&api.control.map(), incarnations, &nodes, |it| survey.is_up(it))?;
+    give_up_disks(&api, &nodes, &api.survey_all().await).await?;
+    Ok(Json(json!({"nodes": nodes})))
+}
+
+pub async fn give_up_disks(api: &ApiState, nodes: &[NodeId], survey: &Survey) -> Result<(), ApiError> {
+    let incarnations = &api.control.incarnations;
+    let lost = vacancies::give_up(&api.control.map(), incarnations, nodes, |it| survey.is_up(it))?;
     tracing::warn!("an operator has given up the disks of nodes {nodes:?}");
     incarnations.learn(lost.clone());
     let saved = async {
@@ -223,7 +236,7 @@ async fn give_up(State(api): Shared, body: Body) -> Answered {
     tokio::time::timeout(api.settings.request_timeout, saved).await.map_err(unsaved)?;
     // Every connection carries the news ahead of its next message.
     api.survey_all().await;
-    Ok(Json(json!({"nodes": nodes})))
+    Ok(())
 }
 
 async fn shift(State(api): Shared, by: Author, kernel: InKernel, body: Body) -> Answered {
@@ -250,11 +263,17 @@ async fn resize_all(State(api): Shared, by: Author, body: Body) -> Answered {
     obey(&api, &by, Order::Resize(None, replicas)).await
 }
 
-async fn policy(State(api): Shared) -> Json<Policy> {
-    Json(*api.control.map().policy())
+async fn policy(State(api): Shared) -> Json<Value> {
+    Json(describe_policy(&api.control.map()))
 }
 
-async fn set_policy(State(api): Shared, by: Author, body: Body) -> Result<Json<Policy>, ApiError> {
+fn describe_policy(map: &Map) -> Value {
+    let (mut described, sites) = (json!(map.policy()), map.site_policy());
+    (described["sites"], described["lead"]) = (json!(sites.replicas), json!(sites.lead));
+    described
+}
+
+async fn set_policy(State(api): Shared, by: Author, body: Body) -> Answered {
     let changes: Changes = api.read_json(body).await?;
     let set = |map: &Map| -> Result<Vec<Fact>, Problem> {
         let was = *map.policy();
@@ -266,9 +285,18 @@ async fn set_policy(State(api): Shared, by: Author, body: Body) -> Result<Json<P
             repair_halted: changes.repair_halted.unwrap_or(was.repair_halted),
             ..was
         };
-        facts_of(Order::Set(policy), map)
+        let mut facts = facts_of(Order::Set(policy), map)?;
+        if changes.sites.is_some() || changes.lead.is_some() {
+            facts.extend(map.set_site_policy(|policy| {
+                changes.sites.iter().for_each(|it| policy.replicas.clone_from(it));
+                changes.lead.iter().for_each(|it| policy.lead.clone_from(it));
+            })?);
+            facts.extend(changes.sites.iter().flat_map(|it| map.resize_for(it)));
+        }
+        Ok(facts)
     };
-    Ok(Json(*api.control.amend_for(Some((&by, &format!("{changes:?}"))), set).await?.policy()))
+    let map = api.control.amend_for(Some((&by, &format!("{changes:?}"))), set).await?;
+    Ok(Json(describe_policy(&map)))
 }
 
 async fn obey(api: &ApiState, by: &Author, order: Order) -> Answered {

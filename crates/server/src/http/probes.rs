@@ -4,7 +4,8 @@ use axum::extract::State;
 use axum::http::{Version, header};
 use axum::response::IntoResponse;
 use crank_control::Group;
-use crank_node::{ReplicaState, ReplicaStatus};
+use crank_kernel::Query;
+use crank_node::{Freshness, Operation, Reply, ReplicaState, ReplicaStatus};
 use crank_trust::Need;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -13,7 +14,7 @@ use super::error::ApiError;
 use super::route::{Route, text};
 use super::{ApiState, Phase, Shared};
 use crate::metrics::Scrape;
-use crate::timeouts::http_probes::{BALANCER_NOTICE, BALANCER_SILENCE_MAX, LOOK_SPACING};
+use crate::timeouts::http_probes::{BALANCER_NOTICE, BALANCER_SILENCE_MAX, DETOUR_LIMIT, LOOK_SPACING};
 
 static LAST_BALANCER_PROBE: parking_lot::Mutex<Option<Instant>> = parking_lot::Mutex::new(None);
 
@@ -37,8 +38,11 @@ pub fn routes() -> Vec<Route> {
 /// It does not wait for the node's thread, so it tells a busy process from a dead one.
 ///
 /// A proxy removes `Connection` options, so a client that sees this one may keep an endless request open.
-async fn health(version: Version) -> impl IntoResponse {
-    ((version == Version::HTTP_11).then_some([(header::CONNECTION, "crank-direct")]), "ok\n")
+/// The site tells a client which of its addresses are near each other.
+async fn health(State(api): Shared, version: Version) -> impl IntoResponse {
+    let direct = (version == Version::HTTP_11).then_some([(header::CONNECTION, "crank-direct")]);
+    let site = Some(&api.settings.zone.site).filter(|site| !site.is_empty());
+    (direct, site.map(|site| [("crank-site", site.clone())]), "ok\n")
 }
 
 /// Every replica that belongs here serves, and knows its leader. That includes the control kernel's, since an
@@ -51,7 +55,28 @@ async fn readiness(State(api): Shared) -> Result<&'static str, ApiError> {
 /// they still serve the other kernels.
 async fn traffic_readiness(State(api): Shared) -> Result<&'static str, ApiError> {
     *LAST_BALANCER_PROBE.lock() = Some(Instant::now());
-    probe(&api, traffic_obstacle).await
+    let has_detour = reaches_a_leader(&api).await;
+    probe(&api, |api, replicas| traffic_obstacle(api, replicas, has_detour)).await
+}
+
+/// Whether a node that hears no leader reaches one through other nodes, as when the link between two sites is cut.
+async fn reaches_a_leader(api: &ApiState) -> bool {
+    static LAST: Mutex<Option<(Instant, bool)>> = Mutex::const_new(None);
+    let (came, mut last) = (Instant::now(), LAST.lock().await);
+    if last.is_none_or(|(ended, _)| ended < came) {
+        sleep(LOOK_SPACING).await;
+        let replicas = api.inbox.status().await;
+        let needed = replicas.iter().find(|it| is_needed(api, it));
+        let reaches = match needed.filter(|_| replicas.iter().all(|it| it.leader.is_none())) {
+            None => false,
+            Some(ReplicaStatus { kernel, .. }) => {
+                let read = Operation::Read(Query::Cut, Freshness::Linearizable);
+                matches!(api.inbox.perform(*kernel, read, DETOUR_LIMIT).await, Reply::Read(..))
+            }
+        };
+        *last = Some((Instant::now(), reaches));
+    }
+    last.is_some_and(|(_, reaches)| reaches)
 }
 
 /// Waits until a load balancer can have seen that this node stops, if one has been asking.
@@ -64,7 +89,7 @@ pub async fn give_notice() {
 
 async fn probe(
     api: &ApiState,
-    obstacle: fn(&ApiState, &[ReplicaStatus]) -> Option<String>,
+    obstacle: impl Fn(&ApiState, &[ReplicaStatus]) -> Option<String>,
 ) -> Result<&'static str, ApiError> {
     if *api.phase.borrow() != Phase::Open {
         return Err(ApiError::unavailable("this node is stopping; use another"));
@@ -111,14 +136,14 @@ fn obstacle(api: &ApiState, replicas: &[ReplicaStatus]) -> Option<String> {
 }
 
 /// Trouble of this node's own: it is behind a leader, or it seems to be cut off from every one.
-fn traffic_obstacle(api: &ApiState, replicas: &[ReplicaStatus]) -> Option<String> {
+fn traffic_obstacle(api: &ApiState, replicas: &[ReplicaStatus], has_detour: bool) -> Option<String> {
     let led =
         || replicas.iter().filter(|it| it.leader.is_some() && it.state != ReplicaState::Halted);
     if let Some(behind) = led().find(|replica| !replica.answers && is_needed(api, replica)) {
         return Some(format!("kernel {} is catching up on this node", behind.kernel));
     }
     let is_cut_off = led().next().is_none() && replicas.iter().any(|it| is_needed(api, it));
-    is_cut_off.then(|| "no replica on this node has a leader".to_owned())
+    (is_cut_off && !has_detour).then(|| "no replica on this node has a leader".to_owned())
 }
 
 async fn metrics(State(api): Shared) -> impl IntoResponse {

@@ -67,8 +67,8 @@ pub struct Metrics {
 }
 
 /// What a survey of all nodes found.
-#[derive(Clone, Copy)]
 pub struct Census {
+    pub sites: Vec<crank_control::SiteReport>,
     pub nodes_down: usize,
     pub is_outage: bool,
 }

@@ -98,11 +98,11 @@ impl Scrape<'_> {
 
     fn node(&self, page: &mut Page) {
         let (metrics, member) = (self.metrics, self.map.node(self.me));
-        let zone = member.map_or("", |member| &member.profile.zone);
+        let zone = member.map(|member| member.profile.zone.clone()).unwrap_or_default();
         page.info(
             "crank_node_info",
             "Who this node is.",
-            &[("node", &self.me), ("zone", &zone), ("release", &env!("CARGO_PKG_VERSION"))],
+            &[("node", &self.me), ("site", &zone.site), ("zone", &zone.name), ("release", &env!("CARGO_PKG_VERSION"))],
         );
         let is_draining = member.is_some_and(|member| {
             matches!(member.standing, Standing::Draining | Standing::Removing)
@@ -257,13 +257,23 @@ impl Scrape<'_> {
         ] {
             page.single(name, help, sample);
         }
-        if let Some(census) = *self.metrics.census.lock()
+        if let Some(census) = &*self.metrics.census.lock()
             && leads
         {
             let help = "Nodes that did not answer the control plane's last survey.";
             page.single("crank_control_nodes_down", help, census.nodes_down);
             let help = "1 if so many are down that none is healed around.";
             page.single("crank_control_outage", help, u8::from(census.is_outage));
+            // A cluster in one site is known not to outlast it.
+            if census.sites.len() > 1 {
+                let sites = census.sites.iter();
+                let needed = sites.clone().map(|it| (&it.name, u64::from(it.needed.is_some())));
+                let help = "1 if the cluster could not lose this site now.";
+                page.labelled(("crank_site_needed", "site"), help, needed);
+                let up = sites.filter(|it| !it.lost).map(|it| (&it.name, it.up as u64));
+                let help = "Nodes that answer, in each site that was not declared lost.";
+                page.labelled(("crank_site_nodes_up", "site"), help, up);
+            }
         }
     }
 }

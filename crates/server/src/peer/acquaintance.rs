@@ -145,6 +145,12 @@ impl Peers {
         self.trust.as_ref()?.overdue_s()
     }
 
+    /// Whether this node is a seed with the authority's key.
+    pub fn is_issuing_seed(&self) -> bool {
+        self.trust.as_ref().is_some_and(|trust| trust.is_issuer())
+            && self.settings.seeds.contains(&self.hello.incarnation.address)
+    }
+
     /// Ends a handshake: takes in what the peer has said, and fails unless messages may pass.
     pub(super) async fn admit(&self, theirs: &Hello) -> Result<(), PeerError> {
         let Hello { node, incarnation, to, knows, generation, .. } = theirs;

@@ -275,6 +275,18 @@ impl Nemesis {
                 world.cut(&links);
                 self.agenda.add(end, Move::Mend(links));
             }
+            Fault::Site => {
+                let (shape, site) = (&world.shape, world.shape.site_of(node));
+                let (inside, next) = (shape.site(site), shape.site((site + 1) % shape.sites));
+                let mut links = self.links(world, Fault::Partition, inside.clone());
+                match self.chance.index(3) {
+                    0 => inside.into_iter().for_each(|it| self.take_down(world, it, Death::PowerLoss)),
+                    1 => links.retain(|(from, to)| next.contains(from) || next.contains(to)),
+                    _ => {}
+                }
+                world.cut(&links);
+                self.agenda.add(end, Move::Mend(links));
+            }
             Fault::Clog => {
                 let half = (end - now) / 2;
                 for &member in &group[..=self.chance.index(group.len())] {

@@ -41,7 +41,7 @@ impl World {
         let skipped = self.judge.skipped;
         self.judge = Judge::new(&self.shape);
         self.judge.skipped = skipped;
-        self.network = Network::new(self.chance.fork(), self.shape.pace.message);
+        self.network = Network::new(self.chance.fork(), &self.shape);
         (self.agenda, self.known_batches) = (Agenda::new(), None);
         self.replies.clear();
         for (&node, machine) in &mut self.machines {

@@ -120,7 +120,7 @@ impl World {
                 .kernels()
                 .map(|id| (id, vec![shape.placement.group(id).to_vec()]))
                 .collect(),
-            network: Network::new(chance.fork(), shape.pace.message),
+            network: Network::new(chance.fork(), &shape),
             judge: Judge::new(&shape),
             probes: Probes::default(),
             trace: Trace::new(tracing),

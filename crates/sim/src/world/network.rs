@@ -8,7 +8,7 @@ use crank_node::sizes::encoded_bytes;
 use crank_node::{Message, NodeId};
 
 use super::doubles::Disks;
-use crate::Chance;
+use crate::{Chance, Shape};
 
 /// How many messages are kept to be echoed.
 const ECHOES_MAX: usize = 64;
@@ -56,13 +56,15 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub fn new(chance: Chance, latency: Duration) -> Self {
+    pub fn new(chance: Chance, shape: &Shape) -> Self {
+        let pairs = shape.node_ids().flat_map(|from| shape.node_ids().map(move |to| (from, to)));
+        let distant = pairs.filter(|&(from, to)| shape.site_of(from) != shape.site_of(to));
         Self {
             chance,
-            latency,
+            latency: shape.pace.message,
             weather: Weather::default(),
             bytes_per_second: None,
-            delays: BTreeMap::new(),
+            delays: distant.map(|pair| (pair, shape.site_round_trip / 2)).collect(),
             cuts: BTreeMap::new(),
             clogs: BTreeMap::new(),
             connections: BTreeMap::new(),

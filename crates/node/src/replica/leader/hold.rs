@@ -5,7 +5,6 @@ use std::time::Duration;
 use crank_kernel::Input;
 
 use super::waiting_room::Queued;
-use crate::timing::LONGEST_HOLD;
 use crate::{Instant, Limits};
 
 /// It lasts no longer than its bounds allow, whatever becomes of whoever asked for it. No result depends on it.
@@ -19,7 +18,7 @@ pub struct Hold {
 impl Hold {
     pub fn new(now: Instant, span: Duration, limits: &Limits) -> Self {
         let room = (limits.queued_requests, limits.queued_bytes());
-        Self { until: now + span.min(LONGEST_HOLD), waiting: Vec::new(), room }
+        Self { until: now + span, waiting: Vec::new(), room }
     }
 
     pub fn deadline(&self) -> Instant {

@@ -545,6 +545,7 @@ impl Replica {
             let is_urgent = roll_call || follower.said.eager;
             let silence = cx.since(follower.heard.unwrap_or(lead.elected));
             let notice = ReleaseNotice {
+                round_trip_ms: self.round_trips.longest().as_millis() as u8,
                 is_unheard: silence > cx.config.timing.out_of_touch_after(),
                 checkpoint: lead.quorum.agreed_among(&follower.said.sealed),
                 hashes: lead.quorum.hashes_for(peer, &self.gate, through),

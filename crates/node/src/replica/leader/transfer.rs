@@ -22,7 +22,7 @@ use crate::replica::Replica;
 use crate::speed::Speed;
 use crate::{Instant, Members, NodeId, Remark};
 
-/// A successor may be this many batches behind the leader's kernel, and no more.
+/// A successor may be this many batches behind the leader's kernel, apart from those that are on their way.
 const NEAR_ENOUGH: u64 = 16;
 
 const RELUCTANCE_DOUBLINGS_MAX: u32 = 6;
@@ -143,12 +143,12 @@ impl Replica {
         let (now, timing, me) = (cx.now.steady, cx.config.timing, cx.config.me);
         let (has_kernel, is_hemmed_in) = (self.executor.has_kernel(), self.is_hemmed_in(cx));
         let can_lead = has_kernel && self.is_fit(cx) && !is_hemmed_in;
-        let is_behind = self.is_behind();
+        let (is_behind, near_enough) = (self.is_behind(), NEAR_ENOUGH + self.round_trips.batches());
         let (Lead { quorum, transfer, .. }, members) = (self.role.lead_mut()?, &self.members);
 
         let is_ready = |&(node, follower): &(NodeId, &Follower)| {
             let is_near =
-                follower.said.hashes.last().0.saturating_add(NEAR_ENOUGH) >= self.gate.ran().0;
+                follower.said.hashes.last().0.saturating_add(near_enough) >= self.gate.ran().0;
             // Not one that is about to be removed, unless there is no leading from here.
             (members.voters.contains(&node) || (members.is_voter(node) && !can_lead))
                 && follower.said.fit
@@ -171,7 +171,7 @@ impl Replica {
         if is_behind {
             let committed = self.consensus.committed().0;
             let has_run = |(_, follower): &(NodeId, &Follower)| {
-                follower.said.hashes.last().0.saturating_add(NEAR_ENOUGH) >= committed
+                follower.said.hashes.last().0.saturating_add(near_enough) >= committed
             };
             if let Some(successor) = most_preferred(members, ready.clone().filter(has_run)) {
                 return Some(successor);

@@ -50,7 +50,7 @@ impl Rounds {
         }
     }
 
-    /// The node may have a new URL, zone or release.
+    /// The node may have a new URL, site, zone or release.
     async fn keep_profile(&self) -> String {
         let renew = |map: &Map| map.renew(self.me, &self.profile);
         let mut maps = self.control.watch();
@@ -159,13 +159,14 @@ impl Rounds {
 
 fn census(map: &Map, survey: &Survey) -> Census {
     let nodes_down = map.nodes().filter(|&(node, _)| !survey.is_up(node)).count();
-    Census { nodes_down, is_outage: is_outage(map, |node| survey.is_up(node)) }
+    Census { nodes_down, sites: map.site_reports(&sightings(survey)), is_outage: is_outage(map, |node| survey.is_up(node)) }
 }
 
 /// What the decisions need of a survey.
 pub fn sightings(survey: &Survey) -> crank_control::Survey {
     let sighting = |node, replica: &ReplicaStatus| Sighting {
         state: replica.state,
+        votes: replica.answers,
         leads: replica.leader == Some(node) && replica.committed > BatchIndex(0),
         settled: replica.members.is_settled().then_some(replica.members.epoch),
         has_history: replica.answers && replica.history >= replica.checkpoint,
@@ -176,7 +177,13 @@ pub fn sightings(survey: &Survey) -> crank_control::Survey {
     let nodes = survey.nodes().map(|(node, replicas)| {
         (node, replicas.iter().map(|replica| (replica.kernel, sighting(node, replica))).collect())
     });
+    // A leader that was deposed may not know it yet.
+    let replicas = survey.nodes().flat_map(|(node, all)| all.iter().map(move |it| (node, it)));
+    let mut leaders = Vec::from_iter(replicas.filter(|(node, it)| it.leader == Some(*node)));
+    leaders.sort_by_key(|(_, leader)| leader.term);
     crank_control::Survey {
+        members: leaders.into_iter().map(|(_, it)| (it.kernel, it.members.clone())).collect(),
+        issuers: survey.issuers().collect(),
         nodes: nodes.collect(),
         short_of_room: survey.short_of_room().collect(),
     }

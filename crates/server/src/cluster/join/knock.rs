@@ -130,7 +130,7 @@ pub async fn receive(control: &Control, knock: &Knock) -> Reception {
             Shape { name: charter.name.clone(), kernel: charter.kernel.clone(), ..shape.clone() };
         return Reception::Refused(format!("it belongs to {theirs}, and this node is for {shape}"));
     }
-    if let Err(problem) = map.policy().check_rules(profile) {
+    if let Err(problem) = map.check_profile(profile) {
         return Reception::Refused(problem.detail);
     }
     let incarnations = &control.incarnations;

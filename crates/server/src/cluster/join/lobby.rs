@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use crank_control::{Charter, Map, Profile};
+use crank_control::{Charter, Map, Profile, Sites};
 use crank_node::NodeId;
 use crank_trust::{Holder, now_ms};
 use tokio::io::AsyncReadExt;
@@ -201,6 +201,9 @@ impl Lobby {
         for seed in shape.seeds.iter().filter(|seed| founders.iter().all(|it| it.peer != **seed)) {
             words += &format!("; the seed {seed} is not among them");
         }
+        if let Err(why) = Sites::check_founders(&founders, shape.replicas) {
+            words += &format!("; {why}");
+        }
         words
     }
 
@@ -307,7 +310,7 @@ impl Lobby {
         self.may_found(guests) && guests.waiting.len() + 1 >= shape.founders && {
             let founders = self.founders(guests);
             let is_here = |seed: &String| founders.iter().any(|founder| founder.peer == *seed);
-            founders.len() >= shape.founders && shape.seeds.iter().all(is_here)
+            founders.len() >= shape.founders && shape.seeds.iter().all(is_here) && Sites::check_founders(&founders, shape.replicas).is_ok()
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use crank_kernel::{Answer, CutEnd, Imbalance, InFlight, KernelId, Query, Source};
-use crank_node::{Freshness, LONGEST_HOLD, Operation, Reply};
+use crank_node::{Freshness, Operation, Reply, longest_hold};
 use futures_util::future::join_all;
 use tokio::time::Instant;
 
@@ -74,7 +74,8 @@ impl Cut {
 pub async fn cut(api: &ApiState, close: Option<Terms>) -> Result<Cut, ApiError> {
     // Nobody is kept waiting unless every kernel is there.
     let mut number = latest(&ask_all(api, Freshness::Linearizable).await?);
-    let deadline = Instant::now() + close.map_or(Duration::ZERO, |_| LONGEST_HOLD);
+    let longest = longest_hold(api.surveyor.round_trip());
+    let deadline = Instant::now() + close.map_or(Duration::ZERO, |_| longest);
     let (mut lost_cuts, mut best) = (0, None);
     let outcome = loop {
         let hold = deadline.saturating_duration_since(Instant::now());
@@ -97,7 +98,7 @@ pub async fn cut(api: &ApiState, close: Option<Terms>) -> Result<Cut, ApiError> 
         let cut = best.take().filter(|best| rank(best) < rank(&cut)).unwrap_or(cut);
         // Nothing is accepted until all that was about to end has had its time.
         if Instant::now() >= deadline {
-            break cut.objection(terms).map(|it| it.explain(&cut.ends)).map_or(Ok(cut), Err);
+            break cut.objection(terms).map(|it| it.explain(&cut.ends, longest)).map_or(Ok(cut), Err);
         }
         best = Some(cut);
     };
@@ -148,8 +149,8 @@ async fn ask_all(api: &ApiState, freshness: Freshness) -> Result<Vec<Standing>, 
 }
 
 impl Objection {
-    fn explain(self, ends: &[CutEnd]) -> ApiError {
-        let waited_ms = LONGEST_HOLD.as_millis();
+    fn explain(self, ends: &[CutEnd], waited: Duration) -> ApiError {
+        let waited_ms = waited.as_millis();
         let detail = match self {
             Self::OpenTrades => format!(
                 "trades were still open after {waited_ms} ms, so nothing was closed: {}. `crank tasks` says what \

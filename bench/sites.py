@@ -1,0 +1,134 @@
+"""Trading across sites, and through the loss of one. The generator has no delay to any node, as in the leaders' site."""
+
+import json
+import subprocess
+import time
+
+from rig import RigError, sleep_until, wait_for
+from trading import MARKET, Span, Workload, load_options, verdict
+from workloads import KEY_FIGURES, OPENING_LIMIT_S, at_half_of_saturation, load
+
+QUIET_S = 4
+OUTAGE_S = 5
+GAP_MS_MAX = 1500
+HEALING_S_MAX = 300
+
+
+def waits(rig, settings):
+    figures, round_trip_ms = load(rig, settings), settings["site_rtt_ms"]
+    marks = {"p50_mark_ms": round(1.3 * round_trip_ms + 15, 1), "p99_mark_ms": round(3.5 * round_trip_ms + 40, 1)}
+    met = figures["p50_ms"] <= marks["p50_mark_ms"] and figures["p99_ms"] <= marks["p99_mark_ms"]
+    return figures | marks | {"met": met}
+
+
+def outages(rig, settings):
+    """Each fault on a fresh cluster: every site is cut off and loses power, and then each link of the leaders' site is cut."""
+    faults = [(fault, site) for fault in ("cut", "power") for site in "abc"] + [("cut", "a b"), ("cut", "a c")]
+    runs = {f"{fault} {where}": outage(rig, settings, fault, where) for fault, where in faults}
+    gaps = {name: run["longest_gap_ms"] for name, run in runs.items()}
+    unready = sum(run["unready"] for run in runs.values())
+    return verdict(*runs.values()) | {
+        "gaps_ms": gaps,
+        "given_up": sum(run["given_up"] for run in runs.values()),
+        "unready": unready,
+        "met": max(gaps.values()) <= GAP_MS_MAX and unready == 0,
+        "runs": runs,
+    }
+
+
+def outage(rig, settings, fault, where):
+    with rig.cluster(settings) as cluster:
+        victims, cuts = nodes_of(cluster, where), cuts_of(cluster)
+        trading = cluster.begin(*load_options(settings))
+        failed = sleep_until(trading.start_of_measuring(OPENING_LIMIT_S) + QUIET_S + 0.25)
+        if fault == "power":
+            power_off(cluster, where)
+        else:
+            cuts.write_text(where)
+        sleep_until(failed + OUTAGE_S - 1)
+        unready = sum(node.ask("/trafficz")[0] != 200 for node in cluster.nodes if node not in victims)
+        sleep_until(failed + OUTAGE_S)
+        for node in victims if fault == "power" else []:
+            node.kill()
+            node.start()
+        cuts.unlink()
+        report = trading.report()
+    return verdict(report) | {
+        "longest_gap_ms": report["longest_kernel_gap_ms"],
+        "given_up": report["refused"] + report["unknown"],
+        "unready": unready,
+        "p99_ms_by_second": Span(report).p99s_ms,
+    }
+
+
+def healing(rig, settings):
+    """The leaders' site loses power, and a second later a node elsewhere restarts. Then comes the one command."""
+    with rig.cluster(settings) as cluster:
+        trading = cluster.begin(*load_options(settings))
+        failed = sleep_until(trading.start_of_measuring(OPENING_LIMIT_S) + QUIET_S)
+        power_off(cluster, "a")
+        sleep_until(failed + 1)
+        restarted, asked = nodes_of(cluster, "b")[:2]
+        restarted.kill()
+        restarted.start()
+        wait_for("the node to start", lambda: restarted.ask("/healthz")[0] == 200)
+        ordered = time.time()
+        crank(rig, asked, "sites", "lost", "a")
+        healed = time.time()
+        report = trading.report()
+    is_under_load = healed <= report["started_at_ms"] / 1000 + settings["seconds"]
+    return verdict(report) | {
+        "healed_s": round(healed - ordered, 1),
+        "under_load": is_under_load,
+        "ordered_after_ms": round(1000 * (ordered - failed)),
+        "longest_gap_ms": report["longest_kernel_gap_ms"],
+        "given_up": report["refused"] + report["unknown"],
+        "met": is_under_load and healed - ordered <= HEALING_S_MAX,
+        "p99_ms_by_second": Span(report).p99s_ms,
+    }
+
+
+def nodes_of(cluster, site):
+    return [node for node in cluster.nodes if node.site == site]
+
+
+def cuts_of(cluster):
+    return cluster.nodes[0].data_dir.with_name("cut")
+
+
+def power_off(cluster, site):
+    """Its nodes freeze, so that no connection closes. They are killed later."""
+    cuts_of(cluster).write_text(site)
+    for node in nodes_of(cluster, site):
+        node.pause()
+
+
+def crank(rig, node, *words):
+    command = [rig.build.crank, *words, "--url", node.url, "--json"]
+    ended = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=3 * HEALING_S_MAX)
+    if ended.returncode != 0:
+        raise RigError(f"`crank {' '.join(words)}` failed: {ended.stdout}")
+    return json.loads(ended.stdout)
+
+
+SITES = MARKET | {"nodes": 9, "replicas": 5, "sites": 3, "site_rtt_ms": 30, "skew": "clearing", "in_flight": 16_384}
+WORKLOADS = {
+    "sites-waits": Workload(
+        "the waits over three sites, at half of saturation",
+        at_half_of_saturation(waits),
+        SITES,
+        ["offered_per_s", *KEY_FIGURES[1:4], "p50_mark_ms", "p99_mark_ms", "met"],
+    ),
+    "sites-outages": Workload(
+        "each site is cut off and loses power, and links are cut",
+        at_half_of_saturation(outages),
+        SITES,
+        ["gaps_ms", "given_up", "unready", "met"],
+    ),
+    "sites-healing": Workload(
+        "a site is lost, a node restarts, and `crank sites lost` heals",
+        at_half_of_saturation(healing),
+        SITES | {"contracts": 2_000_000, "seconds": 120},
+        ["healed_s", "under_load", "ordered_after_ms", "longest_gap_ms", "given_up", "met"],
+    ),
+}

@@ -1,0 +1,175 @@
+//! Three sites: seats, leaders, and the loss of one.
+
+use std::collections::BTreeSet;
+
+use crank_control::{Order, Profile, SitePolicy, Sites, Steward, Zone};
+use crank_kernel::KernelId;
+use crank_node::NodeId;
+
+use crate::world::{GRACE_S, World, profile};
+
+fn in_site(number: u64, site: char) -> Profile {
+    Profile { zone: Zone { site: site.into(), name: String::new() }, ..profile(number, 1) }
+}
+
+impl World {
+    /// Each letter is one node's site.
+    fn in_sites(seed: u64, sites: &str, kernels: u32, replicas: usize) -> Self {
+        let founders = (1..).zip(sites.chars()).map(|(number, site)| in_site(number, site));
+        Self::found_by(seed, (founders.collect(), 1), kernels, replicas)
+    }
+
+    /// The sites of these nodes, in their order.
+    fn sites_of(&self, nodes: &[NodeId]) -> String {
+        nodes.iter().map(|&node| &*self.map.node(node).unwrap().profile.zone.site).collect()
+    }
+
+    /// The patterns that the kernels have, but for the control kernel.
+    fn patterns(&self) -> Vec<String> {
+        let groups = self.voters.iter().filter(|(kernel, _)| **kernel != self.map.control());
+        Vec::from_iter(BTreeSet::from_iter(groups.map(|(_, (_, voters))| self.sites_of(voters))))
+    }
+
+    fn fail_site(&mut self, name: &str) {
+        self.down.extend(&Sites::of(&self.map).named(name).unwrap().nodes);
+    }
+
+    fn change(&mut self, change: impl Fn(&mut SitePolicy)) -> Result<(), String> {
+        let facts = self.map.set_site_policy(change).map_err(|it| it.detail)?;
+        self.amend(facts);
+        Ok(())
+    }
+
+    fn seat(&mut self, counts: [usize; 3]) -> Result<(), String> {
+        let replicas = ["a", "b", "c"].map(str::to_owned).into_iter().zip(counts).collect();
+        self.change(|it| it.replicas.clone_from(&replicas))?;
+        self.amend(self.map.resize_for(&replicas));
+        Ok(())
+    }
+
+    fn may_lose(&mut self) -> String {
+        let survey = self.survey();
+        let reports = self.map.site_reports(&survey).into_iter();
+        reports.filter(|it| it.needed.is_none()).map(|it| it.name).collect()
+    }
+}
+
+#[test]
+fn no_site_has_a_majority_however_large_it_is_and_the_first_leads() {
+    let mut world = World::in_sites(1, "aaaaaaaaaabbc", 20, 5);
+    assert_eq!((world.patterns(), world.may_lose()), (vec!["aabbc".into()], "abc".into()));
+    let leaders: Vec<_> = (0..20).map(|it| world.voters[&KernelId(it)].1[0]).collect();
+    assert!((1..=10).all(|node| leaders.iter().filter(|it| it.0 == node).count() == 2));
+
+    let small = World::in_sites(1, "aaaaabc", 2, 3);
+    assert_eq!(small.sites_of(&small.voters[&small.map.control()].1), "abc");
+}
+
+#[test]
+fn a_site_that_is_down_keeps_its_seats_until_it_is_declared_lost_and_gets_them_back() {
+    let mut world = World::in_sites(1, "abcabcabc", 12, 5);
+    world.fail_site("a");
+    world.rest();
+    assert_eq!((world.patterns(), world.moves), (vec!["bbcaa".into()], 0));
+    assert_eq!(world.may_lose(), "a");
+
+    world.change(|it| _ = it.lost.insert("a".into())).unwrap();
+    world.step();
+    assert!(world.moves > 2, "it waits neither for the grace nor for the ration");
+    world.rest();
+    world.check_even();
+    assert_eq!((world.patterns(), world.may_lose()), (vec!["bbccc".into()], "ba".into()));
+
+    world.down.clear();
+    world.rest();
+    assert_eq!(world.patterns(), ["bbccc"]);
+    world.change(|it| it.lost.clear()).unwrap();
+    world.rest();
+    world.check_even();
+    assert_eq!((world.patterns(), world.may_lose()), (vec!["aabbc".into()], "abc".into()));
+}
+
+#[test]
+fn a_dead_node_is_healed_only_within_its_site_and_holds_up_no_other() {
+    let mut world = World::in_sites(1, "aaabbbcaaabbb", 6, 5);
+    world.down.extend([NodeId(7), NodeId(1)]);
+    world.rest();
+    assert_eq!((world.patterns(), world.may_lose()), (vec!["aabbc".into()], "c".into()));
+    assert_eq!(world.map.held_by(NodeId(1)).count(), 0);
+}
+
+#[test]
+fn the_policy_places_replicas_and_leaders() {
+    let mut world = World::in_sites(1, "abcabcabc", 6, 3);
+    world.seat([1, 2, 2]).unwrap();
+    world.change(|it| it.lead = vec!["c".into(), "a".into()]).unwrap();
+    world.rest();
+    world.check_even();
+    assert_eq!(world.patterns(), ["ccabb"]);
+}
+
+#[test]
+fn whatever_would_give_a_site_a_majority_is_refused() {
+    let mut world = World::in_sites(1, "aaaabc", 2, 3);
+    assert!(world.seat([3, 1, 1]).unwrap_err().contains("site a would have a majority"));
+    assert!(world.seat([2, 2, 1]).unwrap_err().contains("site b has 1"));
+    assert!(world.change(|it| it.lead = vec!["x".into()]).unwrap_err().contains("are a, b, c"));
+    for order in [
+        Order::Resize(None, 5),
+        Order::Drain(NodeId(5)),
+        Order::Remove(NodeId(6)),
+        Order::Move(KernelId(0), NodeId(6), NodeId(4)),
+    ] {
+        assert!(order.facts(&world.map).unwrap_err().detail.contains("site"), "{order:?}");
+    }
+    assert!(world.map.admit(&profile(7, 1)).unwrap_err().detail.contains("--site"));
+}
+
+#[test]
+fn a_cluster_takes_up_sites_once_its_last_node_names_one() {
+    let mut world = World::found(1, (6, 1), 4, 3);
+    for (number, site) in (1..).zip("aaabbc".chars()) {
+        assert_eq!(world.moves, 0);
+        world.amend(world.map.renew(NodeId(number), &in_site(number, site)).unwrap());
+        world.rest();
+    }
+    assert_eq!(world.patterns(), ["abc"]);
+}
+
+/// The voters are always a list that was once wanted, so it is enough to look at those.
+#[test]
+fn no_story_gives_a_site_half_of_any_group_even_for_one_step() {
+    for seed in 0..150 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut world = World::in_sites(seed, "abcabcabcab", random.u32(1..12), 3);
+        for turn in 0..30 {
+            let (node, other) = (NodeId(random.u64(1..=11)), NodeId(random.u64(1..=11)));
+            let kernel = KernelId(random.u32(..world.map.control().0));
+            let mut orders = Vec::new();
+            match random.u8(..9) {
+                0 => world.amend(world.map.admit(&in_site(100 + turn, 'c')).unwrap()),
+                1 => _ = world.down.insert(node),
+                2 => world.down.clear(),
+                3 => world.steward = Steward::default(),
+                4 => _ = world.seat(random.choice([[1, 1, 1], [2, 2, 1], [1, 2, 2]]).unwrap()),
+                5 => orders.push([Order::Drain(node), Order::Activate(node)][random.usize(..2)]),
+                6 => orders.extend([Order::Move(kernel, node, other), Order::Unpin(kernel)]),
+                7 => orders.push(Order::Resize(Some(kernel), [3, 5][random.usize(..2)])),
+                _ => orders.push(Order::Remove(node)),
+            }
+            orders.into_iter().for_each(|it| world.amend(it.facts(&world.map).unwrap_or_default()));
+            for _ in 0..random.u32(..GRACE_S) {
+                world.step();
+                for (kernel, group) in world.map.groups() {
+                    let sites = world.sites_of(&group.wanted);
+                    let most = sites.chars().map(|it| sites.matches(it).count()).max().unwrap();
+                    assert!(2 * most < sites.len(), "seed {seed}: kernel {kernel} is in {sites}");
+                }
+            }
+        }
+        world.down.clear();
+        world.rest();
+        println!("seed {seed}");
+        world.check_even();
+    }
+}

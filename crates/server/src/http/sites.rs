@@ -1,0 +1,88 @@
+//! Operators' orders about whole sites. `/v1/cluster` shows how each site stands.
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use crank_control::{Map, SitePolicy, Sites};
+use crank_kernel::{Code, Problem};
+use crank_node::NodeId;
+use crank_trust::Need;
+use serde_json::{Value, json};
+
+use super::directives::Answered;
+use super::nodes::give_up_disks;
+use super::route::{Route, number, object, text};
+use super::{ApiState, Author, Shared};
+use crate::cluster::survey::Survey;
+use crate::timeouts::http_sites::SURVEY_PATIENCE;
+
+type Name = Result<Path<String>, PathRejection>;
+
+/// Of one site in the description of a cluster.
+pub fn schema() -> Value {
+    object(json!({
+        "name": text(), "nodes": number(), "up": number(), "seats": number(), "leads": number(),
+        "moves": number(), "lost": {"type": "boolean"}, "needed": {"type": ["string", "null"]},
+    }))
+}
+
+pub fn routes() -> Vec<Route> {
+    let order = |route: Route, name, summary| {
+        let saved = object(json!({"version": number()}));
+        route.named(name, summary).answers("The map says so from this version on.", saved)
+    };
+    vec![
+        order(
+            Route::post("/v1/sites/{site}/lost", Need::Administer, lose),
+            "siteLost",
+            "Give up the disks of a site that is down, and rebuild its replicas in the others",
+        ),
+        order(
+            Route::post("/v1/sites/{site}/back", Need::Operate, take_back),
+            "siteBack",
+            "Give a site that was lost its replicas again",
+        ),
+    ]
+}
+
+/// The disks come first, since the control kernel may be among those that wait for them.
+async fn lose(State(api): Shared, by: Author, name: Name) -> Answered {
+    let Path(name) = name?;
+    let declare = |policy: &mut SitePolicy| _ = policy.lost.insert(name.clone());
+    let (map, survey) = (api.control.map(), survey(&api).await);
+    map.set_site_policy(declare)?;
+    let nodes = nodes_of(&map, &name)?;
+    match nodes.iter().find(|&&node| survey.is_up(node)) {
+        None => give_up_disks(&api, &nodes, &survey).await?,
+        Some(_) if map.site_policy().lost.contains(&name) => {}
+        Some(node) => {
+            let detail = format!("node {node} answers, so site {name} is not lost; stop its nodes first");
+            return Err(Problem::new(Code::Conflict, detail).into());
+        }
+    }
+    amend(&api, (&by, &format!("SiteLost({name})")), declare).await
+}
+
+async fn take_back(State(api): Shared, by: Author, name: Name) -> Answered {
+    let Path(name) = name?;
+    let survey = survey(&api).await;
+    if !nodes_of(&api.control.map(), &name)?.iter().any(|&node| survey.is_up(node)) {
+        let detail = format!("no node of site {name} answers; start them first");
+        return Err(Problem::new(Code::Conflict, detail).into());
+    }
+    amend(&api, (&by, &format!("SiteBack({name})")), |policy| _ = policy.lost.remove(&name)).await
+}
+
+async fn amend(api: &ApiState, order: (&Author, &str), change: impl Fn(&mut SitePolicy)) -> Answered {
+    let map = api.control.amend_for(Some(order), |map| map.set_site_policy(&change)).await?;
+    Ok(Json(json!({"version": map.version()})))
+}
+
+async fn survey(api: &ApiState) -> Survey {
+    api.surveyor.ask_all(&api.peers, SURVEY_PATIENCE).await
+}
+
+fn nodes_of(map: &Map, name: &str) -> Result<Vec<NodeId>, Problem> {
+    let nodes = Sites::of(map).named(name).map(|site| site.nodes.clone());
+    nodes.map_err(|why| Problem::new(Code::Conflict, why))
+}
