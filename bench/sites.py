@@ -46,7 +46,7 @@ def outage(rig, settings, fault, where):
         else:
             cuts.write_text(where)
         sleep_until(failed + OUTAGE_S - 1)
-        unready = sum(node.ask("/trafficz")[0] != 200 for node in cluster.nodes if node not in victims)
+        unready = sum(node.ask("/readyz/traffic")[0] != 200 for node in cluster.nodes if node not in victims)
         sleep_until(failed + OUTAGE_S)
         for node in victims if fault == "power" else []:
             node.kill()

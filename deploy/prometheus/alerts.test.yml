@@ -76,6 +76,21 @@ tests:
           - {value: 1, labels: '{alertname="CrankMemoryShort", instance="a"}'}
           - {value: 1, labels: '{alertname="CrankReplicaHalted", instance="a", kernel="0"}'}
 
+  - name: a site is down, so another is needed
+    interval: 1m
+    input_series:
+      - {series: 'crank_site_nodes_up{job="crank", instance="a", site="x"}', values: 3 0x4}
+      - {series: 'crank_site_needed{job="crank", instance="a", site="y"}', values: 0 1x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {value: 1, labels: '{alertname="CrankSiteDown", instance="a"}'}
+          - {value: 1, labels: '{alertname="CrankSiteNeeded", instance="a"}'}
+
   - name: a drain is stuck only if nothing leaves
     interval: 1m
     input_series:

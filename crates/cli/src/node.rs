@@ -154,7 +154,10 @@ impl Options {
             advertise: self.advertise,
             via: self.via.into_iter().collect(),
             url: self.url,
-            zone: crank_control::Zone { site: self.site.unwrap_or_default(), name: self.zone.unwrap_or_default() },
+            zone: crank_control::Zone {
+                site: self.site.unwrap_or_default(),
+                name: self.zone.unwrap_or_default(),
+            },
             peer_listen: peer_listen.unwrap_or_else(|| "127.0.0.1:7501".to_owned()),
             http_listen: self.http,
             data_dir: self.data_dir,

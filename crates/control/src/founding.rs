@@ -32,7 +32,8 @@ pub fn check_replicas(replicas: usize, nodes: usize) -> Result<(), String> {
 
 /// The control kernel costs next to nothing, so it has as many replicas as it can, unless fewer would outlast a site.
 pub(crate) fn control_size(nodes: usize, sites: &Sites) -> usize {
-    let fits = |size| sites.is_empty() || (size <= sites.room() && sites.check_spread(size).is_ok());
+    let fits =
+        |size| sites.is_empty() || (size <= sites.room() && sites.check_spread(size).is_ok());
     [5, 3].into_iter().find(|&size| size <= nodes && (size == 3 || fits(size))).unwrap_or(1)
 }
 

@@ -82,7 +82,8 @@ impl Map {
     pub fn check_profile(&self, profile: &Profile) -> Result<(), Problem> {
         self.policy().check_rules(profile)?;
         if profile.zone.site.is_empty() && !Sites::of(self).is_empty() {
-            let detail = format!("every node of this cluster has a site; give {} its --site", profile.peer);
+            let detail =
+                format!("every node of this cluster has a site; give {} its --site", profile.peer);
             return Err(Problem::new(Code::Conflict, detail));
         }
         Ok(())

@@ -60,7 +60,9 @@ impl Presence {
         // Only a kernel that is short of a replica, or must leave a node, is worth a new start.
         let sites = Sites::of(map);
         let must_go = |node| {
-            self.is_lost(node) || sites.has_lost(node) || map.node(node).is_none_or(|it| it.standing != Standing::Active)
+            self.is_lost(node)
+                || sites.has_lost(node)
+                || map.node(node).is_none_or(|it| it.standing != Standing::Active)
         };
         let is_urgent = |kernel| map.group(kernel).is_some_and(|it| it.holders().any(must_go));
         self.hung = self.copies.stalled().filter(|&(kernel, _)| is_urgent(kernel)).collect();

@@ -39,7 +39,8 @@ impl Map {
     /// What gives every kernel as many replicas as these counts add up to.
     pub fn resize_for(&self, replicas: &BTreeMap<String, usize>) -> Vec<Fact> {
         let size = replicas.values().sum();
-        let others = self.groups().filter(|(kernel, it)| *kernel != self.control() && it.size != size);
+        let others =
+            self.groups().filter(|(kernel, it)| *kernel != self.control() && it.size != size);
         let resized = others.map(|(kernel, it)| Fact::Group(kernel, Group { size, ..it.clone() }));
         if replicas.is_empty() { Vec::new() } else { resized.collect() }
     }
@@ -63,10 +64,14 @@ impl Map {
         for (name, &replicas) in &after.replicas {
             let room = sites.named(name)?.room();
             if replicas > room {
-                return Err(format!("{replicas} replicas need as many nodes, and site {name} has {room}"));
+                return Err(format!(
+                    "{replicas} replicas need as many nodes, and site {name} has {room}"
+                ));
             }
             if 2 * replicas > size && size > 1 && sites.iter().count() > 2 {
-                return Err(format!("site {name} would have a majority: {replicas} of {size} replicas"));
+                return Err(format!(
+                    "site {name} would have a majority: {replicas} of {size} replicas"
+                ));
             }
         }
         Ok(())

@@ -117,7 +117,8 @@ impl Steward {
         before: &Group,
     ) -> bool {
         let (group, is_moving) = (layout.group(kernel), before.is_moving());
-        let has_hung = |node| before.joining.contains(&node) && self.presence.has_hung(kernel, node);
+        let has_hung =
+            |node| before.joining.contains(&node) && self.presence.has_hung(kernel, node);
         let must_go = |node| {
             self.presence.is_lost(node)
                 || layout.is_surplus(kernel, node)
@@ -136,15 +137,22 @@ impl Steward {
             let is_useless = (is_shrinking && is_down, is_shrinking && is_idle);
             let is_unsteady = !self.presence.is_steady(node);
             let urgency = (must_go(node), self.presence.is_lost(node), is_down, is_unsteady);
-            (layout.is_surplus(kernel, node), is_useless, urgency, layout.present_home(kernel, node))
+            (
+                layout.is_surplus(kernel, node),
+                is_useless,
+                urgency,
+                layout.present_home(kernel, node),
+            )
         });
         let Some(&worst) = candidates.last() else { return false };
         let home = |instead_of| layout.best_home(kernel, instead_of).filter(|it| !it.is_busy);
         // One whose site has no other node must not hold up the rest.
-        let replacement = candidates.iter().rev().filter(|&&node| must_go(node)).find_map(|&node| {
-            let home = if has_hung(node) { layout.next_home(kernel, node) } else { home(Some(node)) };
-            Some((node, home?.node))
-        });
+        let replacement =
+            candidates.iter().rev().filter(|&&node| must_go(node)).find_map(|&node| {
+                let home =
+                    if has_hung(node) { layout.next_home(kernel, node) } else { home(Some(node)) };
+                Some((node, home?.node))
+            });
         let addition = || home(None).filter(|_| group.wanted.len() < group.size && !is_moving);
         if group.wanted.len() > group.size {
             layout.edit(kernel, |group| group.remove(worst));

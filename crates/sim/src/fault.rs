@@ -123,7 +123,8 @@ impl Fault {
             _ => share,
         };
         // Another draw would change what every seed means, so the simulator adds these itself.
-        let drawn = Self::all().into_iter().filter(|it| !matches!(it, Self::OldMajority | Self::Site));
+        let drawn =
+            Self::all().into_iter().filter(|it| !matches!(it, Self::OldMajority | Self::Site));
         drawn.filter(|&fault| chance.odds(odds(fault))).collect()
     }
 }

@@ -39,13 +39,17 @@ impl Links {
     /// Begins with no cuts, whatever the file said at the last run.
     pub fn start(round_trip: Duration, cuts: PathBuf) -> io::Result<Arc<Self>> {
         let _ = std::fs::remove_file(&cuts);
-        let links =
-            Arc::new(Self { delay: round_trip / 2, cuts: Mutex::default(), changed: Condvar::new() });
+        let links = Arc::new(Self {
+            delay: round_trip / 2,
+            cuts: Mutex::default(),
+            changed: Condvar::new(),
+        });
         let watcher = Arc::clone(&links);
         spawn(move || {
             loop {
                 let text = std::fs::read_to_string(&cuts).unwrap_or_default();
-                let before = std::mem::replace(&mut *watcher.cuts.lock().expect(UNPOISONED), text.clone());
+                let before =
+                    std::mem::replace(&mut *watcher.cuts.lock().expect(UNPOISONED), text.clone());
                 if before != text {
                     watcher.changed.notify_all();
                 }

@@ -147,7 +147,8 @@ impl Plan {
             }
             let site = self.site(id);
             if let Some(site) = &site {
-                command.extend(["--site", site, "--via", &detours[site].join(",")].map(str::to_owned));
+                command
+                    .extend(["--site", site, "--via", &detours[site].join(",")].map(str::to_owned));
             }
             command.push("--auto-init".to_owned());
             command.extend(tuning.restore.is_some().then(|| "--drill".to_owned()));
@@ -169,7 +170,11 @@ impl Plan {
     }
 
     /// Starts the links between sites, and gives each site's `--via`.
-    fn detours(&self, dir: &Path, peer: impl Fn(u16) -> String) -> io::Result<BTreeMap<String, Vec<String>>> {
+    fn detours(
+        &self,
+        dir: &Path,
+        peer: impl Fn(u16) -> String,
+    ) -> io::Result<BTreeMap<String, Vec<String>>> {
         let mut detours = BTreeMap::<_, Vec<_>>::new();
         if self.sites == 0 {
             return Ok(detours);

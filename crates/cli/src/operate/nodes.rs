@@ -177,8 +177,10 @@ async fn list(remote: &Remote, report: Report) -> Result<()> {
         row["leads"] = items(&node["leads"]).count().into();
         row
     };
-    let columns =
-        ["id", "up", "standing", "site", "zone", "replicas", "leads", "release", "rules", "peer", "url"];
+    let columns = [
+        "id", "up", "standing", "site", "zone", "replicas", "leads", "release", "rules", "peer",
+        "url",
+    ];
     let rows: Vec<_> = items(&listed["nodes"]).map(row).collect();
     report.result(&listed, table("nodes", &columns, &rows));
     Ok(())

@@ -160,7 +160,8 @@ impl Policy {
 fn seats(text: &str) -> Result<BTreeMap<String, usize>, String> {
     let mut seats = BTreeMap::new();
     for item in text.split(',').filter(|_| text != "auto") {
-        let parts = item.split_once('=').and_then(|(site, count)| Some((site, count.parse().ok()?)));
+        let parts =
+            item.split_once('=').and_then(|(site, count)| Some((site, count.parse().ok()?)));
         let (site, count) = parts.ok_or_else(|| format!("`{item}` is not SITE=N"))?;
         if seats.insert(sites::name(site)?, count).is_some() {
             return Err(format!("site {site} is named twice"));

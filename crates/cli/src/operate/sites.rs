@@ -33,7 +33,10 @@ pub fn name(text: &str) -> Result<String, String> {
         && text.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
     match is_plain && text.len() <= 63 {
         true => Ok(text.to_owned()),
-        false => Err("a site's name is a letter or digit, and up to 62 more of those, `-`, `_` or `.`".into()),
+        false => {
+            Err("a site's name is a letter or digit, and up to 62 more of those, `-`, `_` or `.`"
+                .into())
+        }
     }
 }
 
@@ -46,7 +49,8 @@ impl Command {
         };
         let order = if is_lost { "lost" } else { "back" };
         let version = orders.give(&format!("/v1/sites/{site}/{order}"), json!({})).await?;
-        let stands = |all: &Cluster| all.sites.iter().all(|it| it.name != *site || it.lost == is_lost);
+        let stands =
+            |all: &Cluster| all.sites.iter().all(|it| it.name != *site || it.lost == is_lost);
         orders.wait_while(version, stands, remaining, check_room).await?;
         let done = format!("site {site} is {order}, and every kernel has all its replicas");
         orders.report(report, json!({"site": site}), done);
@@ -68,7 +72,9 @@ fn check_room(cluster: &Cluster) -> Result<()> {
     let size = cluster.all_kernels().map(|kernel| kernel.size).max().unwrap_or(0);
     let open = || cluster.sites.iter().filter(|site| !site.lost);
     if open().map(|site| site.nodes).sum::<usize>() < size {
-        bail!("the sites that are left have too few nodes for {size} replicas; add nodes, and the kernels heal by themselves");
+        bail!(
+            "the sites that are left have too few nodes for {size} replicas; add nodes, and the kernels heal by themselves"
+        );
     }
     Ok(())
 }
@@ -78,7 +84,9 @@ async fn list(remote: &Remote, report: Report) -> Result<()> {
     let Cluster { sites, round_trip_ms, .. } = serde_json::from_value(described.clone())?;
     let words = match sites.is_empty() {
         true => "this cluster has no sites; start every node with --site".to_owned(),
-        false => format!("{}the longest round trip within a kernel is {round_trip_ms} ms", table(&sites)),
+        false => {
+            format!("{}the longest round trip within a kernel is {round_trip_ms} ms", table(&sites))
+        }
     };
     report.result(&json!({"sites": described["sites"], "round_trip_ms": round_trip_ms}), words);
     Ok(())
@@ -98,7 +106,9 @@ pub fn table(sites: &[Site]) -> String {
 
 fn verdict(Site { name, up, lost, needed, .. }: &Site) -> String {
     match needed {
-        _ if *lost && *up > 0 => format!("it is LOST, but answers; take it back with: crank sites back {name}"),
+        _ if *lost && *up > 0 => {
+            format!("it is LOST, but answers; take it back with: crank sites back {name}")
+        }
         _ if *lost => "it is LOST".to_owned(),
         _ if *up == 0 => format!("it is DOWN; to go on without it: crank sites lost {name}"),
         Some(why) => format!("NO: {why}"),

@@ -62,6 +62,7 @@ mod recoveries;
 mod refusals;
 mod restores;
 mod security;
+mod sites;
 mod spans;
 mod split_firms;
 mod stage;

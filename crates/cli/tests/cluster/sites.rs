@@ -1,0 +1,107 @@
+//! The drills of `docs/operations/sites.md`, under load.
+
+use crank_client::Method;
+use crank_client::api::{Cluster as Described, Site};
+use crank_harness::Cluster;
+
+use crate::stage::{Trading, crank, is_open, open_firm_on, setup};
+
+const SITE_A: [u64; 3] = [1, 4, 7];
+
+fn start_in_sites(nodes: u32, replicas: u32, flags: &[&str]) -> Cluster {
+    let setup = setup(nodes, 2).shape(nodes, 2, replicas).flags(["--site-rtt-ms", "20"]);
+    setup.flags(flags.iter().copied()).start().unwrap()
+}
+
+fn described_by(cluster: &Cluster, node: u64) -> Option<Described> {
+    cluster.get(node, "/v1/cluster").ok()?.json().ok()
+}
+
+/// Until a node sees the sites so: each with its name, seats and leads, and a `!` if the cluster needs it.
+fn wait_for_sites(cluster: &mut Cluster, node: u64, expected: &str) {
+    let show = |Site { name, seats, leads, needed, .. }: &Site| {
+        format!("{name}{seats}:{leads}{}", if needed.is_some() { "!" } else { "" })
+    };
+    let are_so = |cluster: &Cluster| {
+        let sites = described_by(cluster, node)?.sites;
+        let is_at_rest = sites.iter().all(|site| site.moves == 0);
+        (is_at_rest && Vec::from_iter(sites.iter().map(show)).join(" ") == expected).then_some(())
+    };
+    cluster.wait_for(expected, are_so).unwrap();
+}
+
+fn cut(cluster: &Cluster, links: &str) {
+    std::fs::write(cluster.folder().join("cut"), links).unwrap();
+}
+
+#[track_caller]
+fn assert_refused(cluster: &Cluster, words: &str, reason: &str) {
+    let ran = cluster.crank().args(words.split(' ')).output().unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(!ran.status.success() && said.contains(reason), "{said}");
+}
+
+#[test]
+fn one_command_heals_a_lost_site_though_another_node_has_restarted_and_another_takes_it_back() {
+    let mut cluster = start_in_sites(9, 5, &["--sites", "3", "--secure"]);
+    wait_for_sites(&mut cluster, 2, "a2:2 b2:0 c1:0");
+    assert_refused(&cluster, "sites lost a", "node 1 answers");
+    assert_refused(&cluster, "sites lost x", "the sites are a, b, c");
+    let (firm, trading) = (open_firm_on(&cluster, 0), Trading::begin(&mut cluster));
+
+    let control = cluster.describe().unwrap().control.unwrap();
+    let restarted = control.wanted.into_iter().find(|node| node % 3 == 2).unwrap();
+    cluster.kill(&[&SITE_A[..], &[restarted]].concat()).unwrap();
+    cluster.restart(&[restarted]).unwrap();
+    assert_refused(&cluster, "sites back a", "start them first");
+    crank(&cluster, &["sites", "lost", "a"]);
+    wait_for_sites(&mut cluster, 2, "b2:2 c3:0! a0:0");
+    trading.goes_on(&mut cluster);
+
+    // One of its machines has kept its disk.
+    SITE_A[1..].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    cluster.restart(&SITE_A).unwrap();
+    let is_up = |it: &Cluster| described_by(it, 2).filter(|it| it.nodes.iter().all(|it| it.up));
+    cluster.wait_for("site a to answer", is_up).unwrap();
+    crank(&cluster, &["sites", "back", "a"]);
+    wait_for_sites(&mut cluster, 2, "a2:2 b2:0 c1:0");
+    trading.goes_on(&mut cluster);
+    trading.finish();
+    assert!(is_open(&cluster, &firm));
+}
+
+#[test]
+fn leaders_follow_the_policy_through_cuts_and_a_site_behind_a_cut_link_still_serves() {
+    let mut cluster = start_in_sites(6, 3, &["--sites", "3"]);
+    assert_refused(&cluster, "policy --sites a=2,b=1", "site a would have a majority");
+    crank(&cluster, &["policy", "--sites", "a=1,b=2,c=2", "--lead", "c,b"]);
+    wait_for_sites(&mut cluster, 1, "c2:2 b2:0 a1:0");
+    let trading = Trading::begin(&mut cluster);
+
+    cut(&cluster, "b c");
+    let hears_no_leader = |it: &Cluster| it.get(2, "/readyz").ok().filter(|it| it.status == 503);
+    cluster.wait_for("site b to miss its leaders", hears_no_leader).unwrap();
+    let is_ready = |it: &Cluster| {
+        let answer = it.http(2, (Method::GET, "/readyz/traffic"), &[], "").ok()?;
+        (answer.status == 200).then_some(())
+    };
+    cluster.wait_for("site b to take traffic all the same", is_ready).unwrap();
+    trading.goes_on(&mut cluster);
+
+    cut(&cluster, "c");
+    wait_for_sites(&mut cluster, 1, "c2:0 b2:2! a1:0!");
+    let metrics = |it: &Cluster, node| {
+        Some(String::from_utf8_lossy(&it.get(node, "/metrics").ok()?.body).into_owned())
+    };
+    let warns = |it: &Cluster| {
+        let all: String = [1, 2, 4, 5].into_iter().filter_map(|node| metrics(it, node)).collect();
+        let lines = ["crank_site_needed{site=\"a\"} 1", "crank_site_nodes_up{site=\"c\"} 0"];
+        lines.iter().all(|line| all.contains(line)).then_some(())
+    };
+    cluster.wait_for("the metrics to say so", warns).unwrap();
+    trading.goes_on(&mut cluster);
+
+    cut(&cluster, "");
+    wait_for_sites(&mut cluster, 1, "c2:2 b2:0 a1:0");
+    trading.finish();
+}

@@ -39,7 +39,13 @@ pub struct World {
 
 pub fn profile(number: u64, zones: u64) -> Profile {
     let (peer, zone) = (format!("host-{number}:7501"), format!("zone-{}", number % zones));
-    Profile { url: format!("http://{peer}"), peer, zone: zone.into(), release: "1".to_owned(), rules: 1 }
+    Profile {
+        url: format!("http://{peer}"),
+        peer,
+        zone: zone.into(),
+        release: "1".to_owned(),
+        rules: 1,
+    }
 }
 
 impl World {
@@ -48,7 +54,12 @@ impl World {
         Self::found_by(seed, (founders, zones), kernels, replicas)
     }
 
-    pub fn found_by(seed: u64, (founders, zones): (Vec<Profile>, u64), kernels: u32, replicas: usize) -> Self {
+    pub fn found_by(
+        seed: u64,
+        (founders, zones): (Vec<Profile>, u64),
+        kernels: u32,
+        replicas: usize,
+    ) -> Self {
         let charter = Charter { name: "toy".to_owned(), id: seed, kernel: Settings::new(kernels) };
         let map = Map::found(charter, founders, replicas);
         let voters = map.groups().map(|(id, group)| (id, (0, group.wanted.clone()))).collect();
@@ -227,7 +238,8 @@ impl World {
                 let there = group.wanted.iter().filter(|&&it| site(it) == site(near));
                 there.map(|&node| in_zone(node)).max().unwrap_or(0)
             };
-            let is_better = |node: &&NodeId| !group.holds(**node) && in_zone(**node) + 1 < most(**node);
+            let is_better =
+                |node: &&NodeId| !group.holds(**node) && in_zone(**node) + 1 < most(**node);
             assert_eq!(loads.keys().find(is_better), None, "{kernel} {group}");
         }
         for zone in loads.keys().map(|&node| self.zone(node)).collect::<BTreeSet<_>>() {

@@ -121,7 +121,8 @@ impl ElectionTimer {
 
     /// A peer has asked whether it could win, and its log is good enough for this replica. It gets a turn before this one stands.
     pub fn give_way(&mut self, cx: &Context) {
-        self.campaign_at = self.campaign_at.max(cx.now.steady + cx.config.timing.campaign_turn(self.round_trip));
+        self.campaign_at =
+            self.campaign_at.max(cx.now.steady + cx.config.timing.campaign_turn(self.round_trip));
     }
 
     /// The same, but its log is too short. It has given up on the leader too, so it would now vote for this replica.

@@ -170,7 +170,8 @@ impl Replica {
         let keeps_up = match &self.role {
             Role::Leader(lead) => released >= lead.first,
             Role::Follower(following) => following.leader_released.is_some_and(|theirs| {
-                released > BatchIndex(0) && released.0 + KEEPING_UP + self.round_trips.batches() >= theirs.0
+                released > BatchIndex(0)
+                    && released.0 + KEEPING_UP + self.round_trips.batches() >= theirs.0
             }),
         };
         let is_whole = self.rejoin.is_caught_up();

@@ -203,7 +203,8 @@ impl Replica {
         let is_sound = |follower: &Follower| {
             follower.said.fit
                 && follower.heard.is_some_and(|heard| cx.since(heard) < cx.config.timing.live_for())
-                && follower.said.released.0.saturating_add(KEEPING_UP + self.round_trips.batches()) >= self.gate.released().0
+                && follower.said.released.0.saturating_add(KEEPING_UP + self.round_trips.batches())
+                    >= self.gate.released().0
                 && follower.said.history >= history
                 && follower.said.held >= held
         };

@@ -171,7 +171,15 @@ impl Desk {
         let is_short_of_room = self.metrics.disk_short.load(Relaxed)
             || self.metrics.memory.lock().0 != crank_kernel::Memory::Enough;
         let fetched = self.metrics.files_fetched.lock().clone();
-        NodeStatus { version, replicas, reading, certificate_left_s, is_issuer, is_short_of_room, fetched }
+        NodeStatus {
+            version,
+            replicas,
+            reading,
+            certificate_left_s,
+            is_issuer,
+            is_short_of_room,
+            fetched,
+        }
     }
 
     async fn intervene(

@@ -222,7 +222,11 @@ async fn give_up(State(api): Shared, body: Body) -> Answered {
     Ok(Json(json!({"nodes": nodes})))
 }
 
-pub async fn give_up_disks(api: &ApiState, nodes: &[NodeId], survey: &Survey) -> Result<(), ApiError> {
+pub async fn give_up_disks(
+    api: &ApiState,
+    nodes: &[NodeId],
+    survey: &Survey,
+) -> Result<(), ApiError> {
     let incarnations = &api.control.incarnations;
     let lost = vacancies::give_up(&api.control.map(), incarnations, nodes, |it| survey.is_up(it))?;
     tracing::warn!("an operator has given up the disks of nodes {nodes:?}");

@@ -5,7 +5,7 @@ use axum::http::{Version, header};
 use axum::response::IntoResponse;
 use crank_control::Group;
 use crank_kernel::Query;
-use crank_node::{Freshness, Operation, Reply, ReplicaState, ReplicaStatus};
+use crank_node::{Freshness, Operation, ReplicaState, ReplicaStatus, Reply};
 use crank_trust::Need;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -14,7 +14,9 @@ use super::error::ApiError;
 use super::route::{Route, text};
 use super::{ApiState, Phase, Shared};
 use crate::metrics::Scrape;
-use crate::timeouts::http_probes::{BALANCER_NOTICE, BALANCER_SILENCE_MAX, DETOUR_LIMIT, LOOK_SPACING};
+use crate::timeouts::http_probes::{
+    BALANCER_NOTICE, BALANCER_SILENCE_MAX, DETOUR_LIMIT, LOOK_SPACING,
+};
 
 static LAST_BALANCER_PROBE: parking_lot::Mutex<Option<Instant>> = parking_lot::Mutex::new(None);
 
@@ -136,7 +138,11 @@ fn obstacle(api: &ApiState, replicas: &[ReplicaStatus]) -> Option<String> {
 }
 
 /// Trouble of this node's own: it is behind a leader, or it seems to be cut off from every one.
-fn traffic_obstacle(api: &ApiState, replicas: &[ReplicaStatus], has_detour: bool) -> Option<String> {
+fn traffic_obstacle(
+    api: &ApiState,
+    replicas: &[ReplicaStatus],
+    has_detour: bool,
+) -> Option<String> {
     let led =
         || replicas.iter().filter(|it| it.leader.is_some() && it.state != ReplicaState::Halted);
     if let Some(behind) = led().find(|replica| !replica.answers && is_needed(api, replica)) {

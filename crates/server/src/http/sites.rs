@@ -56,7 +56,8 @@ async fn lose(State(api): Shared, by: Author, name: Name) -> Answered {
         None => give_up_disks(&api, &nodes, &survey).await?,
         Some(_) if map.site_policy().lost.contains(&name) => {}
         Some(node) => {
-            let detail = format!("node {node} answers, so site {name} is not lost; stop its nodes first");
+            let detail =
+                format!("node {node} answers, so site {name} is not lost; stop its nodes first");
             return Err(Problem::new(Code::Conflict, detail).into());
         }
     }
@@ -73,7 +74,11 @@ async fn take_back(State(api): Shared, by: Author, name: Name) -> Answered {
     amend(&api, (&by, &format!("SiteBack({name})")), |policy| _ = policy.lost.remove(&name)).await
 }
 
-async fn amend(api: &ApiState, order: (&Author, &str), change: impl Fn(&mut SitePolicy)) -> Answered {
+async fn amend(
+    api: &ApiState,
+    order: (&Author, &str),
+    change: impl Fn(&mut SitePolicy),
+) -> Answered {
     let map = api.control.amend_for(Some(order), |map| map.set_site_policy(&change)).await?;
     Ok(Json(json!({"version": map.version()})))
 }

@@ -102,7 +102,12 @@ impl Scrape<'_> {
         page.info(
             "crank_node_info",
             "Who this node is.",
-            &[("node", &self.me), ("site", &zone.site), ("zone", &zone.name), ("release", &env!("CARGO_PKG_VERSION"))],
+            &[
+                ("node", &self.me),
+                ("site", &zone.site),
+                ("zone", &zone.name),
+                ("release", &env!("CARGO_PKG_VERSION")),
+            ],
         );
         let is_draining = member.is_some_and(|member| {
             matches!(member.standing, Standing::Draining | Standing::Removing)

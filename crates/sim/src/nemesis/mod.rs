@@ -280,7 +280,9 @@ impl Nemesis {
                 let (inside, next) = (shape.site(site), shape.site((site + 1) % shape.sites));
                 let mut links = self.links(world, Fault::Partition, inside.clone());
                 match self.chance.index(3) {
-                    0 => inside.into_iter().for_each(|it| self.take_down(world, it, Death::PowerLoss)),
+                    0 => inside
+                        .into_iter()
+                        .for_each(|it| self.take_down(world, it, Death::PowerLoss)),
                     1 => links.retain(|(from, to)| next.contains(from) || next.contains(to)),
                     _ => {}
                 }

@@ -194,14 +194,18 @@ impl Stage {
     }
 
     fn call(&mut self, node: Node, call: Call, key: Option<String>) -> String {
+        let (kernel, title) = (self.home(&call), format!("{} {}", call.actor, call.method));
+        let operation = self.operation(call, key);
+        format!("{title}: {}", spell(self.ask(node, kernel, operation), None))
+    }
+
+    fn operation(&mut self, call: Call, key: Option<String>) -> Operation {
         self.keys += 1;
         let key = Key::Text(key.unwrap_or_else(|| self.keys.to_string()));
-        let (kernel, Call { actor, method, argument }) = (self.home(&call), call);
-        let title = format!("{actor} {method}");
+        let Call { actor, method, argument } = call;
         let argument = encode(&argument);
         let request = Request { principal: String::new(), key, actor, method, argument };
-        let reply = self.ask(node, kernel, Operation::Call(request, Until::Finished));
-        format!("{title}: {}", spell(reply, None))
+        Operation::Call(request, Until::Finished)
     }
 
     fn read(&mut self, node: Node, view: &Call, member: &str, stale: bool) -> String {

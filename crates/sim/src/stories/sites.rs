@@ -71,7 +71,9 @@ fn every_replica_learns_the_round_trip() {
 #[test]
 fn any_site_may_be_lost_and_it_takes_one_election_at_most() {
     let app = tidewater();
-    for (round_trip_ms, seed) in [1, 30, 70, 100].into_iter().flat_map(|it| (0..6).map(move |seed| (it, seed))) {
+    for (round_trip_ms, seed) in
+        [1, 30, 70, 100].into_iter().flat_map(|it| (0..6).map(move |seed| (it, seed)))
+    {
         let (mut stage, site) = (Stage::in_sites(&app, round_trip_ms, seed), seed % 3);
         let door = NodeId((site + 1) % 3 + 1);
         let (term, began) = (stage.term_at(door), stage.world.now());

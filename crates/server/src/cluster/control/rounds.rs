@@ -159,7 +159,11 @@ impl Rounds {
 
 fn census(map: &Map, survey: &Survey) -> Census {
     let nodes_down = map.nodes().filter(|&(node, _)| !survey.is_up(node)).count();
-    Census { nodes_down, sites: map.site_reports(&sightings(survey)), is_outage: is_outage(map, |node| survey.is_up(node)) }
+    Census {
+        nodes_down,
+        sites: map.site_reports(&sightings(survey)),
+        is_outage: is_outage(map, |node| survey.is_up(node)),
+    }
 }
 
 /// What the decisions need of a survey.

@@ -310,7 +310,9 @@ impl Lobby {
         self.may_found(guests) && guests.waiting.len() + 1 >= shape.founders && {
             let founders = self.founders(guests);
             let is_here = |seed: &String| founders.iter().any(|founder| founder.peer == *seed);
-            founders.len() >= shape.founders && shape.seeds.iter().all(is_here) && Sites::check_founders(&founders, shape.replicas).is_ok()
+            founders.len() >= shape.founders
+                && shape.seeds.iter().all(is_here)
+                && Sites::check_founders(&founders, shape.replicas).is_ok()
         }
     }
 

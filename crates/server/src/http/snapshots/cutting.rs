@@ -98,7 +98,10 @@ pub async fn cut(api: &ApiState, close: Option<Terms>) -> Result<Cut, ApiError> 
         let cut = best.take().filter(|best| rank(best) < rank(&cut)).unwrap_or(cut);
         // Nothing is accepted until all that was about to end has had its time.
         if Instant::now() >= deadline {
-            break cut.objection(terms).map(|it| it.explain(&cut.ends, longest)).map_or(Ok(cut), Err);
+            break cut
+                .objection(terms)
+                .map(|it| it.explain(&cut.ends, longest))
+                .map_or(Ok(cut), Err);
         }
         best = Some(cut);
     };
