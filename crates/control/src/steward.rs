@@ -154,7 +154,8 @@ impl Steward {
                 Some((node, home?.node))
             });
         let addition = || home(None).filter(|_| group.wanted.len() < group.size && !is_moving);
-        if group.wanted.len() > group.size {
+        let can_spare = layout.sites().is_empty() || layout.is_surplus(kernel, worst);
+        if group.wanted.len() > group.size && can_spare {
             layout.edit(kernel, |group| group.remove(worst));
         } else if let Some((from, to)) = replacement {
             layout.edit(kernel, |group| group.replace(from, to));

@@ -129,7 +129,7 @@ fn whatever_would_give_a_site_a_majority_is_refused() {
 fn a_cluster_takes_up_sites_once_its_last_node_names_one() {
     let mut world = World::found(1, (6, 1), 4, 3);
     for (number, site) in (1..).zip("aaabbc".chars()) {
-        assert_eq!(world.moves, 0);
+        assert!(Sites::of(&world.map).is_empty());
         world.amend(world.map.renew(NodeId(number), &in_site(number, site)).unwrap());
         world.rest();
     }
