@@ -184,7 +184,10 @@ impl<'a> Layout<'a> {
     /// Tells whether a node's site has a seat left for a kernel, once one of its replicas has gone.
     fn has_seat(&self, kernel: KernelId, besides: Option<NodeId>) -> impl Fn(NodeId) -> bool {
         let group = self.group(kernel);
-        let mut free = self.sites.seats(group.size);
+        // A kernel that has yet to grow replaces a replica by the seats of its present size.
+        let present = group.wanted.len();
+        let is_kept = besides.is_some() && present < group.size && present % 2 == 1;
+        let mut free = self.sites.seats(if is_kept { present } else { group.size });
         let others = group.wanted.iter().filter(|&&node| Some(node) != besides);
         for rank in others.filter_map(|&node| self.sites.rank(node)) {
             free[rank] = free[rank].saturating_sub(1);
