@@ -71,7 +71,7 @@ pub(crate) enum Body {
     /// From a door whose calls go unanswered, to the leader in `term`: which of them does it hold?
     Inquiry { slip: Slip, term: u64 },
 
-    /// From the leader of another kernel, by a way through carriers that its stream might take. The answer goes back by the same.
+    /// From the leader of another kernel, by a way through carriers that has lost something. The answer goes back by the same.
     WayTrial { from: KernelId, is_answer: bool },
 }
 
@@ -307,9 +307,20 @@ impl Message {
         }
     }
 
+    /// Whether it may wait for the next packet between a leader and its carrier.
+    pub(crate) fn can_ride(&self) -> bool {
+        matches!(self.body, Body::Stream { .. } | Body::Return { response: Response::Reply(_), .. })
+            || self.is_input()
+    }
+
     /// Whether it is a packet from one kernel to another.
     pub fn is_stream(&self) -> bool {
         matches!(self.body, Body::Stream { .. })
+    }
+
+    /// Whether it goes through a leader's followers, to save that leader packets.
+    pub fn is_carried(&self) -> bool {
+        self.detour.as_ref().is_some_and(|it| it.way.is_carried())
     }
 
     /// The node that wrote it, if it comes through others.

@@ -39,6 +39,9 @@ struct Arguments {
     /// Use this cluster, with the production limits, instead of drawing one.
     #[arg(long, num_args = 3, value_names = ["NODES", "KERNELS", "REPLICAS"])]
     cluster: Option<Vec<u32>>,
+    /// In that cluster, followers carry for a leader that has more packets a second than this.
+    #[arg(long, requires = "cluster", default_value_t = crank_node::Limits::default().direct_packets)]
+    direct_packets: u32,
     /// Deal that cluster's nodes out to three sites, with this round trip between them.
     #[arg(long, value_name = "MS", requires = "cluster")]
     site_rtt_ms: Option<u64>,
@@ -130,7 +133,8 @@ impl Arguments {
         simulator.allowed = &simulator.allowed - &without;
         simulator.forced.extend(&self.with);
         if let Some(&[nodes, kernels, replicas]) = self.cluster.as_deref() {
-            let shape = Shape::new(nodes.into(), kernels, replicas as usize);
+            let mut shape = Shape::new(nodes.into(), kernels, replicas as usize);
+            shape.limits.direct_packets = self.direct_packets;
             let in_sites = |ms| shape.clone().in_sites(3, Duration::from_millis(ms));
             simulator.shape = Some(self.site_rtt_ms.map(in_sites).unwrap_or(shape));
         }
@@ -169,6 +173,7 @@ impl Arguments {
             }
             if let Some([nodes, kernels, replicas]) = self.cluster.as_deref() {
                 again += &format!(" --cluster {nodes} {kernels} {replicas}");
+                again += &format!(" --direct-packets {}", self.direct_packets);
             }
             println!("seed {seed} ({shape}) failed {failure}\n    {again}");
         }

@@ -337,7 +337,7 @@ impl Streams {
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {
         let message = match frame {
-            Frame::Limits(_) => return true,
+            Frame::Limits(_) | Frame::Flush(_) | Frame::Flushed(_) => return true,
             Frame::Backpressure(..) | Frame::Ping | Frame::Ceiling(_) => return true,
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::Resume(vat) => return self.slots.owner(*vat) == self.id,
@@ -349,9 +349,7 @@ impl Streams {
             return false;
         }
         if let Frame::Prompt(_) = frame {
-            return Letter::txn_message(letter)
-                .and_then(TxnMessage::read)
-                .is_some_and(|it| it.is_prompt());
+            return Letter::txn_message(letter).is_some_and(TxnMessage::is_prompt_in);
         }
         if let Some(bytes) = Letter::txn_message(letter) {
             first_callee(bytes)
