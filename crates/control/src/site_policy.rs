@@ -36,13 +36,15 @@ impl Map {
         Ok(vec![Fact::Note(NOTE.to_owned(), Some(note.into()))])
     }
 
-    /// What gives every kernel as many replicas as these counts add up to.
-    pub fn resize_for(&self, replicas: &BTreeMap<String, usize>) -> Vec<Fact> {
-        let size = replicas.values().sum();
+    /// What gives every kernel as many replicas as these counts add up to, or why the sites cannot have them.
+    pub fn resize_for(&self, replicas: &BTreeMap<String, usize>) -> Result<Vec<Fact>, Problem> {
+        if replicas.is_empty() {
+            return Ok(Vec::new());
+        }
+        let size = self.check_counts(replicas).map_err(|it| Problem::new(Code::Conflict, it))?;
         let others =
             self.groups().filter(|(kernel, it)| *kernel != self.control() && it.size != size);
-        let resized = others.map(|(kernel, it)| Fact::Group(kernel, Group { size, ..it.clone() }));
-        if replicas.is_empty() { Vec::new() } else { resized.collect() }
+        Ok(others.map(|(kernel, it)| Fact::Group(kernel, Group { size, ..it.clone() })).collect())
     }
 
     fn check_site_policy(&self, before: &SitePolicy, after: &SitePolicy) -> Result<(), String> {
@@ -56,12 +58,14 @@ impl Map {
                 return Err(format!("{name} is the last site"));
             }
         }
-        if after.replicas == before.replicas || after.replicas.is_empty() {
-            return Ok(());
-        }
-        let size = after.replicas.values().fold(0, |sum: usize, &it| sum.saturating_add(it));
+        Ok(())
+    }
+
+    fn check_counts(&self, replicas: &BTreeMap<String, usize>) -> Result<usize, String> {
+        let sites = Sites::of(self);
+        let size = replicas.values().fold(0, |sum: usize, &it| sum.saturating_add(it));
         check_replicas(size, self.active())?;
-        for (name, &replicas) in &after.replicas {
+        for (name, &replicas) in replicas {
             let room = sites.named(name)?.room();
             if replicas > room {
                 return Err(format!(
@@ -74,6 +78,6 @@ impl Map {
                 ));
             }
         }
-        Ok(())
+        sites.check_spread(size).map(|()| size)
     }
 }

@@ -64,7 +64,7 @@ fn prometheus_sees_a_cluster_work_and_fail() {
     fs::create_dir(&store).unwrap();
     fs::create_dir(&kernels).unwrap();
     point_link_at(&kernels);
-    let flags = ["--secure", "--allow-faults", "--archive", store.to_str().unwrap()];
+    let flags = ["--secure", "--sites=3", "--allow-faults", "--archive", store.to_str().unwrap()];
     let (programs, mut cluster) = (
         programs(),
         setup(3, 2).flags(flags).flags(["--checkpoint-bytes", "200000"]).start().unwrap(),

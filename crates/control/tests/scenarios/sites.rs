@@ -42,8 +42,8 @@ impl World {
 
     fn seat(&mut self, counts: [usize; 3]) -> Result<(), String> {
         let replicas = ["a", "b", "c"].map(str::to_owned).into_iter().zip(counts).collect();
+        self.amend(self.map.resize_for(&replicas).map_err(|it| it.detail)?);
         self.change(|it| it.replicas.clone_from(&replicas))?;
-        self.amend(self.map.resize_for(&replicas));
         Ok(())
     }
 

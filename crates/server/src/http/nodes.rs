@@ -295,7 +295,7 @@ async fn set_policy(State(api): Shared, by: Author, body: Body) -> Answered {
                 changes.sites.iter().for_each(|it| policy.replicas.clone_from(it));
                 changes.lead.iter().for_each(|it| policy.lead.clone_from(it));
             })?);
-            facts.extend(changes.sites.iter().flat_map(|it| map.resize_for(it)));
+            facts.extend(map.resize_for(&changes.sites.clone().unwrap_or_default())?);
         }
         Ok(facts)
     };
