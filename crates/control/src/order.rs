@@ -37,7 +37,8 @@ impl Order {
         match self {
             Self::Drain(node) => stand(map, node, Standing::Draining),
             Self::Activate(node) => stand(map, node, Standing::Active),
-            Self::Remove(node) if map.can_forget(node) => stand(map, node, Standing::Removed),
+            Self::Remove(node) if map.can_forget(node) => stand(map, node, Standing::Removing)
+                .and_then(|_| stand(map, node, Standing::Removed)),
             Self::Remove(node) => stand(map, node, Standing::Removing),
             Self::Move(kernel, from, to) => shift(map, kernel, from, to),
             Self::Lead(kernel, node) if !group(map, kernel)?.wanted.contains(&node) => refuse(
