@@ -62,7 +62,11 @@ mod recoveries;
 mod refusals;
 mod restores;
 mod security;
+<<<<<<< HEAD
 mod sinks;
+=======
+mod sites;
+>>>>>>> trunk
 mod spans;
 mod split_firms;
 mod sql;
