@@ -62,11 +62,8 @@ mod recoveries;
 mod refusals;
 mod restores;
 mod security;
-<<<<<<< HEAD
 mod sinks;
-=======
 mod sites;
->>>>>>> trunk
 mod spans;
 mod split_firms;
 mod sql;
