@@ -121,6 +121,9 @@ impl Replica {
         if matches!(speech, Speech::ReleaseNotice(_) | Speech::StatusReport(_)) {
             self.attendance.hear_echo(reading.echo_ms);
         }
+        if matches!(speech, Speech::StatusReport(_)) {
+            self.round_trips.measure(from, reading.echo_ms, cx.now.steady);
+        }
         if let Some((lead, echo_ms)) = self.role.lead_mut().zip(reading.echo_ms) {
             let echo = Instant(Duration::from_millis(echo_ms));
             lead.streams.carriers_mut().hear(from, echo, cx.now.steady);
