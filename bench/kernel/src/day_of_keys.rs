@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Kernel, KernelId, Key, Settings};
+use crank_kernel::{BatchIndex, Kernel, KernelId, Key, Settings, Time};
 use crank_node::archive::{Order, Recorded, Report};
 use crank_storage::checkpoint::{MANIFEST, Manifest};
 use crank_storage::{Archive, ArchiveConfig, ObjectStore, Store, Tuning};
@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::exchange::{Contract, Exchange, START, Spent, cpu_time};
+use crate::exchange::{self, Contract, Exchange, START, Spent, cpu_time};
 use crate::{Bench, resident_bytes};
 
 /// As at Tidewater's peak.
@@ -53,7 +53,7 @@ pub fn run(bench: &Bench, keys: usize, kernels: usize) -> Result<()> {
     full.iter_mut().try_for_each(|replica| replica.repeat(repeats))?;
     println!("a repeat: {:.1?}", began.elapsed() / (repeats * kernels) as u32);
 
-    for (name, key) in [("UUIDv7", uuid_v7 as fn(u128) -> Key), ("text", text)] {
+    for (name, key) in [("UUIDv7", uuid_v7 as fn(u128, Time) -> Key), ("text", text)] {
         let mut cpu = [Duration::ZERO; 2];
         let rounds = bench.settlements.div_ceil(kernels * KEYS_A_BATCH);
         for _ in 0..rounds {
@@ -124,7 +124,7 @@ impl Replica {
     }
 
     /// Settles one batch of trades, and returns the CPU time.
-    fn settle(&mut self, key: fn(u128) -> Key) -> Result<Duration> {
+    fn settle(&mut self, key: fn(u128, Time) -> Key) -> Result<Duration> {
         let exchange = &mut self.exchange;
         (exchange.key, exchange.spent) = (key, Spent::default());
         let first = exchange.requests as usize;
@@ -161,11 +161,11 @@ fn contract(number: usize) -> Contract {
     Contract { id: format!("c{number}"), buyer: "buyer".into(), seller: "seller".into(), symbol: 0 }
 }
 
-fn uuid_v7(number: u128) -> Key {
-    let made_ms = u128::from(START.0) + number / KEYS_A_BATCH as u128;
-    Key::Uuid((made_ms << 80 | 7 << 76 | 0b10 << 62 | number).to_be_bytes())
+/// A repeat has the same key at any time.
+fn uuid_v7(number: u128, _: Time) -> Key {
+    exchange::uuid_v7(number, Time(START.0 + number as u64 / KEYS_A_BATCH as u64))
 }
 
-fn text(number: u128) -> Key {
+fn text(number: u128, _: Time) -> Key {
     Key::Text(format!("order-{number}"))
 }

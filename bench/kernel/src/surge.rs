@@ -265,13 +265,9 @@ impl Run {
         let trade @ Trade { qty, price, .. } = self.trades[number];
         let actor = ActorId::new("contract", self.surge.contract(number, trade).id);
         let inbox = &mut self.inboxes[self.exchange.home(&actor)];
-        let request = Request {
-            principal: String::new(),
-            key: Key::Uuid((1 << 48 | number as u128).to_be_bytes()),
-            actor,
-            method: "settle".into(),
-            argument: serde_cbor_2::to_vec(&json!({"price": price, "qty": qty}))?.into(),
-        };
+        let key = Key::Uuid((1 << 48 | number as u128).to_be_bytes());
+        let argument = serde_cbor_2::to_vec(&json!({"price": price, "qty": qty}))?;
+        let request = Request::new("", &key, actor.address(), "settle", &argument);
         inbox.push((Input::Request(request), Some(number)));
         Ok(())
     }

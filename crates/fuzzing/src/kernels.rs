@@ -47,7 +47,8 @@ pub fn run(choices: &mut Unstructured<'_>) -> Result<()> {
                 0..=2 => {
                     let (home, mut request) = request(choices.int_in_range(0..=255)?);
                     if choices.ratio(1, 4)? {
-                        request.argument = bend::bytes(&request.argument, choices)?.into();
+                        let argument = bend::bytes(request.argument(), choices)?;
+                        request.change(|it| it.argument = argument.into());
                     }
                     at = home.0 as usize;
                     Input::Request(request)

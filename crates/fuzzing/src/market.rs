@@ -67,7 +67,7 @@ pub fn request(number: u64) -> (KernelId, Request) {
     let kernel = KernelId(vats.kernel_of(&actor.id, KERNELS));
     let (key, argument) = (Key::Text(number.to_string()), serde_cbor_2::to_vec(&argument).unwrap());
     let argument = Bytes::from(argument);
-    (kernel, Request { principal: String::new(), key, actor, method: method.into(), argument })
+    (kernel, Request::new("", &key, actor.address(), method, &argument))
 }
 
 /// Each kernel's batches in a run that leaves work of every kind unfinished.

@@ -93,7 +93,7 @@ impl Market {
         let at = self.home(&actor);
         let (key, method) = (Key::Text(self.kernels[at].batch().to_string()), method.into());
         let argument = serde_cbor_2::to_vec(&argument).unwrap().into();
-        let request = Request { principal: String::new(), key, actor, method, argument };
+        let request = Request::new("", &key, actor.address(), &method, &argument);
         self.run(at, vec![Input::Request(request)]);
         (at, self.kernels[at].batch())
     }

@@ -21,7 +21,7 @@ pub mod per_kernel;
 pub mod problem;
 pub mod recovery;
 pub mod remedy;
+pub mod request;
 pub mod revision;
-
 pub mod rules;
 pub mod slots;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_abi::Failure;
 use crank_kernel::{
-    ActorId, Answer, BatchIndex, Code, Command, Directive, Finished, Hash, KernelId, Key,
-    NAME_BYTES_MAX, Problem, Query, Request, RequestId, VALUE_BYTES_MAX,
+    Answer, BatchIndex, Code, Command, Directive, Finished, Hash, KernelId, NAME_BYTES_MAX,
+    Problem, Query, Request, RequestId, VALUE_BYTES_MAX,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,14 +34,18 @@ impl Operation {
     /// Refuses what is too large. A kernel would too, but only after the log and the network had carried it.
     pub(crate) fn check_sizes(&self) -> Result<(), Problem> {
         match self {
-            Self::Call(Request { principal, key, actor, method, argument }, _) => {
-                if let Key::Text(key) = key {
-                    check_size("an idempotency key", key.len(), NAME_BYTES_MAX)?;
-                }
-                check_call(principal, actor, method, argument)
+            Self::Call(request, _) => {
+                let key_bytes = request.text_key_bytes().unwrap_or(0);
+                check_size("an idempotency key", key_bytes, NAME_BYTES_MAX)?;
+                check_call(
+                    request.principal(),
+                    request.address(),
+                    request.method(),
+                    request.argument(),
+                )
             }
             Self::Read(Query::View { principal, actor, view, argument }, _) => {
-                check_call(principal, actor, view, argument)
+                check_call(principal, actor.address(), view, argument)
             }
             _ => check_size("an operation", encoded_bytes(self), INPUT_BYTES_MAX),
         }
@@ -50,7 +54,7 @@ impl Operation {
 
 fn check_call(
     principal: &str,
-    actor: &ActorId,
+    actor: crank_abi::Address<'_>,
     method: &str,
     argument: &[u8],
 ) -> Result<(), Problem> {

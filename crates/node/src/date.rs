@@ -89,7 +89,7 @@ impl KernelTimes {
     /// How an operation came, allowing for a [freeze](crate::leap) that no clock here shows.
     pub fn arrival_of(&self, operation: &Operation, arrival: Arrival) -> Arrival {
         match operation {
-            Operation::Call(call, _) if call.key.made_at().is_none() => self.leaps.add_to(arrival),
+            Operation::Call(call, _) if call.made_at().is_none() => self.leaps.add_to(arrival),
             _ => arrival,
         }
     }

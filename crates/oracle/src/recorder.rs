@@ -201,6 +201,6 @@ impl Recorder {
 }
 
 pub(crate) fn input(key: &str, actor: ActorId, method: &str, argument: &Value) -> Input {
-    let (key, method, argument) = (Key::Text(key.into()), method.into(), encode(argument));
-    Input::Request(crank_kernel::Request { principal: String::new(), key, actor, method, argument })
+    let (key, argument) = (Key::Text(key.into()), encode(argument));
+    Input::Request(crank_kernel::Request::new("", &key, actor.address(), method, &argument))
 }

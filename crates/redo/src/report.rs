@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::HttpRequest;
 use crank_kernel::{
-    ActorId, BatchIndex, Command, FetchKey, Hash, KernelId, Key, Outcome, Request, RequestId,
+    ActorId, BatchIndex, Command, FetchKey, Hash, KernelId, Key, Outcome, RequestId, RequestParts,
     RequestTag, SeenCall, Time,
 };
 use rayon::prelude::*;
@@ -133,7 +133,7 @@ impl Report {
 
 impl Changed {
     fn of(retry: &Retry, pass: &Pass) -> Self {
-        let Request { actor, method, key, .. } = retry.redo.request.clone();
+        let RequestParts { actor, method, key, .. } = retry.redo.request.parts();
         let (before, after) = (retry.first.clone(), pass.outcome(retry.id).cloned());
         Self { request: retry.id, call: Some((actor, method, key)), before, after }
     }

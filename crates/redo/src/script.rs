@@ -335,7 +335,7 @@ impl Retry {
     /// The same call as a new request, for a rehearsal. It keeps the tag by which its footprint is known.
     pub fn under_another_key(&self, nth: u32) -> Self {
         let mut other = self.clone();
-        other.redo.request.key = Key::Text(format!("{} {nth}", self.id));
+        other.redo.request.change(|it| it.key = Key::Text(format!("{} {nth}", self.id)));
         other.id.key = other.redo.request.digest();
         other
     }
@@ -381,7 +381,7 @@ impl Retry {
         let (Some(Outcome::Returned(result)), request) = (outcome, &self.redo.request) else {
             return None;
         };
-        Some((&request.actor.actor_type, &request.method, result))
+        Some((request.address().actor_type, request.method(), result))
     }
 }
 

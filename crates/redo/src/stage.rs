@@ -182,7 +182,7 @@ impl Stage {
         let under_way = || script.requests().filter(|it| it.is_under_way);
         for retry in under_way() {
             let withdraw =
-                Command::Withdraw { request: retry.id, actor: retry.redo.request.actor.clone() };
+                Command::Withdraw { request: retry.id, actor: retry.redo.request.actor() };
             self.member(retry.id.kernel).inbox.push(Input::Command(withdraw));
         }
         let mut done = Vec::new();

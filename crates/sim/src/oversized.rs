@@ -1,6 +1,6 @@
 //! Requests that no kernel may admit, because one of their parts is far too large.
 
-use crank_kernel::{Key, NAME_BYTES_MAX, Request, VALUE_BYTES_MAX};
+use crank_kernel::{Key, NAME_BYTES_MAX, RequestParts, VALUE_BYTES_MAX};
 
 use crate::Chance;
 use crate::workload::encode;
@@ -10,7 +10,7 @@ const PART_BYTES_MAX: u64 = VALUE_BYTES_MAX as u64 + 1024;
 
 /// Swells one part of a request, and says how many copies of it to send at once. Some bursts hold more
 /// than a frame between nodes can.
-pub(crate) fn swell(chance: &mut Chance, request: &mut Request) -> u64 {
+pub(crate) fn swell(chance: &mut Chance, request: &mut RequestParts) -> u64 {
     let (bytes, copies) = if chance.one_in(4) {
         (PART_BYTES_MAX - chance.between(0..=2048), chance.between(30..=120))
     } else {

@@ -59,7 +59,7 @@ impl Cluster {
             let terms = json!({"buyer": "a", "seller": "b", "symbol": "x".repeat(CALL_BYTES)});
             let Call { actor, method, argument } = Call::new("contract", "c", "open", terms);
             let (key, argument) = (Key::Text(self.calls.to_string()), encode(&argument));
-            let request = Request { principal: String::new(), key, actor, method, argument };
+            let request = Request::new("", &key, actor.address(), &method, &argument);
             let reply = self.ask(Operation::Call(request, Until::Finished));
             ran += usize::from(matches!(reply, Reply::Finished(_)));
         }

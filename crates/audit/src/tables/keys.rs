@@ -24,7 +24,7 @@ impl<'a> WaitingKeys<'a> {
     pub fn add(&mut self, index: BatchIndex, batch: &Batch) {
         for (position, input) in (0..).zip(&batch.inputs) {
             if let Some(request) = input.request() {
-                self.keys.insert(Attempt { batch: index, position }, request.key.clone());
+                self.keys.insert(Attempt { batch: index, position }, request.key());
             }
         }
     }

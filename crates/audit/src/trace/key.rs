@@ -80,7 +80,7 @@ impl Auditor<'_> {
                 for principal in principals_in(&recorded.bytes, actor, key) {
                     let (key, actor, method, argument) =
                         (key.clone(), actor.clone(), String::new(), Default::default());
-                    let sent = Request { principal, key, actor, method, argument };
+                    let sent = Request::new(&principal, &key, actor.address(), &method, &argument);
                     let request = RequestId { kernel, batch, key: sent.digest() };
                     attempts.push(EarlierAttempt { request, principal: sent.principal });
                 }
@@ -115,11 +115,12 @@ impl Auditor<'_> {
             let batch = Batch::decode(&recorded.batch).map_err(|it| unreadable(it.to_string()))?;
             for (position, input) in (0..).zip(&batch.inputs) {
                 if let Some(request) = input.request()
-                    && (&request.actor, &request.key) == (actor, key)
+                    && request.address() == actor.address()
+                    && request.key() == *key
                 {
                     attempts.push((
                         Attempt { batch: recorded.index, position },
-                        request.principal.clone(),
+                        request.principal().to_owned(),
                     ));
                 }
             }

@@ -145,7 +145,8 @@ fn in_doubt(Changed { request, call, after, .. }: &Changed) -> (String, Value) {
     (format!("{line} is now {after}"), json)
 }
 
-fn stranded(Request { actor, method, key, .. }: &Request) -> (String, Value) {
+fn stranded(request: &Request) -> (String, Value) {
+    let (actor, method, key) = (request.actor(), request.method(), request.key());
     (
         format!("{actor} {method}, key {key}"),
         json!({"actor": actor.to_string(), "method": method, "key": key.to_string()}),

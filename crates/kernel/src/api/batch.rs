@@ -1,19 +1,14 @@
 //! What goes into a kernel. The log holds these and nothing else.
 
-use std::fmt;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
-use uuid::fmt::Hyphenated;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::api::fault::decode_own;
 use crate::api::rules::FORMAT;
-use crate::collections::encoding::append;
+use crate::collections::encoding::{Reader, append};
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, KeyDigest, Members, Memory, Packet,
-    RecoveryInput, Redo, Remedy, RequestId, Revision, Storer, Time, Vat,
+    ActorId, Era, Fault, Fetched, Hash, KernelId, Key, Members, Memory, Packet, RecoveryInput,
+    Redo, Remedy, Request, RequestId, Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -59,30 +54,6 @@ pub enum Input {
     Redo(Box<Redo>),
     /// From a recovery.
     Recovery(Box<RecoveryInput>),
-}
-
-/// A client's call.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
-    /// Who calls. Empty where the cluster has no tokens.
-    pub principal: String,
-    /// Every request has a key: the node that takes one without makes one up.
-    pub key: Key,
-    /// The receiver.
-    pub actor: ActorId,
-    /// The method to run.
-    pub method: String,
-    /// Its argument, as canonical CBOR, so that equal values are equal bytes.
-    pub argument: Bytes,
-}
-
-/// An idempotency key.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Key {
-    /// A UUID. One of version 7 carries its own age, so it can be refused once it is too old.
-    Uuid(#[serde(with = "crank_abi::words")] [u8; 16]),
-    /// Any other text.
-    Text(String),
 }
 
 /// A command, with who gave it, when and why.
@@ -272,6 +243,29 @@ fn usual_result_bytes() -> u64 {
 }
 
 impl Input {
+    /// The number that postcard gives [`Self::Request`].
+    const REQUEST: u8 = 0;
+
+    /// Appends their postcard. A request is that already.
+    pub(crate) fn write_all(inputs: &[Self], bytes: &mut Vec<u8>) {
+        append(bytes, &inputs.len());
+        for input in inputs {
+            match input {
+                Self::Request(request) => {
+                    bytes.push(Self::REQUEST);
+                    bytes.extend_from_slice(request.bytes());
+                }
+                other => append(bytes, other),
+            }
+        }
+    }
+
+    fn read(buffer: &Bytes, rest: &mut Reader<'_>) -> Option<Self> {
+        let Some(request) = rest.0.strip_prefix(&[Self::REQUEST]) else { return rest.value() };
+        rest.0 = request;
+        Request::read(buffer, rest).map(Self::Request)
+    }
+
     /// The command, whoever gave it.
     pub fn command(&self) -> Option<&Command> {
         match self {
@@ -291,25 +285,6 @@ impl Input {
     }
 }
 
-/// As a client writes it. Only the hyphenated form is a UUID.
-impl From<&str> for Key {
-    fn from(text: &str) -> Self {
-        match Uuid::try_parse(text) {
-            Ok(uuid) if text.len() == Hyphenated::LENGTH => Self::Uuid(uuid.into_bytes()),
-            _ => Self::Text(text.to_owned()),
-        }
-    }
-}
-
-impl fmt::Display for Key {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Uuid(bytes) => Uuid::from_bytes(*bytes).fmt(formatter),
-            Self::Text(text) => text.fmt(formatter),
-        }
-    }
-}
-
 impl Directive {
     /// One with no principal and no note, which no earlier command overtakes until a leader dates it.
     pub fn new(key: Key, command: Command) -> Self {
@@ -325,15 +300,6 @@ impl Command {
             Self::Resolve { remedy, .. } => remedy.payload_bytes(),
             _ => 0,
         }
-    }
-}
-
-impl Request {
-    /// The name under which a kernel keeps this request's key.
-    pub fn digest(&self) -> KeyDigest {
-        let mut scope = Vec::with_capacity(128);
-        append(&mut scope, &(&self.principal, &self.actor, &self.key));
-        KeyDigest(*Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest"))
     }
 }
 
@@ -364,7 +330,9 @@ impl Batch {
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(ENCODING_BYTES_USUAL);
         bytes.push(FORMAT);
-        append(&mut bytes, self);
+        let Self { members, time, fuel, seed, checkpoint, memory, inputs } = self;
+        append(&mut bytes, &(members, time, fuel, seed, checkpoint, memory));
+        Input::write_all(inputs, &mut bytes);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         // The log keeps it for long, so it must have no spare room.
         Bytes::copy_from_slice(&bytes)
@@ -386,18 +354,29 @@ impl Batch {
         members.filter(|_| Self::is_intact(bytes))
     }
 
-    /// The reverse of [`encode`](Self::encode). No bytes at all are the default batch.
+    /// The reverse of [`encode`](Self::encode). No bytes at all are the default batch. Its requests share the bytes.
     pub fn decode(bytes: &Bytes) -> Result<Self, Fault> {
         if bytes.is_empty() {
             return Ok(Self::default());
         }
         match Self::checked(bytes).and_then(<[u8]>::split_first) {
-            Some((&FORMAT, batch)) => decode_own(batch),
+            Some((&FORMAT, batch)) => Self::read(bytes, Reader(batch))
+                .ok_or_else(|| Fault::Damaged("a batch does not decode".into())),
             Some((format, _)) => Err(Fault::Damaged(format!(
                 "a batch is in format {format}, and this build reads only format {FORMAT}"
             ))),
             None => Err(Fault::Damaged("a batch does not match its checksum".into())),
         }
+    }
+
+    fn read(buffer: &Bytes, mut rest: Reader<'_>) -> Option<Self> {
+        let (members, time, fuel, seed, checkpoint, memory, count): (_, _, _, _, _, _, usize) =
+            rest.value()?;
+        let mut inputs = Vec::with_capacity(count.min(rest.0.len() / 8));
+        for _ in 0..count {
+            inputs.push(Input::read(buffer, &mut rest)?);
+        }
+        rest.0.is_empty().then_some(Self { members, time, fuel, seed, checkpoint, memory, inputs })
     }
 }
 

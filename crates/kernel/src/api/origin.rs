@@ -47,8 +47,7 @@ impl RequestTag {
 impl crate::Request {
     /// What an [`Observer`](crate::Observer) can know its deliveries by.
     pub fn tag(&self) -> RequestTag {
-        let (to, method, argument) = (self.actor.address(), &self.method, &self.argument);
-        Account::new(0, Envelope { to, method, argument }, self.digest()).tag()
+        Account::new(0, self.envelope(), self.digest()).tag()
     }
 }
 
@@ -167,10 +166,9 @@ pub(crate) struct Trail {
 }
 
 impl Trail {
-    pub fn of(
-        kernel: KernelId,
-        Request { principal, actor, method, argument, .. }: &Request,
-    ) -> Self {
+    pub fn of(kernel: KernelId, request: &Request) -> Self {
+        let (principal, Envelope { to: actor, method, argument }) =
+            (request.principal(), request.envelope());
         let mut hash = xxh3_64_with_seed(actor.actor_type.as_bytes(), 0);
         let parts = [method.as_bytes(), principal.as_bytes(), actor.id.as_bytes(), argument];
         let [method, principal, actor, argument] = parts.map(|part| {

@@ -44,10 +44,8 @@ impl Chain {
             Self(Vec::with_capacity(BYTES_AN_INPUT * (messages + 1).next_multiple_of(2).min(64)));
         chain.prefetch();
         let Batch { members, time, fuel, seed, memory, inputs, checkpoint: _ } = batch;
-        chain.add(
-            Link::Inputs,
-            &(rules, before, kernel, index, members, time, fuel, seed, memory, inputs),
-        );
+        chain.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, memory));
+        Input::write_all(inputs, &mut chain.0);
         chain
     }
 

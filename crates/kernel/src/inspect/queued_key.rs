@@ -19,7 +19,7 @@ const MESSAGE_FUEL: u64 = 500;
 impl Query {
     /// Whether a request with this principal, actor and key waits for its first crank.
     pub fn is_queued(request: &Request) -> Self {
-        let Request { principal, actor, .. } = request.clone();
+        let (principal, actor) = (request.principal().into(), request.actor());
         let argument =
             postcard::to_extend(&request.digest(), Vec::new()).expect("a digest encodes");
         Self::View { principal, actor, view: VIEW.into(), argument: argument.into() }

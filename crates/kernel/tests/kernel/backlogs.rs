@@ -1,6 +1,6 @@
 //! When too many messages wait on a kernel, those who add to them are refused or put off. Only one that adds much, and cannot wait, fails.
 
-use crank_kernel::{Command, InFlight, InFlightKind, Input, KernelId, Request, Vat};
+use crank_kernel::{Command, InFlight, InFlightKind, Input, KernelId, Vat};
 use probe_actors::Step::*;
 
 use crate::cluster::{Cluster, Ticket, actor, encode};
@@ -72,7 +72,7 @@ fn senders_wait_while_another_kernel_has_too_many_of_their_messages_and_then_all
     assert!(cluster.perform(&near, &[Sleep(1)]).is_overloaded());
     let script = encode(&[Sleep(1), LargeSend(far, MB)].as_slice());
     let request = cluster.request(&format!("puppet/{near}"), "perform", script);
-    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+    cluster.send(request.with_principal("another")).bytes();
 
     receivers.iter().for_each(|id| cluster.pull(&format!("puppet/{id}"), Command::Resume));
     cluster.drain();
@@ -215,7 +215,7 @@ fn senders_wait_for_a_paused_actor_at_the_end_of_a_chain_and_nobody_else_does() 
     assert!(format!("{:?}", cluster.fate(at_a_reply)).contains("far too many messages"));
     let script = encode(&[Sleep(1), LargeSend(far.clone(), MB)].as_slice());
     let request = cluster.request(&format!("puppet/{near}"), "perform", script);
-    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+    cluster.send(request.with_principal("another")).bytes();
 
     cluster.pull(&sink, Command::Resume);
     cluster.drain();

@@ -464,14 +464,14 @@ fn arguments_that_do_not_decode() {
         encode(&json!({"cash": u64::MAX})),
         encode(&json!({"holdings": {}})),
     ] {
-        request.argument = argument;
+        request.change(|it| it.argument = argument);
         assert_eq!(cluster.send(request.clone()).refusal().code, Code::BadArgument);
     }
-    request.argument = vec![0; TOO_LARGE as usize].into();
+    request.change(|it| it.argument = vec![0; TOO_LARGE as usize].into());
     assert_eq!(cluster.send(request.clone()).refusal().code, Code::TooLarge);
 
     // None of them opened the firm, or spent the key.
-    request.argument = good;
+    request.change(|it| it.argument = good);
     cluster.send(request).bytes();
 
     let told = cluster.tell("p", &[Blind("puppet".into(), "perform".into())]);

@@ -203,17 +203,11 @@ impl Cluster {
     /// A request under a key that was never used.
     pub fn request(&mut self, name: &str, method: &str, argument: Bytes) -> Request {
         let key = Key::Text(self.random.random::<u128>().to_string());
-        Request {
-            principal: "exchange".into(),
-            key,
-            actor: actor(name),
-            method: method.into(),
-            argument,
-        }
+        Request::new("exchange", &key, actor(name).address(), method, &argument)
     }
 
     pub fn submit(&mut self, request: Request) -> Ticket {
-        self.submit_to(self.home(&request.actor), Input::Request(request))
+        self.submit_to(self.home(&request.actor()), Input::Request(request))
     }
 
     pub fn submit_to(&mut self, kernel: usize, input: Input) -> Ticket {

@@ -1,6 +1,6 @@
 //! A flood delays nobody but its target.
 
-use crank_kernel::{BATCH_FUEL, CRANK_FUEL, Code, KernelId, Request, TURN_FUEL};
+use crank_kernel::{BATCH_FUEL, CRANK_FUEL, Code, KernelId, TURN_FUEL};
 use probe_actors::Step::{self, After, Call, Count, Emit, Send, Sleep, Spin, Within};
 use serde_json::{Value, json};
 
@@ -304,7 +304,7 @@ fn a_costly_call_to_each_of_many_vats_holds_up_no_other_method_or_principal() {
     let spins: Vec<_> = (0..8).map(|it| cluster.begin(&format!("hot{it}"), &[Spin])).collect();
     assert_eq!(cluster.trade(&contract, 1, 1), "settled");
     let request = cluster.request("puppet/hot7", "perform", encode(&[Count]));
-    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+    cluster.send(request.with_principal("another")).bytes();
     let waited = spent(&cluster) - before;
     assert!(waited < 3 * CRANK_FUEL, "they waited for {waited}");
     cluster.drain();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crank_abi::{HttpAnswer, HttpResponse};
-use crank_kernel::{Answer, Command, Fetch, FetchKey, Fetched, Input, Key, Query, Request};
+use crank_kernel::{Answer, Command, Fetch, FetchKey, Fetched, Input, Key, Query};
 use probe_actors::Step;
 
 use crate::cluster::{Cluster, encode};
@@ -103,7 +103,7 @@ fn a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore() {
     let send_under_uuid = |cluster: &mut Cluster, made_ms: u64| {
         let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
         let request = cluster.request(&format!("puppet/{near}"), "perform", encode(&[post()]));
-        cluster.submit(Request { key, ..request });
+        cluster.submit(request.with_key(&key));
     };
     for mark in [7, 8] {
         cluster.begin(&far, &[Step::Sleep(DAY_MS), Step::Call(near.clone(), vec![post()])]);
@@ -153,7 +153,7 @@ fn a_call_may_be_a_repeat_if_its_key_was_made_between_the_cut_and_the_restore() 
     // The withholding has ended, so only the key's time can tell.
     let key = Key::Uuid((u128::from(made_ms) << 80 | 0x7000_8000 << 48).to_be_bytes());
     let request = cluster.request("puppet/a", "perform", encode(&[post()]));
-    cluster.submit(Request { key, ..request });
+    cluster.submit(request.with_key(&key));
     cluster.send_withheld();
     cluster.run_until(|cluster| !open(cluster).is_empty());
     assert!(open(&cluster)[0].may_be_repeat);

@@ -49,7 +49,8 @@ fn a_repeat_gets_the_first_answer_whenever_it_comes() {
 fn a_key_belongs_to_one_caller_one_actor_and_one_request() {
     let (mut cluster, [a, ..]) = stage(Calm, 0);
     let first = request(&mut cluster, &a, &[Add(1)]);
-    let changed = Request { argument: encode(&[Add(2)]), ..first.clone() };
+    let mut changed = first.clone();
+    changed.change(|it| it.argument = encode(&[Add(2)]));
     // Once while the first is still queued, and once after it has ended.
     cluster.submit(first.clone());
     for _ in 0..2 {
@@ -57,11 +58,11 @@ fn a_key_belongs_to_one_caller_one_actor_and_one_request() {
         cluster.drain();
     }
 
-    cluster.send(Request { principal: "bob".into(), ..first.clone() }).bytes();
+    cluster.send(first.with_principal("bob")).bytes();
     let mut elsewhere = first.clone();
-    elsewhere.actor.id = cluster.id_on(0, "puppet", &a);
+    elsewhere.change(|it| it.actor.id = cluster.id_on(0, "puppet", &a));
     cluster.send(elsewhere.clone()).bytes();
-    assert_eq!((cluster.count(&a), cluster.count(&elsewhere.actor.id)), (2, 1));
+    assert_eq!((cluster.count(&a), cluster.count(&elsewhere.actor().id)), (2, 1));
 }
 
 #[test]
@@ -83,7 +84,7 @@ fn a_key_that_tells_its_age_is_never_applied_twice() {
         let mut uuid = [0x77; 16];
         uuid[..6].copy_from_slice(&(cluster.time.0 + ahead_ms).to_be_bytes()[2..]);
         uuid[8] = 0x80;
-        let dated = Request { key: Key::Uuid(uuid), ..request(&mut cluster, &a, &[Add(1)]) };
+        let dated = request(&mut cluster, &a, &[Add(1)]).with_key(&Key::Uuid(uuid));
         let first = cluster.send(dated.clone());
         first.bytes();
         let mut last = first.clone();
@@ -103,7 +104,7 @@ fn a_queued_copy_does_not_run_once_its_key_is_forgotten() {
     for key in [Key::Text("order-17".into()), Key::Uuid([0x44; 16])] {
         let (mut cluster, [a, ..]) = stage(Calm, 0);
         let other = cluster.id_on(0, "puppet", "other");
-        let once = Request { key, ..request(&mut cluster, &a, &[Add(1)]) };
+        let once = request(&mut cluster, &a, &[Add(1)]).with_key(&key);
         let [first, copy] = [(); 2].map(|()| cluster.submit(once.clone()));
         cluster.fuel = Some(1);
         cluster.wait(first).bytes();
@@ -227,7 +228,7 @@ fn a_principal_whose_keys_keep_too_much_is_refused_until_some_expire() {
     let fates: Vec<_> = requests.iter().map(|request| cluster.send(request.clone())).collect();
     assert_eq!(fates.iter().position(Fate::is_overloaded), Some(10));
     assert_eq!(cluster.send(requests[0].clone()), fates[0]);
-    cluster.send(Request { principal: "bob".into(), ..requests[19].clone() }).bytes();
+    cluster.send(requests[19].with_principal("bob")).bytes();
 
     // Nobody sends anything, so the kernel must ask for the batches in which its keys age.
     while let Some(Time(due)) = cluster.members[0].kernel.pressure().next_due {
@@ -290,7 +291,7 @@ fn a_principal_whose_keys_keep_too_many_small_outcomes_is_refused_until_some_exp
     let admitted = fates.iter().position(Fate::is_overloaded);
     assert!(admitted.is_some_and(|count| count > 200), "{admitted:?} were admitted");
     assert_eq!(cluster.send(requests[0].clone()), fates[0]);
-    cluster.send(Request { principal: "bob".into(), ..requests[399].clone() }).bytes();
+    cluster.send(requests[399].with_principal("bob")).bytes();
 
     while let Some(Time(due)) = cluster.members[0].kernel.pressure().next_due {
         cluster.pass_time(due - cluster.time.0);

@@ -1,7 +1,7 @@
 //! When batches say that memory is running out, growth is refused and other work goes on.
 
 use bank_actors::{Op, Target};
-use crank_kernel::{Answer, Code, Command, Memory, Query, Request, Storer};
+use crank_kernel::{Answer, Code, Command, Memory, Query, Storer};
 use probe_actors::Step::{self, *};
 
 use crate::cluster::{Cluster, encode};
@@ -111,7 +111,7 @@ fn footprints(cluster: &Cluster) -> Vec<(Storer, u64)> {
 
 fn tell_as_another(cluster: &mut Cluster, id: &str, script: &[Step]) {
     let request = cluster.request(&format!("puppet/{id}"), "perform", encode(&script));
-    cluster.send(Request { principal: "another".into(), ..request }).bytes();
+    cluster.send(request.with_principal("another")).bytes();
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Old keys are read from the disk, so nobody may have many read at once.
 
-use crank_kernel::{BATCH_FUEL, Code, Query, Request, Settings};
+use crank_kernel::{BATCH_FUEL, Code, Query, Settings};
 use probe_actors::Step::Add;
 
 use crate::cluster::{Cluster, encode};
@@ -12,7 +12,7 @@ fn a_batch_reads_only_so_many_old_keys_for_one_principal() {
     let mut cluster = Cluster::with_settings(&Settings::new(1), &["probe"], Calm, 0);
     let mut request = || cluster.request("puppet/a", "perform", encode(&[Add(1)].as_slice()));
     let mut requests = Vec::from_iter((0..300).map(|_| request()));
-    requests.push(Request { principal: "another".into(), ..request() });
+    requests.push(request().with_principal("another"));
     let send_all = |cluster: &mut Cluster| {
         let tickets = Vec::from_iter(requests.iter().map(|it| cluster.submit(it.clone())));
         Vec::from_iter(tickets.into_iter().map(|it| cluster.wait(it)))

@@ -1,6 +1,6 @@
 //! What a kernel keeps for unfinished and failed work is bounded, and whoever fills it harms nobody else.
 
-use crank_kernel::{Answer, Code, Incident, Query, Remedy, Request};
+use crank_kernel::{Answer, Code, Incident, Query, Remedy};
 use probe_actors::Step::{self, *};
 
 use crate::cluster::{Cluster, encode};
@@ -13,7 +13,7 @@ const DAY_MS: u64 = 86_400_000;
 
 fn perform_as(cluster: &mut Cluster, principal: &str, id: &str, script: &[Step]) -> Fate {
     let request = cluster.request(&format!("puppet/{id}"), "perform", encode(&script));
-    cluster.send(Request { principal: principal.into(), ..request })
+    cluster.send(request.with_principal(principal))
 }
 
 /// A step that makes a script about so large.

@@ -186,8 +186,8 @@ fn check(before: &Cluster, survive: usize, funds: u64) -> Report {
                 (id, listed.map_or(Some(&first), |it| it.after.as_ref()))
             );
         }
-        if let (Outcome::Returned(result), "settle") = (&now.outcome, &*request.method) {
-            let count = settled.entry(request.actor.to_string()).or_default();
+        if let (Outcome::Returned(result), "settle") = (&now.outcome, request.method()) {
+            let count = settled.entry(request.actor().to_string()).or_default();
             *count += u64::from(crate::cluster::decode::<Value>(result)["status"] == "settled");
         }
     }
@@ -227,7 +227,7 @@ fn check_lost(before: &Cluster, survive: usize, report: &Report) {
     let named = BTreeMap::from_iter(report.lost.iter().map(|it| (it.tag.digest_start(), it)));
     assert!(named.keys().all(|it| lost.contains_key(it)), "{named:?}");
     for (start, (request, outcome)) in lost {
-        let terms = before.view::<Value>(&request.actor.to_string(), "summary", &());
+        let terms = before.view::<Value>(&request.actor().to_string(), "summary", &());
         let is_far = |side| {
             before.home(&crank_kernel::ActorId::new("firm", terms[side].as_str().unwrap())) != 0
         };
@@ -307,7 +307,8 @@ fn a_trade_is_revoked_only_if_it_cannot_be_paid_for_without_the_lost_ones() {
         let (after, report) = Logs::losing(&cluster, survive).recover();
         let requests = BTreeMap::from_iter(answered(&cluster).into_iter().map(|it| (it.1, it.0)));
         for changed in &report.changed {
-            let Request { actor, argument, .. } = &requests[&changed.request];
+            let crank_kernel::RequestParts { actor, argument, .. } =
+                &requests[&changed.request].parts();
             let (terms, qty) = (
                 after.view::<Value>(&actor.to_string(), "summary", &()),
                 crate::cluster::decode::<Value>(argument)["qty"].as_u64(),

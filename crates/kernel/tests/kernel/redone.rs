@@ -1,6 +1,6 @@
 //! What a recovery does with single requests that lay beyond its cut.
 
-use crank_kernel::{Batch, Command, Key, Request};
+use crank_kernel::{Batch, Command, Key};
 use crank_redo::Surviving;
 use probe_actors::Step::*;
 
@@ -186,7 +186,7 @@ fn a_text_key_pays_outside_once_whether_its_batch_is_lost_or_redone() {
         cluster.drain();
         let script = [Fetch("POST".into(), "http://outside/pay".into(), 60_000), Add(1)];
         let request = cluster.request(&format!("puppet/{near}"), "perform", encode(&script));
-        let request = Request { key: Key::Text("invoice-7".into()), ..request };
+        let request = request.with_key(&Key::Text("invoice-7".into()));
         let ticket = cluster.submit(request.clone());
         cluster.drain();
         let call = crate::fetches::open(&cluster).remove(0);

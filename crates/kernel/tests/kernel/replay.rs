@@ -216,7 +216,7 @@ fn the_chain_covers_every_input() {
         |batch| drop(batch.inputs.pop()),
         |batch| {
             let Input::Request(request) = &mut batch.inputs[0] else { unreachable!() };
-            request.principal.push('!');
+            request.change(|it| it.principal.push('!'));
         },
     ];
     for change in changes {

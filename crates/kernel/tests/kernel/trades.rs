@@ -51,7 +51,7 @@ impl Pair {
     fn trade_as(&self, cluster: &mut Cluster, principal: &str, qty: i64, price: i64) -> String {
         let trade = encode(&json!({"qty": qty, "price": price}));
         let mut request = cluster.request(&self.contract, "settle", trade);
-        request.principal = principal.into();
+        request.change(|it| it.principal = principal.into());
         let [buyer, seller] = self.firms.each_ref().map(|id| format!("firm/{id}"));
         verdict(&cluster.send(request)).replace(&buyer, "buyer").replace(&seller, "seller")
     }
@@ -195,7 +195,7 @@ fn an_offer_that_a_firm_cannot_cover_holds_nothing_of_the_others() {
     let offer = |cluster: &mut Cluster, qty: i64, price: i64| {
         let trade = encode(&json!({"qty": qty, "price": price}));
         let mut request = cluster.request(&pair.contract, "settle", trade);
-        request.principal = format!("firm/{}", pair.firms[1]);
+        request.change(|it| it.principal = format!("firm/{}", pair.firms[1]));
         request
     };
     let (large, small) = (offer(&mut cluster, 2, 500), offer(&mut cluster, 1, 1));

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crank_kernel::{
-    ActorId, BatchIndex, Hash, Kernel, KernelId, Key, Optimize, Request, Sandbox, Settings, Time,
+    ActorId, BatchIndex, Hash, Kernel, KernelId, Key, Optimize, RequestParts, Sandbox, Settings,
+    Time,
 };
 use crank_node::archive::{Checkpoint, Order, Recorded, Report};
 use crank_node::sizes::FRAME_BYTES_MAX;
@@ -361,8 +362,8 @@ fn clocks_after(elapsed: Duration) -> Now {
 }
 
 /// A call, which a kernel refuses as being of an unknown type unless `change` gives it another reason.
-pub fn call(change: impl FnOnce(&mut Request)) -> Operation {
-    let mut request = Request {
+pub fn call(change: impl FnOnce(&mut RequestParts)) -> Operation {
+    let mut request = RequestParts {
         principal: String::new(),
         key: Key::Text("key".into()),
         actor: ActorId::new("firm", "a"),
@@ -370,5 +371,5 @@ pub fn call(change: impl FnOnce(&mut Request)) -> Operation {
         argument: Default::default(),
     };
     change(&mut request);
-    Operation::Call(request, Until::Finished)
+    Operation::Call(request.into(), Until::Finished)
 }

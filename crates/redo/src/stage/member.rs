@@ -106,7 +106,7 @@ impl Member {
         if self.results.outcomes.contains_key(&retry.id) {
             return Ok(false);
         }
-        let state = self.ask(&Query::Request(retry.id, retry.redo.request.principal.clone()))?;
+        let state = self.ask(&Query::Request(retry.id, retry.redo.request.principal().into()))?;
         Ok(state == Answer::Request(RequestState::Absent) && self.results.is_decided(retry.id))
     }
 

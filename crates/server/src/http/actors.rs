@@ -288,7 +288,7 @@ impl ActorRequest {
         let principal = pass.principal().to_owned();
         match action {
             Action::Call { method, key: GivenKey { key, .. }, until_saved } => Operation::Call(
-                Request { principal, key, actor, method, argument },
+                Request::new(&principal, &key, actor.address(), &method, &argument),
                 if until_saved { Until::Saved } else { Until::Finished },
             ),
             Action::Read { view, min_batch } => Operation::Read(

@@ -70,9 +70,9 @@ impl EarlierUse {
     ) -> Result<(), Problem> {
         let Operation::Call(request, _) = call else { unreachable!("only calls have keys") };
         let is_unbounded = !pass.allowance().is_limited();
-        let _room = is_unbounded.then(|| take_room(request.argument.len())).transpose()?;
+        let _room = is_unbounded.then(|| take_room(request.argument().len())).transpose()?;
         for key in &self.spellings {
-            request.key = key.clone();
+            *request = request.with_key(key);
             if self.is_kept(api, request, deadline).await? {
                 break;
             }

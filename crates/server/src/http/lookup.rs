@@ -78,15 +78,13 @@ async fn look_up(
     }
     pass.concerns(&actor)?;
     let kernel = api.kernel_of_named(&actor).await?;
-    let (method, argument) = (String::new(), Bytes::new());
-    let mut request = Request { principal, key: given.key.clone(), actor, method, argument };
+    let mut request = Request::new(&principal, &given.key, actor.address(), "", &[]);
     let (latest, mut state) = (api.latest_batch(kernel).await?, Ok(KeyState::Unused));
     for key in given.quoted.into_iter().chain([given.key]) {
         if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_) | Untold::Lost(..)))
         {
-            request.key = key;
-            state = find(&api, (kernel, latest), (&request.principal, request.digest()), deadline)
-                .await;
+            request = request.with_key(&key);
+            state = find(&api, (kernel, latest), (&principal, request.digest()), deadline).await;
             if matches!(state, Err(Untold::EarlierFormat(_) | Untold::Lost(..))) {
                 let kept = api.kept_answer(kernel, &request, deadline).await?;
                 state = kept.map_or(state, |it| Ok(KeyState::Finished(it)));
@@ -96,11 +94,11 @@ async fn look_up(
     if matches!(state, Ok(KeyState::Unused)) {
         // The index is asked again, since the request may have left the queue meanwhile.
         let batch = api.batch_without_queued(kernel, &request, deadline).await?;
-        state = find(&api, (kernel, batch), (&request.principal, request.digest()), deadline).await;
+        state = find(&api, (kernel, batch), (&principal, request.digest()), deadline).await;
     }
     let state = state.map_err(|untold| untold.into_error(kernel))?;
     if let KeyState::Running(id, _) | KeyState::Finished(Finished { request: id, .. }) = state
-        && !pass.reaches_all_of(Some(&request.actor))
+        && !pass.reaches_all_of(Some(&actor))
     {
         request_scope::check(&api, &pass, id, deadline).await?;
     }
@@ -110,7 +108,6 @@ async fn look_up(
             Ok(Success::running(request, request.batch, Some(hash)))
         }
         KeyState::Unused => {
-            let Request { actor, principal, .. } = request;
             let whose =
                 if principal.is_empty() { principal } else { format!(" from `{principal}`") };
             let detail = format!("{actor} has never admitted a request with this key{whose}");
@@ -222,7 +219,7 @@ impl ApiState {
     ) -> Result<Option<Finished>, ApiError> {
         let any = RequestId { kernel, batch: BatchIndex(0), key: request.digest() };
         let read = Operation::Read(
-            Query::Request(any, request.principal.clone()),
+            Query::Request(any, request.principal().into()),
             Freshness::Linearizable,
         );
         match self.inbox.perform(kernel, read, deadline - Instant::now()).await {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crank_kernel::{
     ActorId, Answer, BatchIndex, Code, Command, Finished, Key, Outcome, Problem, Query, Request,
-    RequestState,
+    RequestParts, RequestState,
 };
 use crank_node::{Combined, Freshness, Operation, Reply, Ticket, Until};
 use serde_json::Value;
@@ -400,10 +400,11 @@ impl Clients {
         if let Operation::Call(request, until) = &job.operation
             && self.chance.odds(self.oversized_odds)
         {
-            let mut request = Request { key: self.text_key(), ..request.clone() };
+            let mut request = RequestParts { key: self.text_key(), ..request.parts() };
             let copies = swell(&mut self.chance, &mut request);
             let node = self.any_node(world, job.kernel);
-            let job = Job::once(Purpose::Oversized, job.kernel, Operation::Call(request, *until));
+            let job =
+                Job::once(Purpose::Oversized, job.kernel, Operation::Call(request.into(), *until));
             (0..copies).for_each(|_| self.send_to(world, node, job.clone()));
         }
         self.send(world, job);
@@ -431,7 +432,7 @@ impl Clients {
         let kernel = world.home(&call.actor);
         let (actor, method) = (call.actor.clone(), call.method.clone());
         let argument = encode(&call.argument);
-        let request = Request { principal: String::new(), key, actor, method, argument };
+        let request = Request::new("", &key, actor.address(), &method, &argument);
         self.workloads[workload].calls.push((call, request.clone()));
         Job::new(kernel, Operation::Call(request, until))
     }

@@ -319,7 +319,7 @@ impl Judge {
                 Reply::Refused(Problem { code: Code::KeyExpired, .. }),
             ) => {
                 probes.reach(Probe::RefusedKeyExpired);
-                let age_ms = match request.key {
+                let age_ms = match request.key() {
                     Key::Uuid(uuid) => {
                         true_time(now, self.skipped).0 - (u128::from_be_bytes(uuid) >> 80) as u64
                     }

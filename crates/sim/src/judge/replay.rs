@@ -269,7 +269,7 @@ impl Replay {
             }
             let is_late = last.ended_at.is_some_and(|end| logged_at.0 > end.0 + self.key_window_ms);
             assert!(
-                is_late && matches!(new.request.key, Key::Text(_)),
+                is_late && matches!(new.request.key(), Key::Text(_)),
                 "promise 1: one key is two requests, {} and {}: {:?}",
                 last.id,
                 new.id,
@@ -395,11 +395,12 @@ impl Replay {
 }
 
 fn scope(request: &Request) -> Scope {
-    let key = match &request.key {
+    let key = request.key();
+    let key = match &key {
         Key::Uuid(uuid) => uuid.as_slice(),
         Key::Text(text) => text.as_bytes(),
     };
-    (request.actor.clone(), key.to_vec())
+    (request.actor(), key.to_vec())
 }
 
 impl fmt::Display for Claim {

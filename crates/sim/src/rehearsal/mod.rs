@@ -156,7 +156,7 @@ impl Rehearsal {
                 // Or a short test would be over before the first fault.
                 let lead_in = self.storms.brew(&self.world);
                 guarded(|| self.pass(lead_in, |_| false))?;
-                let request = Request { principal, key, actor, method, argument };
+                let request = Request::new(&principal, &key, actor.address(), &method, &argument);
                 self.calls.insert(number, (kernel, request.clone()));
                 self.pursue(number, kernel, Operation::Call(request, Until::Finished));
             }

@@ -67,10 +67,7 @@ fn tidewater() -> App {
 fn open(firm: &str) -> Operation {
     let Call { actor, method, argument } = call(firm, "open", json!({"cash": 100}));
     let (key, argument) = (Key::Text("once".into()), encode(&argument));
-    Operation::Call(
-        Request { principal: String::new(), key, actor, method, argument },
-        Until::Finished,
-    )
+    Operation::Call(Request::new("", &key, actor.address(), &method, &argument), Until::Finished)
 }
 
 fn directive(key: &str, command: Command) -> Operation {

@@ -101,13 +101,8 @@ impl Stage {
                 for (key, began) in attempts.drain(..) {
                     let Call { actor, method, argument } = settle();
                     let kernel = self.world.home(&actor);
-                    let request = Request {
-                        principal: String::new(),
-                        key: Key::Text(format!("flap{key}")),
-                        actor,
-                        method,
-                        argument: encode(&argument),
-                    };
+                    let (key, argument) = (Key::Text(format!("flap{key}")), encode(&argument));
+                    let request = Request::new("", &key, actor.address(), &method, &argument);
                     let operation = Operation::Call(request, Until::Finished);
                     let ticket = self.world.ask(NodeId(door), kernel, operation, PATIENCE);
                     open.insert(ticket.unwrap(), (key, began));

@@ -198,7 +198,7 @@ impl Stage {
         let (kernel, Call { actor, method, argument }) = (self.home(&call), call);
         let title = format!("{actor} {method}");
         let argument = encode(&argument);
-        let request = Request { principal: String::new(), key, actor, method, argument };
+        let request = Request::new("", &key, actor.address(), &method, &argument);
         let reply = self.ask(node, kernel, Operation::Call(request, Until::Finished));
         format!("{title}: {}", spell(reply, None))
     }
@@ -328,7 +328,7 @@ fn a_node_that_was_suspended_does_not_repeat_a_call_whose_key_is_forgotten() {
     stage.world.cut(&answers);
     let (Call { actor, method, argument }, key) = (open("firm/b"), Key::Text("once".into()));
     let argument = encode(&argument);
-    let request = Request { principal: String::new(), key, actor, method, argument };
+    let request = Request::new("", &key, actor.address(), &method, &argument);
     stage.world.ask(door.0, KernelId(0), Operation::Call(request, Until::Finished), PATIENCE);
     stage.wait(ms(100));
     stage.world.pause(door.0, true);
@@ -360,7 +360,7 @@ fn a_repeat_that_waited_at_its_node_until_its_key_was_forgotten_is_refused() {
     assert_eq!(stage.call(member, open("firm/a"), Some("once".into())), "firm/a open: done");
     let (Call { actor, method, argument }, key) = (open("firm/a"), Key::Text("once".into()));
     let argument = encode(&argument);
-    let request = Request { principal: String::new(), key, actor, method, argument };
+    let request = Request::new("", &key, actor.address(), &method, &argument);
     stage.world.ask(door, KernelId(0), Operation::Call(request, Until::Finished), PATIENCE);
     // Keys age only while their kernel is in use.
     let until = stage.world.now() + ms(700);

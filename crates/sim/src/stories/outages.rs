@@ -28,7 +28,7 @@ impl Stage {
         let Call { actor, method, argument } =
             call(&first, "relay", json!({"path": [self.drill_on(to)]}));
         let (key, argument) = (Key::Text(key.into()), encode(&argument));
-        let request = Request { principal: String::new(), key, actor, method, argument };
+        let request = Request::new("", &key, actor.address(), &method, &argument);
         Operation::Call(request, Until::Finished)
     }
 }

@@ -70,7 +70,7 @@ impl Floor {
     fn trade(&mut self, turn: usize) -> Ticket {
         let Call { actor, method, argument } = self.trades[turn % 2].clone();
         let (key, argument) = (Key::Text(format!("trade {turn}")), encode(&argument));
-        let request = Request { principal: String::new(), key, actor, method, argument };
+        let request = Request::new("", &key, actor.address(), &method, &argument);
         let kernel = 1 + turn as u32 % 2;
         let (node, call) = (self.leader(kernel), Operation::Call(request, Until::Finished));
         self.stage.world.ask(node, KernelId(kernel), call, PATIENCE).unwrap()

@@ -63,7 +63,7 @@ impl Market {
         let relay = call(drill, "relay", json!({"path": [format!("b{number}")]}));
         let (kernel, Call { actor, method, argument }) = (self.stage.home(&relay), relay);
         let (key, argument) = (Key::Text(number.to_string()), encode(&argument));
-        let request = Request { principal: String::new(), key, actor, method, argument };
+        let request = Request::new("", &key, actor.address(), &method, &argument);
         let (world, node) = (&mut self.stage.world, NodeId(1 + number % NODES));
         let ticket =
             world.ask(node, kernel, Operation::Call(request, Until::Finished), self.patience);

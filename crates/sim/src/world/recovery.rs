@@ -109,8 +109,10 @@ impl World {
                 .all(|it| !it.pressure().runnable && it.pressure().unacknowledged == 0);
         self.probes.reach_if(is_at_rest, Probe::RecoveredBooksJudged);
         let returned = now.ended.iter().filter_map(|(id, outcome)| {
-            let (Outcome::Returned(result), Request { actor, method, argument, .. }) =
-                (outcome, &now.requests[id])
+            let (
+                Outcome::Returned(result),
+                crank_kernel::RequestParts { actor, method, argument, .. },
+            ) = (outcome, &now.requests[id].parts())
             else {
                 return None;
             };

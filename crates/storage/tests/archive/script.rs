@@ -31,13 +31,10 @@ pub fn script(id: KernelId, settings: Settings, batches: u64, trades: u64) -> Ve
     let mut kernel = Kernel::new(id, settings, SANDBOX.clone());
     let mut random = fastrand::Rng::with_seed(id.0.into());
     let mut call = |actor_type, id: u64, method: &str, argument: Value| {
-        Input::Request(Request {
-            principal: String::new(),
-            key: Key::Text(random.u128(..).to_string()),
-            actor: ActorId::new(actor_type, id.to_string()),
-            method: method.into(),
-            argument: serde_cbor_2::to_vec(&argument).unwrap().into(),
-        })
+        let (key, actor) =
+            (Key::Text(random.u128(..).to_string()), ActorId::new(actor_type, id.to_string()));
+        let argument = serde_cbor_2::to_vec(&argument).unwrap();
+        Input::Request(Request::new("", &key, actor.address(), method, &argument))
     };
     let record = |index: u64| {
         let mut inputs = Vec::new();

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use crank_kernel::{
     ActorId, Answer, BATCH_FUEL, Batch, Command, Event, Hash, Input, Kernel, KernelId, Key, Notice,
-    Optimize, Outcome, Query, Request, Sandbox, Settings, Time,
+    Optimize, Outcome, Query, RequestParts, Sandbox, Settings, Time,
 };
 use serde_json::{Value, json};
 
@@ -84,13 +84,10 @@ impl Exchange {
             self.requests += 1;
             let (actor, method) = split(path);
             let (key, argument) = (Key::Text(self.requests.to_string()), cbor(&argument).into());
-            Input::Request(Request {
-                principal: self.principal.into(),
-                key,
-                actor,
-                method,
-                argument,
-            })
+            Input::Request(
+                RequestParts { principal: self.principal.into(), key, actor, method, argument }
+                    .into(),
+            )
         };
         let inputs = calls.into_iter().map(request).collect();
         self.run(inputs)

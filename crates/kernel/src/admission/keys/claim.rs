@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::collections::encoding::append;
-use crate::{Command, Directive, Hash, Key, KeyDigest, Request, Time};
+use crate::{Command, Directive, Hash, KeyDigest, Request, Time};
 
 /// What a request says about its key.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -36,9 +36,10 @@ impl Owner {
 
 impl Claim {
     pub fn of(request: &Request) -> Self {
-        let made = request.key.made_at();
-        let fingerprint = xxh3_64_with_seed(&request.argument, xxh3_64(request.method.as_bytes()));
-        Self { digest: request.digest(), fingerprint, made, owner: Owner::of(&request.principal) }
+        let made = request.made_at();
+        let fingerprint =
+            xxh3_64_with_seed(request.argument(), xxh3_64(request.method().as_bytes()));
+        Self { digest: request.digest(), fingerprint, made, owner: Owner::of(request.principal()) }
     }
 
     /// A directive's key is scoped by its principal and its kernel.
@@ -54,17 +55,5 @@ impl Claim {
         let digest = *Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest");
         let (fingerprint, owner) = (xxh3_64(&content), Owner::of(principal));
         Self { digest: KeyDigest(digest), fingerprint, made: key.made_at(), owner }
-    }
-}
-
-impl Key {
-    /// When it says that it was made, if it is a UUIDv7.
-    pub fn made_at(&self) -> Option<Time> {
-        match *self {
-            Key::Uuid(uuid) if uuid[6] >> 4 == 7 && uuid[8] >> 6 == 0b10 => {
-                Some(Time((u128::from_be_bytes(uuid) >> 80) as u64))
-            }
-            Key::Uuid(_) | Key::Text(_) => None,
-        }
     }
 }

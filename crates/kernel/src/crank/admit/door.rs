@@ -17,7 +17,7 @@ use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Star
 use crate::outside::restores::Withholding;
 use crate::state::State;
 use crate::{
-    Attempt, BatchIndex, Code, Fault, Finished, Key, KeyDigest, NAME_BYTES_MAX, Notice, Problem,
+    Attempt, BatchIndex, Code, Fault, Finished, KeyDigest, NAME_BYTES_MAX, Notice, Problem,
     Request, RequestId, Source, Time, VALUE_BYTES_MAX,
 };
 
@@ -56,12 +56,11 @@ impl State {
         request: &Request,
         work: &mut Work,
     ) -> Result<(), Problem> {
-        let Request { principal, key, actor, method, argument } = request;
-        if let Key::Text(key) = key {
-            check_size("an idempotency key", key.len(), NAME_BYTES_MAX)?;
-        }
+        let (principal, envelope) = (request.principal(), request.envelope());
+        let Envelope { to, method, argument } = envelope;
+        check_size("an idempotency key", request.text_key_bytes().unwrap_or(0), NAME_BYTES_MAX)?;
         check_sizes(principal, argument)?;
-        let (caller, to) = (Caller::Client(principal), actor.address());
+        let caller = Caller::Client(principal);
         let vat = self.resolve_public(caller, to, method, MethodKind::Update)?.vat;
         if let Some(what) = self.mail.overload(vat).or(self.mail.own_overload()) {
             return Err(self.mail.turn_away(vat, what));
@@ -71,7 +70,6 @@ impl State {
                 "this principal's keys take too much room; try again once some have expired";
             return Err(Problem::new(Code::Overloaded, detail));
         }
-        let envelope = Envelope { to, method, argument };
         let manner = Manner::Request(attempt, claim, self.keys.clock(self.head.time));
         let (place, seed) = first.unwrap_or((attempt, work.seed));
         let lineage = Lineage::of_request(claim, seed, place);

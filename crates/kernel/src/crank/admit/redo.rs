@@ -26,7 +26,7 @@ impl State {
         // An earlier try may have been refused.
         self.restores.on_trial.remove(&claim.digest);
         if let Some(outcome) = &redo.outcome {
-            let actor = &redo.request.actor;
+            let actor = &redo.request.actor();
             let vat = self.apps.vat_of(actor.address());
             let home = vat.map(|vat| KeyHome::new(vat, &actor.id)).unwrap_or_default();
             self.keys.admit(claim, (Account::default(), home), admitted);
@@ -35,7 +35,7 @@ impl State {
             let finished =
                 Finished { request, batch: attempt.batch, hash: Default::default(), outcome };
             work.notices.extend([Notice::Saved(attempt, request), Notice::Finished(finished)]);
-            work.admitted.add(claim.digest, actor.address(), &redo.request.method);
+            work.admitted.add(claim.digest, actor.address(), redo.request.method());
             return Ok(());
         }
         match self.queue_request((attempt, Some(redo.first)), claim, &redo.request, work) {

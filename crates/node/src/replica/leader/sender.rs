@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, Hash};
 
-use crank_kernel::{ActorId, Input, Query, Request, TaskFilter};
+use crank_kernel::{Input, Query, Request, TaskFilter};
 use rustc_hash::FxBuildHasher;
 
 use crate::Operation;
@@ -21,7 +21,7 @@ impl Sender {
 
     /// Stands for a principal's calls of one method.
     pub fn of_method(request: &Request) -> Self {
-        Self::named((&request.principal, &request.actor.actor_type, &request.method))
+        Self::named((request.principal(), request.address().actor_type, request.method()))
     }
 
     /// The reader of a query that runs an actor's code, may read the disk, or looks at every actor or task. Where that names no principal,
@@ -73,16 +73,18 @@ impl Sender {
 /// All commands are one flow, which has turns as a principal has.
 pub fn flow_of_input(input: &Input) -> Flow {
     match input {
-        Input::Request(request) => flow(&request.principal, &request.actor),
+        Input::Request(request) => flow(request.principal(), request.address()),
         _ => Flow::default(),
     }
 }
 
 pub fn flow_of(operation: &Operation) -> Flow {
     match operation {
-        Operation::Call(Request { principal, actor, .. }, _)
-        | Operation::Read(Query::View { principal, actor, .. }, _)
-        | Operation::Read(Query::Combine { principal, actor, .. }, _) => flow(principal, actor),
+        Operation::Call(request, _) => flow(request.principal(), request.address()),
+        Operation::Read(Query::View { principal, actor, .. }, _)
+        | Operation::Read(Query::Combine { principal, actor, .. }, _) => {
+            flow(principal, actor.address())
+        }
         Operation::Read(Query::Request(_, principal) | Query::Handler(_, principal), _)
         | Operation::Read(Query::Tasks(TaskFilter { principal: Some(principal), .. }), _) => {
             [principal, "", ""].map(Sender::named)
@@ -94,8 +96,8 @@ pub fn flow_of(operation: &Operation) -> Flow {
     }
 }
 
-fn flow(principal: &str, actor: &ActorId) -> Flow {
-    [principal, &actor.actor_type, &actor.id].map(Sender::named)
+fn flow(principal: &str, actor: crank_abi::Address<'_>) -> Flow {
+    [principal, actor.actor_type, actor.id].map(Sender::named)
 }
 
 /// So many of those that wait in one place are looked at to find who has filled it.
