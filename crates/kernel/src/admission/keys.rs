@@ -18,7 +18,7 @@ mod runs;
 mod volume;
 mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
 use std::ops::RangeInclusive;
 
@@ -73,6 +73,16 @@ struct Running {
     home: KeyHome,
 }
 
+/// A key that has ended in the batch under way.
+struct Ended {
+    digest: KeyDigest,
+    running: Running,
+    batch: BatchIndex,
+    outcome: Outcome,
+    /// The page to which the index leads it.
+    page: u32,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Page {
     /// The latest time, by the keys' clock, from which any of its keys counts its window.
@@ -105,8 +115,10 @@ type PageKey = [u8; 8];
 pub(crate) struct Keys {
     window: Window,
     running: HashedTable<KeyDigest, Running>,
-    /// Those that ended in the batch under way, and wait for its hash. Empty between batches.
-    ended: BTreeMap<KeyDigest, (Running, BatchIndex, Outcome)>,
+    /// The one that was admitted last, if it still runs. Most end in that same crank, and so never enter the table. Empty between batches.
+    newest: Option<(KeyDigest, Running)>,
+    /// Those that wait for the hash of the batch under way. Empty between batches.
+    ended: Vec<Ended>,
     open: Register<(), OpenPage>,
     /// The full pages that are in no run yet.
     pages: Table<PageKey, Page>,
@@ -115,7 +127,7 @@ pub(crate) struct Keys {
     runs: Runs,
     /// The pages of runs, by number, for as long as the index leads to them. That differs among replicas.
     leaving: VecDeque<(u64, Page)>,
-    /// From the start of each digest in those three kinds of page to the low half of the page's number.
+    /// From the start of each digest that has ended, or is in those three kinds of page, to the low half of the page's number.
     index: Index,
     charges: Charges,
     /// Empty between batches.
@@ -135,7 +147,8 @@ impl Keys {
         Ok(Self {
             window,
             running: HashedTable::restore(Section::RunningKeys, saved)?,
-            ended: BTreeMap::new(),
+            newest: None,
+            ended: Vec::new(),
             open,
             page_bytes: pages.range(..).map(|(_, page)| page.items.len()).sum(),
             pages,
@@ -209,15 +222,15 @@ impl Keys {
         let known = |&Running { fingerprint, owner, admitted, .. }, ended| {
             Ok(Some(Known { fingerprint, owner, admitted, ended, filed: None }))
         };
-        if let Some(running) = self.running.get(&digest) {
+        if let Some(running) = self.running(digest) {
             return known(running, None);
-        }
-        if let Some((running, batch, outcome)) = self.ended.get(&digest) {
-            return known(running, Some((*batch, Hash::default(), outcome.clone())));
         }
         // A key is admitted again only once it is past its window, so at most one page answers.
         let is_kept = |from| !self.may_have_forgotten_since(from, now);
         for low in self.index.get_all(tag(&self.index, digest)) {
+            if let Some(it) = self.ended.iter().rfind(|it| it.digest == digest) {
+                return known(&it.running, Some((it.batch, Hash::default(), it.outcome.clone())));
+            }
             let age = (self.open.number as u32).wrapping_sub(low);
             let page = self.page(self.open.number - u64::from(age));
             let page = page.expect("the index names only pages that are in memory");
@@ -240,7 +253,16 @@ impl Keys {
 
     /// The batch that admitted a request, if that has not ended.
     pub fn admitted_if_running(&self, digest: KeyDigest) -> Option<BatchIndex> {
-        self.running.get(&digest).map(|running| running.admitted)
+        self.running(digest).map(|running| running.admitted)
+    }
+
+    #[inline]
+    fn running(&self, digest: KeyDigest) -> Option<&Running> {
+        match &self.newest {
+            Some((newest, running)) if *newest == digest => Some(running),
+            _ if self.running.len() == 0 => None,
+            _ => self.running.get(&digest),
+        }
     }
 
     pub fn admit(
@@ -251,13 +273,23 @@ impl Keys {
     ) {
         let Claim { digest, fingerprint, made, owner } = claim;
         let running = Running { fingerprint, owner, admitted, made, account, home };
-        let earlier = self.running.insert(&digest, running);
-        assert!(earlier.is_none(), "a key is admitted only if it is not known");
+        self.keep_newest();
+        self.newest = Some((digest, running));
+    }
+
+    #[inline]
+    fn keep_newest(&mut self) {
+        if let Some((digest, running)) = self.newest.take() {
+            let earlier = self.running.insert(&digest, running);
+            assert!(earlier.is_none(), "a key is admitted only if it is not known");
+        }
     }
 
     /// Frees a key that has ended in this batch.
     pub fn forget(&mut self, digest: KeyDigest) {
-        self.ended.remove(&digest);
+        if let Some(place) = self.ended.iter().position(|it| it.digest == digest) {
+            self.index.remove(tag(&self.index, digest), self.ended.remove(place).page);
+        }
     }
 
     /// Gives a running key its outcome, and returns the batch that admitted it.
@@ -267,14 +299,22 @@ impl Keys {
         batch: BatchIndex,
         outcome: Outcome,
     ) -> Option<BatchIndex> {
-        let running = self.running.remove(&digest)?;
-        self.prefetch(digest);
-        self.ended.insert(digest, (running, batch, outcome));
+        let newest = self.newest.take_if(|it| it.0 == digest).map(|it| it.1);
+        let (running, page) =
+            (newest.or_else(|| self.running.remove(&digest))?, self.open.number as u32);
+        self.index.add(tag(&self.index, digest), page);
+        self.ended.push(Ended { digest, running, batch, outcome, page });
         Some(running.admitted)
+    }
+
+    /// Readies it for a batch in which about so many keys will end.
+    pub fn make_room(&mut self, keys: usize) {
+        self.ended.reserve(keys);
     }
 
     /// Files the keys that ended in a batch, and frees more memory than that takes.
     pub fn finish_batch(&mut self, now: Time, hash: Hash) -> Result<(), Fault> {
+        self.keep_newest();
         let (first_page, count, clock) = (self.open.number, self.ended.len(), self.clock(now));
         let (before, _) = mem::replace(&mut self.open.clock, (clock, now));
         // A slow kernel closes its runs early, so that the first key of each is not kept for much longer than its window.
@@ -295,10 +335,11 @@ impl Keys {
     fn file_ended(&mut self, now: Time, hash: Hash) -> Result<(), Fault> {
         let (clock, _) = self.open.clock;
         let mut ended = mem::take(&mut self.ended).into_iter().peekable();
-        while let Some(&(_, (_, batch, _))) = ended.peek() {
-            let (open, mut piece) = (&mut *self.open, Vec::with_capacity(256));
+        while let Some(&Ended { batch, .. }) = ended.peek() {
+            let (open, mut piece) =
+                (&mut *self.open, Vec::with_capacity(PAGE_BYTES.min(256 + 32 * ended.len())));
             append(&mut piece, &Item::Batch(batch, clock, hash));
-            for (digest, (running, _, outcome)) in ended.by_ref() {
+            for Ended { digest, running, outcome, page, .. } in ended.by_ref() {
                 if open.last_outcome.as_ref() != Some(&outcome) {
                     append(&mut piece, &Item::Outcome(outcome.clone()));
                     if let Some(bytes) = large_bytes(&outcome) {
@@ -315,7 +356,11 @@ impl Keys {
                 append(&mut piece, &Item::Key { digest, fingerprint, home, batches_run, ahead_ms });
                 open.latest = open.latest.max(from);
                 open.newest_made = open.newest_made.max(running.made);
-                self.index.add(tag(&self.index, digest), open.number as u32);
+                if page != open.number as u32 {
+                    let tag = tag(&self.index, digest);
+                    self.index.remove(tag, page);
+                    self.index.add(tag, open.number as u32);
+                }
                 if open.bytes + piece.len() >= PAGE_BYTES {
                     break;
                 }
@@ -407,6 +452,7 @@ impl Part for Keys {
         let Self {
             window,
             running,
+            newest,
             ended,
             open,
             pages,
@@ -422,7 +468,8 @@ impl Part for Keys {
         open.list(listing);
         runs.list(listing);
         charges.list(listing);
-        listing.unsaved("Keys", || (window, ended.len(), page_bytes, old_repeats));
+        listing
+            .unsaved("Keys", || (window, newest.is_some(), ended.len(), page_bytes, old_repeats));
         listing.unsaved("whether Keys::index has all keys in memory, and no others", || {
             let full = pages.range(..).map(|(key, _)| u64::from_be_bytes(*key));
             let numbers = leaving.iter().map(|it| it.0).chain(full).chain([open.number]);

@@ -38,6 +38,7 @@ impl State {
                 claims.push_back(Claim::of(request));
             }
         }
+        self.keys.make_room(claims.len());
         claims.iter().for_each(|claim| self.keys.prefetch(claim.digest));
         self.mail.streams.prefetch_acknowledged(packets);
         self.mail.make_room(messages.min(NEEDS_MAX));
