@@ -141,7 +141,7 @@ impl Queue {
     /// If the queue is empty, changes its memory for room for so many messages. It gives that back after
     /// each batch, so that the kernels of one thread use the same memory in turn, and find it warm.
     pub fn make_room(&mut self, messages: usize) {
-        if self.vats.is_empty() {
+        if self.vats.is_empty() && messages + self.vats.capacity() > 0 {
             (self.vats, self.lanes) =
                 (Slab::with_capacity(messages), Slab::with_capacity(messages));
             self.vat_places = Lookup::with_room_for(messages);
@@ -367,7 +367,8 @@ impl Queue {
             return false;
         }
         let Some(&vat) = self.vat_places.get(&lane.to) else { return self.gets_turns(lane.to) };
-        self.rotation.front().is_some_and(|(_, front)| front == vat)
+        self.is_in_turn()
+            && self.rotation.front().is_some_and(|(_, front)| front == vat)
             && self.place_of(vat, lane).is_none()
     }
 
@@ -381,6 +382,11 @@ impl Queue {
 
     pub fn suspended(&self) -> impl Iterator<Item = VatId> {
         self.suspended.range(..).map(|((_, vat), ())| *vat)
+    }
+
+    /// Whether it is empty, and every vat and lane would get turns.
+    pub fn is_idle(&self) -> bool {
+        self.len + self.suspended.len() + self.blocked.len() == 0 && !self.has_rests()
     }
 
     /// How many vats wait for a turn.

@@ -41,7 +41,7 @@ impl State {
         self.keys.make_room(claims.len());
         claims.iter().for_each(|claim| self.keys.prefetch(claim.digest));
         self.mail.streams.prefetch_acknowledged(packets);
-        self.mail.make_room(messages.min(NEEDS_MAX));
+        self.mail.expect_arrivals(messages.min(NEEDS_MAX));
     }
 
     /// Fetches the tasks and the actors that the cranks will run.

@@ -11,6 +11,7 @@
 //! The sum over all vats is counted by [request](backlog).
 
 mod admission;
+mod arrivals;
 mod aside;
 mod backlog;
 mod calls;
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 
 use crank_abi::VatId;
 
+use self::arrivals::Arrivals;
 use self::aside::Aside;
 use self::backlog::Backlog;
 use self::calls::Calls;
@@ -72,6 +74,7 @@ pub(crate) struct Mail {
     quotas: Quotas,
     levers: Levers,
     run_queue: Queue,
+    arrivals: Arrivals,
     aside: Aside,
     calls: Calls,
     direct: Direct,
@@ -125,6 +128,7 @@ impl Mail {
             quotas,
             levers,
             run_queue,
+            arrivals: Arrivals::default(),
             aside: Aside::restore(saved)?,
             calls: Calls::restore(saved)?,
             direct: Direct::default(),
@@ -165,12 +169,15 @@ impl Mail {
         self.enqueue(kernel, message);
     }
 
-    /// Puts a message that was made on this kernel in the run queue, or in the outbox for another kernel.
-    pub fn enqueue(&mut self, kernel: KernelId, message: Message) {
+    /// Puts a message in the run queue, or in the outbox for another kernel. Returns its vat's backlog there.
+    pub fn enqueue(&mut self, kernel: KernelId, message: Message) -> u64 {
+        if kernel == self.id {
+            self.queue_arrivals();
+        }
         match message.lane.from {
             Sender::Client(_) => self.queued_requests += 1,
             Sender::Clock | Sender::Kernel => {}
-            // A write-off queues another kernel's replies again. Only our own vats are accounted for.
+            // Only our own vats are accounted for.
             Sender::Vat(sender) if self.slots.owner(sender) != self.id => {}
             Sender::Vat(sender) => {
                 let sent = self.unsettled.remove(&sender).unwrap_or(0) + message.weight();
@@ -185,7 +192,7 @@ impl Mail {
         }
         self.backlog.count(&message, 1);
         self.calls.note(&message, true);
-        self.queue(kernel).push(message);
+        self.queue(kernel).push(message)
     }
 
     /// Takes in a packet, however full this kernel is. Returns what it says beside its messages.
@@ -204,9 +211,7 @@ impl Mail {
                 Frame::Backpressure(queue, report) => self.hear(peer, queue, report),
                 Frame::Message(message) => {
                     let (vat, weight) = (message.lane.to, message.weight());
-                    self.backlog.count(&message, 1);
-                    self.calls.note(&message, true);
-                    let backlog = self.run_queue.push(message);
+                    let backlog = self.arrive(message);
                     self.arrived(vat, peer, weight, backlog);
                 }
             }
@@ -219,8 +224,14 @@ impl Mail {
     /// Begins a turn, and gives its first message. [`Self::delivered`] or [`Self::hold_back`] must follow.
     pub fn next(&mut self) -> Option<Message> {
         self.forget_sends();
-        let message = self.run_queue.front()?.clone();
-        self.run_queue.begin_turn();
+        let message = match self.arrivals.next() {
+            Some(message) => message,
+            None => {
+                let message = self.run_queue.front()?.clone();
+                self.run_queue.begin_turn();
+                message
+            }
+        };
         // News of lost batches goes before all else in its vat, and there may be more of it.
         if message.lane.from != Sender::Kernel {
             self.direct.begin_turn();
@@ -228,9 +239,14 @@ impl Mail {
         Some(message)
     }
 
-    /// Pauses the vat of a message that cannot be delivered yet. That ends the turn.
+    /// Pauses the vat of a message that cannot be delivered yet, and ends the turn. That message stays the first of its lane.
     #[cold]
-    pub fn hold_back(&mut self, pause: Pause) {
+    pub fn hold_back(&mut self, first: Option<Message>, pause: Pause) {
+        if let Some(message) = first.filter(|_| !self.run_queue.is_in_turn()) {
+            let lane = message.lane;
+            self.enqueue(self.id, message);
+            self.run_queue.move_to_front(lane, 1);
+        }
         self.end_direct();
         self.run_queue.end_turn();
         self.pause(pause);
@@ -250,27 +266,32 @@ impl Mail {
 
     /// Ends the turn that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.
     /// Its own is if it is far behind, has sent far more than has been delivered, or sends or gets a burst.
-    pub fn delivered(&mut self, fuel: u64) -> Option<[VatId; 2]> {
+    pub fn delivered(&mut self, (lane, weight): (Lane, u64), fuel: u64) -> Option<[VatId; 2]> {
         self.end_direct();
-        let lane_length = self.run_queue.front_lane_length();
-        let (message, backlog) = self.run_queue.pop(fuel);
-        self.run_queue.end_turn();
-        let vat = message.lane.to;
-        self.settle(&message);
+        let (vat, mut lane_length, mut backlog) = (lane.to, 1, 0);
+        if self.run_queue.is_in_turn() {
+            let message;
+            lane_length = self.run_queue.front_lane_length();
+            (message, backlog) = self.run_queue.pop(fuel);
+            self.run_queue.end_turn();
+            self.settle(&message);
+        } else if fuel > TURN_FUEL {
+            self.queue_arrivals();
+        }
         let (sent, sender) = self.sent_up_to;
         self.park_if_runaway(sender, sent);
-        let from = match message.lane.from {
+        let from = match lane.from {
             Sender::Vat(sender) => self.slots.owner(sender),
             Sender::Client(_) | Sender::Clock | Sender::Kernel => self.id,
         };
         self.credits.delivered(backpressure::Queue::Vat(vat), 1, backlog);
         if from != self.id {
-            self.backpressure.change_share(vat, from, |it| it.saturating_sub(message.weight()));
+            self.backpressure.change_share(vat, from, |it| it.saturating_sub(weight));
         }
         if self.posted.0 > FLOOD_BURST {
             return Some([vat, self.posted.1]);
         }
-        let gets_burst = lane_length > FLOOD_BURST && matches!(message.lane.from, Sender::Vat(_));
+        let gets_burst = lane_length > FLOOD_BURST && matches!(lane.from, Sender::Vat(_));
         let is_behind = backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT;
         (gets_burst || is_behind).then_some([vat; 2])
     }
@@ -292,6 +313,7 @@ impl Mail {
 
     /// Must end each batch, which has made so many deliveries, before [`Self::culprits`] is asked.
     pub fn review_backlog(&mut self, deliveries: u64) {
+        self.queue_arrivals();
         let whole = backpressure::Queue::Kernel(self.id);
         self.credits.delivered(whole, deliveries, self.vats_in_line());
         let queues = self.outboxes.values().chain([&self.run_queue]);
@@ -306,11 +328,6 @@ impl Mail {
     /// Those whose messages have reached the [ceiling](crate::admission::ceilings).
     pub fn culprits_at_ceiling(&self) -> Culprits {
         self.backlog.culprits(BACKLOG_CEILING_BYTES)
-    }
-
-    /// Readies the run queue for about so many messages.
-    pub fn make_room(&mut self, messages: usize) {
-        self.run_queue.make_room(messages);
     }
 
     /// What waits for one of this kernel's vats.

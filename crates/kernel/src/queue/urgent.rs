@@ -22,6 +22,11 @@ impl Queue {
         self.late_lanes = Some(Vec::new());
     }
 
+    #[inline]
+    pub fn is_in_turn(&self) -> bool {
+        self.late_lanes.is_some()
+    }
+
     /// Lets the lanes go first that had to wait for that. It does nothing if no turn is under way.
     #[inline]
     pub fn end_turn(&mut self) {

@@ -88,7 +88,7 @@ impl State {
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
         work.needs.note_actor(vat, to);
-        self.mail.post(Message::new(
+        self.mail.arrive(Message::new(
             lane,
             &Letter { source: Source::Request(attempt), body },
             &mut work.scratch,

@@ -56,6 +56,7 @@ impl Levers {
 
 impl Mail {
     pub fn pause(&mut self, pause: Pause) {
+        self.queue_arrivals();
         self.run_queue.suspend(pause.vat.id);
         self.levers.pauses.insert(pause.vat.id, pause);
     }

@@ -32,6 +32,7 @@ impl Mail {
         if sent < limit || sent.saturating_sub(self.excused(vat)) < limit {
             return;
         }
+        self.queue_arrivals();
         self.run_queue.suspend(vat);
         let has_sent_to_it = |other: &VatId| self.sent_between(*other, vat) > 0;
         let senders: Vec<_> = self.run_queue.suspended().filter(has_sent_to_it).collect();

@@ -12,6 +12,7 @@ impl Mail {
     pub fn rest_if_costly(&mut self, (vat, account): (VatId, Account), fuel: u64, budget: u64) {
         let batch_fuel = budget.max(COSTLY_FUEL);
         if fuel > batch_fuel {
+            self.queue_arrivals();
             let end = self.run_queue.rest(vat, fuel / batch_fuel);
             self.suspects.charge(vat, account, (self.run_queue.batches(), end));
         }

@@ -29,6 +29,7 @@ impl Part for Mail {
             quotas,
             levers,
             run_queue,
+            arrivals,
             aside,
             calls,
             direct,
@@ -66,6 +67,6 @@ impl Part for Mail {
         listing.unsaved("Mail::queued_requests", || queued_requests);
         listing.unsaved("Mail::sent_up_to", || sent_up_to);
         listing.unsaved("Mail::posted", || posted);
-        listing.unsaved("Mail::direct", || (direct, between_turns));
+        listing.unsaved("Mail::direct", || (arrivals.is_open(), direct, between_turns));
     }
 }

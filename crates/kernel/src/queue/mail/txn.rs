@@ -52,6 +52,7 @@ impl Mail {
             self.run_queue.move_to_front(lane, 1);
         }
         for (lane, sent) in std::mem::take(&mut self.between_turns.blocks) {
+            self.queue_arrivals();
             self.run_queue.set_blocked(lane, sent);
             if let (Sender::Vat(sender), Some(_)) = (lane.from, sent) {
                 self.wake_if_due(sender);
