@@ -12,7 +12,6 @@ use crate::api::rules::VALUE_ENTRY_BYTES;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, take, write_within};
-use crate::collections::name::are_equal;
 
 /// One write of the crank under way.
 pub(crate) struct Written<'a> {
@@ -30,8 +29,8 @@ pub(crate) struct Journal {
     /// The values that were overwritten: the small ones end to end, and the large ones.
     copies: Vec<u8>,
     large: Vec<Stored>,
-    /// Where the last actor's name is in `steps`.
-    actor: Range<usize>,
+    /// The actor that the last step is for, and where its name is in `steps`.
+    actor: Option<(ActorName, Range<usize>)>,
     /// How many writes came before the running handler's latest stretch.
     stretch: usize,
 }
@@ -76,17 +75,20 @@ impl Journal {
         after: Option<&[u8]>,
     ) {
         let at = self.steps.len();
-        if at > 0 && are_equal(&self.steps[self.actor.clone()], actor.bytes()) {
-            self.steps.extend_from_slice(&[Link::Write as u8, 0]);
-        } else {
-            self.name(actor.bytes());
-        }
-        let bytes = path.name.len() + after.map_or(0, <[u8]>::len);
+        let (named, is_named) = match &self.actor {
+            Some((last, named)) if last == actor => (named.clone(), true),
+            _ => (self.name(actor), false),
+        };
+        // No slice is so long that this could wrap around.
+        let bytes = path.name.len().wrapping_add(after.map_or(0, <[u8]>::len));
         write_within(
             &mut self.steps,
-            2 + 2 * NUMBER_BYTES_MAX + bytes,
+            bytes.wrapping_add(4 + 2 * NUMBER_BYTES_MAX),
             #[inline(always)]
-            |pen| path.spell(pen).optional(after),
+            |pen| {
+                let pen = if is_named { pen.raw(&[Link::Write as u8, 0]) } else { pen };
+                path.spell(pen).optional(after)
+            },
         );
         let weight =
             |size: Option<usize>| size.map_or(0, |size| VALUE_ENTRY_BYTES as i32 + size as i32);
@@ -103,21 +105,18 @@ impl Journal {
                 Before::Large(self.large.len() - 1)
             }
         };
-        self.changes.push(Change {
-            at,
-            actor: self.actor.clone(),
-            before,
-            growth,
-            is_timer: path.is_timer(),
-        });
+        self.changes.push(Change { at, actor: named, before, growth, is_timer: path.is_timer() });
     }
 
     #[inline(never)]
-    fn name(&mut self, actor: &[u8]) {
-        write_within(&mut self.steps, 2 + NUMBER_BYTES_MAX + actor.len(), |pen| {
-            pen.byte(Link::Write as u8).optional(Some(actor))
+    fn name(&mut self, actor: &ActorName) -> Range<usize> {
+        let name = actor.bytes();
+        write_within(&mut self.steps, 2 + NUMBER_BYTES_MAX + name.len(), |pen| {
+            pen.byte(Link::Write as u8).optional(Some(name))
         });
-        self.actor = self.steps.len() - actor.len()..self.steps.len();
+        let named = self.steps.len() - name.len()..self.steps.len();
+        self.actor = Some((actor.clone(), named.clone()));
+        named
     }
 
     pub(super) fn growths(&self) -> impl Iterator<Item = (i64, bool)> {
@@ -153,15 +152,17 @@ impl Journal {
         self.changes.clear();
         self.copies.clear();
         self.large.clear();
-        self.stretch = 0;
+        (self.actor, self.stretch) = (None, 0);
     }
 
     /// Forgets all but the first so many writes.
     pub(super) fn truncate(&mut self, count: usize) {
-        let Some(last) = count.checked_sub(1) else { return self.clear() };
+        if count == 0 {
+            return self.clear();
+        }
         if let Some(first_gone) = self.changes.get(count) {
             self.steps.truncate(first_gone.at);
-            self.actor = self.changes[last].actor.clone();
+            self.actor = None;
             self.changes.truncate(count);
         }
         self.stretch = self.stretch.min(count);

@@ -11,11 +11,10 @@
 
 use std::cmp::Ordering;
 use std::mem;
-use std::ops::Range;
 
 use serde::{Serialize, Serializer};
 
-use super::place::{Path, Sought};
+use super::place::Path;
 use crate::Fault;
 use crate::checkpoint::stored::{Stored, checksum, mismatch};
 
@@ -44,11 +43,12 @@ pub(super) struct Entry<'a> {
     pub value: Option<Value<'a>>,
 }
 
-/// Where an entry lies in its page, until something there is added, removed or changes its length.
+/// Which entry of its page one is, and where its bytes lie, until something there is added, removed or changes its length.
 #[derive(Clone, Copy)]
 pub(super) struct Extent {
-    start: u16,
-    end: u16,
+    pub at: usize,
+    start: usize,
+    end: usize,
 }
 
 /// A page to read.
@@ -108,12 +108,6 @@ impl<'a> Page<'a> {
     }
 
     #[inline(always)]
-    pub fn extent(self, at: usize) -> Extent {
-        let [start, end] = [self.start(at), number(&self.table[at])];
-        Extent { start: (self.entries_at() + start) as u16, end: (self.entries_at() + end) as u16 }
-    }
-
-    #[inline(always)]
     fn entries_at(self) -> usize {
         HEAD_BYTES + self.actor.len() + TABLE_ITEM_BYTES * self.len()
     }
@@ -126,26 +120,6 @@ impl<'a> Page<'a> {
 
     pub fn entries(self) -> impl Iterator<Item = Entry<'a>> {
         (0..self.len()).map(move |at| self.entry(at))
-    }
-
-    /// Where a place with this hash is. It reads no other entry, unless two hashes are the same.
-    #[inline(always)]
-    pub fn get(self, sought: &Sought<'_>, hash: u16) -> Option<usize> {
-        let mut at = 0;
-        loop {
-            at = next_with_hash(self.table, at, hash)?;
-            if sought.is(self.entry(at).path) {
-                return Some(at);
-            }
-            at += 1;
-        }
-    }
-
-    /// The root value's entry, which comes first.
-    #[inline(always)]
-    pub fn root(self) -> Option<Entry<'a>> {
-        self.table.first()?;
-        Some(self.entry(0)).filter(|entry| entry.path.kind == 0)
     }
 
     /// Where a path is, or else where it would go.
@@ -168,11 +142,36 @@ impl<'a> Page<'a> {
     }
 }
 
+/// The entry with this path, which has this hash. It reads no other entry, unless two hashes are the same.
 #[inline(always)]
-fn next_with_hash(table: &[[u8; TABLE_ITEM_BYTES]], from: usize, hash: u16) -> Option<usize> {
+pub(super) fn get<'a>(page: &'a [u8], path: Path<'_>, hash: u16) -> Option<(Extent, Entry<'a>)> {
+    let head = page.first_chunk::<HEAD_BYTES>()?;
+    let (count, table_at) = (number(head), HEAD_BYTES + number(&head[2..]));
+    let entries_at = table_at + TABLE_ITEM_BYTES * count;
+    let table = page.get(table_at..entries_at)?.as_chunks::<TABLE_ITEM_BYTES>().0;
+    let mut at = 0;
+    loop {
+        // The root value comes first.
+        if path.kind != 0 {
+            at += first_with_hash(table.get(at..)?, hash)?;
+        }
+        let end = entries_at + number(table.get(at)?);
+        let start = entries_at + table[..at].last().map_or(0, |before| number(before));
+        let entry = Entry::read(&page[start..end], hash);
+        if entry.path.is(path) {
+            return Some((Extent { at, start, end }, entry));
+        } else if path.kind == 0 {
+            return None;
+        }
+        at += 1;
+    }
+}
+
+#[inline(always)]
+fn first_with_hash(table: &[[u8; TABLE_ITEM_BYTES]], hash: u16) -> Option<usize> {
     let matches =
         |item: &[u8; TABLE_ITEM_BYTES]| u32::from_le_bytes(*item) >> 16 == u32::from(hash);
-    let mut rest = table.get(from..)?;
+    let mut rest = table;
     // With no branch between them, eight are compared by two vector instructions.
     while let Some((eight, later)) = rest.split_first_chunk::<8>()
         && !eight.iter().fold(false, |any, item| any | matches(item))
@@ -282,25 +281,13 @@ fn resize(page: &mut Box<[u8]>, bytes: usize) {
 }
 
 impl Extent {
-    pub const NONE: Self = Self { start: 0, end: 0 };
-
-    #[inline(always)]
-    pub fn entry(self, page: &[u8]) -> Entry<'_> {
-        Entry::read(&page[self.range()], 0)
-    }
-
     /// Replaces the entry's value by one of the same length.
     #[inline(always)]
     pub fn overwrite(self, page: &mut [u8], Value { checksum, bytes }: Value<'_>) {
-        let entry = &mut page[self.range()];
+        let entry = &mut page[self.start..self.end];
         let (head, value) = entry.split_at_mut(entry.len() - bytes.len());
         head[2..ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
         value.copy_from_slice(bytes);
-    }
-
-    #[inline(always)]
-    fn range(self) -> Range<usize> {
-        self.start.into()..self.end.into()
     }
 }
 

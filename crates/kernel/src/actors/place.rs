@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::id::{from_slot_first, slot_first};
 use crate::collections::encoding::{Pen, text};
-use crate::collections::name::{Name, are_equal_inline};
+use crate::collections::name::{Name, are_equal_inline, join};
 
 /// An actor's vat, with the slot first; its type after its length; its id.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,12 +44,14 @@ pub(super) struct Path<'a> {
     pub name: &'a [u8],
 }
 
-/// A place to look for. A row's map and key stay apart, since a read would spend as long joining them as searching.
+/// The name of a row, as [`RowName`] has it, for one read or write.
 #[derive(Clone, Copy)]
-pub(super) struct Sought<'a> {
-    pub kind: u8,
-    pub map: &'a [u8],
-    pub key: &'a [u8],
+pub(crate) struct Row<'a>(&'a [u8]);
+
+/// Where such a name is put together.
+pub(crate) struct RowRoom {
+    short: [u8; 64],
+    long: Vec<u8>,
 }
 
 impl ActorName {
@@ -134,7 +136,7 @@ impl Place {
     #[inline]
     pub(super) fn path<'a>(&'a self, room: &'a mut [u8; 8]) -> Path<'a> {
         match self {
-            Self::Root => Path { kind: 0, name: &[] },
+            Self::Root => Path::ROOT,
             Self::Row(row) => Path { kind: 1, name: row.0.bytes() },
             Self::Timer(timer) => {
                 *room = timer.0.to_be_bytes();
@@ -144,27 +146,39 @@ impl Place {
     }
 }
 
-impl<'a> Sought<'a> {
-    pub const ROOT: Self = Self { kind: 0, map: &[], key: &[] };
-
-    pub fn row(map: &'a [u8], key: &'a [u8]) -> Self {
-        Self { kind: 1, map, key }
+impl RowRoom {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self { short: [0; _], long: Vec::new() }
     }
 
+    /// The row whose key is these two parts, end to end.
     #[inline(always)]
-    pub fn is(&self, path: Path<'_>) -> bool {
-        self.kind == path.kind && {
-            let other = Path { kind: self.kind, ..path }.sought();
-            are_equal_inline(self.key, other.key) && are_equal_inline(self.map, other.map)
-        }
+    pub fn row(&mut self, map: &str, [start, end]: [&[u8]; 2]) -> Row<'_> {
+        let length = u8::try_from(map.len()).expect("names are checked before they are used");
+        let parts = [&[length], map.as_bytes(), start, end];
+        Row(join(&mut self.short, parts).unwrap_or_else(|| {
+            std::hint::cold_path();
+            self.long = parts.concat();
+            &self.long
+        }))
+    }
+}
+
+impl<'a> From<Row<'a>> for Path<'a> {
+    #[inline(always)]
+    fn from(Row(name): Row<'a>) -> Self {
+        Self { kind: 1, name }
     }
 }
 
 impl<'a> Path<'a> {
+    pub const ROOT: Self = Self { kind: 0, name: &[] };
+
+    /// The same as `==`, and quicker for short names.
     #[inline(always)]
-    pub fn sought(self) -> Sought<'a> {
-        let (map, key) = if self.kind == 1 { map_and_key(self.name) } else { (&[][..], self.name) };
-        Sought { kind: self.kind, map, key }
+    pub fn is(self, other: Path<'_>) -> bool {
+        self.kind == other.kind && are_equal_inline(self.name, other.name)
     }
 
     /// Writes what its [`Place`] encodes to.

@@ -9,8 +9,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::mem;
 
-use super::page::{Entry, Extent, Page};
-use super::place::{ActorName, Place};
+use super::page::{self, Entry, Extent, Page};
+use super::place::{ActorName, Path, Place};
 use super::record::RecordKey;
 use crate::checkpoint::{Delta, Listing, Sealer, Section};
 use crate::collections::lookup::Lookup;
@@ -66,8 +66,8 @@ impl Slot {
     }
 
     #[inline(always)]
-    pub fn entry(&self, extent: Extent) -> Entry<'_> {
-        extent.entry(&self.page)
+    pub fn get(&self, path: Path<'_>, hash: u16) -> Option<(Extent, Entry<'_>)> {
+        page::get(&self.page, path, hash)
     }
 
     pub fn prefetch_page(&self) {

@@ -27,14 +27,10 @@ impl Name {
     /// The parts, end to end.
     #[inline(always)]
     pub fn of<const N: usize>(parts: [&[u8]; N]) -> Self {
-        if parts.iter().map(|part| part.len()).sum::<usize>() > SHORT_BYTES {
+        let mut padded = [0; SHORT_BYTES + 1];
+        let Some(length) = join(&mut padded[..SHORT_BYTES], parts).map(<[u8]>::len) else {
             return Self::Long(parts.concat().into());
-        }
-        let (mut padded, mut length) = ([0; SHORT_BYTES + 1], 0);
-        for part in parts {
-            padded[length..][..part.len()].copy_from_slice(part);
-            length += part.len();
-        }
+        };
         padded[SHORT_BYTES] = length as u8;
         Self::Short(padded)
     }
@@ -46,6 +42,17 @@ impl Name {
             Self::Long(bytes) => bytes,
         }
     }
+}
+
+/// Writes the parts end to end, if they fit.
+#[inline(always)]
+pub(crate) fn join<'r, const N: usize>(room: &'r mut [u8], parts: [&[u8]; N]) -> Option<&'r [u8]> {
+    let (all, mut rest) = (room.len(), &mut *room);
+    for part in parts {
+        rest.split_off_mut(..part.len())?.copy_from_slice(part);
+    }
+    let length = all - rest.len();
+    Some(&room[..length])
 }
 
 /// Most names are too short to be worth a call of `memcmp`. One copy of this code serves all callers.

@@ -62,12 +62,17 @@ impl<'a, S: Store> Home<'a, S> {
     /// Applies or holds all of the changes, or none.
     pub fn attempt<'r>(mut self, request: Request<'_, 'r>) -> Decision<'r> {
         let Request { action, changes, wants, .. } = request;
-        let mut accounts: SmallVec<[_; 2]> = changes.iter().map(|it| self.account(it.0)).collect();
-        let mut pairs = changes.iter().zip(&accounts);
-        if !pairs.all(|((_, change), account)| account.home_rights(&self.status).allow(*change)) {
-            return self.refuse_or_recall(request, &mut accounts);
+        let (mut accounts, mut has_rights) = (SmallVec::<[_; 2]>::new(), true);
+        for &(asset, change) in changes {
+            let account = self.account(asset);
+            has_rights &= account.home_rights(&self.status).allow(change);
+            accounts.push(account);
         }
-        for (&(asset, change), account) in changes.iter().zip(&mut accounts) {
+        let accounts = &mut accounts[..];
+        if !has_rights {
+            return self.refuse_or_recall(request, accounts);
+        }
+        for (&(asset, change), account) in changes.iter().zip(&mut *accounts) {
             match action {
                 Action::Apply => account.add(change),
                 Action::Hold | Action::Reserve => account.hold(change),
@@ -76,10 +81,10 @@ impl<'a, S: Store> Home<'a, S> {
             self.save(asset, account);
         }
         if let Some((branch, places @ [_, ..])) = wants {
-            self.top_up(branch, places, changes, &mut accounts);
+            self.top_up(branch, places, changes, accounts);
         }
         self.status.holds += i64::from(action == Action::Hold);
-        self.lifecycle().count_change(changes, &accounts);
+        self.lifecycle().count_change(changes, accounts);
         Decision::Done
     }
 

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::Fault;
 use crate::actors::shape::bare;
-use crate::actors::{ActorName, Actors, Place, RowName, Span};
+use crate::actors::{ActorName, Actors, Place, Row, RowName, RowRoom, Span};
 use crate::escrow::{Account, Heard, Share, Shares, Status};
 use crate::parts::to_cbor;
 
@@ -111,14 +111,12 @@ impl<'a> Rows<'a> {
 
     #[inline]
     pub fn account(self, asset: &str) -> Result<Account, Fault> {
-        let key = key_of(&[], asset);
-        match self.actors.row(self.name, ACCOUNTS, &key)? {
-            Some(row) => read_account(row),
-            None => {
-                let row = self.actors.row(self.name, EMPTY_ACCOUNTS, &key)?;
-                row.map_or(Ok(Account::default()), read_account)
-            }
-        }
+        let room = &mut RowRoom::new();
+        let row = match self.actors.named_row(self.name, row_of(room, ACCOUNTS, asset))? {
+            None => self.actors.named_row(self.name, row_of(room, EMPTY_ACCOUNTS, asset))?,
+            row => row,
+        };
+        row.map_or(Ok(Account::default()), read_account)
     }
 
     pub fn value<T: DeserializeOwned>(self, map: &str, key: &[u8]) -> Result<Option<T>, Fault> {
@@ -218,32 +216,38 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
 }
 
 /// The key of a text, as an SDK writes it, after a prefix. A zero is followed by a one, and two zeros end it.
-#[inline(always)]
 pub(crate) fn key_of(prefix: &[u8], text: &str) -> Key {
-    let length = text.len() + 2;
-    if prefix.is_empty() && length <= KEY_BYTES_USUAL && !has_zero(text.as_bytes()) {
-        let mut key = Key::from_buf_and_len([0; KEY_BYTES_USUAL], length);
-        key[..text.len()].copy_from_slice(text.as_bytes());
-        return key;
-    }
-    any_key_of(prefix, text)
+    let mut key = Key::from(prefix);
+    key.extend_from_slice(escaped(text).as_bytes());
+    key.extend_from_slice(&[0, 0]);
+    key
 }
 
-#[inline(never)]
+/// The row that has such a key, with no prefix.
+#[inline(always)]
+pub(crate) fn row_of<'r>(room: &'r mut RowRoom, map: &str, text: &str) -> Row<'r> {
+    room.row(map, [escaped(text).as_bytes(), &[0, 0]])
+}
+
+#[inline(always)]
+fn escaped(text: &str) -> Cow<'_, str> {
+    #[cold]
+    fn escape(text: &str) -> String {
+        text.replace('\0', "\0\u{1}")
+    }
+    if has_zero(text.as_bytes()) { escape(text).into() } else { text.into() }
+}
+
+#[inline(always)]
 fn has_zero(bytes: &[u8]) -> bool {
     let in_word = |word: &[u8; 4]| {
         let word = u32::from_le_bytes(*word);
         word.wrapping_sub(0x0101_0101) & !word & 0x8080_8080 != 0
     };
     match bytes.last_chunk() {
-        Some(last) => in_word(last) || bytes.as_chunks().0.iter().any(in_word),
+        Some(last) => in_word(last) || bytes[..bytes.len() - 1].as_chunks().0.iter().any(in_word),
         None => bytes.contains(&0),
     }
-}
-
-#[inline(never)]
-fn any_key_of(prefix: &[u8], text: &str) -> Key {
-    [prefix, text.replace('\0', "\0\u{1}").as_bytes(), &[0, 0]].concat().into()
 }
 
 pub(crate) fn text_of(key: &[u8]) -> Result<String, Fault> {

@@ -26,7 +26,7 @@ impl Part for Store {
         listing.unsaved("the number of values that the indexes do not lead to", || {
             let count_lost = |(_, page): (_, Page<'_>)| {
                 let actor = ActorName::of(page.actor);
-                page.entries().filter(|it| self.get(&actor, it.path.sought()).is_none()).count()
+                page.entries().filter(|it| self.get(&actor, it.path).is_none()).count()
             };
             shelf.pages(0).map(count_lost).sum::<usize>()
         });

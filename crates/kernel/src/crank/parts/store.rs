@@ -6,6 +6,7 @@ use std::ops::Range;
 use crank_abi::{Address, CallId, Envelope, branch_id, home_id};
 use serde::{Deserialize, Serialize};
 
+use crate::actors::RowRoom;
 use crate::api::id::{InVat, TaskId};
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
 use crate::crank::Crank;
@@ -19,7 +20,7 @@ use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::messages::txn::{TxnMessage, side_vat};
 use crate::parts::rows::{
     ACCOUNTS, DUE, EMPTY_ACCOUNTS, HEARD, Key, LINES, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES,
-    STATUS, WAITERS, damaged, key_of, read_account, read_value, text_of,
+    STATUS, WAITERS, damaged, key_of, read_account, read_value, row_of, text_of,
 };
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
@@ -108,6 +109,13 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         self.writer.crank.state.actors.write_row(self.writer.name, (map, key), row);
     }
 
+    #[inline(always)]
+    fn put_account(&mut self, map: &str, asset: &str, row: Option<&[u8]>) {
+        self.charge(ASK_FUEL + BYTE_FUEL * (asset.len() as u64 + 2));
+        let (actors, room) = (&mut self.writer.crank.state.actors, &mut RowRoom::new());
+        actors.write_named_row(self.writer.name, row_of(room, map, asset), row);
+    }
+
     #[inline]
     fn rows(&self) -> Rows<'_> {
         Rows::new(&self.writer.crank.state.actors, self.writer.name)
@@ -185,11 +193,16 @@ impl Store for PartStore<'_, '_, '_> {
 
     #[inline]
     fn set_account(&mut self, asset: &str, account: &Account) {
-        let (key, mut row) = (key_of(&[], asset), [0; _]);
+        let mut row = [0; _];
         let row = account.write(&mut row);
-        self.put(ACCOUNTS, &key, (account.owned() != 0).then_some(row));
+        self.put_account(ACCOUNTS, asset, (account.owned() != 0).then_some(row));
         if account.owned() == 0 {
-            self.put(EMPTY_ACCOUNTS, &key, (*account != Account::default()).then_some(row));
+            std::hint::cold_path();
+            self.put_account(
+                EMPTY_ACCOUNTS,
+                asset,
+                (*account != Account::default()).then_some(row),
+            );
         }
     }
 
