@@ -60,6 +60,12 @@ impl Backpressure {
         })
     }
 
+    /// Whether no queue is known to be full, here or elsewhere.
+    #[inline]
+    pub fn is_quiet(&self) -> bool {
+        self.told.len() | self.heard.len() == 0
+    }
+
     /// The queues that anyone has been told of.
     pub fn full(&self) -> Vec<Queue> {
         let after = |queue: &Queue| self.told.range((*queue, KernelId(u32::MAX))..).next();

@@ -25,7 +25,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use self::charges::{Charge, Charges};
-pub(crate) use self::claim::{Claim, Owner};
+pub(crate) use self::claim::{Claim, Owner, Owners};
 use self::holdings::large_bytes;
 pub(crate) use self::home::KeyHome;
 use self::items::{Item, Items};

@@ -2,7 +2,7 @@
 
 use crank_abi::Address;
 
-use crate::collections::encoding::append;
+use crate::collections::encoding::{NUMBER_BYTES_MAX, write_within};
 use crate::{ActorId, KeyDigest};
 
 /// The requests that a batch has admitted, in order.
@@ -14,9 +14,16 @@ pub struct Admissions {
 }
 
 impl Admissions {
+    pub(crate) fn with_room_for(requests: usize) -> Self {
+        Self { keys: Vec::with_capacity(requests), handlers: Vec::with_capacity(64 * requests) }
+    }
+
     /// Adds the next.
     pub fn add(&mut self, key: KeyDigest, actor: Address<'_>, method: &str) {
-        append(&mut self.handlers, &(actor.actor_type, actor.id, method));
+        let bytes = 3 * NUMBER_BYTES_MAX + actor.actor_type.len() + actor.id.len() + method.len();
+        write_within(&mut self.handlers, bytes, |pen| {
+            pen.text(actor.actor_type).text(actor.id).text(method)
+        });
         self.keys.push((key, self.handlers.len()));
     }
 

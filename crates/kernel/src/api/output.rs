@@ -1,15 +1,11 @@
 //! What comes out of a kernel. None of it may leave the replica before the gate lets it.
 
-use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
 use crank_abi::Failure;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::{
     ActorId, Admissions, Attempt, BatchIndex, Era, EventLog, Fetch, Hash, Packet, Problem,
     RequestId, Time,
@@ -184,24 +180,6 @@ pub struct Mark {
     pub hash: Hash,
     /// Changes with each reopening and each restore. Within one, a released batch is never replaced.
     pub era: Era,
-}
-
-/// A batch's notices as they are hashed, and how many bytes that leaves out. A large result is spelt out
-/// once, in the batch in which its request ends, and each repeat has only its checksum.
-pub(crate) fn abridge(notices: &[Notice], batch: BatchIndex) -> (Cow<'_, [Notice]>, u64) {
-    let (mut abridged, mut spelt, mut left_out) = (Cow::Borrowed(notices), BTreeSet::new(), 0);
-    for (place, notice) in notices.iter().enumerate() {
-        if let Notice::Finished(finished @ Finished { outcome: Outcome::Returned(result), .. }) =
-            notice
-            && result.len() > SMALL_OUTCOME_BYTES
-            && (finished.batch < batch || !spelt.insert(finished.request))
-        {
-            let outcome = Outcome::Returned(xxh3_64(result).to_le_bytes().to_vec().into());
-            abridged.to_mut()[place] = Notice::Finished(Finished { outcome, ..*finished });
-            left_out += result.len() as u64;
-        }
-    }
-    (abridged, left_out)
 }
 
 /// One batch, as it was hashed: the hash before it, its inputs, each crank's steps, its outputs, and padding.

@@ -1,11 +1,17 @@
 //! The chain hash: one hash over everything that a kernel has ever taken in and done.
 
+use std::collections::BTreeSet;
+
 use crank_abi::VatId;
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, append, write_within};
 use crate::collections::prefetch::prefetch_lines;
-use crate::{Batch, BatchIndex, Hash, Input, KernelId, Transcript};
+use crate::{
+    Batch, BatchIndex, Finished, Hash, Input, KernelId, Notice, Outcome, RequestId, Transcript,
+};
 
 /// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
 const BYTES_AN_INPUT: usize = 2048;
@@ -27,6 +33,16 @@ pub(crate) enum Link {
     Crank,
     Outputs,
     Image,
+}
+
+/// A notice, as it is hashed.
+#[derive(Serialize)]
+enum Spelt<'a> {
+    Whole(&'a Notice),
+    /// The request that the notice before has saved has ended in this batch.
+    Ended(&'a Outcome),
+    /// A large result is spelt out once, in the batch in which its request ends. Each repeat has only its checksum.
+    Repeated(RequestId, BatchIndex, Hash, u64),
 }
 
 impl Chain {
@@ -65,6 +81,29 @@ impl Chain {
                 None => pen,
             }
         });
+    }
+
+    /// Adds a batch's notices, and returns how many bytes of repeated results that leaves out.
+    pub fn add_notices(&mut self, notices: &[Notice], index: BatchIndex) -> u64 {
+        self.add(Link::Outputs, &notices.len());
+        let (mut saved, mut large, mut left_out) = (None, BTreeSet::new(), 0);
+        for notice in notices {
+            let mut spelt = Spelt::Whole(notice);
+            if let &Notice::Finished(Finished { request, batch, hash, ref outcome }) = notice {
+                if let Outcome::Returned(result) = outcome
+                    && result.len() > SMALL_OUTCOME_BYTES
+                    && (batch < index || !large.insert(request))
+                {
+                    spelt = Spelt::Repeated(request, batch, hash, xxh3_64(result));
+                    left_out += result.len() as u64;
+                } else if batch == index && saved == Some(request) {
+                    spelt = Spelt::Ended(outcome);
+                }
+            }
+            saved = if let Notice::Saved(_, request) = notice { Some(*request) } else { None };
+            append(&mut self.0, &spelt);
+        }
+        left_out
     }
 
     /// Adds pieces that are spelt already, each after its link.

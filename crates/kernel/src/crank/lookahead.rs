@@ -5,7 +5,6 @@
 //! a delivery cost. But the inputs name nearly all of it. So each step towards it is taken for the whole
 //! batch before the next, and the waits overlap. Nothing here changes a result.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crank_abi::{Address, VatId, prefix_of};
@@ -16,6 +15,7 @@ use crate::actors::ActorName;
 use crate::admission::keys::Claim;
 use crate::api::id::InVat;
 use crate::collections::prefetch::{prefetch, prefetch_shared};
+use crate::crank::work::Work;
 use crate::messages::message::{Handle, Waiter};
 use crate::messages::needs::{NEEDS_MAX, Needs};
 use crate::state::State;
@@ -24,7 +24,8 @@ use crate::tasks::task::Task;
 impl State {
     /// Fetches what taking in these inputs will touch. Adds the claims of those that are requests.
     #[inline(never)]
-    pub fn look_at_inputs(&mut self, inputs: &[Input], claims: &mut VecDeque<Claim>) {
+    pub fn look_at_inputs(&mut self, inputs: &[Input], work: &mut Work) {
+        let Work { claims, owners, .. } = work;
         self.actors.prefetch_tables();
         let packets = inputs.iter().filter_map(|input| match input {
             Input::Packet(packet) => Some(packet),
@@ -35,7 +36,7 @@ impl State {
         packets.clone().for_each(|packet| prefetch(&packet.messages[..]));
         for input in inputs {
             if let Input::Request(request) = input {
-                claims.push_back(Claim::of(request));
+                claims.push_back(Claim::of(request, owners));
             }
         }
         self.keys.make_room(claims.len());

@@ -3,17 +3,20 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use crate::actors::Journal;
 use crate::admission::floods::Floods;
-use crate::admission::keys::Claim;
+use crate::admission::keys::{Claim, Owners};
 use crate::api::origin::Account;
+use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::checkpoint::chain::Chain;
-use crate::messages::message::Message;
+use crate::messages::message::{Message, Verdict};
 use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
 use crate::txn::scope::Scope;
-use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice};
+use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice, Outcome};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
 const KEPT_BYTES_MAX: usize = 256 << 10;
@@ -28,11 +31,14 @@ thread_local! {
 pub(crate) struct Work {
     /// Those of the requests that are still to be taken in.
     pub claims: VecDeque<Claim>,
+    pub owners: Owners,
     pub needs: Needs,
     pub seed: u64,
     pub memory: Memory,
     pub chain: Chain,
     pub notices: Vec<Notice>,
+    /// The last small result. Most requests of a batch have the same, and share it.
+    result: Bytes,
     pub admitted: Admissions,
     pub rolled_back: Vec<KeyDigest>,
     pub events: EventLog,
@@ -60,18 +66,35 @@ impl Work {
         let mut work = SPARE.take().unwrap_or_default();
         (work.seed, work.memory, work.chain) = (batch.seed, batch.memory, chain);
         work.notices.reserve_exact(2 * batch.inputs.len());
+        work.admitted = Admissions::with_room_for(batch.inputs.len());
         work
+    }
+
+    /// What a client is told of a verdict.
+    #[inline]
+    pub fn outcome(&mut self, verdict: Verdict<'_>) -> Outcome {
+        match verdict {
+            Verdict::Returned { result, .. } if result.len() <= SMALL_OUTCOME_BYTES => {
+                if self.result != result {
+                    self.result = Bytes::copy_from_slice(result);
+                }
+                Outcome::Returned(self.result.clone())
+            }
+            verdict => verdict.into(),
+        }
     }
 
     /// Leaves nothing of this batch but room, for the next on this thread. One that ends in a fault leaves none.
     pub fn end(mut self: Box<Self>) {
         let Self {
             claims,
+            owners: _,
             needs,
             seed: _,
             memory: _,
             chain: _,
             notices,
+            result,
             admitted: _,
             rolled_back: _,
             returning: _,
@@ -98,7 +121,7 @@ impl Work {
         remedies.clear();
         effects.clear();
         floods.clear();
-        (*deliveries, *fuel_used, *account) = Default::default();
+        (*result, *deliveries, *fuel_used, *account) = Default::default();
         let bytes = entry.capacity()
             + scratch.capacity()
             + journal.room_bytes()

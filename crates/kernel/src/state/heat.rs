@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::actors::ActorName;
 use crate::collections::lookup::Lookup;
-use crate::messages::message::{Body, Message};
+use crate::messages::message::{Body, Letter, Message};
 use crate::messages::txn::{TxnMessage, side_vat};
 use crate::{NAME_BYTES_MAX, Time};
 
@@ -89,7 +89,9 @@ impl Heat {
             let idle = || Period { began: now, ..Period::default() };
             self.previous = if age_ms < 2 * PERIOD_MS { ended } else { idle() };
         }
-        let (vat, actor) = receiver(message);
+        // Most messages are starts, for a vat that has been named before.
+        let is_start = Letter::is_start(message.letter.unchecked());
+        let vat = if is_start { message.lane.to } else { receiver(message).0 };
         self.current.fuel += stands_for;
         if self.current.vats.get(&vat).is_none() {
             self.current.vats.add(vat, Share::default());
@@ -98,7 +100,8 @@ impl Heat {
         share.fuel += stands_for;
         share.deliveries += stands_for as f64 / fuel as f64;
         if share.actor.is_none()
-            && let Some(actor) = actor.filter(|it| it.actor_type.len() <= NAME_BYTES_MAX)
+            && let Some(actor) =
+                receiver(message).1.filter(|it| it.actor_type.len() <= NAME_BYTES_MAX)
         {
             share.actor = Some(ActorName::new(vat, actor));
         }

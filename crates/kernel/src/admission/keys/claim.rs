@@ -34,12 +34,26 @@ impl Owner {
     }
 }
 
+/// The principal whose hash was last asked for. Most requests in a row have the same.
+#[derive(Default)]
+pub(crate) struct Owners(String, Owner);
+
+impl Owners {
+    fn of(&mut self, principal: &str) -> Owner {
+        if self.0 != principal {
+            principal.clone_into(&mut self.0);
+            self.1 = Owner::of(principal);
+        }
+        self.1
+    }
+}
+
 impl Claim {
-    pub fn of(request: &Request) -> Self {
+    pub fn of(request: &Request, owners: &mut Owners) -> Self {
         let made = request.made_at();
         let fingerprint =
             xxh3_64_with_seed(request.argument(), xxh3_64(request.method().as_bytes()));
-        Self { digest: request.digest(), fingerprint, made, owner: Owner::of(request.principal()) }
+        Self { digest: request.digest(), fingerprint, made, owner: owners.of(request.principal()) }
     }
 
     /// A directive's key is scoped by its principal and its kernel.

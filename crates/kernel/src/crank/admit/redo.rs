@@ -19,7 +19,8 @@ impl State {
         redo: &Redo,
         work: &mut Work,
     ) -> Result<(), Fault> {
-        let (claim, admitted) = (Claim::of(&redo.request), redo.admitted.min(attempt.batch));
+        let (claim, admitted) =
+            (Claim::of(&redo.request, &mut work.owners), redo.admitted.min(attempt.batch));
         if !self.check_key(attempt, claim, &mut work.notices)? {
             return Ok(());
         }

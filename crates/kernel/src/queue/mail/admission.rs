@@ -55,8 +55,19 @@ impl Mail {
     }
 
     /// Why new work for a vat should be turned away, if it should.
+    #[inline]
     pub fn overload(&self, vat: VatId) -> Option<&'static str> {
         let kernel = self.slots.owner(vat);
+        if kernel == self.id && self.is_calm() { None } else { self.overload_at(kernel, vat) }
+    }
+
+    /// Whether none of this kernel's vats can be full.
+    #[inline]
+    fn is_calm(&self) -> bool {
+        self.arrivals.is_open() && self.backpressure.is_quiet()
+    }
+
+    fn overload_at(&self, kernel: KernelId, vat: VatId) -> Option<&'static str> {
         let is_full = |queue| self.is_full(queue) || self.backpressure.has_heard(kernel, queue);
         if kernel != self.id && is_full(Queue::Kernel(kernel)) {
             return Some("kernel");
@@ -66,6 +77,9 @@ impl Mail {
 
     /// Why this kernel should queue no more requests at all, if it should not.
     pub fn own_overload(&self) -> Option<&'static str> {
+        if self.is_calm() {
+            return None;
+        }
         let is_over_quota = self.run_queue.spread_backlog() >= self.quotas.kernel_backlog;
         (is_over_quota || self.is_full(Queue::Kernel(self.id))).then_some("kernel")
     }

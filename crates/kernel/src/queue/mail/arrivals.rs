@@ -53,6 +53,7 @@ impl Mail {
         if messages <= ARRIVALS_MAX
             && self.run_queue.is_idle()
             && self.quotas.kernel_backlog > ARRIVALS_MAX as u64
+            && self.least_backlog_limit() > PER_VAT_MAX.into()
             && !self.suspects.do_any_rest(self.run_queue.batches())
         {
             let messages = VecDeque::with_capacity(messages);
@@ -70,7 +71,6 @@ impl Mail {
             && message.weight() == 1
             && (matches!(message.lane.from, Sender::Client(_))
                 || Letter::txn_message(message.letter.unchecked()).is_some())
-            && self.backlog_limit(vat) > PER_VAT_MAX.into()
             && let count @ ..PER_VAT_MAX = self.arrivals.count(vat)
         {
             *count += 1;

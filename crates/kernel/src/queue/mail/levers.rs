@@ -101,6 +101,11 @@ impl Mail {
         self.levers.limits.get(&vat).map_or_else(usual, |(_, limit)| *limit)
     }
 
+    /// The lowest that quotas or an operator have set for any vat.
+    pub(super) fn least_backlog_limit(&self) -> u64 {
+        self.levers.limits.range(..).map(|(_, it)| it.1).fold(self.quotas.vat_backlog, u64::min)
+    }
+
     /// Whether a vat of any kernel is paused, as far as this one has heard.
     pub fn knows_of_pause(&self, vat: VatId) -> bool {
         self.is_paused(vat) || self.backpressure.has_heard(self.slots.owner(vat), Queue::Pause(vat))
