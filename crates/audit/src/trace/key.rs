@@ -78,11 +78,9 @@ impl Auditor<'_> {
             let batches = old.and_then(|it| it.batches()).map_err(unreadable)?;
             for (batch, recorded) in (span.first.0..).map(BatchIndex).zip(batches) {
                 for principal in principals_in(&recorded.bytes, actor, key) {
-                    let (key, actor, method, argument) =
-                        (key.clone(), actor.clone(), String::new(), Default::default());
-                    let sent = Request::new(&principal, &key, actor.address(), &method, &argument);
+let sent = Request::new(&principal, key, actor.address(), "", &[]);
                     let request = RequestId { kernel, batch, key: sent.digest() };
-                    attempts.push(EarlierAttempt { request, principal: sent.principal });
+                    attempts.push(EarlierAttempt { request, principal });
                 }
             }
             Ok::<_, Finding>(attempts)

@@ -260,7 +260,6 @@ impl Keys {
     fn running(&self, digest: KeyDigest) -> Option<&Running> {
         match &self.newest {
             Some((newest, running)) if *newest == digest => Some(running),
-            _ if self.running.len() == 0 => None,
             _ => self.running.get(&digest),
         }
     }

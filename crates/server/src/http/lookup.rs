@@ -4,7 +4,6 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{self, Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use crank_index::{KeyState, Place, Unanswered};
 use crank_kernel::{
     ActorId, BatchIndex, Code, Finished, KernelId, KeyDigest, NAME_BYTES_MAX, Problem, Query,

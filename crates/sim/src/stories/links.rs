@@ -101,8 +101,8 @@ impl Stage {
                 for (key, began) in attempts.drain(..) {
                     let Call { actor, method, argument } = settle();
                     let kernel = self.world.home(&actor);
-                    let (key, argument) = (Key::Text(format!("flap{key}")), encode(&argument));
-                    let request = Request::new("", &key, actor.address(), &method, &argument);
+                    let (text, argument) = (Key::Text(format!("flap{key}")), encode(&argument));
+                    let request = Request::new("", &text, actor.address(), &method, &argument);
                     let operation = Operation::Call(request, Until::Finished);
                     let ticket = self.world.ask(NodeId(door), kernel, operation, PATIENCE);
                     open.insert(ticket.unwrap(), (key, began));
