@@ -1,15 +1,17 @@
 //! What a kernel's surviving batches did the first time.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest,
-    MovedAnswer, Notice, RequestTag, SeenCall, Time,
+    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest, Mark,
+    Moment, Notice, RequestId, RequestTag, SeenCall, Time,
 };
 
 use crate::footprints::Observed;
 use crate::progress::Progress;
+use crate::script::Milestone;
 use crate::{Error, Survivors};
 
 /// One kernel's batches after its floor.
@@ -24,6 +26,10 @@ pub struct FirstRun {
     pub time: Time,
     /// The hash of the last of them, or of the floor.
     pub hash: Hash,
+    /// Whether no committed batch can be missing.
+    pub is_whole: bool,
+    /// The requests that have not ended after the last of them.
+    pub open: Vec<RequestId>,
     batches: Vec<Ran>,
 }
 
@@ -32,8 +38,8 @@ pub struct Ran {
     pub index: BatchIndex,
     pub bytes: Bytes,
     pub hash: Hash,
-    /// Whether a replica has recorded that hash, so that the batch was committed.
-    pub is_recorded: bool,
+    /// Whether a replica knows that it was committed.
+    pub is_committed: bool,
     /// The kernel's time, which never goes back.
     pub time: Time,
     pub heard: Vec<Heard>,
@@ -44,10 +50,9 @@ pub struct Ran {
     pub events: EventLog,
     pub observed: Observed,
     pub values: Vec<(RequestTag, FirstValues)>,
-    /// The requests that have moved here and were committed, each with how many notices came before.
-    pub decided: Vec<(RequestTag, usize)>,
-    /// The requests that have moved away and were committed.
-    pub moved: Vec<MovedAnswer>,
+    /// All that it has logged lies between these.
+    pub moments: Range<Moment>,
+    pub milestones: Vec<Milestone>,
 }
 
 /// Where a packet came from.
@@ -68,6 +73,7 @@ impl FirstRun {
             let index = kernel.batch().next();
             let fault = |fault| Error::Fault(id, index, fault);
             let batch = Batch::decode(&surviving.batch).map_err(fault)?;
+            let start = kernel.moment(batch.time);
             let outputs = kernel.run(&batch).map_err(fault)?;
             if surviving.hash.is_some_and(|recorded| recorded != outputs.hash) {
                 return Err(Error::Diverged(id, index));
@@ -76,29 +82,34 @@ impl FirstRun {
                 Input::Packet(it) => Some(Heard { from: it.from, batch: it.batch, hash: it.hash }),
                 _ => None,
             });
+            let (time, moments) = (kernel.mark().time, start..kernel.moment(batch.time));
             let (log, mut observed) = (kernel.handler_log(), Observed::default());
-            observed.add(&mut log.runs);
+            let milestones = Milestone::all_in(log, time);
+            observed.add(&log.runs);
             batches.push(Ran {
                 index,
                 bytes: surviving.batch.clone(),
                 hash: outputs.hash,
-                is_recorded: surviving.hash.is_some(),
-                time: kernel.mark().time,
+                is_committed: surviving.is_committed,
+                time,
                 heard: heard.collect(),
                 notices: outputs.notices,
                 rolled_back: outputs.rolled_back,
                 fetches: outputs.fetches,
                 events: outputs.emitted,
                 observed,
-                values: std::mem::take(&mut kernel.handler_log().values),
-                decided: std::mem::take(&mut kernel.handler_log().decided),
-                moved: std::mem::take(&mut kernel.handler_log().moved),
+                values: log.values.clone(),
+                moments,
+                milestones,
             });
+            log.clear();
             progress.advance(1);
         }
         let (end, era) = (kernel.mark(), kernel.pressure().era);
         let (floor, floor_time, feed_era) = (start.batch, start.time, end.era);
-        Ok(Self { id, floor, era, feed_era, floor_time, time: end.time, hash: end.hash, batches })
+        let (is_whole, open) = (survivors.is_whole(id), kernel.open_requests());
+        let Mark { time, hash, .. } = end;
+        Ok(Self { id, floor, era, feed_era, floor_time, time, hash, is_whole, open, batches })
     }
 
     /// Runs the batches again, as far as these requests have any part in them, and describes their calls.
@@ -116,10 +127,7 @@ impl FirstRun {
             outputs.map_err(|fault| Error::Fault(self.id, ran.index, fault))?;
             let log = kernel.handler_log();
             calls.extend(log.calls.drain(..).map(|call| (ran.time, call)));
-            log.runs.clear();
-            log.values.clear();
-            log.decided.clear();
-            log.moved.clear();
+            log.clear();
         }
         Ok(calls)
     }

@@ -222,7 +222,7 @@ impl Keys {
         let known = |&Running { fingerprint, owner, admitted, .. }, ended| {
             Ok(Some(Known { fingerprint, owner, admitted, ended, filed: None }))
         };
-        if let Some(running) = self.running(digest) {
+        if let Some(running) = self.if_running(digest) {
             return known(running, None);
         }
         // A key is admitted again only once it is past its window, so at most one page answers.
@@ -253,15 +253,21 @@ impl Keys {
 
     /// The batch that admitted a request, if that has not ended.
     pub fn admitted_if_running(&self, digest: KeyDigest) -> Option<BatchIndex> {
-        self.running(digest).map(|running| running.admitted)
+        self.if_running(digest).map(|running| running.admitted)
     }
 
     #[inline]
-    fn running(&self, digest: KeyDigest) -> Option<&Running> {
+    fn if_running(&self, digest: KeyDigest) -> Option<&Running> {
         match &self.newest {
             Some((newest, running)) if *newest == digest => Some(running),
             _ => self.running.get(&digest),
         }
+    }
+
+    /// All that have not ended, each with the batch that admitted it.
+    pub fn running(&self) -> impl Iterator<Item = (KeyDigest, BatchIndex)> {
+        let newest = self.newest.iter().map(|(digest, running)| (digest, running));
+        self.running.sorted().chain(newest).map(|(digest, running)| (*digest, running.admitted))
     }
 
     pub fn admit(
