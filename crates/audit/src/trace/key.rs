@@ -78,7 +78,7 @@ impl Auditor<'_> {
             let batches = old.and_then(|it| it.batches()).map_err(unreadable)?;
             for (batch, recorded) in (span.first.0..).map(BatchIndex).zip(batches) {
                 for principal in principals_in(&recorded.bytes, actor, key) {
-let sent = Request::new(&principal, key, actor.address(), "", &[]);
+                    let sent = Request::new(&principal, key, actor.address(), "", &[]);
                     let request = RequestId { kernel, batch, key: sent.digest() };
                     attempts.push(EarlierAttempt { request, principal });
                 }

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 use crate::checkpoint::Section;
 use crate::checkpoint::shadow::Shadow;
+use crate::checkpoint::stored::Stored;
 
 fn actor(id: &str) -> ActorName {
     ActorName::new(VatId(0), Address { actor_type: "t", id })

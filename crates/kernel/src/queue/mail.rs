@@ -224,7 +224,7 @@ impl Mail {
     /// Begins a turn, and gives its first message. [`Self::delivered`] or [`Self::hold_back`] must follow.
     pub fn next(&mut self) -> Option<Message> {
         self.forget_sends();
-        let message = match self.arrivals.next() {
+        let message = match self.arrivals.begin_turn() {
             Some(message) => message,
             None => {
                 let message = self.run_queue.front()?.clone();
@@ -242,7 +242,7 @@ impl Mail {
     /// Pauses the vat of a message that cannot be delivered yet, and ends the turn. That message stays the first of its lane.
     #[cold]
     pub fn hold_back(&mut self, first: Option<Message>, pause: Pause) {
-        if let Some(message) = first.filter(|_| !self.run_queue.is_in_turn()) {
+        if let Some(message) = self.arrivals.end_turn().and(first) {
             let lane = message.lane;
             self.enqueue(self.id, message);
             self.run_queue.move_to_front(lane, 1);
@@ -266,18 +266,22 @@ impl Mail {
 
     /// Ends the turn that [`Self::next`] began. If that was part of a flood, returns the vats that are in it.
     /// Its own is if it is far behind, has sent far more than has been delivered, or sends or gets a burst.
-    pub fn delivered(&mut self, (lane, weight): (Lane, u64), fuel: u64) -> Option<[VatId; 2]> {
+    pub fn delivered(&mut self, fuel: u64) -> Option<[VatId; 2]> {
         self.end_direct();
-        let (vat, mut lane_length, mut backlog) = (lane.to, 1, 0);
-        if self.run_queue.is_in_turn() {
-            let message;
-            lane_length = self.run_queue.front_lane_length();
-            (message, backlog) = self.run_queue.pop(fuel);
-            self.run_queue.end_turn();
-            self.settle(&message);
-        } else if fuel > TURN_FUEL {
+        let (lane, weight, lane_length, backlog) = match self.arrivals.end_turn() {
+            Some(lane) => (lane, 1, 1, 0),
+            None => {
+                let lane_length = self.run_queue.front_lane_length();
+                let (message, backlog) = self.run_queue.pop(fuel);
+                self.run_queue.end_turn();
+                self.settle(&message);
+                (message.lane, message.weight(), lane_length, backlog)
+            }
+        };
+        if fuel > TURN_FUEL {
             self.queue_arrivals();
         }
+        let vat = lane.to;
         let (sent, sender) = self.sent_up_to;
         self.park_if_runaway(sender, sent);
         let from = match lane.from {

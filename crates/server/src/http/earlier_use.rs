@@ -89,7 +89,7 @@ impl EarlierUse {
         let (kernel, key, asked) = (self.kernel, call.digest(), Moment::now());
         let any = RequestId { kernel, batch: BatchIndex(0), key };
         let read =
-            Operation::Read(Query::Request(any, call.principal.clone()), Freshness::Linearizable);
+            Operation::Read(Query::Request(any, call.principal().into()), Freshness::Linearizable);
         let latest = match api.inbox.perform(kernel, read, deadline - Instant::now()).await {
             Reply::Read(Answer::Request(RequestState::Absent), _) => {
                 api.young_kernels.insert(kernel, asked, api.settings.kernel.key_window_ms);
@@ -101,7 +101,7 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => return Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         };
-        match find(api, (kernel, latest), (&call.principal, call.digest()), deadline).await {
+        match find(api, (kernel, latest), (call.principal(), call.digest()), deadline).await {
             Ok(KeyState::Finished(it)) if it.batch <= latest => {
                 let detail = "this key was used longer ago than the key window; /v1/keys has that \
                               call's answer, and a new call needs a new key";

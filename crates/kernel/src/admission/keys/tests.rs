@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 

@@ -12,7 +12,7 @@ use crank_abi::VatId;
 
 use super::Mail;
 use crate::api::rules::CREDITS_MIN;
-use crate::messages::message::{Letter, Message, Sender};
+use crate::messages::message::{Lane, Letter, Message, Sender};
 
 /// Fewer than a queue must have to be timed, or to be full by its pace.
 const ARRIVALS_MAX: usize = CREDITS_MIN as usize - 1;
@@ -25,11 +25,13 @@ pub(super) struct Arrivals {
     /// How many have come for each vat, by its hash. Vats that collide share their limit.
     counts: [u8; 256],
     is_open: bool,
+    /// The lane of the one whose turn is under way.
+    in_turn: Option<Lane>,
 }
 
 impl Default for Arrivals {
     fn default() -> Self {
-        Self { messages: VecDeque::new(), counts: [0; _], is_open: false }
+        Self { messages: VecDeque::new(), counts: [0; _], is_open: false, in_turn: None }
     }
 }
 
@@ -38,8 +40,13 @@ impl Arrivals {
         self.is_open
     }
 
-    pub fn next(&mut self) -> Option<Message> {
-        self.messages.pop_front()
+    pub fn begin_turn(&mut self) -> Option<Message> {
+        self.messages.pop_front().inspect(|message| self.in_turn = Some(message.lane))
+    }
+
+    /// The lane of the turn's first message, unless that is in the run queue.
+    pub fn end_turn(&mut self) -> Option<Lane> {
+        self.in_turn.take()
     }
 
     fn count(&mut self, vat: VatId) -> &mut u8 {
