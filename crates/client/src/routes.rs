@@ -100,18 +100,39 @@ impl Routes {
         self.table.read().kernel_of(actor)
     }
 
-    /// The best node for an actor: its leader, another replica, or any. One that has gone quiet is the last
+    /// The best node for a kernel: its leader, another replica, or any. One that has gone quiet is the last
     /// choice, since any other forwards to whoever leads now.
     ///
     /// After every third failure the leader is passed over. A node that is cut off from its peers but not from
     /// us would otherwise hold a request for as long as our routes name it.
-    pub fn choose(&self, actor: Address<'_>, failures: u32) -> Arc<Link> {
+    pub fn choose(&self, kernel: Option<u32>, failures: u32) -> Arc<Link> {
         if let Some(leaders) = self.shared.referrals.take() {
             self.table.write().follow(leaders);
         }
         let table = self.table.read();
-        let hosts = table.kernel_of(actor).map(|kernel| &table.kernels[kernel as usize]);
+        let hosts = kernel.and_then(|kernel| table.kernels.get(kernel as usize));
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
+        static TRIALS: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
+            std::env::var("CRANK_TRIALS")
+                .unwrap_or_default()
+                .split(',')
+                .filter_map(|it| it.parse().ok())
+                .collect()
+        });
+        static PICK: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| rand::random::<u16>().into());
+        let turn = || std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as usize / 3;
+        let via = (failures == 0 && !TRIALS.is_empty() && TRIALS[turn() % TRIALS.len()] & 256 != 0)
+            .then(|| *PICK);
+        if let Some(((pick, hosts), leader)) = via.zip(hosts).zip(leader) {
+            let mut followers = hosts.replicas.iter().filter(|it| !Arc::ptr_eq(it, leader));
+            let pick = pick + kernel.unwrap_or(0) as usize;
+            let follower =
+                pick.checked_rem(followers.clone().count()).and_then(|it| followers.nth(it));
+            if let Some(follower) = follower.filter(|it| it.is_responsive()) {
+                return follower.clone();
+            }
+        }
         match leader.filter(|leader| failures % 3 != 2 && leader.is_responsive()) {
             Some(leader) => leader.clone(),
             None => hosts

@@ -14,9 +14,9 @@ use crate::messages::txn::{
     AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Thread, TxnId, TxnMessage,
 };
 use crate::parts::ESCROW;
-use crate::txn::record::{Record, Wait};
+use crate::txn::record::{Record, Strife, Wait};
 use crate::txn::tape::Entry;
-use crate::{BatchIndex, Fault, KernelId};
+use crate::{Fault, KernelId};
 
 impl Crank<'_> {
     /// One that no kernel could have written does nothing.
@@ -55,16 +55,13 @@ impl Crank<'_> {
                 false => self.abort_at([sender], id),
             },
             TxnMessage::Awaited(id) => self.take_awaited(sender, id),
+            TxnMessage::Pressed(id) => self.take_strife(sender, id, false),
+            TxnMessage::Blocked(id) => self.take_strife(sender, id, true),
             TxnMessage::JoinLines(txn, since, need) => {
                 self.change_places((txn, since), &need, true)
             }
             TxnMessage::LeaveLines(txn, since, need) => {
                 self.change_places((txn, since), &need, false)
-            }
-            TxnMessage::Flush(batch) => self.signal_kernel(sender, &TxnMessage::Flushed(batch)),
-            TxnMessage::Flushed(batch) => {
-                self.take_flush(sender, batch);
-                Ok(())
             }
             TxnMessage::Check(txn) => self.check(txn),
         }
@@ -187,6 +184,31 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// A part is blocked, or else pressed. An attempt that is both starts again.
+    fn take_strife(
+        &mut self,
+        sender: KernelId,
+        id: AttemptId,
+        is_blocked: bool,
+    ) -> Result<(), Fault> {
+        if !self.load(id.txn, |it| is_open_root(it, id)) {
+            return self.abort_at([sender], id);
+        }
+        let record = &mut self.work.scope.record;
+        record.add_peer(sender);
+        record.strife.blocked.retain(|it| *it != sender);
+        record.strife.blocked.extend(is_blocked.then_some(sender));
+        record.strife.is_pressed |= !is_blocked;
+        let Strife { is_pressed, blocked } = &record.strife;
+        if *is_pressed && (!blocked.is_empty() || record.wait.is_blocking()) {
+            return self.start_again(Setback::Wounded);
+        }
+        let checks_callees = *is_pressed || record.check_at.is_some();
+        let record = self.work.scope.take_record();
+        self.keep_record(record, checks_callees);
+        Ok(())
+    }
+
     fn take_probe(&mut self, txn: TxnId, obstacle: &Obstacle) -> Result<(), Fault> {
         if let Some((caller, callee, written_for)) = &obstacle.code {
             let (caller, to) = (caller.address(), callee.address());
@@ -203,21 +225,6 @@ impl Crank<'_> {
             }
         }
         self.signal(txn.vat, &TxnMessage::Wake(txn))
-    }
-
-    fn take_flush(&mut self, sender: KernelId, batch: BatchIndex) {
-        for txn in self.state.txns.awaiting_flush(sender, batch) {
-            let mut record = self.state.txns.take(txn).expect("it waits");
-            let Wait::Flush { kernels, .. } = &mut record.wait else {
-                unreachable!("it waits for that")
-            };
-            kernels.retain(|kernel| *kernel != sender);
-            let is_last = kernels.is_empty();
-            self.state.txns.put(record);
-            if is_last {
-                self.state.wake(txn);
-            }
-        }
     }
 
     /// Ends an attempt whose deadline has passed, or whose callee's kernel has long been silent.
@@ -241,6 +248,8 @@ impl Crank<'_> {
         let why = match (deadline, callee.filter(|_| gone.is_some())) {
             (Some(deadline), _) if deadline.ends_at() <= now => Setback::Late(deadline),
             (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
+            // The older one has waited long enough.
+            _ if self.work.scope.record.strife.is_pressed => Setback::Wounded,
             _ => {
                 missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));
                 let mut record = self.work.scope.take_record();

@@ -20,7 +20,7 @@ use crate::messages::txn::{
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
-use crate::txn::record::{Root, Told, Wait};
+use crate::txn::record::{Root, Wait};
 use crate::txn::scope::{Interrupt, Role};
 use crate::{Attempt, Code, Fault, Problem, Time};
 
@@ -44,6 +44,7 @@ impl Crank<'_> {
         let root = record.root.as_ref().expect("it is a root");
         let (message, vat) = (&root.message.clone(), record.id().vat);
         (self.vat, self.work.scope.run.is_used) = (vat, true);
+        self.work.scope.run.is_tentative = !record.takes_locks && record.tape.ends_in_calls();
         if root.doom.is_none() && self.state.mail.is_suspended(vat) {
             // What it lacked may have come.
             let mut deadline = self.work.scope.record.deadline.clone();
@@ -169,6 +170,11 @@ impl Crank<'_> {
                     self.run_root(message)?;
                     continue;
                 }
+                Some(Interrupt::Wait(wait))
+                    if wait.is_blocking() && self.work.scope.record.strife.is_pressed =>
+                {
+                    self.start_again(Setback::Wounded)?
+                }
                 Some(Interrupt::Wait(wait)) => {
                     self.root(message)?;
                     self.avoid_crowd(&wait);
@@ -213,7 +219,7 @@ impl Crank<'_> {
         if let Some(is_leg) = scope.run.committed_as_leg {
             let mut thread = mem::take(&mut scope.run.thread);
             let (id, dropped) = (scope.record.terms.id, thread.path.dropped);
-            let commit = Commit { id, dropped, is_leg };
+            let commit = Commit { id, dropped, is_leg, is_at_branch: thread.is_at_branch };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
             thread.visited.retain(|it| self.state.is_peer(*it));
             let clock = self.state.txns.clock();
@@ -245,22 +251,20 @@ impl Crank<'_> {
     /// Drops the present attempt of the record in the scope, here and on the kernels that it knows of.
     pub(super) fn end_attempt(&mut self) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
-        let (id, peers, holds) =
-            (record.terms.id, mem::take(&mut record.peers), mem::take(&mut record.holds));
-        record.tape.clear();
-        (record.has_served, record.answer) = (false, None);
-        (record.prepared, record.flushed, record.deadline, record.told_root) =
-            (Default::default(), Vec::new(), None, Told::Nothing);
+        let (id, peers) = (record.terms.id, mem::take(&mut record.peers));
+        record.end_attempt();
         self.state.txns.release_locks(record);
         for kernel in peers {
             if self.state.is_peer(kernel) && kernel != self.kernel_of(id.txn.vat) {
                 self.signal_kernel(kernel, &TxnMessage::Abort(id))?;
             }
         }
-        if !holds.is_empty() {
+        if !self.work.scope.record.holds.is_empty() {
+            let holds = mem::take(&mut self.work.scope.record.holds);
             self.end_holds(&holds, &Sums::default())?;
             self.commit_effects()?;
         }
+        self.work.scope.record.holds.clear();
         Ok(())
     }
 
@@ -401,6 +405,12 @@ impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
     pub fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
         let scope = &mut self.work.scope;
+        if let Some(wait) = scope.run.passed_lock.take()
+            && !matches!(scope.run.interrupt, Some(Interrupt::Wait(Wait::Replies { .. })))
+        {
+            // Nothing but that answer may rest on what was locked.
+            scope.run.interrupt = Some(Interrupt::Wait(wait));
+        }
         let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
             scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))
