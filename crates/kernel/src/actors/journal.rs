@@ -6,12 +6,12 @@
 use std::ops::Range;
 
 use super::page::Value;
-use super::place::{ActorName, Path, Place};
+use super::place::{ActorName, Path, Place, map_and_key};
 use super::store::Held;
 use crate::api::rules::VALUE_ENTRY_BYTES;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{NUMBER_BYTES_MAX, take, write_within};
+use crate::collections::encoding::{NUMBER_BYTES_MAX, Reader, take, write_within};
 
 /// One write of the crank under way.
 pub(crate) struct Written<'a> {
@@ -132,6 +132,14 @@ impl Journal {
             }
             Before::Large(place) => Some(Held::Large(&self.large[*place])),
         }
+    }
+
+    /// The map that the nth write is to, if it is to a row.
+    #[inline]
+    pub(super) fn map(&self, nth: usize) -> Option<&[u8]> {
+        let Change { at, actor, .. } = &self.changes[nth];
+        let place = &self.steps[actor.end.max(at + 2)..];
+        Some(map_and_key(Reader(place.strip_prefix(&[1])?).bytes().ok()?).0)
     }
 
     pub(super) fn written(&self, nth: usize) -> Written<'_> {

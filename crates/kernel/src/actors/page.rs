@@ -44,11 +44,11 @@ pub(super) struct Entry<'a> {
 }
 
 /// Which entry of its page one is, and where its bytes lie, until something there is added, removed or changes its length.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Extent {
-    pub at: usize,
-    start: usize,
-    end: usize,
+    pub at: u16,
+    start: u16,
+    end: u16,
 }
 
 /// A page to read.
@@ -159,7 +159,7 @@ pub(super) fn get<'a>(page: &'a [u8], path: Path<'_>, hash: u16) -> Option<(Exte
         let start = entries_at + table[..at].last().map_or(0, |before| number(before));
         let entry = Entry::read(&page[start..end], hash);
         if entry.path.is(path) {
-            return Some((Extent { at, start, end }, entry));
+            return Some((Extent { at: at as u16, start: start as u16, end: end as u16 }, entry));
         } else if path.kind == 0 {
             return None;
         }
@@ -281,10 +281,15 @@ fn resize(page: &mut Box<[u8]>, bytes: usize) {
 }
 
 impl Extent {
+    #[inline(always)]
+    pub fn entry(self, page: &[u8]) -> Entry<'_> {
+        Entry::read(&page[self.start.into()..self.end.into()], 0)
+    }
+
     /// Replaces the entry's value by one of the same length.
     #[inline(always)]
     pub fn overwrite(self, page: &mut [u8], Value { checksum, bytes }: Value<'_>) {
-        let entry = &mut page[self.start..self.end];
+        let entry = &mut page[self.start.into()..self.end.into()];
         let (head, value) = entry.split_at_mut(entry.len() - bytes.len());
         head[2..ENTRY_HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
         value.copy_from_slice(bytes);

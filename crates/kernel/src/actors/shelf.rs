@@ -70,6 +70,11 @@ impl Slot {
         page::get(&self.page, path, hash)
     }
 
+    #[inline(always)]
+    pub fn entry(&self, extent: Extent) -> Entry<'_> {
+        extent.entry(&self.page)
+    }
+
     pub fn prefetch_page(&self) {
         prefetch(&self.page[..]);
     }

@@ -6,11 +6,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use crank_abi::{Address, Envelope};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
 use crate::collections::encoding::{NUMBER_BYTES_MAX, Reader, append, decode, write_within};
+use crate::collections::name::join;
 use crate::{ActorId, Hash, KeyDigest, Time};
 
 /// A client's call.
@@ -173,11 +173,10 @@ impl Request {
 
     /// The name under which a kernel keeps its key: a hash of the postcard of its principal, actor and key.
     pub fn digest(&self) -> KeyDigest {
-        let mut scope = SmallVec::<[u8; 128]>::new();
-        for part in [0..self.principal.end, self.key.end..self.id.end, self.key.clone()] {
-            scope.extend_from_slice(self.part(&part));
-        }
-        KeyDigest(*Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest"))
+        let parts = [0..self.principal.end, self.key.end..self.id.end, self.key.clone()];
+        let parts = [self.part(&parts[0]), self.part(&parts[1]), self.part(&parts[2])];
+        let hash = join(&mut [0; 128], parts).map_or_else(|| Hash::of(&parts.concat()), Hash::of);
+        KeyDigest(*hash.0.first_chunk().expect("a hash is longer than a digest"))
     }
 
     /// When its key says that it was made, if that is a UUIDv7.

@@ -16,6 +16,7 @@
 use crank_abi::{CallId, Caller, Envelope, VatId};
 use serde_bytes::ByteArray;
 
+use crate::admission::keys::Claim;
 use crate::api::id::{ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::checkpoint::stored::Stored;
@@ -28,13 +29,15 @@ use crate::messages::message::{
     Body, CallName, Handle, Handover, Letter, Manner, Stamp, Start, Verdict, Waiter, not_a_letter,
 };
 use crate::messages::txn::LogicalTime;
-use crate::{Attempt, BatchIndex, DeliveryId, Fault, KernelId, Source};
+use crate::{Attempt, BatchIndex, DeliveryId, Fault, KernelId, Source, Time};
 
 const START: u8 = 0;
 const RETURN: u8 = 1;
 const OTHER: u8 = 2;
 const TXN: u8 = 3;
 const HAS_TIME: u8 = 0x80;
+/// In a start's kind: its manner is a request. That has its attempt (12), digest (16), fingerprint (8), time of making (8), owner (8) and arrival (8).
+const IS_REQUEST: u8 = 0x40;
 
 /// In place of a kernel's number: the source is an input of the log.
 const NO_KERNEL: u32 = u32::MAX;
@@ -71,15 +74,15 @@ impl<'a> Start<'a> {
     /// Reads a letter that is a start, but not its source.
     #[inline(never)]
     pub fn read(letter: &'a [u8]) -> Option<Self> {
-        let (_, rest) = without_time(letter)?.split_first_chunk::<17>()?;
-        Letter::is_start(letter).then(|| read_start(&mut Reader(rest)))?
+        let ([kind, ..], rest) = without_time(letter)?.split_first_chunk::<17>()?;
+        Letter::is_start(letter).then(|| read_start(*kind, &mut Reader(rest)))?
     }
 }
 
 impl<'a> Letter<'a> {
     #[inline(always)]
     pub fn is_start(letter: &[u8]) -> bool {
-        letter.first().is_some_and(|kind| kind & !HAS_TIME == START)
+        letter.first().is_some_and(|kind| kind & !(HAS_TIME | IS_REQUEST) == START)
     }
 
     /// The message in a letter between the parts of a transaction.
@@ -167,7 +170,9 @@ impl<'a> Letter<'a> {
             }),
         };
         let body = match kind & !HAS_TIME {
-            START => return Some(Self { source, body: Body::Start(Start::read(bytes)?) }),
+            START | IS_REQUEST => {
+                return Some(Self { source, body: Body::Start(Start::read(bytes)?) });
+            }
             RETURN => {
                 let (waiter, account) = (read_call(&mut rest)?, read_account(&mut rest)?);
                 let ([flags], result) = (rest.fixed()?, rest.bytes().ok()?);
@@ -193,10 +198,11 @@ fn without_time(letter: &[u8]) -> Option<&[u8]> {
 }
 
 #[inline(always)]
-fn write_start(head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
+fn write_start(mut head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
     let Start { caller, envelope, manner, lineage, handover, written_for, origin, premise } = start;
     let Origin { account, is_undo, trail, mark } = origin;
     let is_tasks_call = matches!(manner, Manner::Call(Handle { waiter: Waiter::Task(..), .. }));
+    head.kind |= flag(IS_REQUEST, matches!(manner, Manner::Request(..)));
     let flags = flags_of(handover)
         | flag(IS_UNDO, *is_undo)
         | flag(HAS_TRAIL, trail.is_some())
@@ -210,7 +216,13 @@ fn write_start(head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
     );
     trail.inspect(|trail| append(bytes, trail));
     premise.inspect(|premise| append(bytes, premise));
-    if !is_tasks_call {
+    if let Manner::Request(attempt, claim, arrived) = manner {
+        write_within(
+            bytes,
+            60,
+            |pen| put!(pen, 60: attempt.batch.0.to_le_bytes(), attempt.position.to_le_bytes(), claim.to_bytes(), arrived.0.to_le_bytes()),
+        );
+    } else if !is_tasks_call {
         append(bytes, manner);
     }
     let Envelope { to, method, argument } = envelope;
@@ -235,7 +247,7 @@ fn read_other(bytes: &[u8]) -> Option<Body<'_>> {
 }
 
 #[inline(always)]
-fn read_start<'a>(rest: &mut Reader<'a>) -> Option<Start<'a>> {
+fn read_start<'a>(kind: u8, rest: &mut Reader<'a>) -> Option<Start<'a>> {
     let head = rest.fixed::<33>()?;
     let mut head = Reader(&head);
     let (lineage, written_for) = (Lineage::from_bytes(head.fixed()?), ModuleTag(head.fixed()?));
@@ -244,6 +256,12 @@ fn read_start<'a>(rest: &mut Reader<'a>) -> Option<Start<'a>> {
     let trail = if flags & HAS_TRAIL == 0 { None } else { Some(rest.value()?) };
     let premise = if flags & HAS_PREMISE == 0 { None } else { Some(rest.value()?) };
     let manner = match flags & IS_TASKS_CALL {
+        _ if kind & IS_REQUEST != 0 => {
+            let batch = BatchIndex(u64::from_le_bytes(rest.fixed()?));
+            let attempt = Attempt { batch, position: u32::from_le_bytes(rest.fixed()?) };
+            let claim = Claim::from_bytes(rest.fixed()?);
+            Manner::Request(attempt, claim, Time(u64::from_le_bytes(rest.fixed()?)))
+        }
         0 => rest.value()?,
         _ => Manner::Call(Handle {
             vat: VatId(u64::from_le_bytes(rest.fixed()?)),
@@ -332,7 +350,10 @@ mod tests {
             bodies
                 .push(Body::Reply(waiter, Verdict::Failed(Failure::new(FailureKind::Error, "no"))));
             let call = Manner::Call(Handle { vat: VatId(8), waiter });
-            for manner in [call, Manner::OneWay, Manner::Timer(TimerId(4), 0)] {
+            let claim = Claim::from_bytes(std::array::from_fn(|it| it as u8));
+            let request =
+                Manner::Request(Attempt { batch: BatchIndex(2), position: 3 }, claim, Time(4));
+            for manner in [call, request, Manner::OneWay, Manner::Timer(TimerId(4), 0)] {
                 let origin = Origin { account, is_undo: true, trail: None, mark: 6 };
                 let (lineage, written_for) = (Lineage::from_bytes([255; _]), ModuleTag([2; 8]));
                 let start = Start::new(Caller::Actor(actor), envelope, manner);

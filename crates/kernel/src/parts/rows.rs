@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::Fault;
 use crate::actors::shape::bare;
-use crate::actors::{ActorName, Actors, Place, Row, RowName, RowRoom, Span};
+use crate::actors::{ActorName, Actors, Cursor, Place, RowName, RowRoom, Span};
 use crate::escrow::{Account, Heard, Share, Shares, Status};
 use crate::parts::to_cbor;
 
@@ -79,7 +79,13 @@ impl<'a> Rows<'a> {
 
     #[inline]
     pub fn status(self) -> Result<Option<Status>, Fault> {
-        let row = self.actors.row(self.name, STATUS, ONLY_KEY)?;
+        self.find_status(&mut Cursor::default())
+    }
+
+    #[inline(always)]
+    pub fn find_status(self, cursor: &mut Cursor) -> Result<Option<Status>, Fault> {
+        let room = &mut RowRoom::new();
+        let row = self.actors.find_row(self.name, room.row(STATUS, [ONLY_KEY, &[]]), cursor)?;
         row.map(|row| Status::read(row).ok_or_else(damaged)).transpose()
     }
 
@@ -109,14 +115,31 @@ impl<'a> Rows<'a> {
         Ok(self.value(HEARD, ONLY_KEY)?.unwrap_or_default())
     }
 
-    #[inline]
     pub fn account(self, asset: &str) -> Result<Account, Fault> {
-        let room = &mut RowRoom::new();
-        let row = match self.actors.named_row(self.name, row_of(room, ACCOUNTS, asset))? {
-            None => self.actors.named_row(self.name, row_of(room, EMPTY_ACCOUNTS, asset))?,
-            row => row,
+        self.find_account(asset, &mut Cursor::default())
+    }
+
+    /// Sets the cursor only to an account that owns something, and whose key is its asset as it is.
+    #[inline(always)]
+    pub fn find_account(self, asset: &str, cursor: &mut Cursor) -> Result<Account, Fault> {
+        let row = match has_zero(asset.as_bytes()) {
+            false => {
+                let room = &mut RowRoom::new();
+                self.actors.find_row(
+                    self.name,
+                    room.row(ACCOUNTS, [asset.as_bytes(), &[0, 0]]),
+                    cursor,
+                )?
+            }
+            true => self.by_text(ACCOUNTS, asset)?,
         };
+        let row = if row.is_none() { self.by_text(EMPTY_ACCOUNTS, asset)? } else { row };
         row.map_or(Ok(Account::default()), read_account)
+    }
+
+    #[inline(never)]
+    fn by_text(self, map: &str, text: &str) -> Result<Option<&'a [u8]>, Fault> {
+        self.actors.row(self.name, map, &key_of(&[], text))
     }
 
     pub fn value<T: DeserializeOwned>(self, map: &str, key: &[u8]) -> Result<Option<T>, Fault> {
@@ -217,25 +240,13 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
 
 /// The key of a text, as an SDK writes it, after a prefix. A zero is followed by a one, and two zeros end it.
 pub(crate) fn key_of(prefix: &[u8], text: &str) -> Key {
-    let mut key = Key::from(prefix);
-    key.extend_from_slice(escaped(text).as_bytes());
+    let mut key = Key::from_slice(prefix);
+    match has_zero(text.as_bytes()) {
+        false => key.extend_from_slice(text.as_bytes()),
+        true => key.extend_from_slice(text.replace('\0', "\0\u{1}").as_bytes()),
+    }
     key.extend_from_slice(&[0, 0]);
     key
-}
-
-/// The row that has such a key, with no prefix.
-#[inline(always)]
-pub(crate) fn row_of<'r>(room: &'r mut RowRoom, map: &str, text: &str) -> Row<'r> {
-    room.row(map, [escaped(text).as_bytes(), &[0, 0]])
-}
-
-#[inline(always)]
-fn escaped(text: &str) -> Cow<'_, str> {
-    #[cold]
-    fn escape(text: &str) -> String {
-        text.replace('\0', "\0\u{1}")
-    }
-    if has_zero(text.as_bytes()) { escape(text).into() } else { text.into() }
 }
 
 #[inline(always)]

@@ -19,6 +19,7 @@ impl Part for Store {
             busy: _,
             shelf,
             large,
+            edits: _,
             scrubbed: _,
         } = self;
         shelf.list(listing);

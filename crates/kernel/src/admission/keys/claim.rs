@@ -56,6 +56,29 @@ impl Claim {
         Self { digest: request.digest(), fingerprint, made, owner: owners.of(request.principal()) }
     }
 
+    /// No UUIDv7 is made at the end of time, so that stands for none.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; 40] {
+        let (mut bytes, made) = ([0; _], self.made.map_or(u64::MAX, |it| it.0));
+        bytes[..16].copy_from_slice(&self.digest.0);
+        bytes[16..].copy_from_slice(
+            [self.fingerprint, made, self.owner.0].map(u64::to_le_bytes).as_flattened(),
+        );
+        bytes
+    }
+
+    #[inline]
+    pub fn from_bytes(bytes: [u8; 40]) -> Self {
+        let word = |nth: usize| u64::from_le_bytes(bytes.as_chunks().0[nth]);
+        let made = Some(Time(word(3))).filter(|it| it.0 != u64::MAX);
+        Self {
+            digest: KeyDigest(bytes.as_chunks().0[0]),
+            fingerprint: word(2),
+            made,
+            owner: Owner(word(4)),
+        }
+    }
+
     /// A directive's key is scoped by its principal and its kernel.
     pub fn of_directive(Directive { principal, key, note, command, .. }: &Directive) -> Self {
         let (mut scope, mut content) = (Vec::new(), Vec::new());

@@ -22,13 +22,10 @@ impl Crank<'_> {
 
     /// Counts them in any case.
     pub fn add_to_imbalance(&mut self) -> Result<(), Fault> {
-        for written in self.state.actors.written() {
+        for written in self.state.actors.written_in(ACCOUNTS) {
             let Place::Row(row) = &written.place else { continue };
-            let (map, asset) = row.map_and_key();
-            if map == ACCOUNTS.as_bytes() {
-                let change = owned(written.after)?.wrapping_sub(owned(written.before)?);
-                self.state.imbalance.add(asset, change);
-            }
+            let change = owned(written.after)?.wrapping_sub(owned(written.before)?);
+            self.state.imbalance.add(row.map_and_key().1, change);
         }
         Ok(())
     }

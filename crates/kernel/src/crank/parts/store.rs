@@ -6,9 +6,10 @@ use std::ops::Range;
 use crank_abi::{Address, CallId, Envelope, branch_id, home_id};
 use serde::{Deserialize, Serialize};
 
-use crate::actors::RowRoom;
+use crate::actors::Cursor;
 use crate::api::id::{InVat, TaskId};
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, EFFECT_FUEL};
+use crate::collections::name::are_equal_inline;
 use crate::crank::Crank;
 use crate::crank::transfers::transaction::transaction_of;
 use crate::crank::writer::Writer;
@@ -20,7 +21,7 @@ use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::messages::txn::{TxnMessage, side_vat};
 use crate::parts::rows::{
     ACCOUNTS, DUE, EMPTY_ACCOUNTS, HEARD, Key, LINES, MOVED, NAMES, ONLY_KEY, PAGES, Rows, SHARES,
-    STATUS, WAITERS, damaged, key_of, read_account, read_value, row_of, text_of,
+    STATUS, WAITERS, damaged, key_of, read_account, read_value, text_of,
 };
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
@@ -54,11 +55,15 @@ pub(in crate::crank) struct PartStore<'w, 'a, 'k> {
     writer: &'w mut Writer<'a, 'k>,
     fuel: Cell<u64>,
     fault: Cell<Option<Box<Fault>>>,
+    /// Where the status and the last two accounts were read. Most changes write just those.
+    status: Cell<Cursor>,
+    accounts: Cell<[Cursor; 2]>,
 }
 
 impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
     pub fn new(writer: &'w mut Writer<'a, 'k>) -> Self {
-        Self { writer, fuel: Cell::new(0), fault: Cell::new(None) }
+        let (fuel, fault, status, accounts) = Default::default();
+        Self { writer, fuel, fault, status, accounts }
     }
 
     /// Gives the fuel that its rows and messages have taken.
@@ -112,11 +117,21 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         self.writer.crank.state.actors.write_row(self.writer.name, (map, key), row);
     }
 
+    /// Writes a row with a key of this length, if it is still at the cursor and of the same size. Says whether it has.
     #[inline(always)]
-    fn put_account(&mut self, map: &str, asset: &str, row: Option<&[u8]>) {
-        self.charge(ASK_FUEL + BYTE_FUEL * (asset.len() as u64 + 2));
-        let (actors, room) = (&mut self.writer.crank.state.actors, &mut RowRoom::new());
-        actors.write_named_row(self.writer.name, row_of(room, map, asset), row);
+    fn overwrite(&mut self, cursor: &Cursor, key_bytes: usize, row: &[u8]) -> bool {
+        let is_done = self.writer.crank.state.actors.overwrite(self.writer.name, cursor, row);
+        self.charge(if is_done { ASK_FUEL + BYTE_FUEL * key_bytes as u64 } else { 0 });
+        is_done
+    }
+
+    #[inline(never)]
+    fn put_account(&mut self, asset: &str, account: &Account, row: &[u8]) {
+        let key = key_of(&[], asset);
+        self.put(ACCOUNTS, &key, (account.owned() != 0).then_some(row));
+        if account.owned() == 0 {
+            self.put(EMPTY_ACCOUNTS, &key, (*account != Account::default()).then_some(row));
+        }
     }
 
     #[inline]
@@ -180,32 +195,41 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
 impl Store for PartStore<'_, '_, '_> {
     #[inline]
     fn status(&self) -> Option<Status> {
-        self.checked(self.rows().status())?
+        let mut cursor = Cursor::default();
+        let status = self.rows().find_status(&mut cursor);
+        self.status.set(cursor);
+        self.checked(status)?
     }
 
     #[inline]
     fn set_status(&mut self, status: Option<&Status>) {
         let mut row = [0; _];
-        self.put(STATUS, ONLY_KEY, status.map(|status| status.write(&mut row)));
+        let (row, cursor) = (status.map(|status| status.write(&mut row)), self.status.get());
+        if !row.is_some_and(|row| self.overwrite(&cursor, ONLY_KEY.len(), row)) {
+            self.put(STATUS, ONLY_KEY, row);
+        }
     }
 
     #[inline]
     fn account(&self, asset: &str) -> Account {
-        self.checked(self.rows().account(asset)).unwrap_or_default()
+        let mut cursor = Cursor::default();
+        let account = self.rows().find_account(asset, &mut cursor);
+        self.accounts.set([self.accounts.get()[1], cursor]);
+        self.checked(account).unwrap_or_default()
     }
 
     #[inline]
     fn set_account(&mut self, asset: &str, account: &Account) {
         let mut row = [0; _];
         let row = account.write(&mut row);
-        self.put_account(ACCOUNTS, asset, (account.owned() != 0).then_some(row));
-        if account.owned() == 0 {
-            std::hint::cold_path();
-            self.put_account(
-                EMPTY_ACCOUNTS,
-                asset,
-                (*account != Account::default()).then_some(row),
-            );
+        let is_its = |cursor: &Cursor| {
+            let key = self.writer.crank.state.actors.row_at(cursor).map(|(_, key)| key);
+            key.and_then(<[u8]>::split_last_chunk::<2>)
+                .is_some_and(|it| are_equal_inline(it.0, asset.as_bytes()))
+        };
+        let cursor = self.accounts.get().into_iter().find(is_its).filter(|_| account.owned() != 0);
+        if !cursor.is_some_and(|cursor| self.overwrite(&cursor, asset.len() + 2, row)) {
+            self.put_account(asset, account, row);
         }
     }
 

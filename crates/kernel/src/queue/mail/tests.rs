@@ -414,3 +414,52 @@ fn after_a_costly_direct_delivery_the_rest_of_the_batch_is_queued() {
     turn_that_sends(&mut mail, &[4]);
     assert!(mail.next_direct(0).is_some());
 }
+
+/// The vats whose turns come, in order, if these have each got a request in one batch, and every turn costs so much.
+fn order_of_turns(requests: &[u64], fuel: u64, is_idle: bool) -> Vec<u64> {
+    let mut mail = mail(0, &mut Saved::default());
+    mail.expect_arrivals(requests.len());
+    assert!(mail.arrivals.is_open());
+    if !is_idle {
+        mail.queue_arrivals();
+    }
+    for (number, &vat) in (0..).zip(requests) {
+        let lane = Lane { to: VatId(vat), from: Sender::Client(1) };
+        mail.arrive(Message { lane, ..message(0, vat, number) });
+    }
+    let turn = || mail.next().inspect(|_| _ = mail.delivered(fuel));
+    let turns = Vec::from_iter(std::iter::from_fn(turn));
+    let number = |it: &Message| match it.open().unwrap().body {
+        Body::Reply(Waiter::Task(TaskId(number), _), _) => number,
+        _ => unreachable!("each is a reply"),
+    };
+    for &vat in requests {
+        assert!(turns.iter().filter(|it| it.lane.to.0 == vat).map(number).is_sorted());
+    }
+    assert_eq!((turns.len(), mail.queued_requests()), (requests.len(), 0));
+    turns.iter().map(|it| it.lane.to.0).collect()
+}
+
+#[test]
+fn requests_to_an_idle_kernel_go_in_their_order_and_hold_nobody_up_for_more_than_a_few_turns() {
+    assert_eq!(order_of_turns(&[2, 2, 2, 4], TURN_FUEL, true), [2, 2, 2, 4]);
+    assert_eq!(order_of_turns(&[2, 2, 2, 4], TURN_FUEL, false), [2, 4, 2, 2]);
+    assert_eq!(order_of_turns(&[2, 2, 2, 4], TURN_FUEL + 1, true), [2, 2, 4, 2]);
+    let flood = [&[2; 50][..], &[4]].concat();
+    assert_eq!(order_of_turns(&flood, TURN_FUEL, true)[..3], [2, 4, 2]);
+}
+
+#[test]
+fn a_request_that_is_held_back_at_once_stays_the_first_of_its_lane() {
+    let mut mail = mail(0, &mut Saved::default());
+    mail.expect_arrivals(2);
+    let lane = Lane { to: VatId(2), from: Sender::Client(1) };
+    let requests = [0, 1].map(|number| Message { lane, ..message(0, 2, number) });
+    requests.iter().for_each(|request| _ = mail.arrive(request.clone()));
+    let (vat, note) = (crate::Vat::nameless(VatId(2)), String::new());
+    let pause =
+        Pause { vat, time: Time(0), principal: None, note, branches: 0, is_inherited: false };
+    let first = mail.next();
+    mail.hold_back(first, pause);
+    assert!(mail.next().is_none() && mail.queued_in(lane).eq(&requests));
+}
