@@ -50,6 +50,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
+- [A trade as one turn](one-turn.md): what the kernel itself spends on a request, and what each cut gained.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [A shorter path for a delivery](direct-delivery.md): local calls without the queue, live tasks, and fixed headers.
 - [The kernel's data path, a second time](kernel-second-design.md): why a fifth is out of reach, and how cost grows with rows and calls.

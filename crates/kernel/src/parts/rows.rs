@@ -115,10 +115,6 @@ impl<'a> Rows<'a> {
         Ok(self.value(HEARD, ONLY_KEY)?.unwrap_or_default())
     }
 
-    pub fn account(self, asset: &str) -> Result<Account, Fault> {
-        self.find_account(asset, &mut Cursor::default())
-    }
-
     /// Sets the cursor only to an account that owns something, and whose key is its asset as it is.
     #[inline(always)]
     pub fn find_account(self, asset: &str, cursor: &mut Cursor) -> Result<Account, Fault> {

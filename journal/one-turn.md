@@ -1,0 +1,3 @@
+# A trade as one turn
+
+The figures follow.
