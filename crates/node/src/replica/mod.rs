@@ -37,6 +37,7 @@ mod release;
 mod restart;
 mod retirement;
 mod role;
+mod round_trips;
 mod serve;
 mod standby;
 mod steps;
@@ -67,6 +68,7 @@ use self::leader::transfer::Reluctance;
 pub use self::outbound::Outbound;
 pub use self::path::Carriage;
 use self::role::Role;
+use self::round_trips::RoundTrips;
 use self::serve::Register;
 
 use self::steps::Steps;
@@ -116,6 +118,7 @@ pub struct Replica {
     damage: Damage,
     timer: ElectionTimer,
     attendance: Attendance,
+    round_trips: RoundTrips,
     clock: Clock,
     latecomers: Latecomers,
     steps: Steps,
@@ -185,6 +188,7 @@ impl Replica {
             damage: Damage::default(),
             timer: ElectionTimer::new(cx, &label.members),
             attendance: Attendance::default(),
+            round_trips: RoundTrips::default(),
             members: Arc::default(),
             peers: Vec::new(),
             donors: None,
@@ -315,6 +319,8 @@ impl Replica {
             return self.order(cx, crate::archive::Order::Tick);
         }
         self.level = (self.told_committed.index, self.gate.released() >= self.level.0);
+        self.round_trips.tidy(&self.peers);
+        self.timer.set_round_trip(self.round_trips.longest());
         self.name_donors(cx);
         self.order(cx, crate::archive::Order::Tick);
         self.executor.scrub_some();
@@ -422,6 +428,7 @@ impl Replica {
         };
         let (batch, hash) = self.released();
         ReplicaStatus {
+            round_trip_ms: self.round_trips.longest().as_millis() as u8,
             kernel: self.id,
             state,
             reason,
