@@ -56,6 +56,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Three other designs for the usual path](three-other-paths.md): stages, a table of accounts and a guest by hand, and the kernel's size.
 - [What a settlement adds to the history](history-size.md): the number of batches decides.
 - [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
+- [A leaner guest](lean-guest.md): a nursery, less decoding and cheaper asks, and why a call still has its own instance.
 - [Plain codecs](plain-codecs.md): the same bytes without serde, why not a positional layout, and what a call costs in the guest.
 - [What filled the modules](module-size.md): schemas that are now derived when an app is built.
 

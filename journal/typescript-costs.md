@@ -56,8 +56,28 @@ The changes were measured in groups, by the fuel of the handlers alone:
 - The engine's own serializer clears a table of all names each time, so to copy three strings took 80,000. The copy is now made in `copies.wat`.
 - An event has no type, so the interpreter encoded it, for about 170,000.
 
-Half of what is left is the interpreter's own loop: about 280 calls of JavaScript functions, and their bytecodes. To inline the SDK's smallest functions by hand might gain a tenth.
+Half of what is left is the interpreter's own loop: about 280 calls of JavaScript functions, and their bytecodes.
 A sale's scan of its lots is a fifth of the clearing trade, since it decodes a first page of four rows. The clearing house had no version in TypeScript before, so there is nothing to compare it with.
+
+## Inlining
+
+A call of a WebAssembly function takes about 45 instructions in the sandbox, and a settlement made 8,200. A call of a JavaScript function takes about 450, and it made 252. Instructions, by callgrind:
+
+| Change | A settlement | A trade of `clearing-typescript` |
+|---|---|---|
+| None | 1,191,000 | 2,461,000 |
+| The kernel's and the sandbox's [changes](lean-guest.md) | 1,157,000 | |
+| The compiler writes out the SDK's functions that are marked `"inline"` (`compiler/inline.mjs`) | 1,089,000 | |
+| The linker does so among the engine's hot functions and the glue (`inline.rs`), which leaves 3,500 calls | 964,000 | 2,060,000 |
+
+In five alternating runs on a very busy machine, a settlement took 262 to 287 µs before, and 204 to 222 after. Against the module that 66738c85 builds, on the kernel from before these changes, it took 211 to 267 µs where that took 711 to 817.
+So a settlement is 3.4 times as fast by the medians, and 2.8 in the worst pair. That module takes 3,556,000 instructions on today's kernel.
+A module grows by 90 kB, and takes a tenth longer to compile. With limits of 200 or 300 instructions in place of 120, and more growth, the kernel refused the module.
+
+The hot functions are those that callgrind saw called at least three times in an average of a settlement and half a clearing trade, with `CRANK_PERF_MAP` to name them. The linker's order gives their numbers in the engine.
+
+**The clearing trade missed its aim** of three times as fast. It takes 0.84 of the instructions that it took before this, and twenty times Rust's. Half of it is the interpreter's own loop, at about 55 instructions
+a bytecode, of which 19 are the dispatch. Only compiling the bytecode, or moving scans and the fields' proxy into the glue, would remove much of that. Another 50,000 a settlement are an artefact: callgrind counts each byte when the sandbox clears its model of the cache.
 
 ## The native codec
 

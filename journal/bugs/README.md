@@ -45,7 +45,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [decision-hides-a-later-call](decision-hides-a-later-call.md): A look-up gave an earlier call's outcome for a key that had been used again.
 - [deep-frames-stop-kernel](deep-frames-stop-kernel.md): A recursion overflowed the native stack, and every replica halted.
 - [demoted-member-says-serving](demoted-member-says-serving.md): A member that came back said `serving` before it knew of its demotion.
-- [deploys-leave-memory-behind](deploys-leave-memory-behind.md): Each deploy leaves memory behind. **Fixed in part.**
+- [deploys-leave-memory-behind](deploys-leave-memory-behind.md): Each deploy left memory behind.
 - [deposit-half-made](deposit-half-made.md): In Rust, a deposit that failed had added some of its amounts.
 - [deposit-overflows](deposit-overflows.md): A small deposit at a split actor "would overflow".
 - [derived-field-not-stored](derived-field-not-stored.md): A field that was set to the value that its migration derives was not stored.

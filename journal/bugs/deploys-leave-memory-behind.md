@@ -1,6 +1,6 @@
-# Each deploy leaves memory behind
+# Each deploy left memory behind
 
-**Fixed in part.** A node that took one small TypeScript app again and again grew by 16 MiB a deploy, with no end, although its cache of modules is bounded.
+A node that took one small TypeScript app again and again grew by 16 MiB a deploy, with no end, although its cache of modules is bounded.
 
 ## What was found
 
@@ -17,4 +17,17 @@ So the last may end the growth, but at 400 MiB where the variable stayed under 2
 
 Compiler threads that outlive a module were tried too, and taken out. In one run of 64 deploys each, side by side, they held 378 MiB after 40, against 696. But both then moved between 500 and 700, and rested at 474 and 435. So the growth may level off by itself. One collection in small pieces after each compilation did not help those threads either.
 
-**Test.** None.
+## The causes, and their fix
+
+| Cause | Fix |
+|---|---|
+| The compiler's small blocks were scattered over the node's heap | A child process compiles into the cache on disk, and the node reads that |
+| Each module had 64 MiB of zeros to compare with, which the allocator may have to write | The pristine memory ends with the module's data, and counts towards the cache's bound |
+| A thread freed its instances of forgotten modules only when it next made one. So each of 36 threads could keep a module | Whichever thread makes an instance frees those of all |
+
+One node took the TypeScript Tidewater again and again, in one run each. Before, a release build had 243 MiB after the first deploy, and 504 after the 20th. With the first two fixes, a development build went from 139 to 363 in 18 deploys,
+and had ten modules in memory. With all three it went from 142 to 264 in 11, and then stayed between 259 and 302 up to the 36th.
+
+A node that has no usable cache, or that gets a module only from its log, still compiles by itself.
+
+**Test.** `a_thread_that_is_idle_does_not_keep_a_module_that_is_forgotten`, in `sandbox/src/sandbox.rs`. None measures a node's memory.
