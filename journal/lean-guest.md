@@ -19,7 +19,7 @@ A step in the guest was measured on an unchanged host, and a step in the host on
 | Both | 63,900 | 102,000 | |
 | Of which the guest's code | 12,100 | 29,200 | 4,500 |
 
-SmallBank was counted only on a development build of the new host, so it has just the guest's figures. The two steps give more together than apart, since the SDK now leaves its short copies to the sandbox. In five alternating runs a trade took 16.1 to 20.9 µs before, and 14.1 to 16.8 after.
+SmallBank was counted only on a development build of the new host, with uniform payments among 1,000 customers, so it has just the guest's figures. The two steps give more together than apart, since the SDK now leaves its short copies to the sandbox. In five alternating runs a trade took 16.1 to 20.9 µs before, and 14.1 to 16.8 after.
 A build took six minutes, so the changes within a row were measured together. The profiles show what each took from its own functions:
 
 | Change | About |

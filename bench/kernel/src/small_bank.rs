@@ -1,42 +1,50 @@
-//! What a payment of the SmallBank example costs: the smallest transaction that has two actors.
+//! How many of SmallBank's writes end in [a round](crate::rounds), if nine in ten are among a hundred customers.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::IN_FLIGHT;
-use crate::exchange::{Exchange, Spent};
+use crate::exchange::Exchange;
+use crate::rounds::{self, Load};
 
-const CUSTOMERS: usize = 1000;
-const EACH: i64 = 1_000_000_000;
+const CUSTOMERS: usize = 2_000;
+const HOT_CUSTOMERS: usize = 100;
+const OPENING: i64 = 10_000;
 
-pub fn run(mut exchange: Exchange, payments: usize) -> Result<()> {
-    let name = |customer: usize| format!("customer-{customer}");
+pub fn run(mut exchange: Exchange, all: usize) -> Result<()> {
     for customer in 0..CUSTOMERS {
-        exchange.answer("customer", &name(customer), "open", &json!(EACH))?;
+        exchange.answer("customer", &format!("c{customer}"), "open", &json!(OPENING))?;
     }
-    let (mut random, mut checking) = (SmallRng::seed_from_u64(1), vec![EACH; CUSTOMERS]);
-    let rounds = payments.div_ceil(IN_FLIGHT);
-    exchange.spent = Spent::default();
-    crate::callgrind::start();
-    for _ in 0..rounds {
-        for _ in 0..IN_FLIGHT {
-            let [from, to] = [(); 2].map(|()| random.random_range(0..CUSTOMERS));
-            let amount = random.random_range(1..1000);
-            checking[from] -= amount;
-            checking[to] += amount;
-            let payment = json!({"to": name(to), "amount": amount});
-            exchange.call("customer", &name(from), "send_payment", &payment)?;
+    let (mut random, mut due) = (SmallRng::seed_from_u64(1), 2 * OPENING * CUSTOMERS as i64);
+    for (hot_percent, open) in [(0, 64), (0, 200), (90, 64), (90, 200)] {
+        print!("{hot_percent:2}% hot, {open:3} open: ");
+        let send = |exchange: &mut Exchange| {
+            let [from, to] = [(); 2].map(|()| {
+                let is_hot = random.random_ratio(hot_percent, 100);
+                format!(
+                    "c{}",
+                    random.random_range(0..if is_hot { HOT_CUSTOMERS } else { CUSTOMERS })
+                )
+            });
+            let (method, argument) = match random.random_range(0..85) {
+                0..15 => ("amalgamate", json!(to)),
+                15..40 => ("send_payment", json!({"to": to, "amount": 5})),
+                // It stands for all that change one customer, and its answer says what it has cost.
+                _ => ("write_check", json!(1)),
+            };
+            exchange.call("customer", &from, method, &argument)
+        };
+        let results = rounds::run(&mut exchange, Load::Open { all, open }, send)?;
+        due -=
+            results.iter().filter_map(|it| serde_cbor_2::from_slice::<i64>(it).ok()).sum::<i64>();
+    }
+    for customer in 0..CUSTOMERS {
+        let balance = exchange.view("customer", &format!("c{customer}"), "balance")?;
+        for account in ["savings", "checking"] {
+            due -= balance[account].as_i64().context("a balance is malformed")?;
         }
-        exchange.expect(IN_FLIGHT, &Value::Null)?;
     }
-    crate::callgrind::stop();
-    let each_us = exchange.spent.cpu.as_secs_f64() * 1e6 / (rounds * IN_FLIGHT) as f64;
-    println!("{each_us:6.1} us a payment");
-    for (customer, due) in checking.into_iter().enumerate() {
-        let found = exchange.view("customer", &name(customer), "balance")?;
-        ensure!(found["checking"] == due, "{} should have {due}, but has {found}", name(customer));
-    }
+    ensure!(due == 0, "the customers lack {due} in all");
     Ok(())
 }
