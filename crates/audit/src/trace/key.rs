@@ -78,11 +78,9 @@ impl Auditor<'_> {
             let batches = old.and_then(|it| it.batches()).map_err(unreadable)?;
             for (batch, recorded) in (span.first.0..).map(BatchIndex).zip(batches) {
                 for principal in principals_in(&recorded.bytes, actor, key) {
-                    let (key, actor, method, argument) =
-                        (key.clone(), actor.clone(), String::new(), Default::default());
-                    let sent = Request { principal, key, actor, method, argument };
+                    let sent = Request::new(&principal, key, actor.address(), "", &[]);
                     let request = RequestId { kernel, batch, key: sent.digest() };
-                    attempts.push(EarlierAttempt { request, principal: sent.principal });
+                    attempts.push(EarlierAttempt { request, principal });
                 }
             }
             Ok::<_, Finding>(attempts)
@@ -115,11 +113,12 @@ impl Auditor<'_> {
             let batch = Batch::decode(&recorded.batch).map_err(|it| unreadable(it.to_string()))?;
             for (position, input) in (0..).zip(&batch.inputs) {
                 if let Some(request) = input.request()
-                    && (&request.actor, &request.key) == (actor, key)
+                    && request.address() == actor.address()
+                    && request.key() == *key
                 {
                     attempts.push((
                         Attempt { batch: recorded.index, position },
-                        request.principal.clone(),
+                        request.principal().to_owned(),
                     ));
                 }
             }
