@@ -120,7 +120,7 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     /// Frees what a transaction has reserved of an asset, and makes a change that lies within that.
-    pub fn settle(mut self, asset: &str, reserved: [i64; 2], change: i64) {
+    pub fn settle(&mut self, asset: &str, reserved: [i64; 2], change: i64) {
         let mut account = self.account(asset);
         account.settle(reserved, change);
         self.save(asset, &mut account);

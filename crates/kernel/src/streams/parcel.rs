@@ -61,15 +61,14 @@ pub(crate) struct Parcel {
 }
 
 impl Parcel {
-    /// Takes frames, of which the first has the given number, until they fill a packet.
+    /// Takes frames, of which the first has the given number, until they fill a packet. It leaves their bytes at the end of `scratch`.
     pub fn wrap(
         first: u64,
         frames: &mut &[(KernelId, Frame)],
         scratch: &mut Vec<u8>,
     ) -> Result<Self, Fault> {
-        let (mut count, mut letter_bytes) = (0, 0);
-        scratch.clear();
-        while scratch.len() < PACKET_BYTES_MAX
+        let (mut count, mut letter_bytes, start) = (0, 0, scratch.len());
+        while scratch.len() - start < PACKET_BYTES_MAX
             && let Some((_, frame)) = frames.split_off_first()
         {
             if let Frame::Message(message) | Frame::Prompt(message) = frame {
@@ -79,7 +78,7 @@ impl Parcel {
             (count, letter_bytes) = (count + 1, letter_bytes + frame.len());
         }
         let last = first + u64::from(count) - 1;
-        Ok(Self { last, count, letter_bytes, frames: Stored::new(&scratch[..]) })
+        Ok(Self { last, count, letter_bytes, frames: Stored::new(&scratch[start..]) })
     }
 
     /// Its frames with their numbers.

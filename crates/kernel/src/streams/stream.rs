@@ -186,8 +186,14 @@ impl Streams {
             }
             while !due.is_empty() {
                 let next = position.sent + 1 - due.len() as u64;
+                encode(scratch, &(FORMAT, self.slots.epoch));
                 let parcel = Parcel::wrap(next, &mut due, scratch)?;
-                packets.push(self.packet_of(peer, &[&parcel], scratch)?);
+                packets.push(self.packet(
+                    peer,
+                    next,
+                    parcel.count,
+                    Bytes::copy_from_slice(scratch),
+                ));
                 self.stream(peer).parcels.push_back(Tracked::young(parcel));
             }
             if gap {
@@ -209,7 +215,7 @@ impl Streams {
                 bytes += next.frames.len();
                 load.push(next);
             }
-            packets.push(self.packet_of(peer, &load, &mut Vec::new())?);
+            packets.push(self.packet_of(peer, &load)?);
         }
         Ok(packets)
     }
@@ -300,12 +306,8 @@ impl Streams {
     }
 
     /// A packet of one or more parcels that follow each other.
-    fn packet_of(
-        &self,
-        to: KernelId,
-        parcels: &[&Parcel],
-        scratch: &mut Vec<u8>,
-    ) -> Result<Packet, Fault> {
+    fn packet_of(&self, to: KernelId, parcels: &[&Parcel]) -> Result<Packet, Fault> {
+        let scratch = &mut Vec::new();
         encode(scratch, &(FORMAT, self.slots.epoch));
         for parcel in parcels {
             scratch.extend_from_slice(parcel.frames.read()?);

@@ -116,6 +116,8 @@ pub(crate) struct Strife {
 pub(crate) enum Told {
     #[default]
     Nothing,
+    /// It will ask at its next check whether its attempt is still open.
+    Due,
     Awaited,
     Wounded,
 }

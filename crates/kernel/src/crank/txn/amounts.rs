@@ -579,15 +579,15 @@ impl Crank<'_> {
             SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
         for of_one in held.chunk_by(|a, b| a.0 == b.0) {
             self.with_part(of_one[0].0, TaskId(0), |part| {
-                for &(_, asset, hold) in of_one {
-                    let (held, change) = ([hold.lowest, hold.highest], sums.of(hold));
-                    match part.branch() {
-                        Some(number) => {
-                            Branch::load(part.store(), number).settle(asset, held, change)
-                        }
-                        None => part.home().settle(asset, held, change),
-                    }
+                let ends =
+                    of_one.iter().map(|it| (it.1, [it.2.lowest, it.2.highest], sums.of(it.2)));
+                if let Some(number) = part.branch() {
+                    return ends.for_each(|it| {
+                        Branch::load(part.store(), number).settle(it.0, it.1, it.2)
+                    });
                 }
+                let mut home = part.home();
+                ends.for_each(|(asset, held, change)| home.settle(asset, held, change));
             })?;
         }
         Ok(())

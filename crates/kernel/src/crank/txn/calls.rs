@@ -539,7 +539,7 @@ impl Crank<'_> {
         let path = &mut self.work.scope.run.thread.path;
         let number = path.calls;
         path.calls = path.calls.saturating_add(1);
-        let around = self.work.scope.run.awaited.replace((number, kernels.clone()));
+        let around = self.work.scope.run.awaited.replace((number, Kernels::from_slice(&kernels)));
         let write = |bytes: &mut Vec<u8>| {
             append(bytes, &(are_side_by_side, calls.len()));
             for (call, vat) in calls {
@@ -567,6 +567,12 @@ impl Crank<'_> {
         }
         let mut replies = self.take_replies(kernels.len())?;
         self.work.scope.run.awaited = around;
+        if let [(_, only)] = &mut replies[..]
+            && only.len() == 1
+            && calls.len() == 1
+        {
+            return Ok(mem::take(only));
+        }
         let next = |it: &(_, VatId)| {
             let kernel = self.kernel_of(it.1);
             replies.iter_mut().find(|it| it.0 == kernel)?.1.pop()

@@ -12,7 +12,7 @@ use crate::messages::message::{Manner, Message, Start};
 use crate::messages::txn::{
     AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
 };
-use crate::txn::record::{Record, Strife, Wait};
+use crate::txn::record::{Record, Strife, Told, Wait};
 use crate::txn::tape::Entry;
 use crate::{Fault, KernelId};
 
@@ -255,6 +255,7 @@ impl Crank<'_> {
                 self.let_others_pass(&mut record);
                 if record.root.is_none() {
                     self.signal(txn.vat, &TxnMessage::Awaited(id))?;
+                    record.told_root = record.told_root.max(Told::Awaited);
                 }
                 self.keep_record(record, !missing.is_empty());
                 return Ok(());

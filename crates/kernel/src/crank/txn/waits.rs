@@ -232,27 +232,28 @@ impl Crank<'_> {
     /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
     pub(super) fn keep_record(&mut self, mut record: Box<Record>, checks_callees: bool) {
         let deadline = record.deadline.as_ref().map(|it| it.ends_at());
-        let soon = checks_callees.then(|| Time(self.state.head.time.0.saturating_add(CHECK_MS)));
+        let soon = (checks_callees || record.told_root == Told::Due && record.root.is_none())
+            .then(|| self.state.next_check());
         (record.check_at, record.last_crank) =
             (deadline.into_iter().chain(soon).min(), Some(self.id));
         self.observe(|trace| trace.leaves_open = true);
         self.state.put_record(record);
     }
 
-    /// Wounds the younger holders of a lock, and makes sure that the older ones are still open.
+    /// Presses the younger holders of a lock. Any part that is still here at its next check asks whether its attempt is open.
     fn press_holders(&mut self, waiter: &Record, lock: Lock, mode: Mode) {
         if !self.state.txns.locks.is_held_against(lock, mode, waiter.id()) {
             return;
         }
         for holder in self.state.txns.locks.holders(lock) {
             self.fuel += GLANCE_FUEL;
-            let told = if holder > waiter.age() { Told::Wounded } else { Told::Awaited };
+            let told = if holder > waiter.age() { Told::Wounded } else { Told::Due };
             // The waiter's own record is out of the table.
             if self.state.txns.get(holder.txn).is_none_or(|it| it.told_root >= told) {
                 continue;
             }
             let mut record = self.state.txns.take(holder.txn).expect("just found");
-            let (id, is_root) = (record.terms.id, record.root.is_some());
+            let id = record.terms.id;
             let message = match told {
                 // Only a branch that closes or gives its rights back is that old.
                 Told::Wounded if waiter.terms.began == LogicalTime(0) => {
@@ -262,8 +263,12 @@ impl Crank<'_> {
                     Some(TxnMessage::Report(id, Setback::Wounded))
                 }
                 Told::Wounded => Some(TxnMessage::Pressed(id)),
-                _ => (!is_root).then_some(TxnMessage::Awaited(id)),
+                _ => None,
             };
+            if told == Told::Due && record.root.is_none() {
+                let soon = self.state.next_check();
+                record.check_at = Some(record.check_at.map_or(soon, |at| at.min(soon)));
+            }
             message.inspect(|it| self.state.signal_for(record.source(), id.txn.vat, it));
             record.told_root = told;
             self.state.txns.put(record);
@@ -280,6 +285,10 @@ impl Record {
 }
 
 impl State {
+    fn next_check(&self) -> Time {
+        Time(self.head.time.0.saturating_add(CHECK_MS))
+    }
+
     pub(super) fn take_record(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.txns.take(txn)?;
         record.wait.vat().inspect(|vat| self.count_waiting(*vat));

@@ -4,9 +4,9 @@
 //! calls   = kind (1), attempt, terms, thread, number, side by side (1), count, call..
 //! replies = kind (1), attempt, thread, number, count, reply..
 //! commit  = kind (1), attempt, is leg (1), is at a branch (1), dropped
-//! attempt = vat (8), number (8), attempt (4)
+//! attempt = vat (8), number, attempt
 //! terms   = began (8), now (8), seed (8), account (12), mark (4), fuel factor (1), flags (1), [rare]
-//! thread  = branches (8), flags (1), calls, fuel, count, visited.., [rare]
+//! thread  = flags (1), calls, fuel, count, visited.., [branches (8)], [rare]
 //! call    = caller's vat (8), written for (8), lineage (8), depth (1), is from a client (1), caller, envelope
 //! ```
 //!
@@ -38,6 +38,7 @@ const IS_UNDO: u8 = 8;
 const IS_FREE: u8 = 16;
 const HAS_SENT: u8 = 2;
 const IS_AT_BRANCH: u8 = 4;
+const HAS_BRANCHES: u8 = 8;
 
 impl<'a> TxnMessage<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
@@ -167,7 +168,8 @@ pub(crate) fn write_calls<'a: 'b, 'b>(
 /// The actor that a message calls first, if it has calls and nothing rare before them.
 pub(crate) fn first_callee(bytes: &[u8]) -> Option<Address<'_>> {
     let rest = &mut Reader(bytes.strip_prefix(&[CALLS])?);
-    let [.., flags] = rest.fixed::<{ 20 + 42 }>()?;
+    read_attempt(rest)?;
+    let [.., flags] = rest.fixed::<42>()?;
     (flags & HAS_RARE == 0).then_some(())?;
     read_thread(rest)?;
     rest.value::<(u32, bool, u32)>()?;
@@ -189,17 +191,15 @@ fn read_word(rest: &mut Reader<'_>) -> Option<u64> {
 }
 
 fn write_attempt(bytes: &mut Vec<u8>, kind: u8, AttemptId { txn, attempt }: AttemptId) {
-    write_within(
-        bytes,
-        21,
-        |pen| put!(pen, 21: [kind], txn.vat.0.to_le_bytes(), txn.number.to_le_bytes(), attempt.to_le_bytes()),
-    );
+    write_within(bytes, 9 + 2 * NUMBER_BYTES_MAX, |pen| {
+        put!(pen, 9: [kind], txn.vat.0.to_le_bytes()).number(txn.number).number(attempt.into())
+    });
 }
 
 #[inline(always)]
 fn read_attempt(rest: &mut Reader<'_>) -> Option<AttemptId> {
-    let txn = TxnId { vat: VatId(read_word(rest)?), number: read_word(rest)? };
-    Some(AttemptId { txn, attempt: u32::from_le_bytes(rest.fixed()?) })
+    let (vat, (number, attempt)) = (VatId(read_word(rest)?), rest.value()?);
+    Some(AttemptId { txn: TxnId { vat, number }, attempt })
 }
 
 #[inline(always)]
@@ -278,11 +278,13 @@ fn write_thread(bytes: &mut Vec<u8>, thread: &Thread) {
     let has_rare = !dropped.0.is_empty() || *waits > 0 || deadline.is_some();
     let flags = (HAS_RARE * u8::from(has_rare))
         | (HAS_SENT * u8::from(*has_sent))
-        | (IS_AT_BRANCH * u8::from(*is_at_branch));
+        | (IS_AT_BRANCH * u8::from(*is_at_branch))
+        | (HAS_BRANCHES * u8::from(*branches != 0));
     write_within(bytes, 9 + (3 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
-        let pen = put!(pen, 9: branches.to_le_bytes(), [flags]);
-        let pen = pen.number((*calls).into()).number(*fuel).number(visited.len() as u64);
-        visited.iter().fold(pen, |pen, kernel| pen.number(kernel.0.into()))
+        let pen =
+            pen.byte(flags).number((*calls).into()).number(*fuel).number(visited.len() as u64);
+        let pen = visited.iter().fold(pen, |pen, kernel| pen.number(kernel.0.into()));
+        if *branches == 0 { pen } else { pen.raw(&branches.to_le_bytes()) }
     });
     if has_rare {
         append(bytes, &(dropped, waits, deadline));
@@ -291,11 +293,12 @@ fn write_thread(bytes: &mut Vec<u8>, thread: &Thread) {
 
 #[inline(always)]
 fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
-    let (branches, [flags]) = (read_word(rest)?, rest.fixed()?);
+    let [flags] = rest.fixed()?;
     let ((calls, fuel, count), mut visited) = (rest.value::<(_, _, u32)>()?, SmallVec::new());
     for _ in 0..count {
         visited.push(KernelId(rest.value()?));
     }
+    let branches = if flags & HAS_BRANCHES != 0 { read_word(rest)? } else { 0 };
     let (dropped, waits, deadline) =
         if flags & HAS_RARE != 0 { rest.value()? } else { Default::default() };
     let (path, has_sent) = (Path { calls, dropped, branches, waits }, flags & HAS_SENT != 0);
