@@ -48,7 +48,8 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
 
     /// An asset that it has waited for, and that has come only at this time or later.
     pub fn is_funded_from(&mut self, ms: u64) -> Option<&'n str> {
-        let (birth, mut assets) = (self.birth?, self.changes.iter().map(|it| it.0));
+        let (birth, mut assets) =
+            (self.birth?, self.changes.iter().filter(|it| it.1 < 0).map(|it| it.0));
         assets.find(|it| self.store.funded_ms(it, birth).is_some_and(|at| at >= ms))
     }
 

@@ -28,7 +28,7 @@ use crate::escrow::{
     is_predecessors, note_undo, objection_to_destroy, own_all,
 };
 use crate::guest::Halt;
-use crate::messages::txn::Setback;
+use crate::messages::txn::{Deadline, Setback};
 use crate::parts::ESCROW;
 use crate::parts::rows::Rows;
 use crate::txn::holds::{Holds, Sums};
@@ -56,13 +56,16 @@ pub(super) enum Lines {
     Passes,
     /// It may take only what is left after the older places, and waits otherwise.
     Waits,
-    /// The same, but its deadline was at this time, so a refusal is its answer.
-    LastTry(Time),
+    /// The same, but a refusal is its answer. If it has waited for funds, they must have come before this time.
+    LastTry(Option<Time>),
 }
 
 impl Lines {
-    pub fn until(deadline: Time, now: Time) -> Self {
-        if now < deadline { Self::Waits } else { Self::LastTry(deadline) }
+    pub fn until(deadline: &Deadline, now: Time) -> Self {
+        match now < deadline.at {
+            true => Self::Waits,
+            false => Self::LastTry(deadline.lacks.is_some().then_some(deadline.at)),
+        }
     }
 }
 
@@ -507,7 +510,7 @@ impl Part<'_, '_, '_> {
                 .attempt(action, changes)
                 .map(|()| Decision::Done);
         }
-        if let Lines::LastTry(deadline) = manner.lines
+        if let Lines::LastTry(Some(deadline)) = manner.lines
             && let Some(asset) = self.side(changes, manner.birth).is_funded_from(deadline.0)
         {
             return Ok(Decision::Refused(Refusal::Short(asset)));
