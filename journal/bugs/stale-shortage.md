@@ -12,6 +12,6 @@ A kernel cannot tell from its own clock that it was down, since an idle one has 
 **Fix.** At the deadline the transfer asks its parties once more, and gives them a second. That alone would have called funds that came *after* the deadline `Late`.
 So a place in a line keeps the time at which funds woke it, and the payer says `Short` if that is not before the deadline.
 
-The oracle found a mistake in that, once in 18,000 seeds. A place belongs to a transaction and not to one of its waits, so a payee was called short for an earlier wait's sake. The time now counts only for the debits of a wait that has lacked them.
+The oracle found a mistake in that, once in 18,000 seeds. A place belongs to a transaction and not to one of its waits, so a payee was called short for an earlier wait's sake. The time now counts only for the very asset that the wait has lacked.
 
 **Tests.** `stories/place-of-another-wait`, and `a_caller_that_returns_after_the_deadline_hears_whether_its_payer_was_short_then`.

@@ -46,13 +46,6 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         birth.map(|it| Line::new(self.store, asset).places_before(it)).unwrap_or_default()
     }
 
-    /// An asset that it has waited for, and that has come only at this time or later.
-    pub fn is_funded_from(&mut self, ms: u64) -> Option<&'n str> {
-        let (birth, mut assets) =
-            (self.birth?, self.changes.iter().filter(|it| it.1 < 0).map(|it| it.0));
-        assets.find(|it| self.store.funded_ms(it, birth).is_some_and(|at| at >= ms))
-    }
-
     /// Takes a place for each asset that it lacks, and says whether there is any. Rights that branches have are recalled.
     pub fn join_lines(&mut self) -> bool {
         let (changes, is_behind) = (self.changes, self.is_behind_others());

@@ -56,16 +56,23 @@ pub(super) enum Lines {
     Passes,
     /// It may take only what is left after the older places, and waits otherwise.
     Waits,
-    /// The same, but a refusal is its answer. If it has waited for funds, they must have come before this time.
-    LastTry(Option<Time>),
+    /// The same, but a refusal is its answer. If it has waited for the asset in this place of its changes, that must have come before this time.
+    LastTry(Option<(usize, Time)>),
 }
 
 impl Lines {
-    pub fn until(deadline: &Deadline, now: Time) -> Self {
-        match now < deadline.at {
-            true => Self::Waits,
-            false => Self::LastTry(deadline.lacks.is_some().then_some(deadline.at)),
+    pub fn until(
+        deadline: &Deadline,
+        now: Time,
+        party: Address<'_>,
+        changes: &[Change<'_>],
+    ) -> Self {
+        if now < deadline.at {
+            return Self::Waits;
         }
+        let lacks = deadline.lacks.as_deref().filter(|_| deadline.party.address() == party);
+        let place = changes.iter().position(|it| Some(it.0) == lacks);
+        Self::LastTry(place.map(|place| (place, deadline.at)))
     }
 }
 
@@ -510,8 +517,9 @@ impl Part<'_, '_, '_> {
                 .attempt(action, changes)
                 .map(|()| Decision::Done);
         }
-        if let Lines::LastTry(Some(deadline)) = manner.lines
-            && let Some(asset) = self.side(changes, manner.birth).is_funded_from(deadline.0)
+        if let (Lines::LastTry(Some((place, deadline))), Some(birth)) = (manner.lines, manner.birth)
+            && let Some(&(asset, ..0)) = changes.get(place)
+            && self.store().funded_ms(asset, birth).is_some_and(|ms| ms >= deadline.0)
         {
             return Ok(Decision::Refused(Refusal::Short(asset)));
         }

@@ -94,9 +94,10 @@ impl Writer<'_, '_> {
             Some(deadline) => self.crank.keep_to(deadline.clone()),
             None => {}
         }
-        let lines = deadline.as_ref().map_or(Lines::Passes, |it| Lines::until(it, now));
         let asks = parties.iter().map(|party| {
             let changes = borrow_all(&party.changes);
+            let until = |deadline| Lines::until(deadline, now, address_of(party), &changes);
+            let lines = deadline.as_ref().map_or(Lines::Passes, until);
             (
                 address_of(party),
                 HomeChange { changes, asker: asker(party), lines, is_undoable: true },
@@ -134,7 +135,7 @@ impl Writer<'_, '_> {
         let home = Address { id: home_id(self.actor.id), ..self.actor };
         let deadline =
             self.deadline(Time(deadline_ms), home, changes.iter().map(|it| (home, *it)))?;
-        let lines = Lines::until(&deadline, self.crank.work.scope.record.terms.now);
+        let lines = Lines::until(&deadline, self.crank.work.scope.record.terms.now, home, changes);
         let ruling =
             self.ask_home_now(changes, None, (lines, kind == ChangeKind::ApplyUndoable))?;
         match ruling {
