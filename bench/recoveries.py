@@ -116,16 +116,19 @@ def after_a_loss(
             "redone": report["redone"],
             "changed": len(report["changed"]),
             "lost": len(report["lost"]),
-            "kernels_moved_back": sum(it["cut"] < it["batch"] for it in report["kernels"]),
-            "passes": accepting.passes,
+            "healthy_moved_back": sum(
+                it["cut"] < it["batch"] for it in report["kernels"] if it["kernel"] % NODES
+            ),
+            "passes": sealing.passes,
             "report_s": round(sealing.wall_s, 1),
-            "serving_s": round(accepting.wall_s, 1),
+            "accept_s": round(accepting.wall_s, 1),
+            "serving_s": round(sealing.wall_s + accepting.wall_s, 1),
             "report_cpu_s": round(sealing.cpu_s, 1),
             "accept_cpu_s": round(accepting.cpu_s, 1),
             "nodes_cpu_s": round(
                 sum(it.cpu_s_between(began, time.time()) for it in cluster.meters), 1
             ),
-            "command_mib": accepting.peak_mib,
+            "command_mib": sealing.peak_mib,
         }
 
 
@@ -138,7 +141,7 @@ def nothing_lost(rig: Rig, settings: Figures) -> Figures:
         time.sleep(1)
 
     figures = after_a_loss(rig, settings, keep_all)
-    return figures | {"met": figures["changed"] == figures["kernels_moved_back"] == 0}
+    return figures | {"met": figures["changed"] == figures["healthy_moved_back"] == 0}
 
 
 def cut_back(rig: Rig, settings: Figures) -> Figures:
@@ -235,7 +238,7 @@ SETTINGS = MARKET | {
     "seconds": 60,
     "settle_only": True,
 }
-KEY_FIGURES = "redone changed passes report_s serving_s met".split()
+KEY_FIGURES = "redone changed passes report_s accept_s serving_s met".split()
 
 WORKLOADS = {
     "recover": Workload(

@@ -84,6 +84,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
 - [One recovery](recovery.md): why the vouch gave way to a cut and a redo. [Its replaced tests](replaced-tests-recovery.md).
+- [The redo's order and speed](redo-order-and-speed.md): the logical clock, debits that wait for just enough credits, and files that go with the report.
 - [The control plane](control-plane.md): where the map lives, who is alive, founding once and moving little.
 - [Founding](founding.md): why a new cluster takes `crank init`, and seeds under other names.
 

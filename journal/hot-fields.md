@@ -39,7 +39,8 @@ On three busy local nodes with eight kernels it answered 143 a second, where Pos
 ## After the hot kernel loses batches
 
 A recovery with every request surviving revoked 32 of 420 confirmed transactions. Their decisions were in the lost batches, so they were redone where they were answered, and those kernels had no order among them.
-Each `Commit` of a moved request now carries a rank from the root's clock, and the redo moves a request ahead of all with a higher rank.
+A rank in each moved request's `Commit` mended that test, and nothing else: it ordered the moved requests only among themselves, and real nodes went on revoking 17 to 73%.
+The redo now [goes by the logical clock](redo-order-and-speed.md#the-order), and the rank is gone.
 
 ## What limits it now
 

@@ -105,20 +105,16 @@ The full size of six million trades has not been run. The command holds about 5 
 
 ## What is left
 
-- The furthest log may end in a deposed leader's batches. If no peer has heard from the committed batches of the same numbers, nothing shows that. A reader who has had their events is then not told to take them back.
-  The survivors are the same whether or not those batches were committed, so only the reader can know. Either its cursor must name hashes, or every batch that is not known to be committed must be taken back and published again.
-  The second is a few lines in `cut.rs`, but it moves events that readers have rightly had, in nearly every recovery. Neither is built.
+[Later work](redo-order-and-speed.md) has changed the order, the waves and the install, and has closed most of this list.
+
+- One-way messages and workflows' steps are redone with their requests, and not at their own moments. A request that ran in between, and whose answer shows it, is revoked: `a_request_that_has_overtaken_a_message_keeps_its_answer`.
+  The moments of those that ran in surviving batches are known. The kernel would have to hold each message until the script releases its lane, and footprints would have to be those of deliveries. For one that ran in a lost batch and sent nothing, no moment is known.
 - A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
-- `in_doubt` has only the kernels whose loss a peer has heard of, and of the requests from before the cut only those that end in the redo. In a restore, a transfer that had waited for funds and succeeded was thus refused, unlisted. It should have all that are open at the last batch of a kernel that may have lost any.
-- Old nodes that return after a restore, and cannot reach their store, confirm requests beside the new cluster if its seeds have other addresses. The new one does not dial them.
-- Events are matched one by one, by their content. A request that had emitted 35 and 36, and now emits 34 and 35, leaves 35, the retraction of 36, and then 34.
-- The ranks in `Commit` order the moved requests of a lost root among themselves. Their order against other transactions still comes from the batches' times.
-- An operator cannot add lost requests from clients' records before the redo.
-- With thin funds, a workflow that a lost batch rejected is listed as revoked if no rehearsal gives that answer again. The search for places is greedy, so nothing proves that it always finds an order.
+- The search for workflows' places is greedy, so nothing proves that it always finds an order. A rejection in a lost batch is recognised only if an escrow's refusal brings it about.
 - A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
-- Requests that change one actor's fields, or a scarce actor's amounts, are redone one wave each.
+- Requests that change one actor's fields, and workflows that hold a scarce amount, are redone one wave each.
 - The command keeps every request beyond the cut in memory.
-- The install copies all history, and every replica runs the redo again. The report and the install each work it out from the start.
+- The install copies all history, and every replica runs the redo again.
 
 ## Late withdrawals, and clocks that jump
 

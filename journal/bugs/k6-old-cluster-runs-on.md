@@ -30,6 +30,9 @@ If the old store cannot be reached, the restore goes on, and the new cluster wri
 ## What no fix can reach
 
 An old cluster that reaches neither its store nor a new seed looks like a dead one, and to itself like one whose store is down. It must serve in that case, so it serves in this one.
+The new cluster could keep dialling the old addresses. That is no fix either: an old cluster serves from its start until the first such call, and for good if the networks are apart, or the two have no authority in common.
+So this is among [the assumptions](../../docs/guide/guarantees.md#what-is-assumed).
+
 One whose whole machines were suspended serves until its next look at the store, a second after it wakes. A look before each answer would not close that, since it can be suspended just after any look.
 
 An export of format 6 does not say where its cluster ran. Its restore warns of that.

@@ -60,7 +60,7 @@ impl Kernel {
     /// A moment between all that its handler log has, and whatever a batch of this time would add.
     pub fn moment(&mut self, time: crate::Time) -> crate::Moment {
         let time = self.state.txns.next_tick(self.state.head.time.max(time));
-        self.handler_log().next_moment(time)
+        self.handler_log().next_moment(time.0)
     }
 
     /// Ends that.

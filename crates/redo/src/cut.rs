@@ -1,11 +1,15 @@
 //! The latest consistent cut.
 
-use crank_kernel::{BatchIndex, KernelId, RequestId};
+use crank_kernel::{BatchIndex, KernelId, RequestId, Time};
 
 use crate::first_run::{FirstRun, Heard, Ran};
+use crate::{ClientRecord, Error};
 
 /// How far the cut steps back for one request.
 const STEP_MS_MAX: u64 = 1000;
+
+/// About as many as a busy kernel makes in a day.
+const LOST_BATCHES_MAX: u64 = 1 << 24;
 
 /// All kernels' surviving batches, and where they are cut.
 pub struct Cut {
@@ -58,6 +62,23 @@ impl Cut {
         let mut cut = Self { runs, ends };
         cut.make_consistent();
         cut
+    }
+
+    /// Takes note that a client has had an answer from a batch, whose number must then not be used again.
+    pub fn hear_of(&mut self, ClientRecord { id, batch, .. }: &ClientRecord) -> Result<(), Error> {
+        let kernel = id.kernel.0 as usize;
+        let ends = self.ends.get_mut(kernel).ok_or(Error::Record(*id, "it has no such kernel"))?;
+        let run = &self.runs[kernel];
+        if batch.0 > run.end().0 + LOST_BATCHES_MAX || run.is_whole && *batch > ends.known {
+            return Err(Error::Record(*id, "its kernel has never reached that batch"));
+        }
+        ends.known = ends.known.max(*batch);
+        Ok(())
+    }
+
+    /// The time of the last batch that survives.
+    pub fn time(&self) -> Time {
+        self.runs.iter().map(|run| run.time).max().unwrap_or_default()
     }
 
     /// Moves back to before some requests were admitted, which must be after the floors.

@@ -12,7 +12,7 @@ use crank_kernel::{
 use crate::footprints::Observed;
 use crate::progress::Progress;
 use crate::script::Milestone;
-use crate::{Error, Survivors};
+use crate::{ClientRecord, Error, Survivors};
 
 /// One kernel's batches after its floor.
 pub struct FirstRun {
@@ -52,7 +52,7 @@ pub struct Ran {
     pub values: Vec<(RequestTag, FirstValues)>,
     /// All that it has logged lies between these.
     pub moments: Range<Moment>,
-    pub milestones: Vec<Milestone>,
+    pub milestones: Vec<(RequestTag, Milestone)>,
 }
 
 /// Where a packet came from.
@@ -85,7 +85,7 @@ impl FirstRun {
             let (time, moments) = (kernel.mark().time, start..kernel.moment(batch.time));
             let (log, mut observed) = (kernel.handler_log(), Observed::default());
             let milestones = Milestone::all_in(log, time);
-            observed.add(&log.runs);
+            observed.add(log);
             batches.push(Ran {
                 index,
                 bytes: surviving.batch.clone(),
@@ -107,6 +107,13 @@ impl FirstRun {
         }
         let (end, era) = (kernel.mark(), kernel.pressure().era);
         let (floor, floor_time, feed_era) = (start.batch, start.time, end.era);
+        for ClientRecord { request, id: own, .. } in
+            survivors.records().iter().filter(|it| it.id.kernel == id)
+        {
+            if kernel.locate(&request.actor).is_some_and(|(_, home)| home != id) {
+                return Err(Error::Record(*own, "its actor lives on another kernel"));
+            }
+        }
         let (is_whole, open) = (survivors.is_whole(id), kernel.open_requests());
         let Mark { time, hash, .. } = end;
         Ok(Self { id, floor, era, feed_era, floor_time, time, hash, is_whole, open, batches })

@@ -15,32 +15,36 @@
 //!
 //! This crate does no I/O. The same survivors always give the same result.
 
+mod by_request;
 mod cut;
 mod events;
 mod first_run;
 mod footprints;
 mod progress;
+mod records;
 mod rejections;
 mod releases;
 mod report;
 mod script;
 mod stage;
+mod waves;
 
 use bytes::Bytes;
-use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId};
+use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, RequestId};
 use rayon::prelude::*;
 
 use self::cut::Cut;
 use self::first_run::FirstRun;
-use self::footprints::Footprints;
+use self::footprints::{Caution, Footprints};
 pub use self::progress::Progress;
+pub use self::records::ClientRecord;
 pub use self::releases::Releases;
 pub use self::report::{Changed, DroppedCall, DroppedCommand, KernelEnd, LostRequest, Report};
 use self::script::Script;
 use self::stage::Stage;
 
 /// How many requests may run side by side.
-const WINDOW_STEPS_MAX: usize = 4096;
+const WINDOW_STEPS_MAX: usize = 16_384;
 
 /// After so many passes that have broken the order, all amounts count as scarce. After twice as many, requests run one at a time.
 const DISORDERLY_PASSES_MAX: usize = 4;
@@ -61,6 +65,11 @@ pub trait Survivors: Sync {
 
     /// Whether those are certain to include every batch that it has committed.
     fn is_whole(&self, kernel: KernelId) -> bool;
+
+    /// What clients have kept. Those whose requests survive are ignored.
+    fn records(&self) -> &[ClientRecord] {
+        &[]
+    }
 
     /// One of its batches up to the floor.
     fn earlier(&self, kernel: KernelId, batch: BatchIndex) -> Result<Batch, Error>;
@@ -101,6 +110,9 @@ pub enum Error {
         "batch {1} of kernel {0} gives another hash here; recover with the build that the nodes ran"
     )]
     Diverged(KernelId, BatchIndex),
+    /// A client's record cannot be true.
+    #[error("the record of request {0} is not of this cluster: {1}")]
+    Record(RequestId, &'static str),
 }
 
 /// Cuts and redoes.
@@ -109,6 +121,7 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     progress.begin(0, ids.iter().map(|&id| survivors.tail(id).len()).sum());
     let runs = ids.into_par_iter().with_max_len(1).map(|id| FirstRun::of(survivors, id, progress));
     let mut cut = Cut::latest(runs.collect::<Result<_, _>>()?);
+    survivors.records().iter().try_for_each(|record| cut.hear_of(record))?;
     let (mut script, mut footprints) = read(survivors, &cut)?;
 
     let (mut window_max, mut disorderly, mut steps_back) = (WINDOW_STEPS_MAX, 0, 0);
@@ -116,7 +129,7 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
         progress.begin(progress.passes() + 1, script.steps.len());
         let mut stage = Stage::at_cut(survivors, &cut, &script)?;
         let pass = stage.perform(&script, (&footprints, window_max), progress)?;
-        footprints.learn(&pass.observed());
+        footprints.learn(&pass.observed(), pass.failed_trials());
         // Work that is under way cannot be made to wait for its turn, unless the cut lies before it.
         let mut spoiled = script.spoiled_by_cut(&pass, &footprints);
         spoiled.retain(|&request| cut.is_just_after(request));
@@ -124,15 +137,14 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
             steps_back += 1;
             cut.step_back(&spoiled);
             (script, footprints) = read(survivors, &cut)?;
-        } else if pass.was_overloaded() && window_max > 1 {
-            window_max = window_max.div_ceil(8);
         } else if !pass.has_kept_order(&footprints) {
             disorderly += 1;
             match disorderly / DISORDERLY_PASSES_MAX {
-                0 => {}
-                1 => footprints.make_all_scarce(),
+                0 => footprints.set_caution(Caution::Debits),
+                1 => footprints.set_caution(Caution::AllChanges),
                 _ => window_max = 1,
             }
+            footprints.learn(&pass.observed(), pass.failed_trials());
         } else {
             let rehearse = |script: &Script, rehearsal| {
                 progress.begin(progress.passes() + 1, script.steps.len());
@@ -151,12 +163,15 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     let report = Report::of((survivors, &cut), &script, &pass)?;
     let (kernels, batches): (Vec<_>, _) = stage.finish(&cut, &report.changed)?.into_iter().unzip();
     let hash = Hash::of(&Vec::from_iter(kernels.iter().flat_map(|it| it.hash().0)));
+    // Freeing millions of requests takes seconds, for which nobody need wait.
+    rayon::spawn(move || drop((script, pass)));
+    rayon::spawn(move || drop((cut, footprints)));
     Ok(Recovered { batches, kernels, report: Report { hash, ..report } })
 }
 
 /// What lies beyond a cut, and what it has used.
 fn read(survivors: &dyn Survivors, cut: &Cut) -> Result<(Script, Footprints), Error> {
     let mut footprints = Footprints::default();
-    footprints.learn(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
+    footprints.learn(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)), &Default::default());
     Ok((Script::of(survivors, cut, &footprints)?, footprints))
 }

@@ -9,6 +9,7 @@ use crank_kernel::{
 };
 use rayon::prelude::*;
 
+use crate::by_request::ByRequest;
 use crate::cut::Cut;
 use crate::script::{Retry, Script, is_revoked, is_same};
 use crate::stage::Pass;
@@ -23,6 +24,8 @@ pub struct Report {
     pub kernels: Vec<KernelEnd>,
     /// How many requests lay beyond the cut.
     pub redone: usize,
+    /// How many of those come from clients' records.
+    pub added: usize,
     /// The requests whose answers are no longer the first.
     pub changed: Vec<Changed>,
     /// The requests that were admitted in batches that survive, and may have been answered in ones that are lost. Each has the
@@ -121,7 +124,8 @@ impl Report {
         Ok(Self {
             hash: Hash::default(),
             kernels: kernels.collect(),
-            redone: script.requests().count(),
+            redone: script.par_requests().count(),
+            added: script.added,
             changed: changed(script, pass),
             in_doubt: in_doubt(cut, script, pass),
             lost: lost((survivors, cut), script, pass)?,
@@ -175,17 +179,15 @@ fn lost(
     if cut.all_beyond().next().is_none() {
         return Ok(Vec::new());
     }
-    let mut known: Vec<_> =
-        pass.observed().into_par_iter().flat_map_iter(|it| it.requests()).collect();
-    known.par_extend(script.par_requests().map(|it| it.tag));
-    known.extend(script.refused.iter().copied().chain([RequestTag::default()]));
-    known.par_sort_unstable();
-    let seen = cut
-        .runs()
-        .par_iter()
-        .flat_map_iter(|run| cut.beyond(run.id))
-        .flat_map_iter(|ran| ran.observed.requests());
-    let tags: BTreeSet<_> = seen.filter(|it| known.binary_search(it).is_err()).collect();
+    let batches = cut.runs().par_iter().flat_map(|run| cut.beyond(run.id));
+    let seen = batches.flat_map_iter(|ran| ran.observed.requests());
+    let scripted = ByRequest::new(script.par_requests().map(|it| (it.tag, ())).collect());
+    let mut tags: BTreeSet<_> = seen.filter(|it| scripted.of(*it).is_empty()).collect();
+    let again = pass.observed().into_par_iter().flat_map_iter(|it| it.requests());
+    let again: Vec<_> = again.filter(|it| scripted.of(*it).is_empty()).collect();
+    for known in again.iter().chain(&script.refused).chain([&RequestTag::default()]) {
+        tags.remove(known);
+    }
 
     let calls = cut.runs().par_iter().map(|run| run.calls_of(survivors, &tags));
     let mut lost = BTreeMap::new();

@@ -5,6 +5,7 @@ mod reader;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
     Command, FetchKey, Fetched, Input, KernelId, Key, Moment, Outcome, Redo, RequestId, RequestTag,
@@ -12,11 +13,11 @@ use crank_kernel::{
 };
 use rayon::prelude::*;
 
-pub use self::order::Milestone;
-use self::order::Milestones;
+pub use self::order::{Milestone, Milestones, Place};
 use self::reader::{Evidence, Finder, Reader};
 use crate::cut::Cut;
 use crate::footprints::Footprints;
+use crate::records::lost_steps;
 use crate::rejections::{Left, Rejections};
 use crate::stage::{Pass, Rehearsal};
 use crate::{Error, Survivors};
@@ -40,6 +41,8 @@ pub struct Script {
     pub answers: BTreeMap<FetchKey, Fetched>,
     /// The requests that were refused beyond the cut.
     pub refused: Vec<RequestTag>,
+    /// How many requests come from clients' records.
+    pub added: usize,
     /// The time of the last batch that survives.
     pub end: Time,
     rejections: Rejections,
@@ -83,17 +86,18 @@ impl Script {
     ) -> Result<Self, Error> {
         let rejections =
             Rejections::among(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)));
-        let evidence =
-            Evidence { footprints, rejections: &rejections, milestones: &Milestones::beyond(cut) };
+        let milestones = &Milestones::beyond(cut);
+        let evidence = Evidence { footprints, rejections: &rejections, milestones };
         let read = |run| Reader::read(Finder::new(survivors, run), cut, evidence);
         let readers = cut.runs().par_iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        let end = cut.runs().iter().map(|run| run.time).max().unwrap_or_default();
+        let end = cut.time();
         let (steps, under_way, answers, refused) = Default::default();
         let mut script = Self {
             steps,
             under_way,
             answers,
             refused,
+            added: 0,
             end,
             rejections,
             fewest_changed: usize::MAX,
@@ -101,7 +105,10 @@ impl Script {
             rehearsals_for_places: 0,
         };
         let mut steps = Vec::new();
-        for reader in readers {
+        for (reader, run) in readers.into_iter().zip(cut.runs()) {
+            let added = lost_steps(survivors.records(), (cut, run), milestones);
+            script.added += added.len();
+            steps.extend(added);
             script.under_way.extend(reader.under_way);
             script.answers.extend(reader.answers);
             script.refused.extend(reader.refused);
@@ -322,7 +329,7 @@ impl Step {
 }
 
 impl Retry {
-    fn new(id: RequestId, redo: Redo, is_under_way: bool) -> Self {
+    pub fn new(id: RequestId, redo: Redo, is_under_way: bool) -> Self {
         let tag = redo.request.tag();
         Self { id, tag, redo, first: None, is_under_way, tries: 0 }
     }
@@ -340,7 +347,7 @@ impl Retry {
         other
     }
 
-    fn at(self, time: Time) -> Step {
+    pub fn at(self, time: Time) -> Step {
         Step { kernel: self.id.kernel, time, action: Action::Request(Box::new(self)) }
     }
 
@@ -397,6 +404,16 @@ pub fn is_same(one: &Outcome, other: &Outcome) -> bool {
             Outcome::Failed(other) | Outcome::Compensated(other),
         )
         | (Outcome::Stalled(one), Outcome::Stalled(other)) => one.kind == other.kind,
+        (Outcome::Returned(one), Outcome::Returned(other)) => {
+            one == other || as_told(one).is_some_and(|it| Some(it) == as_told(other))
+        }
         _ => one == other,
     }
+}
+
+/// A client's record has a result only as JSON, in which members have no order.
+fn as_told(result: &[u8]) -> Option<Bytes> {
+    let mut json = Vec::new();
+    crank_json::write_json(&mut json, result).ok()?;
+    Some(crank_json::Argument::parse(&json).ok()?.0)
 }

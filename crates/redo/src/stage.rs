@@ -7,6 +7,7 @@ mod member;
 mod recall;
 mod rehearsal;
 mod results;
+mod window;
 
 use std::collections::BTreeMap;
 
@@ -16,11 +17,14 @@ use crank_kernel::{
     RequestId, RequestTag, Time,
 };
 use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use self::member::Member;
 use self::recall::Recall;
 pub use self::rehearsal::Rehearsal;
 use self::results::Results;
+use self::window::Window;
+use crate::by_request::ByRequest;
 use crate::cut::Cut;
 use crate::footprints::{Footprints, Observed};
 use crate::progress::Progress;
@@ -37,6 +41,9 @@ const WINDOW_MS: u64 = 100;
 /// How often the transactions that have failed their trials are tried again, while each time some more succeed.
 const RETRIALS_MAX: usize = 256;
 
+/// The same at the end of each window.
+const PROMPT_RETRIALS_MAX: usize = 4;
+
 /// A rehearsal's windows end at the first conflict, so it looks no further ahead than this.
 const REHEARSED_STEPS_MAX: usize = 256;
 
@@ -45,6 +52,8 @@ const SPARE_STOPS: usize = 1024;
 
 /// With fewer inputs than this, a round is over before other threads could wake.
 const SHARED_INPUTS_MIN: usize = 8;
+/// The same for handing out a wave's requests.
+const SHARED_REQUESTS_MIN: usize = 1024;
 
 /// A kernel, and its batches after the floor.
 type Ended = (Kernel, Vec<(Bytes, Hash)>);
@@ -58,6 +67,8 @@ pub struct Stage {
     answers: BTreeMap<FetchKey, Fetched>,
     /// At how many timers it stops between two steps, before it begins to pass over some.
     stops_max: usize,
+    /// The transactions that have failed a trial, whatever became of them later.
+    failed_trials: FxHashSet<RequestTag>,
 }
 
 /// What has come of one run through the whole script.
@@ -65,10 +76,8 @@ pub struct Pass {
     /// By kernel.
     results: Vec<Results>,
     windows: Vec<Window>,
+    failed_trials: FxHashSet<RequestTag>,
 }
-
-/// The requests of a window, unless they do not run, and the wave of each.
-type Window = (Vec<Option<RequestTag>>, Vec<u32>);
 
 impl Stage {
     /// Every kernel just after the cut, and told of the recovery.
@@ -81,18 +90,17 @@ impl Stage {
         let start = |step: &Step| {
             Some((step.retry().filter(|it| it.redo.outcome.is_none())?.tag, step.time))
         };
-        let mut starts: Vec<_> = script.steps.par_iter().filter_map(start).collect();
-        starts.par_sort_unstable();
+        let starts = ByRequest::new(script.steps.par_iter().filter_map(start).collect());
         let era_end = events::era_end(cut);
         let members = runs.par_iter().map(|run| {
             let recall = Recall::of(cut.beyond(run.id), &starts);
             Member::at_cut((survivors, cut), run.id, (&era_end, &commands), recall)
         });
         let members = members.collect::<Result<Vec<_>, _>>()?;
-        let time = members.iter().map(|it| it.kernel.pressure().time).min().unwrap_or_default();
+        let time = members.iter().map(|it| it.pressure.time).min().unwrap_or_default();
         let stops_max = runs.iter().map(|run| survivors.tail(run.id).len()).sum::<usize>();
         let (answers, stops_max) = (script.answers.clone(), stops_max + SPARE_STOPS);
-        Ok(Self { members, time, salt, answers, stops_max })
+        Ok(Self { members, time, salt, answers, stops_max, failed_trials: FxHashSet::default() })
     }
 
     /// Runs the script, with so many steps in a window at most.
@@ -107,7 +115,7 @@ impl Stage {
         self.settle(AWAITING_ROUNDS_MAX, true)?;
         self.try_again(script, (footprints, window_max), &mut windows)?;
         let results = self.members.iter_mut().map(|it| std::mem::take(&mut it.results)).collect();
-        Ok(Pass { results, windows })
+        Ok(Pass { results, windows, failed_trials: std::mem::take(&mut self.failed_trials) })
     }
 
     /// Runs the script for a rehearsal, and keeps nothing but what that has found.
@@ -248,7 +256,7 @@ impl Stage {
         }
         for _ in 0..RETRIALS_MAX {
             for window in failed.chunks(window_max) {
-                windows.push(self.run_window(window, footprints)?);
+                windows.push(self.run_waves(window, footprints)?.0);
             }
             let before = failed.len();
             failed = self.withdrawn(failed)?;
@@ -279,7 +287,7 @@ impl Stage {
 
     /// How many of some steps can begin at the present time. It is at least one.
     fn window_length(&self, steps: &[Step], footprints: &Footprints) -> usize {
-        let dues = self.members.iter().filter_map(|it| it.kernel.pressure().next_due);
+        let dues = self.members.iter().filter_map(|it| it.pressure.next_due);
         let mut until =
             dues.filter(|&due| due > self.time).fold(Time(self.time.0 + WINDOW_MS), Ord::min);
         let fits = |step: &&Step| {
@@ -294,32 +302,94 @@ impl Stage {
         steps.iter().take_while(fits).count().max(1)
     }
 
+    /// Runs some requests. A transaction that fails its trial may have overtaken one that pays for it, where lost batches have hidden
+    /// that. So it is tried again at once, which mostly saves a pass.
     fn run_window(
         &mut self,
         requests: &[&Retry],
         footprints: &Footprints,
     ) -> Result<Window, Error> {
-        let running = Vec::from_iter(requests.iter().map(|it| it.running()));
-        let waves = footprints.waves(&running);
-        let mut order = Vec::from_iter(waves.iter().zip(requests));
-        order.sort_by_key(|(wave, retry)| (**wave, retry.id.kernel));
-        for wave in order.chunk_by(|one, other| one.0 == other.0) {
-            let submit = |member: &mut Member| {
-                let own = &wave[wave.partition_point(|it| it.1.id.kernel < member.id)..];
-                for (_, retry) in own.iter().take_while(|it| it.1.id.kernel == member.id) {
+        self.members.iter_mut().for_each(|member| member.results.short.clear());
+        let (mut window, mut failed) = self.run_waves(requests, footprints)?;
+        let mut late = Vec::new();
+        for _ in 0..PROMPT_RETRIALS_MAX {
+            let again = Vec::from_iter(failed.iter().map(|&place| requests[place]));
+            let tags = FxHashSet::from_iter(again.iter().map(|it| it.tag));
+            self.members.iter_mut().for_each(|it| it.results.short.retain(|it| !tags.contains(it)));
+            let (retrial, still) = self.run_waves(&again, footprints)?;
+            if still.len() == failed.len() {
+                break;
+            }
+            let succeeded =
+                retrial.waves().into_iter().flatten().filter(|it| still.binary_search(it).is_err());
+            late.extend(succeeded.map(|it| failed[it]));
+            failed = still.iter().map(|&it| failed[it]).collect();
+        }
+        let is_any_short = self.members.iter().any(|it| !it.results.short.is_empty());
+        window.end(late, is_any_short || !failed.is_empty());
+        Ok(window)
+    }
+
+    /// Runs each of some requests once. Also gives the places of those that have failed their trials, in order.
+    fn run_waves(
+        &mut self,
+        requests: &[&Retry],
+        footprints: &Footprints,
+    ) -> Result<(Window, Vec<usize>), Error> {
+        let window = Window::plan(requests.iter().map(|it| it.running()).collect(), footprints);
+        let mut failed = Vec::new();
+        for wave in window.waves() {
+            self.run_wave(wave.iter().map(|&place| requests[place]).collect())?;
+            if self.members.iter().all(|it| it.results.awaited.is_empty()) {
+                continue;
+            }
+            for (place, retry) in wave.into_iter().map(|place| (place, requests[place])) {
+                let member = self.member(retry.id.kernel);
+                if member.results.awaited.remove(&retry.id) && member.is_withdrawn(retry)? {
+                    self.failed_trials.insert(retry.tag);
+                    failed.push(place);
+                }
+            }
+        }
+        failed.sort_unstable();
+        Ok((window, failed))
+    }
+
+    /// Those that are refused as too many are sent again, for as long as some get in.
+    fn run_wave(&mut self, mut wave: Vec<&Retry>) -> Result<(), Error> {
+        self.members.iter_mut().for_each(|member| member.results.awaited.clear());
+        while !wave.is_empty() {
+            let mut shares = vec![Vec::new(); self.members.len()];
+            wave.iter().for_each(|it| shares[it.id.kernel.0 as usize].push(*it));
+            let submit = |(member, own): (&mut Member, Vec<&Retry>)| {
+                for retry in own {
                     if !retry.is_under_way || member.results.withdrawn.contains(&retry.id) {
+                        if member.results.overloaded.remove(&retry.id) {
+                            member.results.outcomes.remove(&retry.id);
+                        }
                         member.inbox.push(Input::Redo(Box::new(retry.redo.clone())));
                     }
                 }
             };
-            match wave.len() < SHARED_INPUTS_MIN {
-                true => self.members.iter_mut().for_each(submit),
-                false => self.members.par_iter_mut().for_each(submit),
+            match wave.len() < SHARED_REQUESTS_MIN {
+                true => self.members.iter_mut().zip(shares).for_each(submit),
+                false => self.members.par_iter_mut().zip(shares).for_each(submit),
             }
             self.settle(ROUNDS_MAX, false)?;
-            self.members.iter_mut().for_each(|member| member.results.awaited.clear());
+            if self.members.iter().all(|it| it.results.overloaded.is_empty()) {
+                break;
+            }
+            let sent = wave.len();
+            wave.retain(|it| {
+                self.members[it.id.kernel.0 as usize].results.overloaded.contains(&it.id)
+            });
+            if wave.len() == sent {
+                break;
+            }
+            self.settle(ROUNDS_MAX, true)?;
         }
-        Ok((running, waves))
+        self.members.iter_mut().for_each(|member| member.results.overloaded.clear());
+        Ok(())
     }
 
     fn member(&mut self, kernel: KernelId) -> &mut Member {
@@ -367,7 +437,7 @@ impl Stage {
             if stops > self.stops_max {
                 stride = stride.saturating_mul(2);
             }
-            let dues = self.members.iter().filter_map(|member| member.kernel.pressure().next_due);
+            let dues = self.members.iter().filter_map(|member| member.pressure.next_due);
             match dues.min().map(|due| due.max(Time(reached.0.saturating_add(stride)))) {
                 Some(due) if due <= until => {
                     (self.time, reached) = (due.max(self.time), due.max(self.time))
@@ -453,14 +523,13 @@ impl Pass {
         self.results.iter().map(|it| &it.observed).collect()
     }
 
-    /// Whether some kernel has found a wave too large.
-    pub fn was_overloaded(&self) -> bool {
-        self.results.iter().any(|it| it.was_overloaded)
+    pub fn failed_trials(&self) -> &FxHashSet<RequestTag> {
+        &self.failed_trials
     }
 
     /// Whether it has run every two requests that conflict in their order, by all that is known now.
     pub fn has_kept_order(&self, footprints: &Footprints) -> bool {
-        self.windows.par_iter().all(|(requests, waves)| footprints.waves(requests) == *waves)
+        self.windows.par_iter().all(|window| window.has_kept_order(footprints))
     }
 
     /// Whether it has revoked a transaction that had failed all its trials.

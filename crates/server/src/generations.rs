@@ -33,6 +33,9 @@ const NEXT: &str = "next-generation";
 /// The name of a generation's first map among its files.
 pub const FIRST_MAP: &str = "map";
 
+/// The name of a recovery's report in its export.
+pub const REPORT: &str = "report.json";
+
 /// What a node tells `crank recover` of itself.
 #[derive(Serialize, Deserialize)]
 pub struct NodeState {
@@ -108,6 +111,12 @@ impl Generations {
         folder_of(&self.data_dir, generation).join(FIRST_MAP).exists()
     }
 
+    /// The report of that generation's recovery, if all of its files have come.
+    pub fn report_of(&self, generation: Generation) -> io::Result<Option<Vec<u8>>> {
+        let read = || std::fs::read(export_of(&self.data_dir, generation).join(REPORT));
+        self.is_ready_for(generation).then(read).transpose()
+    }
+
     /// Decides for good which generation follows, unless that is decided. Gives the one that does.
     pub fn move_on_to(&self, generation: Generation) -> Result<Generation, StoreError> {
         self.seal()?;
@@ -157,9 +166,23 @@ pub fn move_on(claim: &Claim, data_dir: &Path) -> Result<(), StartError> {
             );
         }
     }
+    drop_rivals(data_dir, generation)?;
     ObjectStore::create(data_dir).and_then(|it| it.delete(NEXT)).map_err(StartError::storage)?;
     std::fs::File::open(data_dir)?.sync_all()?;
     Err(StartError::Again)
+}
+
+/// Deletes the files of the other recoveries that were sent to follow the same generation, and were not accepted.
+fn drop_rivals(data_dir: &Path, winner: Generation) -> io::Result<()> {
+    for entry in std::fs::read_dir(data_dir.join("generations"))? {
+        let path = entry?.path();
+        let generation = path.file_name().and_then(|it| it.to_str()?.parse::<Generation>().ok());
+        let is_rival = generation.is_some_and(|it| it.number == winner.number && it != winner);
+        if is_rival && !path.join("before").exists() {
+            std::fs::remove_dir_all(path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Where a node keeps the history that its generation goes on from.

@@ -61,7 +61,7 @@ mod upgrading;
 pub use cluster::join::readdress;
 pub use cluster::trust::Security;
 pub use custody::Archiving;
-pub use generations::{FIRST_MAP, Holding, NodeState, store_of};
+pub use generations::{FIRST_MAP, Holding, NodeState, REPORT, store_of};
 pub use http::{Offline, describe_command, describe_outcome};
 pub use outbound::{Allowed, Secrets};
 pub use past_reads::{PAST_READS_SUBCOMMAND, serve_past_reads};

@@ -4,10 +4,12 @@ mod continued;
 mod folder;
 mod sources;
 
+use std::collections::BTreeSet;
+
 use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
 use crank_node::archive::Recorded;
 use crank_node::{Entry, Remnant};
-use crank_redo::{Recovered, Report, Surviving, Survivors};
+use crank_redo::{ClientRecord, Recovered, Report, Surviving, Survivors};
 use crank_storage::Store;
 use rayon::prelude::*;
 
@@ -47,6 +49,7 @@ struct Remains<'a> {
     /// A consistent cut through the histories.
     floors: Vec<BatchIndex>,
     tails: Vec<Tail>,
+    records: &'a [ClientRecord],
 }
 
 struct Tail {
@@ -59,7 +62,7 @@ struct Tail {
 impl<'a> Recovery<'a> {
     /// Reads the sources, and changes none. `redo` shows how far it has come.
     pub fn plan(
-        sources: &'a Sources,
+        (sources, records): (&'a Sources, &'a [ClientRecord]),
         (sandbox, progress): (&'a Sandbox, &'a Progress),
         redo: &crank_redo::Progress,
     ) -> Result<Self, RecoveryError> {
@@ -72,9 +75,9 @@ impl<'a> Recovery<'a> {
             Ok::<_, Finding>(Tail { is_whole: tail.is_whole && sources.are_whole(kernel), ..tail })
         };
         let tails = floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
-        let remains = Remains { history, sandbox, progress, floors, tails };
+        let remains = Remains { history, sandbox, progress, floors, tails, records };
         let mut recovered = crank_redo::recover(&remains, redo)?;
-        recovered.kernels.clear();
+        recovered.kernels.par_drain(..).for_each(drop);
         Ok(Self { remains, recovered })
     }
 
@@ -85,7 +88,9 @@ impl<'a> Recovery<'a> {
 
     /// The requests that a log holds but that are lost all the same, since the batches before them are.
     pub fn stranded(&self) -> impl Iterator<Item = &Request> {
-        self.remains.tails.iter().flat_map(|tail| &tail.stranded)
+        let added = BTreeSet::from_iter(self.remains.records.iter().map(|it| it.id.key));
+        let all = self.remains.tails.iter().flat_map(|tail| &tail.stranded);
+        all.filter(move |it| !added.contains(&it.digest()))
     }
 
     /// Whether a snapshot lies before the cut, so that it is one of the new history too.
@@ -188,6 +193,10 @@ impl Survivors for Remains<'_> {
 
     fn is_whole(&self, kernel: KernelId) -> bool {
         self.tails[kernel.0 as usize].is_whole
+    }
+
+    fn records(&self) -> &[ClientRecord] {
+        self.records
     }
 
     fn earlier(&self, kernel: KernelId, batch: BatchIndex) -> Result<Batch, crank_redo::Error> {

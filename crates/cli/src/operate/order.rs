@@ -86,35 +86,50 @@ impl Orders {
             .context("the order was saved, but cannot be finished")
     }
 
-    /// Until each of some kernels has a leader. Fails if one is shut, or goes on waiting.
-    pub async fn wait_for_leaders(&self, is_concerned: impl Fn(&Kernel) -> bool) -> Result<()> {
+    /// Until the kernels of some nodes that were given up serve, but for those that lack other nodes too. Fails if one is shut.
+    pub async fn wait_without(&self, lost: &[u64]) -> Result<()> {
+        if self.no_wait {
+            return Ok(());
+        }
         let began = Instant::now();
-        while !self.no_wait {
+        let is_down = |it: &&Replica| it.state == ReplicaState::Unreachable;
+        let waits = |kernel: &&Kernel| {
+            kernel.replicas.iter().any(|it| lost.contains(&it.node))
+                && !kernel.replicas.iter().any(|it| it.answers && Some(it.node) == kernel.leader)
+        };
+        let lacks_others = |kernel: &&Kernel| {
+            kernel.replicas.iter().filter(is_down).any(|it| !lost.contains(&it.node))
+        };
+        loop {
             let cluster: Cluster = self.remote.insist(Method::GET, "/v1/cluster", "").await?;
-            let waits = |it: &&Kernel| {
-                is_concerned(it)
-                    && !it.replicas.iter().any(|own| own.answers && Some(own.node) == it.leader)
-            };
-            let reason = |it: &Kernel| {
-                let heard = it.replicas.iter().filter(|it| it.state != ReplicaState::Unreachable);
-                heard.filter_map(|it| it.reason.clone()).max_by_key(|it| it.starts_with("shut"))
-            };
-            let waiting = cluster
-                .all_kernels()
-                .filter(waits)
-                .map(|it| (it.id, reason(it).unwrap_or_default()));
-            match waiting.max_by_key(|(_, reason)| reason.starts_with("shut")) {
-                None => break,
-                Some((id, reason)) if reason.starts_with("shut") => bail!(
-                    "kernel {id} is now {reason}. Start a node that was given up, if you can, or run `crank recover`"
-                ),
-                Some((id, reason)) if began.elapsed() > self.remote.timeout_or(LEADER_PATIENCE) => {
-                    bail!("the order was saved, but kernel {id} does not serve yet: {reason}")
+            let waiting = || cluster.all_kernels().filter(waits);
+            for kernel in waiting() {
+                let mut reasons = kernel.replicas.iter().flat_map(|it| &it.reason);
+                if let Some(reason) = reasons.find(|it| it.starts_with("shut")) {
+                    bail!(
+                        "kernel {} is now {reason}. Start a node that was given up, if you can, or run `crank recover`",
+                        kernel.id
+                    );
                 }
-                Some(_) => tokio::time::sleep(POLL_PAUSE).await,
+            }
+            match (waiting().find(|it| !lacks_others(it)), waiting().next()) {
+                (_, None) => return Ok(()),
+                (Some(kernel), _) if began.elapsed() > self.remote.timeout_or(LEADER_PATIENCE) => {
+                    bail!(
+                        "the order was saved, but kernel {} does not serve yet; `crank status` says why",
+                        kernel.id
+                    )
+                }
+                (None, Some(kernel)) if began.elapsed() > MAJORITY_PATIENCE => {
+                    eprintln!(
+                        "warning: kernel {} lacks other nodes too; see `crank status`",
+                        kernel.id
+                    );
+                    return Ok(());
+                }
+                _ => tokio::time::sleep(POLL_PAUSE).await,
             }
         }
-        Ok(())
     }
 
     /// Fails if a kernel that it waits for stays without a leader, since only a leader changes its members.

@@ -12,7 +12,7 @@ use crank_client::{Endpoint, Method};
 use crank_control::Map;
 use crank_kernel::{Generation, KernelId};
 use crank_node::{NodeId, Remnant};
-use crank_server::{FIRST_MAP, Holding, NodeState, first_listener};
+use crank_server::{FIRST_MAP, Holding, NodeState, REPORT, first_listener};
 use crank_storage::{Liveness, Store};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -202,10 +202,20 @@ impl<'a> Members<'a> {
         self.each(async |node| self.order(node, next, "seal", Bytes::new()).await)
     }
 
-    /// Gives every node its files. The first node that is then told to install decides, and the others follow it even if this run is killed.
-    pub fn install(&self, export: &ObjectStore, map: &Map) -> Result<()> {
+    /// A generation's report, if every node has been sent all of its files.
+    pub fn report_of(&self, generation: Generation) -> Result<Option<Bytes>> {
+        let path = format!("/v1/node/generations/{generation}/report");
+        let ask = async |it| {
+            timeout(UPLOAD_LIMIT, exchange(it, Method::GET, &path, Bytes::new())).await?
+        };
+        let reports = self.runtime.block_on(try_join_all(self.endpoints.values().map(ask)))?;
+        Ok(reports.into_iter().min_by_key(Bytes::len).filter(|it| !it.is_empty()))
+    }
+
+    /// Gives every node its files, which changes nothing yet.
+    pub fn send(&self, export: &ObjectStore, map: &Map) -> Result<()> {
         let generation = map.generation();
-        let mut files = vec![(None, "index.json".to_owned()), (None, "report.json".to_owned())];
+        let mut files = vec![(None, "index.json".to_owned()), (None, REPORT.to_owned())];
         for (kernel, _) in map.groups() {
             let names = export.list(&format!("kernels/{kernel}"))?;
             files.extend(names.into_iter().map(|name| (Some(kernel), name)));
@@ -227,7 +237,11 @@ impl<'a> Members<'a> {
         self.runtime
             .block_on(stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload))?;
         let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));
-        self.each(async |node| self.order(node, generation, &path, file.clone()).await)?;
+        self.each(async |node| self.order(node, generation, &path, file.clone()).await)
+    }
+
+    /// The first node that is told decides, and the others follow it even if this run is killed.
+    pub fn install(&self, generation: Generation) -> Result<()> {
         eprintln!("installing");
         let install = async |node| self.order(node, generation, "install", Bytes::new()).await;
         let first = *self.endpoints.keys().next().expect("a node has answered");

@@ -2,9 +2,10 @@
 
 mod members;
 mod proposal;
+mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use crank_audit::{
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
+use crank_redo::ClientRecord;
 use crank_storage::{Store, Whereabouts};
 use tokio::runtime::Runtime;
 
@@ -39,6 +41,9 @@ pub struct Options {
     /// Also read a stopped node's data folder, a shared store or an export. May be repeated
     #[arg(long, value_name = "SOURCE", value_parser = location)]
     from: Vec<String>,
+    /// Put back the lost requests among these, which are clients' own records of calls and answers. May be repeated
+    #[arg(long, value_name = "FILE")]
+    add: Vec<PathBuf>,
     /// Install the recovery whose report has this hash
     #[arg(long, value_name = "HASH")]
     accept: Option<Hash>,
@@ -56,6 +61,7 @@ struct Found {
     maps: Vec<Map>,
     /// The snapshots that stores and exports describe.
     snapshots: Vec<SnapshotCut>,
+    records: Vec<ClientRecord>,
     warnings: Vec<String>,
 }
 
@@ -63,7 +69,6 @@ struct Found {
 struct Planned<'a> {
     recovery: &'a Recovery<'a>,
     proposal: &'a Proposal,
-    maps: &'a [Map],
     /// The snapshots that still hold, and those that do not.
     snapshots: (Vec<&'a SnapshotCut>, Vec<&'a SnapshotCut>),
 }
@@ -80,7 +85,7 @@ impl Options {
     fn restore(&self, destination: &str, report: Report) -> Result<()> {
         let found = self.find(None)?;
         let whereabouts = found.whereabouts()?;
-        self.with_recovery(found, |Planned { recovery, proposal, snapshots, .. }| {
+        self.with_recovery(found, |Planned { recovery, proposal, snapshots }| {
             if !self.is_accepted(proposal, report)? {
                 return Ok(());
             }
@@ -149,42 +154,49 @@ impl Options {
         members.seal()
     }
 
-    /// Shows the report, or installs the recovery if that is accepted.
+    /// Shows the report, or installs the recovery if that is accepted. The nodes get their files with the report, so that
+    /// nothing has to be worked out again after it.
     fn install(
         &self,
         members: &Members<'_>,
         dead: &BTreeSet<NodeId>,
         report: Report,
     ) -> Result<()> {
-        self.with_recovery(
-            self.find(Some(members))?,
-            |Planned { recovery, proposal, maps, snapshots }| {
-                if !self.is_accepted(proposal, report)? {
+        let found = self.find(Some(members))?;
+        let old = Map::union(found.maps.iter()).expect("a node has answered");
+        // Two runs that would install other maps, or have read other sources, must not be taken for one.
+        let given = postcard::to_allocvec(&(&old, dead, &self.from, &self.add))?;
+        let generation_of = |hash: Hash| Generation {
+            number: old.generation().number + 1,
+            id: Hash::of(&[&hash.0[..], &given].concat()).short(),
+        };
+        let sent_report = |hash| members.report_of(generation_of(hash));
+        if self.accept.map(sent_report).transpose()?.flatten().is_none() {
+            self.with_recovery(found, |planned| {
+                let (hash, is_accepted) =
+                    (planned.proposal.hash(), self.is_accepted(planned.proposal, report)?);
+                if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
-                let old = Map::union(maps.iter()).expect("a node has answered");
-                // Two runs that would install other maps must not be taken for one.
-                let id = Hash::of(&postcard::to_allocvec(&(proposal.hash(), &old))?).short();
-                let generation = Generation { number: old.generation().number + 1, id };
-                let work =
-                    tempfile::tempdir().context("cannot make a folder for the new history")?;
-                let export = ObjectStore::create(work.path())?;
-                eprintln!("writing the new history");
-                warn_of_gaps(recovery.write(&export)?.short);
-                export.put("report.json", proposal.json(true).to_string().into())?;
-                let facts = crank_server::facts_of_recovery(proposal.hash(), &snapshots.1);
-                members.install(&export, &old.succeeded_by(generation, dead, facts))?;
-                drop(work);
-                eprintln!("installed; waiting for the nodes to load it");
-                members.until_serving(generation)?;
-                proposal.show(
-                    report,
-                    true,
-                    &format!("The cluster serves again, in generation {generation}."),
-                );
+                let facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
+                match planned.send(members, &old.succeeded_by(generation_of(hash), dead, facts)) {
+                    Err(error) if !is_accepted => {
+                        eprintln!("warning: --accept will have to send the files: {error:#}")
+                    }
+                    sent => sent?,
+                }
                 Ok(())
-            },
-        )
+            })?;
+        }
+        let Some(hash) = self.accept else { return Ok(()) };
+        let (generation, sent) = (generation_of(hash), sent_report(hash)?);
+        let accepted: serde_json::Value =
+            serde_json::from_slice(&sent.context("a node has lost its files; run this again")?)?;
+        members.install(generation)?;
+        eprintln!("installed; waiting for the nodes to load it");
+        members.until_serving(generation)?;
+        report.result(&accepted, format!("The cluster serves again, in generation {generation}."));
+        Ok(())
     }
 
     /// Shows the report if no hash was given, and fails if another was.
@@ -226,6 +238,9 @@ impl Options {
                 }
             }
         }
+        for path in &self.add {
+            found.records.extend(records::read(path)?);
+        }
         for place in &self.from {
             let own = members.map(Members::map);
             let origin = found.open(place, own).with_context(|| format!("cannot read {place}"))?;
@@ -239,18 +254,31 @@ impl Options {
         found: Found,
         then: impl FnOnce(Planned<'_>) -> Result<()>,
     ) -> Result<()> {
-        let Found { origins, maps, snapshots, warnings } = found;
+        let Found { origins, maps, snapshots, records, warnings } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let redo = crank_redo::Progress::default();
         eprintln!("{redo}");
         let sources = Sources::gather(origins)?;
-        let recovery = &showing(&redo, || Recovery::plan(&sources, (&sandbox, &progress), &redo))?;
+        let recovery =
+            &showing(&redo, || Recovery::plan((&sources, &records), (&sandbox, &progress), &redo))?;
         let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
         let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
         let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));
         let proposal = &Proposal::of(recovery, (&self.dead, &snapshots.1), &warnings);
-        then(Planned { recovery, proposal, maps: &maps, snapshots })
+        then(Planned { recovery, proposal, snapshots })
+    }
+}
+
+impl Planned<'_> {
+    /// Gives the nodes all that they need to go on with this map.
+    fn send(&self, members: &Members<'_>, map: &Map) -> Result<()> {
+        let work = tempfile::tempdir().context("cannot make a folder for the new history")?;
+        let export = ObjectStore::create(work.path())?;
+        eprintln!("writing the new history");
+        warn_of_gaps(self.recovery.write(&export)?.short);
+        export.put(crank_server::REPORT, self.proposal.json(true).to_string().into())?;
+        members.send(&export, map)
     }
 }
 

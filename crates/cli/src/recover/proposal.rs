@@ -36,6 +36,12 @@ impl Proposal {
             report.redone,
             report.changed.len()
         ));
+        if report.added > 0 {
+            lines.add(&format!(
+                "{} of those requests were lost, and come from clients' records.",
+                report.added
+            ));
+        }
         let changed = lines.list("", &report.changed, changed);
         let heading =
             "These were admitted, and may have had another answer from batches that are lost:";
@@ -71,7 +77,7 @@ impl Proposal {
         let hash =
             Hash::of(json!([report.hash.to_string(), dead, lost, closes]).to_string().as_bytes());
         let json = json!({
-            "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "changed": changed,
+            "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "added": report.added, "changed": changed,
             "in_doubt": in_doubt, "lost": lost, "calls": calls, "commands": commands, "closes": closes, "dead": dead,
             "warnings": warnings,
         });

@@ -19,6 +19,8 @@ struct Loss {
     /// The contracts and the answers of four trades, of 1 to 4 shares. The first lies before the cut. The second stands, the
     /// third was paid by a firm whose opening is lost, and the last is lost itself.
     trades: [(String, Value); 4],
+    /// The lost requests, as their client has recorded them.
+    records: [Value; 2],
     /// The seller's feed, as it was read before the loss.
     events: Vec<Value>,
     /// One from before the cut, and one from after it.
@@ -46,7 +48,8 @@ impl Loss {
         cluster.hash_at(2, 0, committed.unwrap().committed.unwrap()).unwrap();
         cluster.terminate(&[2]).unwrap();
 
-        cluster.send(&actors::open_firm(&late, 1000, &BTreeMap::new())).unwrap();
+        let (opening, key) = (json!({"cash": 1000}), [("Idempotency-Key", "the-opening")]);
+        let opened = post(&cluster, 4, &format!("firm/{late}/open"), &key, &opening.to_string());
         answers.extend((1..4).map(|it| settle(&cluster, &contracts[it], it + 1)));
         let lost = close(&cluster);
         let events = feed(&cluster, &seller, &json!("0")).unwrap();
@@ -55,8 +58,16 @@ impl Loss {
         [1, 3].into_iter().for_each(|node| cluster.wipe(node).unwrap());
         cluster.restart(&[1, 2, 3]).unwrap();
         wait_until_shut(&mut cluster, 2);
+        let records = [
+            record(("firm", &late, "open"), (opening, "the-opening"), body(&opened, 200)),
+            record(
+                ("contract", &contracts[3], "settle"),
+                (json!({"qty": 4, "price": 10}), "the-trade"),
+                answers[3].clone(),
+            ),
+        ];
         let trades = Vec::from_iter(contracts.into_iter().zip(answers)).try_into().unwrap();
-        Self { cluster, seller, trades, events, closes: [kept, lost] }
+        Self { cluster, seller, trades, records, events, closes: [kept, lost] }
     }
 
     fn spawn(&self, flags: &[&str]) -> Child {
@@ -80,6 +91,16 @@ impl Loss {
         (0..5).for_each(|kernel| _ = open_firm_on(&self.cluster, kernel));
         self.cluster.audit(&self.cluster.folder().join("export")).unwrap();
     }
+}
+
+fn record(
+    (kind, id, method): (&str, &str, &str),
+    (args, key): (Value, &str),
+    mut answer: Value,
+) -> Value {
+    let call = json!({"type": kind, "id": id, "method": method, "args": args, "key": key});
+    answer.as_object_mut().unwrap().extend(call.as_object().unwrap().clone());
+    answer
 }
 
 fn close(cluster: &Cluster) -> Value {
@@ -120,7 +141,7 @@ fn booked(events: &[Value]) -> Vec<u64> {
 
 #[test]
 fn feeds_receipts_traces_and_closes_stay_true() {
-    let Loss { mut cluster, seller, trades, events, closes } = Loss::new();
+    let Loss { mut cluster, seller, trades, events, closes, .. } = Loss::new();
     let report = recover(&mut cluster, &[]);
     let [before_cut, stands, revoked, lost] = &trades;
     let digest = lost.1["request"].as_str().unwrap().rsplit('-').next().unwrap();
@@ -193,13 +214,14 @@ fn it_can_be_killed_at_every_step_and_run_again() {
         run.kill().and_then(|()| run.wait()).unwrap();
         has_said
     };
-    for step in ["sealing", "reading", "redoing, pass"] {
+    for step in ["sealing", "reading", "redoing, pass", "writing"] {
         assert!(kill_after(&[], step), "{step}");
     }
-    let report = try_to_recover(&loss.cluster, &[]).unwrap();
+    let report = try_to_recover(&loss.cluster, &["--plan"]).unwrap();
     let accept = ["--accept", report["hash"].as_str().unwrap()];
     assert!(kill_after(&accept, "reading"));
-    // A kill may come too late to prevent the install, and the later steps are then not taken again.
+    // A kill may come too late to prevent a step, which is then not taken again.
+    kill_after(&[], "sending");
     for step in ["writing", "sending", "installing", "installed"] {
         kill_after(&accept, step);
     }
@@ -244,4 +266,39 @@ fn two_at_once_give_one_report_and_one_recovery() {
     }
     assert!(is_open(&loss.cluster, &loss.seller));
     loss.check_recovered_once();
+}
+
+#[test]
+fn nothing_is_revoked_or_paid_twice_once_clients_records_are_added() {
+    let Loss { mut cluster, seller, trades, records: [opening, trade], events, .. } = Loss::new();
+    let file = cluster.folder().join("records.ndjson");
+    let add = ["--add", file.to_str().unwrap()];
+    let mut other = trade.clone();
+    other["key"] = "another".into();
+    std::fs::write(&file, format!("{opening}\n{other}\n")).unwrap();
+    let refusal = try_to_recover(&cluster, &add).unwrap_err();
+    assert!(refusal.contains("line 2") && refusal.contains("had another"), "{refusal}");
+    open_firm_on(&cluster, 1);
+
+    // The nodes drop the files of a recovery that is not accepted.
+    assert_eq!(try_to_recover(&cluster, &[]).unwrap()["changed"].as_array().unwrap().len(), 1);
+    let (contract, answer) = &trades[1];
+    let call = (json!({"qty": 2, "price": 10}), "the-trade");
+    let survives = record(("contract", contract, "settle"), call, answer.clone());
+    std::fs::write(&file, format!("{trade}\n{survives}\n{opening}\n{trade}\n")).unwrap();
+    let report = recover(&mut cluster, &add);
+    assert_eq!(
+        (&report["added"], &report["changed"], &report["lost"]),
+        (&json!(2), &json!([]), &json!([]))
+    );
+    assert_eq!(std::fs::read_dir(cluster.node(4).data_dir.join("generations")).unwrap().count(), 1);
+
+    for (qty, (contract, first)) in (1..).zip(&trades) {
+        let again = settle(&cluster, contract, qty);
+        assert_eq!((&again["request"], &again["result"]), (&first["request"], &first["result"]));
+    }
+    assert_eq!(cluster.result::<Balance>(&actors::balance(&seller)).unwrap().cash, 100);
+    let rest = feed(&cluster, &seller, &events[3]["cursor"]).unwrap();
+    assert_eq!(booked(&[events, rest].concat()), [1, 2, 3, 4]);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
 }

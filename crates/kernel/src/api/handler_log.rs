@@ -1,13 +1,14 @@
 //! What each run of a handler has asked for, as far as a recovery must know.
 //!
 //! A recovery keeps this log while it runs the old batches, and again while it redoes them. From it, it learns which requests may
-//! run side by side, which have left nothing, and what time and seed each handler was given. The log changes no result.
+//! run side by side, which have left nothing, and what time and seed each handler was given. The log changes no result,
+//! but for the refusals that a rehearsal [asks for](HandlerLog::emptied).
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use crate::messages::txn::LogicalTime;
+use crate::api::rules::TICK_BITS;
 use crate::{ActorId, EventLog, FirstValues, RequestTag, Time};
 
 /// All that was logged since its owner last emptied it.
@@ -15,6 +16,8 @@ use crate::{ActorId, EventLog, FirstValues, RequestTag, Time};
 pub struct HandlerLog {
     /// Every run, whether or not it was committed.
     pub runs: Vec<HandlerRun>,
+    /// Every change of an amount that a handler has asked for.
+    pub amounts: Vec<AmountChange>,
     /// What was given to each run of a transaction's root, and to each run outside a transaction.
     pub values: Vec<(RequestTag, FirstValues)>,
     /// The clients' transactions whose `Commit` has come, and those that have moved here and were committed.
@@ -25,6 +28,8 @@ pub struct HandlerLog {
     pub sought: BTreeSet<RequestTag>,
     /// Those calls.
     pub calls: Vec<SeenCall>,
+    /// The accounts that are to seem empty to these requests. A history that has run with any must be thrown away.
+    pub emptied: BTreeSet<(RequestTag, u64)>,
     /// The last that was given out.
     moment: Moment,
 }
@@ -79,6 +84,25 @@ pub struct Uses {
     pub changes_amounts: bool,
     /// That was refused.
     pub is_refused: bool,
+    /// It has failed or rolled back.
+    pub drops_changes: bool,
+}
+
+/// A change of one actor's amount of one asset.
+#[derive(Debug, Clone, Copy)]
+pub struct AmountChange {
+    /// The request that has caused it.
+    pub request: RequestTag,
+    /// A hash of the actor's and the asset's names.
+    pub account: u64,
+    /// What it adds. A debit is negative.
+    pub amount: i64,
+    /// Tells it from the request's other changes. A run that is made again gives the same.
+    pub name: u32,
+    /// Whether it is part of a client's transaction. Any other may be held and released, or undone.
+    pub is_final: bool,
+    /// Whether this account has refused it.
+    pub is_refused: bool,
 }
 
 /// The start of a handler, in full.
@@ -100,11 +124,12 @@ impl HandlerLog {
     /// Empties the lists that every batch adds to.
     pub fn clear(&mut self) {
         self.runs.clear();
+        self.amounts.clear();
         self.values.clear();
         self.decisions.clear();
     }
 
-    pub(crate) fn next_moment(&mut self, LogicalTime(tick): LogicalTime) -> Moment {
+    pub(crate) fn next_moment(&mut self, tick: u64) -> Moment {
         let nth = if tick == self.moment.tick { self.moment.nth + 1 } else { 0 };
         self.moment = Moment { tick, nth };
         self.moment
@@ -112,17 +137,19 @@ impl HandlerLog {
 }
 
 impl Moment {
+    /// Later than any that a kernel gives.
+    pub const LAST: Self = Self { tick: u64::MAX, nth: 0 };
     /// Later than any other.
     pub const NEVER: Self = Self { tick: u64::MAX, nth: u32::MAX };
 
     /// A decision is the last thing that its kernel does before the tick that its `Commit` has.
-    pub(crate) fn of_commit(LogicalTime(tick): LogicalTime) -> Self {
+    pub(crate) fn of_commit(tick: u64) -> Self {
         Self { tick, nth: u32::MAX }
     }
 
     /// The latest batch time that any kernel had reached by then, as far as this one knew.
     pub fn time(self) -> Time {
-        LogicalTime(self.tick).time()
+        Time(self.tick >> TICK_BITS)
     }
 }
 
@@ -133,6 +160,7 @@ impl Uses {
             is_exclusive: self.is_exclusive || other.is_exclusive,
             changes_amounts: self.changes_amounts || other.changes_amounts,
             is_refused: self.is_refused || other.is_refused,
+            drops_changes: self.drops_changes || other.drops_changes,
         }
     }
 }

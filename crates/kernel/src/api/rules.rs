@@ -25,6 +25,8 @@ pub(crate) const SPLIT_VIEW_FUEL: u64 = 4 * CRANK_FUEL;
 const _: () = assert!(SPLIT_VIEW_FUEL <= crank_sandbox::rules::MAX_FUEL);
 /// What the migrations of one crank or view may spend besides.
 pub(crate) const CONVERSION_FUEL: u64 = 4 * CRANK_FUEL;
+/// How many ticks the logical clock has for each millisecond, as a power of two.
+pub(crate) const TICK_BITS: u32 = 20;
 /// A good budget for a batch: 1 to 2 ms of work. It is advice; the logged budget is what counts.
 pub const BATCH_FUEL: u64 = 8_000_000;
 /// What a vat or a lane may spend before the next one's turn: a few ordinary deliveries.

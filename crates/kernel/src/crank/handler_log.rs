@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use crank_abi::{
     Address, Ask, Caller, Cause, ChangeKind, EscrowAsk, HoldEnd, Leg, Progress, home_id,
+    read_amounts,
 };
 use crank_sandbox::Paused;
 use serde_cbor_2::Value;
@@ -10,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actors::shape::unmark;
 use crate::api::origin::Account;
-use crate::collections::encoding::decode;
+use crate::collections::encoding::{append, decode};
 use crate::crank::writer::Writer;
 use crate::crank::{Crank, adapter};
 use crate::guest::wire::read_ask;
@@ -20,12 +21,16 @@ use crate::messages::message::{Handle, Waiter};
 use crate::messages::txn::LogicalTime;
 use crate::tasks::task::Task;
 use crate::txn::record::Record;
-use crate::{ActorId, Fault, FirstValues, HandlerLog, HandlerRun, Moment, SeenCall, Time, Uses};
+use crate::{
+    ActorId, AmountChange, Fault, FirstValues, HandlerLog, HandlerRun, Moment, SeenCall, Time, Uses,
+};
 
 /// Answers as a [`Writer`] does, and takes notes.
 struct Logging<'w, 'a, 'k> {
     writer: &'w mut Writer<'a, 'k>,
     run: HandlerRun,
+    /// How many changes of amounts it has asked for.
+    changes: u32,
 }
 
 impl HandlerRun {
@@ -97,14 +102,14 @@ impl Crank<'_> {
             return;
         }
         let request = terms.origin.account.tag();
-        let moment = heard.map_or_else(|| self.moment(), Moment::of_commit);
+        let moment = heard.map_or_else(|| self.moment(), |it| Moment::of_commit(it.0));
         self.log().decisions.push((request, moment));
     }
 
     /// Later than all that has been logged here.
     fn moment(&mut self) -> Moment {
         let time = self.state.txns.next_tick(self.state.head.time);
-        self.log().next_moment(time)
+        self.log().next_moment(time.0)
     }
 
     /// Logs a view that a workflow has called.
@@ -155,11 +160,12 @@ impl Writer<'_, '_> {
             (run.uses.is_exclusive, run.leaves_more) = (true, true);
             adapter::run_method(entry, memory, self)?
         } else {
-            let mut logging = Logging { writer: self, run };
+            let mut logging = Logging { writer: self, run, changes: 0 };
             let ran = run_guest(&program.module, entry, memory, &mut logging)?;
             run = logging.run;
             ran
         };
+        run.uses.drops_changes = ran.1.is_err() && !self.crank.work.scope.is_interrupted();
         self.crank.log().runs.push(run);
         Ok(ran)
     }
@@ -239,24 +245,68 @@ impl Logging<'_, '_, '_> {
         };
         (self.run.uses.changes_amounts, self.run.leaves_more) =
             (true, self.run.leaves_more || moves);
-        if let EscrowAsk::Transfer(_, legs) = ask {
-            for leg in decode::<Vec<Leg<'_>>>(legs).unwrap_or_default() {
-                [leg.from, leg.to].into_iter().for_each(|party| self.note_party(party, false));
+        let own = self.writer.actor;
+        let refusal = match progress() {
+            Some(Progress::Short(asset)) => Some((own, asset, true)),
+            Some(Progress::Overflow(asset)) => Some((own, asset, false)),
+            Some(Progress::PartyShort(party, asset)) => Some((party, asset, true)),
+            Some(Progress::PartyOverflow(party, asset)) => Some((party, asset, false)),
+            _ => None,
+        };
+        match (refusal, progress()) {
+            (None, _) => {}
+            (_, Some(Progress::Short(_) | Progress::Overflow(_))) => {
+                self.run.uses.is_refused = true
             }
+            (Some((party, ..)), _) => self.note_party(party, true),
         }
-        match progress() {
-            Some(Progress::Short(_) | Progress::Overflow(_)) => self.run.uses.is_refused = true,
-            Some(Progress::PartyShort(party, _) | Progress::PartyOverflow(party, _)) => {
-                self.note_party(party, true)
+        // A change that has had to wait is refused only when it is resumed.
+        let mut unnamed = refusal;
+        each_change(own, ask, |party, asset, amount| {
+            if let EscrowAsk::Transfer(..) = ask {
+                self.note_party(party, false);
             }
-            _ => {}
+            let is_refused = unnamed.take_if(|it| *it == (party, asset, amount < 0)).is_some();
+            self.note_change((party, asset), amount, is_refused);
+        });
+        if let Some((party, asset, is_debit)) = unnamed {
+            self.note_change((party, asset), if is_debit { -1 } else { 1 }, true);
         }
+    }
+
+    fn note_change(&mut self, (party, asset): (Address<'_>, &str), amount: i64, is_refused: bool) {
+        let HandlerRun { request, name, is_in_clients_transaction: is_final, .. } = self.run;
+        let (account, name) = (account_of(party, asset), (name as u32).wrapping_add(self.changes));
+        self.changes += 1;
+        let change = AmountChange { request, account, amount, name, is_final, is_refused };
+        self.writer.crank.log().amounts.push(change);
+    }
+
+    /// Refuses a debit of an account that is to seem empty, and says whether it has.
+    fn feign_shortage(&mut self, ask: EscrowAsk<'_>, answer: &mut Vec<u8>) -> bool {
+        let (own, request, mut is_short) = (self.writer.actor, self.run.request, false);
+        let emptied = &self.writer.crank.log().emptied;
+        if !emptied.is_empty() {
+            each_change(own, ask, |party, asset, amount| {
+                if amount < 0 && !is_short && emptied.contains(&(request, account_of(party, asset)))
+                {
+                    is_short = true;
+                    match ask {
+                        EscrowAsk::Transfer(..) => {
+                            append(answer, &Progress::PartyShort(party, asset))
+                        }
+                        _ => append(answer, &Progress::Short(asset)),
+                    }
+                }
+            });
+        }
+        is_short
     }
 
     /// A transfer runs no handler of its parties.
     fn note_party(&mut self, party: Address<'_>, is_refused: bool) {
         let (actor, uses) =
-            (hash_of(party), Uses { is_exclusive: false, changes_amounts: true, is_refused });
+            (hash_of(party), Uses { changes_amounts: true, is_refused, ..Uses::default() });
         let HandlerRun { name, request, moment, is_in_clients_transaction, .. } = self.run;
         let name = name ^ actor.rotate_left(is_refused.into());
         let run = HandlerRun {
@@ -291,7 +341,10 @@ impl Answers for Logging<'_, '_, '_> {
     ) -> Result<u64, Halt> {
         let (ask, start) = (read_ask(question), answer.len());
         ask.iter().try_for_each(|ask| self.note(ask))?;
-        let answered = self.writer.answer_encoded(question, answer, converted);
+        let answered = match ask {
+            Some(Ask::Escrow(ask)) if self.feign_shortage(ask, answer) => Ok(0),
+            _ => self.writer.answer_encoded(question, answer, converted),
+        };
         if let Some(Ask::Escrow(ask)) = ask {
             self.note_escrow(
                 ask,
@@ -322,6 +375,34 @@ fn name_of_run(lineage: Lineage, task: &Task, actor: Address<'_>) -> u64 {
 
 fn hash_of(Address { actor_type, id }: Address<'_>) -> u64 {
     xxh3_64_with_seed(home_id(id).as_bytes(), xxh3_64(actor_type.as_bytes()))
+}
+
+fn account_of(party: Address<'_>, asset: &str) -> u64 {
+    xxh3_64_with_seed(asset.as_bytes(), hash_of(party))
+}
+
+/// Visits the party, the asset and the amount of each change that an actor asks for.
+fn each_change(
+    own: Address<'_>,
+    ask: EscrowAsk<'_>,
+    mut visit: impl FnMut(Address<'_>, &str, i64),
+) {
+    match ask {
+        EscrowAsk::Change(_, list)
+        | EscrowAsk::ChangeUntil(.., list)
+        | EscrowAsk::Deposit(list) => {
+            read_amounts(list).flatten().for_each(|(asset, amount)| visit(own, asset, amount))
+        }
+        EscrowAsk::Transfer(_, legs) => {
+            for Leg { from, to, asset, amount } in decode::<Vec<Leg<'_>>>(legs).unwrap_or_default()
+            {
+                let amount = i64::try_from(amount).unwrap_or(i64::MAX);
+                visit(from, asset, -amount);
+                visit(to, asset, amount);
+            }
+        }
+        _ => {}
+    }
 }
 
 /// A hash that is linear in each integer of a value. So a count that goes up, and later down again, adds nothing in all, even if

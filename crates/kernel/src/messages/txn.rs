@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
+use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
 use crate::{ActorId, KernelId, Time};
@@ -40,16 +41,13 @@ pub(crate) struct AttemptId {
 pub(crate) struct LogicalTime(pub u64);
 
 impl LogicalTime {
-    /// How many ticks the clock has for each millisecond, as a power of two.
-    const TICK_BITS: u32 = 20;
-
     /// The first of a batch time.
     pub fn at(time: Time) -> Self {
-        Self(time.0.saturating_mul(1 << Self::TICK_BITS).min(u64::MAX >> 1))
+        Self(time.0.saturating_mul(1 << TICK_BITS).min(u64::MAX >> 1))
     }
 
     pub fn time(self) -> Time {
-        Time(self.0 >> Self::TICK_BITS)
+        Time(self.0 >> TICK_BITS)
     }
 }
 

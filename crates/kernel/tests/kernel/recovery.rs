@@ -6,7 +6,7 @@ use crank_kernel::{
     Batch, BatchIndex, Event, Input, Kernel, KernelId, Notice, Outcome, Request, RequestId,
     Settings, Time,
 };
-use crank_redo::{Error, Report, Surviving, Survivors};
+use crank_redo::{ClientRecord, Error, Report, Surviving, Survivors};
 use rand::RngExt;
 use serde_json::{Value, json};
 
@@ -19,8 +19,8 @@ const FIRMS: usize = 6;
 /// Trades as transactions, and as workflows.
 const APPS: [&str; 2] = ["tidewater", "tidewater-five"];
 
-/// The settings and the time of a cluster, what is left of each kernel's log, and how long each was.
-pub struct Logs((Settings, Time), Vec<Vec<Surviving>>, Vec<usize>);
+/// The settings and the time of a cluster, what is left of each kernel's log, how long each was, and what clients have kept.
+pub struct Logs((Settings, Time), Vec<Vec<Surviving>>, Vec<usize>, pub Vec<ClientRecord>);
 
 impl Survivors for Logs {
     fn kernels(&self) -> u32 {
@@ -37,6 +37,10 @@ impl Survivors for Logs {
 
     fn is_whole(&self, kernel: KernelId) -> bool {
         self.tail(kernel).len() == self.2[kernel.0 as usize]
+    }
+
+    fn records(&self) -> &[ClientRecord] {
+        &self.3
     }
 
     fn earlier(&self, _: KernelId, _: BatchIndex) -> Result<Batch, Error> {
@@ -57,7 +61,7 @@ impl Logs {
         let mut logs = Vec::from_iter(cluster.members.iter().map(log));
         let lengths = logs.iter().map(Vec::len).collect();
         logs[0].truncate(survive);
-        Self((cluster.settings.clone(), cluster.time), logs, lengths)
+        Self((cluster.settings.clone(), cluster.time), logs, lengths, Vec::new())
     }
 
     pub fn tail_mut(&mut self, kernel: usize) -> &mut Vec<Surviving> {
@@ -280,8 +284,7 @@ fn a_workflow_that_a_lost_batch_rejected_does_not_pay_by_going_on_from_the_cut()
 }
 
 #[test]
-#[should_panic(expected = "answers change")]
-fn a_rejection_that_no_rehearsal_gives_again_is_kept() {
+fn a_rejection_that_no_surviving_run_has_given_is_kept() {
     keep_every_answer("tidewater-five", 17, 10);
 }
 
@@ -327,5 +330,23 @@ fn a_trade_is_revoked_only_if_it_cannot_be_paid_for_without_the_lost_ones() {
                 "seed {seed}: {changed:?}"
             );
         }
+    }
+}
+
+#[test]
+fn no_trade_is_revoked_if_clients_give_back_the_lost_ones() {
+    let mut cluster = Cluster::new(3, &["tidewater"], Stormy, 1);
+    let survive = trade(&mut cluster, 10, &[0, 1, 2]);
+    let (mut logs, answers) = (Logs::losing(&cluster, survive), answered(&cluster));
+    for (request, id, batch, outcome) in answers.clone() {
+        let Outcome::Returned(result) = outcome else { panic!("{request:?} has failed") };
+        let is_settled = crate::cluster::decode::<Value>(&result)["status"] == "settled";
+        logs.3.extend(is_settled.then_some(ClientRecord { request, id, batch, result }));
+    }
+    let (mut after, report) = logs.recover();
+    assert!(report.added > 20 && report.changed.is_empty(), "{report:?}");
+    for ClientRecord { request, id, result, .. } in logs.3 {
+        let Fate::Finished(now) = after.send(request) else { panic!("{id} is refused") };
+        assert_eq!((now.request, now.outcome), (id, Outcome::Returned(result)));
     }
 }

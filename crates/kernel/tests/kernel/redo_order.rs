@@ -1,5 +1,8 @@
 //! A recovery redoes transactions in their first order, though the batches that have decided them are lost.
 
+use crank_abi::FailureKind;
+use crank_kernel::{KernelId, Outcome};
+use crank_redo::Changed;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -43,4 +46,30 @@ fn keep_every_answer(weather: Weather, seed: u64) {
 fn no_answer_changes_when_a_crowded_kernel_loses_its_last_batches() {
     keep_every_answer(Calm, 0);
     keep_every_answer(Stormy, 1);
+}
+
+#[test]
+#[should_panic(expected = "one answer changes, to revoked")]
+fn a_request_that_has_overtaken_a_message_keeps_its_answer() {
+    let mut stage = Stage::new();
+    let [lost, sender, receiver] = [0, 1, 2].map(|kernel| stage.cell(kernel));
+    let survive = stage.cluster.members[0].log.len();
+    for cell in [&sender, &receiver] {
+        stage.start(cell, &format!("call {lost} {{ get }}"));
+    }
+    stage.cluster.drain();
+    stage.cluster.network.cut_off = Some(KernelId(2));
+    stage.start(&sender, &format!("send {receiver} {{ set }}"));
+    stage.steps(6);
+    stage.start(&receiver, "get");
+    stage.steps(6);
+    stage.cluster.network.cut_off = None;
+    stage.cluster.drain();
+    match &Logs::losing(&stage.cluster, survive).recover().1.changed[..] {
+        [] => {}
+        [Changed { after: Some(Outcome::Failed(why)), .. }] if why.kind == FailureKind::Revoked => {
+            panic!("one answer changes, to revoked")
+        }
+        other => panic!("{other:?}"),
+    }
 }

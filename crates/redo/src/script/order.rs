@@ -10,6 +10,7 @@ use crank_kernel::{HandlerLog, Moment, RequestId, RequestTag, Time};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
+use crate::by_request::ByRequest;
 use crate::cut::Cut;
 
 /// A place in the script, and the time of the batches there.
@@ -22,7 +23,6 @@ pub struct Place {
 /// Something that a request has done, and at which it may have to stand.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Milestone {
-    request: RequestTag,
     place: Place,
     kind: Kind,
 }
@@ -37,15 +37,15 @@ enum Kind {
     Moved,
 }
 
-/// Those of all batches beyond the cut, sorted.
-pub struct Milestones(Vec<Milestone>);
+/// Those of all batches beyond the cut.
+pub struct Milestones(ByRequest<Milestone>);
 
 /// Those of one request, in order.
-pub struct Course<'a>(&'a [Milestone]);
+pub struct Course<'a>(&'a [(RequestTag, Milestone)]);
 
 impl Milestone {
     /// Those in the log of one batch.
-    pub fn all_in(log: &HandlerLog, time: Time) -> Vec<Self> {
+    pub fn all_in(log: &HandlerLog, time: Time) -> Vec<(RequestTag, Self)> {
         let runs = log.runs.iter().flat_map(|run| {
             let has_moved =
                 !run.is_in_clients_transaction && run.uses.changes_amounts && run.leaves_more;
@@ -54,10 +54,8 @@ impl Milestone {
         });
         let decisions = log.decisions.iter().map(|it| (it.0, it.1, Kind::Decided));
         // A `Commit` may come long after its decision.
-        let new = |(request, moment, kind): (_, Moment, _)| Self {
-            request,
-            place: Place { moment, time: time.min(moment.time()) },
-            kind,
+        let new = |(request, moment, kind): (_, Moment, _)| {
+            (request, Self { place: Place { moment, time: time.min(moment.time()) }, kind })
         };
         runs.chain(decisions).map(new).collect()
     }
@@ -66,9 +64,7 @@ impl Milestone {
 impl Milestones {
     pub fn beyond(cut: &Cut) -> Self {
         let batches = cut.runs().par_iter().flat_map_iter(|run| cut.beyond(run.id));
-        let mut all: Vec<_> = batches.flat_map_iter(|ran| &ran.milestones).copied().collect();
-        all.par_sort_unstable();
-        Self(all)
+        Self(ByRequest::new(batches.flat_map_iter(|ran| &ran.milestones).copied().collect()))
     }
 
     /// Those of some requests that may have been decided. A tag has only the start of a request's key.
@@ -77,19 +73,18 @@ impl Milestones {
         requests: impl Iterator<Item = RequestId> + Clone,
     ) -> impl Iterator<Item = RequestId> {
         let sought = FxHashSet::from_iter(requests.clone().map(|it| it.key.start()));
-        let all = if sought.is_empty() { &[][..] } else { &self.0 };
-        let decided = all.par_iter().filter(|it| it.kind == Kind::Decided);
-        let starts = decided.map(|it| it.request.digest_start());
+        let all = if sought.is_empty() { &[][..] } else { self.0.all() };
+        let decided = all.par_iter().filter(|it| it.1.kind == Kind::Decided);
+        let starts = decided.map(|it| it.0.digest_start());
         let found: FxHashSet<_> = starts.filter(|it| sought.contains(it)).collect();
         requests.filter(move |it| found.contains(&it.key.start()))
     }
 
     /// An expired key may be used again, so a tag names one request only for as long as that is open.
     pub fn of(&self, request: RequestTag, open: Range<Moment>) -> Course<'_> {
-        let first =
-            self.0.partition_point(|it| (it.request, it.place.moment) < (request, open.start));
-        let is_own = |it: &&Milestone| it.request == request && it.place.moment < open.end;
-        Course(&self.0[first..][..self.0[first..].iter().take_while(is_own).count()])
+        let all = self.0.of(request);
+        let count_before = |moment| all.partition_point(|it| it.1.place.moment < moment);
+        Course(&all[count_before(open.start)..count_before(open.end)])
     }
 }
 
@@ -112,6 +107,6 @@ impl Course<'_> {
     }
 
     fn places(&self, kind: Kind) -> impl DoubleEndedIterator<Item = Place> {
-        self.0.iter().filter(move |it| it.kind == kind).map(|it| it.place)
+        self.0.iter().filter(move |it| it.1.kind == kind).map(|it| it.1.place)
     }
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use crank_kernel::{
     Answer, BATCH_FUEL, Batch, Command, EraEnd, Fault, FetchKey, Fetched, Hash, Input, Kernel,
-    KernelId, Outputs, Packet, Query, RecordedEvent, RecoveryInput, RequestId, RequestState, Time,
+    KernelId, Outputs, Packet, Pressure, Query, RecordedEvent, RecoveryInput, RequestId,
+    RequestState, Time,
 };
 
 use super::recall::Recall;
@@ -16,6 +17,9 @@ use crate::{Error, Survivors, events};
 
 /// Acknowledgements wait for a batch to ride in, until a kernel is owed so many.
 const UNACKNOWLEDGED_MAX: u64 = 1024;
+
+/// What each request or message adds to its batch's budget. Every round ends in a barrier, so it should do all that it can.
+const INPUT_FUEL: u64 = BATCH_FUEL / 8;
 
 /// How many corrections of feeds one batch publishes.
 const EVENTS_A_BATCH: usize = 1000;
@@ -28,6 +32,8 @@ pub struct Member {
     pub inbox: Vec<Input>,
     pub recall: Recall,
     pub results: Results,
+    /// The kernel's, after its last batch.
+    pub pressure: Pressure,
 }
 
 impl Member {
@@ -39,7 +45,8 @@ impl Member {
         recall: Recall,
     ) -> Result<Self, Error> {
         let (kernel, (batches, inbox, results)) = (survivors.at_floor(id)?, Default::default());
-        let mut member = Self { id, kernel, batches, inbox, recall, results };
+        let mut member =
+            Self { id, pressure: kernel.pressure(), kernel, batches, inbox, recall, results };
         let ends = cut.ends(id);
         for ran in cut.runs()[id.0 as usize].through(ends.cut) {
             let batch = Batch::decode(&ran.bytes).map_err(|fault| member.fault(fault))?;
@@ -61,7 +68,7 @@ impl Member {
     }
 
     pub fn has_work(&self, now: Time, wants_acks: bool) -> bool {
-        let pressure = self.kernel.pressure();
+        let pressure = &self.pressure;
         let wants_acks = wants_acks || pressure.unacknowledged > UNACKNOWLEDGED_MAX;
         let is_news = |input: &Input| match input {
             Input::Packet(packet) => wants_acks || packet.count > 0,
@@ -86,10 +93,16 @@ impl Member {
             [salt.short(), self.id.0.into(), index.0].map(u64::to_le_bytes).as_flattened(),
         )
         .short();
-        let batch = Batch { time, fuel: BATCH_FUEL, seed, inputs, ..Batch::default() };
+        let weight =
+            |input: &Input| if let Input::Packet(it) = input { it.count.into() } else { 1 };
+        let fuel = BATCH_FUEL + INPUT_FUEL * inputs.iter().map(weight).sum::<u64>();
+        let batch = Batch { time, fuel, seed, inputs, ..Batch::default() };
         let outputs = self.log(&batch, batch.encode())?;
         let log = self.kernel.handler_log();
-        self.results.observed.add(&log.runs);
+        self.results.observed.add(log);
+        self.results
+            .short
+            .extend(log.amounts.iter().filter(|it| it.is_refused).map(|it| it.request));
         log.clear();
         for key in self.kernel.open_calls().map_err(|fault| self.fault(fault))? {
             let answer = self.results.calls.insert(key).then(|| answers.get(&key)).flatten();
@@ -145,6 +158,7 @@ impl Member {
 
     fn log(&mut self, batch: &Batch, bytes: Bytes) -> Result<Outputs, Error> {
         let outputs = self.kernel.run(batch).map_err(|fault| self.fault(fault))?;
+        self.pressure = self.kernel.pressure();
         self.batches.push((bytes, outputs.hash));
         Ok(outputs)
     }

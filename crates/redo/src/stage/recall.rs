@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use crank_kernel::{FirstValues, RecoveryInput, RequestTag, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::by_request::ByRequest;
 use crate::first_run::Ran;
 
 /// Work that is not in the script goes on by itself, at about the time that it had at first.
@@ -18,8 +19,8 @@ pub struct Recall {
 }
 
 impl Recall {
-    /// `starts` has the time at which each request of the script is redone, sorted.
-    pub fn of(batches: &[Ran], starts: &[(RequestTag, Time)]) -> Self {
+    /// `starts` has the time at which each request of the script is redone.
+    pub fn of(batches: &[Ran], starts: &ByRequest<Time>) -> Self {
         // Only a handler's last run was committed.
         let mut last = FxHashMap::default();
         for ran in batches {
@@ -27,8 +28,7 @@ impl Recall {
         }
         let (mut to_give, mut to_forget) = (Vec::new(), Vec::new());
         for &(ran_at, request, values) in last.values() {
-            let start =
-                starts.binary_search_by_key(&request, |it| it.0).ok().map(|it| starts[it].1);
+            let start = starts.of(request).last().map(|it| it.1);
             let early = Time(ran_at.0.saturating_sub(SLACK_MS));
             to_give.push((start.unwrap_or(early), values));
             to_forget.push((Time(start.unwrap_or_default().max(ran_at).0 + SLACK_MS), values.run));

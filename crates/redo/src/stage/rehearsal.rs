@@ -4,8 +4,8 @@
 //!
 //! - One that took effect is rejected, since it stands ahead of one that paid for it. It is sent again whenever one of its actors
 //!   has been used, until it succeeds. The script then has it there.
-//! - One that may have been rejected on a lost kernel takes effect. It is sent again and again until the funds run out. If it then
-//!   gives its first answer and leaves nothing, that answer is a rejection.
+//! - One that may have been rejected on a lost kernel takes effect. It is sent again with each account that it takes from
+//!   made to seem empty. If it then gives its first answer and leaves nothing, that answer is a rejection.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -39,7 +39,7 @@ struct Try {
 }
 
 impl Rehearsal {
-    /// One that finds out whether some workflows were rejected. It spends funds on that, so its moves are worth nothing.
+    /// One that finds out whether some workflows were rejected. It may spend funds on that, so its moves are worth nothing.
     pub fn doubting(doubtful: BTreeSet<usize>) -> Self {
         Self { doubtful, ..Self::default() }
     }
@@ -84,8 +84,11 @@ impl Rehearsal {
                 let next = (count < TRIES_MAX).then_some(Try { place, count: count + 1 });
                 match (left == Some(Left::Rejected), self.doubtful.contains(&place)) {
                     (true, true) if is_first => self.rejected.push(place),
-                    (true, true) => self.waiting.extend(next),
-                    (false, true) => again.extend(next),
+                    (_, true) if (count as usize) < footprints.debits_of(tag).count() => {
+                        again.extend(next)
+                    }
+                    // An account that is really empty may have refused it first.
+                    (_, true) => self.waiting.extend(next),
                     (true, false) => self.waiting.extend(next.filter(|_| script.had_effect(tag))),
                     (false, false) => {
                         used.extend(footprints.actors_of(tag));
@@ -99,6 +102,15 @@ impl Rehearsal {
             }));
             let anew = |it: Try| (it, retry_at(it.place).under_another_key(it.count));
             tries = again.into_iter().map(anew).collect();
+            for (it, retry) in tries.iter().filter(|it| self.doubtful.contains(&it.0.place)) {
+                let debits = Vec::from_iter(footprints.debits_of(retry.tag));
+                let account = (it.count as usize).checked_rem(debits.len()).map(|nth| debits[nth]);
+                let emptied = account.map(|it| (retry.redo.request.tag(), it));
+                stage
+                    .members
+                    .iter_mut()
+                    .for_each(|it| it.kernel.handler_log().emptied.extend(emptied));
+            }
             stage.run_window(&Vec::from_iter(tries.iter().map(|it| &it.1)), footprints)?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
     Attempt, BatchIndex, Code, Command, FetchKey, Input, KernelId, Notice, Outcome, Problem,
-    RequestId,
+    RequestId, RequestTag,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -25,8 +25,10 @@ pub struct Results {
     pub calls: BTreeSet<FetchKey>,
     pub dropped_commands: Vec<DroppedCommand>,
     pub observed: Observed,
-    /// Whether a request was refused as one too many.
-    pub was_overloaded: bool,
+    /// Those of the present wave that were refused as too many.
+    pub overloaded: FxHashSet<RequestId>,
+    /// The requests that an escrow has refused in the present window.
+    pub short: Vec<RequestTag>,
     /// The requests and commands that have yet to be admitted or carried out.
     attempts: FxHashMap<Attempt, Pending>,
 }
@@ -73,7 +75,7 @@ impl Results {
             Notice::Refused(attempt, Problem { code, detail, .. }) => {
                 match self.attempts.remove(&attempt) {
                     Some(Pending::Request(request)) => {
-                        self.was_overloaded |= code == Code::Overloaded;
+                        self.overloaded.extend((code == Code::Overloaded).then_some(request));
                         self.revoke(request, detail);
                     }
                     Some(Pending::Command(kernel, command)) => self

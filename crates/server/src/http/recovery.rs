@@ -31,6 +31,12 @@ pub fn routes() -> Vec<Route> {
         Route::of_node("/v1/node/kernels/{kernel}/log", Need::Administer, holding)
             .named("holding", "All that this node has of a kernel, for a recovery")
             .answers_as(200, bytes, "Its log, and the list of its history.", json!({})),
+        Route::of_node("/v1/node/generations/{generation}/report", Need::Administer, report)
+            .named(
+                "generationReport",
+                "The report of a recovery whose files this node has been sent",
+            )
+            .answers_as(200, bytes, "The report, or nothing if any file is missing.", json!({})),
         Route::post("/v1/node/generations/{generation}/seal", Need::Administer, seal)
             .named("seal", "Stop this node's replicas for good, so that this generation can follow")
             .answers("It is sealed.", node()),
@@ -78,6 +84,19 @@ fn trusted_tail(node: &crank_node::Node, kernel: KernelId) -> Vec<crank_node::ar
         .iter()
         .any(|it| it.kernel == kernel && it.state == crank_node::ReplicaState::Halted);
     node.tail(kernel).filter(|_| !has_halted).unwrap_or_default()
+}
+
+async fn report(
+    State(api): Shared,
+    generation: Result<Path<String>, PathRejection>,
+) -> Result<Bytes, ApiError> {
+    let (control, generation) = (api.control.clone(), generation?.parse().ok());
+    let read = move || generation.map(|it| control.generations().report_of(it)).transpose();
+    Ok(on_disk(move || read().map_err(|it| crank_storage::StoreError::Failed(it.to_string())))
+        .await?
+        .flatten()
+        .unwrap_or_default()
+        .into())
 }
 
 async fn seal(

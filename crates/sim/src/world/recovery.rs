@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use crank_kernel::{
-    Answer, Attempt, Batch, BatchIndex, Event, Kernel, KernelId, Notice, Outcome, RETRACTED,
+    Answer, Attempt, Batch, BatchIndex, Event, Kernel, KernelId, Notice, Outcome, Query, RETRACTED,
     Request, RequestId, Sandbox, Settings, Time,
 };
 use crank_node::Remnant;
@@ -82,21 +82,46 @@ impl World {
                 "a recovery changes {request} from {before:?} to {after:?} in silence"
             );
         }
+        let lacks_none = |(kernel, tail): (KernelId, &Vec<Surviving>)| {
+            let (committed, true_length) = self.true_part(kernel, tail);
+            committed == true_length
+        };
+        let is_all_kept = report.changed.is_empty()
+            && self.shape.placement.kernels().zip(&logs.tails).all(lacks_none);
         for (kernel, (old, new)) in
             self.shape.placement.kernels().zip(first.feeds.iter().zip(&now.feeds))
         {
-            // Readers have had the events of committed batches only.
-            let truth = self.judge.true_log(kernel).zip(&logs.tails[kernel.0 as usize]);
-            let committed =
-                truth.take_while(|((_, batch), held)| **batch == held.batch).count() as u64;
-            let is_deposed = committed
-                < self.judge.true_log(kernel).count().min(logs.tails[kernel.0 as usize].len())
-                    as u64;
-            let had = old.iter().take_while(|it| it.1.0 <= committed && !is_deposed).count();
+            // Readers have had the events of committed batches only, and are told to take back those after this one.
+            let eras = kernels[kernel.0 as usize].query(&Query::EndedEras);
+            let Ok(Answer::EndedEras(eras)) = eras else { panic!("a kernel lists its eras") };
+            let kept = eras.last().expect("one has just ended").end.kernels[kernel.0 as usize].0;
+            let tail = &logs.tails[kernel.0 as usize];
+            let (committed, true_length) = self.true_part(kernel, tail);
+            let known = tail.iter().take_while(|it| it.is_committed).count();
             assert!(
-                new.starts_with(&old[..had]),
+                kept.0 >= known as u64,
+                "a recovery takes back committed events of kernel {kernel}"
+            );
+            assert!(
+                kept.0 <= committed as u64 || committed == true_length,
+                "a recovery leaves readers with the events of lost batches of kernel {kernel}"
+            );
+            let had = &old[..old.iter().take_while(|it| it.1.0 <= committed as u64).count()];
+            let (in_place, taken_back) = had.split_at(had.partition_point(|it| it.1 <= kept));
+            assert!(
+                new.starts_with(in_place),
                 "a recovery changes the events that kernel {kernel} has published"
             );
+            let mut later = Vec::from_iter(new[in_place.len()..].iter().map(|it| &it.2));
+            for (.., Event { actor, topic, data, .. }) in taken_back.iter().filter(|_| is_all_kept)
+            {
+                let again = later
+                    .iter()
+                    .position(|it| (&it.actor, &it.topic, &it.data) == (actor, topic, data));
+                later.remove(
+                    again.unwrap_or_else(|| panic!("a recovery drops an event of {actor}")),
+                );
+            }
             self.probes.reach_if(
                 new.iter().any(|it| it.2.topic.starts_with(RETRACTED)),
                 Probe::EventsRetracted,
@@ -128,6 +153,13 @@ impl World {
             histories,
             is_at_rest.then(|| Recovered { app: &self.app, kernels, returned: returned.collect() }),
         )
+    }
+
+    /// How many of a log's first batches were committed, and how many were in all.
+    fn true_part(&self, kernel: KernelId, log: &[Surviving]) -> (usize, usize) {
+        let both = self.judge.true_log(kernel).zip(log);
+        let committed = both.take_while(|((_, batch), held)| **batch == held.batch).count();
+        (committed, self.judge.true_log(kernel).count())
     }
 
     /// Also says whether the disks show that it lacks no committed batch.

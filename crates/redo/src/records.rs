@@ -1,0 +1,77 @@
+//! Puts lost requests back, from what their clients have kept.
+
+use bytes::Bytes;
+use crank_kernel::{Attempt, BatchIndex, Moment, Notice, Outcome, Redo, Request, RequestId};
+use rustc_hash::FxHashSet;
+
+use crate::cut::Cut;
+use crate::first_run::FirstRun;
+use crate::script::{Milestones, Place, Retry, Step};
+
+/// A request that was confirmed, and its answer.
+#[derive(Debug, Clone)]
+pub struct ClientRecord {
+    /// As its client sent it.
+    pub request: Request,
+    /// The id that the answer named.
+    pub id: RequestId,
+    /// The batch that the answer named.
+    pub batch: BatchIndex,
+    /// The result, as CBOR.
+    pub result: Bytes,
+}
+
+/// The steps of those of a kernel's records that were admitted in lost batches.
+///
+/// Each stands where it was decided, if another kernel has had its `Commit`. Otherwise it stands just before the first surviving batch
+/// that has heard from its own or a later one, and before all that its kernel has answered later.
+pub fn lost_steps(
+    records: &[ClientRecord],
+    (cut, run): (&Cut, &FirstRun),
+    milestones: &Milestones,
+) -> Vec<(Moment, Step)> {
+    let (kernel, committed) = (run.id, cut.ends(run.id).published);
+    let is_late = |it: &&ClientRecord| it.id.kernel == kernel && it.id.batch > committed;
+    let mut lost = Vec::from_iter(records.iter().filter(is_late));
+    if lost.is_empty() {
+        return Vec::new();
+    }
+    // A deposed leader may have admitted the same requests.
+    let saved = |it: &Notice| if let Notice::Saved(_, id) = it { Some(id.key) } else { None };
+    let mut known = FxHashSet::from_iter(
+        run.after(committed).iter().flat_map(|it| &it.notices).filter_map(saved),
+    );
+    lost.retain(|it| known.insert(it.id.key));
+    lost.sort_by_key(|it| it.batch);
+
+    let mut heard = Vec::new();
+    for ran in cut.all_beyond() {
+        let place = Place { moment: ran.moments.start, time: ran.time };
+        heard.extend(ran.heard.iter().filter(|it| it.from == kernel).map(|it| (it.batch, place)));
+    }
+    heard.sort_unstable();
+    let mut latest = Place { moment: Moment::LAST, time: cut.time() };
+    let mut steps = Vec::from_iter(lost.into_iter().rev().map(|record| {
+        while let Some((_, place)) = heard.pop_if(|it| it.0 >= record.batch) {
+            latest = latest.min(place);
+        }
+        let retry = record.retry();
+        let decision = milestones.of(retry.tag, Moment::default()..Moment::NEVER).decision();
+        let place = decision.unwrap_or(latest);
+        latest = latest.min(place);
+        (place.moment, retry.at(place.time))
+    }));
+    steps.reverse();
+    steps
+}
+
+impl ClientRecord {
+    fn retry(&self) -> Retry {
+        let first = (Attempt { batch: self.id.batch, position: 0 }, self.id.key.start().into());
+        let (request, admitted) = (self.request.clone(), self.id.batch);
+        let redo = Redo { request, admitted, first, outcome: None, is_on_trial: true };
+        let mut retry = Retry::new(self.id, redo, false);
+        retry.first = Some(Outcome::Returned(self.result.clone()));
+        retry
+    }
+}
