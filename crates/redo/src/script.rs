@@ -227,7 +227,7 @@ impl Script {
         let scripted =
             BTreeSet::from_iter(self.requests().filter(|it| it.is_under_way).map(|it| it.id));
         let mut steps = Vec::new();
-        for run in cut.runs().iter().filter(|run| !cut.may_have_lost(run.id)) {
+        for run in cut.runs() {
             let mut finder = Finder::new(survivors, run);
             let ended =
                 pass.ended(run.id).map(|it| it.0).filter(|it| it.batch <= cut.ends(run.id).cut);
@@ -342,7 +342,7 @@ impl Retry {
     /// The same call as a new request, for a rehearsal. It keeps the tag by which its footprint is known.
     pub fn under_another_key(&self, nth: u32) -> Self {
         let mut other = self.clone();
-        other.redo.request.key = Key::Text(format!("{} {nth}", self.id));
+        other.redo.request.change(|it| it.key = Key::Text(format!("{} {nth}", self.id)));
         other.id.key = other.redo.request.digest();
         other
     }
@@ -388,7 +388,7 @@ impl Retry {
         let (Some(Outcome::Returned(result)), request) = (outcome, &self.redo.request) else {
             return None;
         };
-        Some((&request.actor.actor_type, &request.method, result))
+        Some((request.address().actor_type, request.method(), result))
     }
 }
 

@@ -40,13 +40,9 @@ pub fn read(path: &Path) -> Result<Vec<ClientRecord>> {
 fn parse(line: &str) -> Result<ClientRecord> {
     let line: Line<'_> = serde_json::from_str(line)?;
     let id: RequestId = line.request.parse().map_err(|why| anyhow!("`request`: {why}"))?;
-    let request = Request {
-        principal: line.principal,
-        key: line.key.as_str().into(),
-        actor: ActorId::new(&line.actor_type, &line.id),
-        method: line.method,
-        argument: Argument::parse(line.args.map_or("", RawValue::get).as_bytes())?.0,
-    };
+    let argument = Argument::parse(line.args.map_or("", RawValue::get).as_bytes())?.0;
+    let (key, actor) = (line.key.as_str().into(), ActorId::new(&line.actor_type, &line.id));
+    let request = Request::new(&line.principal, &key, actor.address(), &line.method, &argument);
     ensure!(
         request.digest() == id.key,
         "request {id} had another `principal`, `type`, `id` or `key`"

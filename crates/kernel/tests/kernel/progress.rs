@@ -117,6 +117,21 @@ fn requests_that_need_a_crowded_actor_do_not_take_a_round_trip_each() {
 }
 
 #[test]
+fn a_request_that_is_refused_for_a_full_callee_sends_its_kernel_nothing() {
+    let mut stage = Stage::new();
+    let [first, callee] = [0, 1].map(|kernel| stage.cell(kernel));
+    stage.cluster.pull(&format!("cell/{callee}"), Command::Pause);
+    // The first waits, and so has its kernel hear of the pause.
+    let program = format!("call {callee} {{ set }}");
+    stage.start(&first, &program);
+    stage.cluster.drain();
+    let (before, ticket) = (stage.cluster.deliveries(), stage.start(&first, &program));
+    stage.cluster.drain();
+    assert!(matches!(stage.cluster.fate(ticket), Fate::Refused(_)));
+    assert_eq!(stage.cluster.deliveries() - before, 1);
+}
+
+#[test]
 fn a_request_that_has_moved_can_fail_and_be_cancelled() {
     let mut stage = Stage::new();
     let hot = crowded_cell(&mut stage, 0);

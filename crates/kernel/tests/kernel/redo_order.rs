@@ -10,6 +10,9 @@ use crate::network::Weather::{self, Calm, Stormy};
 use crate::progress::Stage;
 use crate::recovery::Logs;
 
+/// At how many batches one history is cut.
+const CUTS: usize = 12;
+
 /// Each transaction answers with what the one before it has written at a few hot cells. So only one order gives all their answers.
 /// The hottest is on kernel 0, which decides many of them, but at which none begins.
 fn keep_every_answer(weather: Weather, seed: u64) {
@@ -17,8 +20,8 @@ fn keep_every_answer(weather: Weather, seed: u64) {
     let hot = [0, 0, 1, 2].map(|kernel| stage.cell(kernel));
     let mut firsts = Vec::from_iter((0..24).map(|nth| stage.cell(1 + nth % 3)));
     firsts.extend_from_slice(&hot[2..]);
-    let mut survive = 0;
-    for nth in 0..80 {
+    let opened = stage.cluster.members[0].log.len();
+    for _ in 0..80 {
         let random = &mut stage.cluster.random;
         let mut callees = vec![&hot[0], hot[1..].choose(random).unwrap()];
         callees.shuffle(random);
@@ -29,17 +32,18 @@ fn keep_every_answer(weather: Weather, seed: u64) {
         let (first, steps) = (firsts.choose(random).unwrap(), random.random_range(0..6));
         stage.start(first, &program);
         stage.steps(steps);
-        if nth == 20 {
-            survive = stage.cluster.members[0].log.len();
-        }
     }
     stage.cluster.drain();
-    let report = Logs::losing(&stage.cluster, survive).recover().1;
-    let (redone, changed) = (report.redone, report.changed.len());
-    assert!(
-        redone > 50 && changed == 0,
-        "{weather:?} {seed}: {changed} of {redone} answers change"
-    );
+    // Each cut meets other transactions that are open, and that must not be decided before their turn.
+    let (batches, mut redone) = (stage.cluster.members[0].log.len(), 0);
+    for survive in (opened..batches).step_by((batches - opened) / CUTS) {
+        let logs = Logs::losing(&stage.cluster, survive);
+        let report = crank_redo::recover(&logs, &Default::default()).unwrap().report;
+        let changed = report.changed.len();
+        assert_eq!(changed, 0, "{weather:?} {seed}, cut at {survive}, of {}", report.redone);
+        redone += report.redone;
+    }
+    assert!(redone > 20 * CUTS, "{redone}");
 }
 
 #[test]
@@ -71,5 +75,16 @@ fn a_request_that_has_overtaken_a_message_keeps_its_answer() {
             panic!("one answer changes, to revoked")
         }
         other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+#[ignore]
+fn sweep() {
+    let from: u64 = std::env::var("FROM").unwrap().parse().unwrap();
+    for seed in from..from + 6 {
+        _ = std::panic::catch_unwind(|| {
+            keep_every_answer(if seed % 2 == 0 { Calm } else { Stormy }, seed)
+        });
     }
 }

@@ -28,7 +28,7 @@ const KEPT_BATCHES_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Reader {
-    /// Each with its moment. That of a transaction which was never decided is [`Moment::NEVER`], since nothing can rest on it.
+    /// Each with its moment. That of a transaction whose decision no kernel has had is [`Moment::NEVER`], since no other has seen its changes.
     pub steps: Vec<(Moment, Step)>,
     pub under_way: BTreeMap<RequestId, Outcome>,
     pub answers: BTreeMap<FetchKey, Fetched>,
@@ -86,8 +86,6 @@ impl Reader {
         for (retry, admitted) in open {
             let course = evidence.milestones.of(retry.tag, admitted.moment..Moment::NEVER);
             let place = match evidence.footprints.is_transaction(retry.tag) {
-                // Lost batches may have decided it, and have told no other kernel.
-                true if cut.may_have_lost(run.id) => course.decision().or(course.last_run()),
                 true => course.decision().or(Some(Place { moment: Moment::NEVER, ..admitted })),
                 false => course.first_run(),
             };

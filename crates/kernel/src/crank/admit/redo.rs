@@ -1,6 +1,6 @@
 //! The [inputs of a recovery](crate::api::recovery). A request that is redone keeps its id, and either runs or is only given its answer.
 
-use crank_abi::FailureKind;
+use crank_abi::{Failure, FailureKind};
 
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::origin::Account;
@@ -9,7 +9,7 @@ use crate::messages::message::{Handle, Waiter};
 use crate::state::State;
 use crate::{
     ActorId, Attempt, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput, Redo,
-    RequestId, Time,
+    RequestId, Source, Time,
 };
 
 impl State {
@@ -19,14 +19,15 @@ impl State {
         redo: &Redo,
         work: &mut Work,
     ) -> Result<(), Fault> {
-        let (claim, admitted) = (Claim::of(&redo.request), redo.admitted.min(attempt.batch));
+        let (claim, admitted) =
+            (Claim::of(&redo.request, &mut work.owners), redo.admitted.min(attempt.batch));
         if !self.check_key(attempt, claim, &mut work.notices)? {
             return Ok(());
         }
         // An earlier try may have been refused.
         self.restores.on_trial.remove(&claim.digest);
         if let Some(outcome) = &redo.outcome {
-            let actor = &redo.request.actor;
+            let actor = &redo.request.actor();
             let vat = self.apps.vat_of(actor.address());
             let home = vat.map(|vat| KeyHome::new(vat, &actor.id)).unwrap_or_default();
             self.keys.admit(claim, (Account::default(), home), admitted);
@@ -35,7 +36,7 @@ impl State {
             let finished =
                 Finished { request, batch: attempt.batch, hash: Default::default(), outcome };
             work.notices.extend([Notice::Saved(attempt, request), Notice::Finished(finished)]);
-            work.admitted.add(claim.digest, actor.address(), &redo.request.method);
+            work.admitted.add(claim.digest, actor.address(), redo.request.method());
             return Ok(());
         }
         match self.queue_request((attempt, Some(redo.first)), claim, &redo.request, work) {
@@ -87,13 +88,12 @@ impl State {
             .apps
             .vat_of(actor.address())
             .map(|vat| Handle { vat, waiter: Waiter::Client(request.key) });
-        if handle.is_some_and(|it| self.txns.answering(it).is_some())
-            && self.queue_cancel((request, None), (attempt, None), work).is_ok()
-        {
+        if let Some(txn) = handle.and_then(|it| self.txns.answering(it)) {
             self.restores.withdrawn.insert(request.key);
-        } else {
-            work.notices.push(Notice::Done(attempt));
+            let failure = Failure::new(FailureKind::Cancelled, "a recovery has withdrawn it");
+            self.fail_at_once(txn, failure, Source::Request(attempt));
         }
+        work.notices.push(Notice::Done(attempt));
     }
 
     /// Frees the keys of the requests that this batch has withdrawn. One that was decided first stands.

@@ -56,6 +56,7 @@ impl Levers {
 
 impl Mail {
     pub fn pause(&mut self, pause: Pause) {
+        self.queue_arrivals();
         self.run_queue.suspend(pause.vat.id);
         self.levers.pauses.insert(pause.vat.id, pause);
     }
@@ -98,6 +99,11 @@ impl Mail {
     pub(super) fn backlog_limit(&self, vat: VatId) -> u64 {
         let usual = || self.quotas.vat_backlog.min(self.credits.limit(Queue::Vat(vat)));
         self.levers.limits.get(&vat).map_or_else(usual, |(_, limit)| *limit)
+    }
+
+    /// The lowest that quotas or an operator have set for any vat.
+    pub(super) fn least_backlog_limit(&self) -> u64 {
+        self.levers.limits.range(..).map(|(_, it)| it.1).fold(self.quotas.vat_backlog, u64::min)
     }
 
     /// Whether a vat of any kernel is paused, as far as this one has heard.
