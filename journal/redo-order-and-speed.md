@@ -22,6 +22,9 @@ The same order is good for amounts: of the debits up to any point, the one that 
 | With ranks | 532 | 14 |
 | By the clock | 0 | 2 |
 
+That left a second cause, which showed only when the kernels' turns changed. A transaction that was open at the cut was withdrawn by an ordinary cancel. Its reply could overtake that, above all if it had moved,
+and it then committed ahead of its turn: 55 of 77 answers changed. It now fails by a prompt message, and no moved request is decided during a redo. The test cuts each history at twelve places.
+
 It has not replaced the search for workflows' places, as was hoped. A reply's time does say when its lost run took place, but not whether that run moved an amount.
 
 ## What a recovery cannot be sure of

@@ -110,7 +110,7 @@ impl FirstRun {
         for ClientRecord { request, id: own, .. } in
             survivors.records().iter().filter(|it| it.id.kernel == id)
         {
-            if kernel.locate(&request.parts().actor).is_some_and(|(_, home)| home != id) {
+            if kernel.locate(&request.actor()).is_some_and(|(_, home)| home != id) {
                 return Err(Error::Record(*own, "its actor lives on another kernel"));
             }
         }

@@ -77,14 +77,3 @@ fn a_request_that_has_overtaken_a_message_keeps_its_answer() {
         other => panic!("{other:?}"),
     }
 }
-
-#[test]
-#[ignore]
-fn sweep() {
-    let from: u64 = std::env::var("FROM").unwrap().parse().unwrap();
-    for seed in from..from + 6 {
-        _ = std::panic::catch_unwind(|| {
-            keep_every_answer(if seed % 2 == 0 { Calm } else { Stormy }, seed)
-        });
-    }
-}
