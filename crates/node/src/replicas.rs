@@ -44,6 +44,7 @@ impl Replicas {
         };
         if !std::mem::replace(is_stirred, true) {
             self.stirred.push(kernel);
+            replica.prefetch();
         }
         Some(replica)
     }

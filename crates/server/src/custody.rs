@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing::Level;
 
 use crate::http::ApiState;
-use crate::runtime::driver::Hands;
+use crate::runtime::hands::Hands;
 use crate::runtime::pacer::Budget;
 use crate::snapshot_notes::Archived;
 use crate::tail_sending::{is_sender, keep_sending};

@@ -33,9 +33,11 @@ use crate::programs::Programs;
 use crate::restoring::restore;
 use crate::restraint::keep_room;
 use crate::runtime::archives::Archives;
-use crate::runtime::driver::{Driver, Hands};
+use crate::runtime::driver::Driver;
+use crate::runtime::hands::Hands;
 use crate::runtime::inbox::Inbox;
 use crate::runtime::log_writer::LogWriter;
+use crate::runtime::node_threads::NodeThreads;
 use crate::runtime::runs::Runs;
 use crate::runtimes::Runtimes;
 use crate::timeouts::server::{
@@ -295,6 +297,7 @@ fn start(
     writer.start(Arc::clone(&control), Arc::clone(&metrics), (indexes, sandbox.clone()))?;
 
     let hands = Arc::new(Hands {
+        me,
         log: log.clone(),
         runs,
         archives,
@@ -312,6 +315,7 @@ fn start(
     });
     let (timing, mut limits) = (settings.timing, settings.limits);
     limits.operations = limits.operations.div_ceil(mail.len());
+    let mut drivers = Vec::new();
     for (shard, mail) in shards.iter().zip(mail) {
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();
@@ -325,8 +329,9 @@ fn start(
             timing,
             limits,
         };
-        Driver::start(config, logs, mail, Arc::clone(&hands), Arc::clone(&metrics))?;
+        drivers.push(Driver::new(config, logs, mail, Arc::clone(&metrics)));
     }
+    NodeThreads::start(drivers, Arc::clone(&hands), Arc::clone(&metrics))?;
 
     let rounds = Rounds {
         me,

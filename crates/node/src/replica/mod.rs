@@ -237,6 +237,12 @@ impl Replica {
         replica
     }
 
+    /// Has it fetched from memory. Kernels' runs empty the caches between its polls, which would then wait for one line after another.
+    pub fn prefetch(&self) {
+        crank_kernel::prefetch(self);
+        self.role.lead().inspect(|&lead| crank_kernel::prefetch(lead));
+    }
+
     /// Acts on all that has happened since the last call.
     pub fn poll(&mut self, cx: &mut Context) {
         self.heed_damage(cx);

@@ -1,4 +1,4 @@
-//! The one way to the node's threads: one for each of its shards.
+//! The one way to the node's threads: a mailbox for each of its shards.
 //!
 //! The mailboxes themselves have no bound; each kind of mail has its own. Peers and clients each have an
 //! allowance of bytes and wait for it, which stops their sockets being read, and neither can starve the

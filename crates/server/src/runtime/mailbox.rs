@@ -4,15 +4,14 @@
 //! is only left for it.
 
 use std::collections::VecDeque;
+use std::thread::{self, Thread};
+#[cfg(test)]
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 /// Has no bound of its own.
-pub struct Mailbox<T> {
-    state: Mutex<State<T>>,
-    woken: Condvar,
-}
+pub struct Mailbox<T>(Mutex<State<T>>);
 
 struct State<T> {
     mail: VecDeque<T>,
@@ -20,12 +19,13 @@ struct State<T> {
     is_urgent: bool,
     /// Whether the receiver will wake by itself within a beat.
     awaits_beat: bool,
+    receiver: Option<Thread>,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        let state = State { mail: VecDeque::new(), is_urgent: false, awaits_beat: false };
-        Self { state: Mutex::new(state), woken: Condvar::new() }
+        let (mail, is_urgent, awaits_beat, receiver) = Default::default();
+        Self(Mutex::new(State { mail, is_urgent, awaits_beat, receiver }))
     }
 }
 
@@ -50,25 +50,44 @@ impl<T> Mailbox<T> {
         self.change(None, |state| !state.mail.is_empty());
     }
 
-    /// Waits until it is woken or the time is up, and then moves all mail to `taken`, which must be empty.
-    pub fn take(&self, timeout: Duration, awaits_beat: bool, taken: &mut VecDeque<T>) {
-        let mut state = self.state.lock();
+    /// From now on it is this thread that is unparked.
+    pub fn receive_here(&self) {
+        self.0.lock().receiver = Some(thread::current());
+    }
+
+    /// Whether the receiver may park. It says whether it will wake by itself within a beat.
+    pub fn can_wait(&self, awaits_beat: bool) -> bool {
+        let mut state = self.0.lock();
         state.awaits_beat = awaits_beat;
         // Mail may have been left for a beat that has just passed.
-        let can_wait = !state.is_urgent && (awaits_beat || state.mail.is_empty());
-        if can_wait && !timeout.is_zero() {
-            self.woken.wait_for(&mut state, timeout);
-        }
+        !state.is_urgent && (awaits_beat || state.mail.is_empty())
+    }
+
+    /// Moves all mail to `taken`, which must be empty.
+    pub fn take_now(&self, taken: &mut VecDeque<T>) {
+        let mut state = self.0.lock();
         state.is_urgent = false;
         std::mem::swap(&mut state.mail, taken);
     }
 
+    /// The same, once it is woken or the time is up.
+    #[cfg(test)]
+    pub fn take(&self, timeout: Duration, awaits_beat: bool, taken: &mut VecDeque<T>) {
+        self.receive_here();
+        let began = std::time::Instant::now();
+        while self.can_wait(awaits_beat) && began.elapsed() < timeout {
+            thread::park_timeout(timeout.saturating_sub(began.elapsed()));
+        }
+        self.take_now(taken);
+    }
+
     fn change(&self, mail: Option<T>, wakes: impl FnOnce(&State<T>) -> bool) {
-        let mut state = self.state.lock();
+        let mut state = self.0.lock();
         state.mail.extend(mail);
         if wakes(&state) && !std::mem::replace(&mut state.is_urgent, true) {
+            let receiver = state.receiver.clone();
             drop(state);
-            self.woken.notify_one();
+            receiver.inspect(Thread::unpark);
         }
     }
 }
@@ -78,7 +97,7 @@ fn mail_that_was_left_for_a_beat_is_not_forgotten_when_no_further_beat_comes() {
     let (mailbox, mut taken) = (Mailbox::default(), VecDeque::new());
     mailbox.take(Duration::ZERO, true, &mut taken);
     mailbox.post_for_beat(1);
-    assert!(!mailbox.state.lock().is_urgent);
+    assert!(!mailbox.0.lock().is_urgent);
     mailbox.take(Duration::from_secs(3_600), false, &mut taken);
     assert_eq!(taken, [1]);
 }

@@ -2,13 +2,16 @@
 
 pub mod archives;
 pub mod driver;
+pub mod hands;
 pub mod inbox;
 pub mod leaders;
 pub mod log_writer;
 pub mod mailbox;
+pub mod node_threads;
 pub mod outlets;
 pub mod pacer;
 pub mod packed;
 pub mod pool;
 pub mod runs;
+mod spread;
 mod usage;

@@ -41,11 +41,11 @@ impl Runs {
     }
 
     /// Has runs performed, and the node told. Even a call with no runs wakes threads for those that have waited long.
-    pub fn submit(&self, mut runs: Vec<Run>) {
+    pub fn submit(&self, runs: &mut Vec<Run>) {
         let (control, pool) = &self.control;
         runs.extract_if(.., |run| run.kernel() == *control).for_each(|run| pool.submit(run));
         let work: Duration = runs.iter().map(|run| run.estimate().min(SLICE)).sum();
-        self.shared.submit_all(runs, work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
+        self.shared.submit_all(runs.drain(..), work.as_nanos().div_ceil(SLICE.as_nanos()) as usize);
     }
 }
 
