@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crank_kernel::{
-    Attempt, BatchIndex, Code, Hash, Input, Notice, Packet, Query, Request, RequestId,
+    Attempt, BatchIndex, Code, Finished, Hash, Input, Notice, Packet, Query, Request, RequestId,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::attempts::Attempts;
 use super::credits::Credits;
 use super::hold::Hold;
 use super::refusals::Refusals;
@@ -67,8 +68,7 @@ pub struct Intake {
     /// How many clients' inputs the last batch took, if it had no room for more.
     full_batch: Option<usize>,
     refusals: Refusals,
-    /// In a batch, and neither saved nor refused yet.
-    attempts: FxHashMap<Attempt, Waiter>,
+    attempts: Attempts,
     /// Saved, and running.
     running: FxHashMap<RequestId, SmallVec<[Watcher; 1]>>,
     /// When the last repeat came, unless its waiter would be forgotten by now.
@@ -87,7 +87,7 @@ impl Intake {
             credits: Credits::new(limits),
             full_batch: None,
             refusals: Refusals::default(),
-            attempts: FxHashMap::default(),
+            attempts: Attempts::default(),
             running: FxHashMap::default(),
             last_repeat: None,
             repeated: FxHashMap::default(),
@@ -150,8 +150,7 @@ impl Intake {
     /// Costly calls rest in the kernel, where they take no credits. They must not fill it, or it would refuse all others.
     fn has_filled_kernel(&self, operation: &Operation, limits: &Limits) -> bool {
         let Operation::Call(request, _) = operation else { return false };
-        // The order of a hashed table is as good as a shuffle.
-        let sample = self.attempts.values().take(SAMPLE).map(|it| it.method);
+        let sample = self.attempts.waiters().take(SAMPLE).map(|it| it.method);
         self.attempts.len() >= 3 * limits.queued_requests
             && majority(sample) == Some(Sender::of_method(request))
     }
@@ -179,7 +178,7 @@ impl Intake {
         };
         self.room.for_each(|it| note(it.waiter.origin));
         self.hold.iter().flat_map(Hold::waiting).for_each(|it| note(it.waiter.origin));
-        self.attempts.values().for_each(|it| note(it.origin));
+        self.attempts.waiters().for_each(|it| note(it.origin));
         self.running.values().flatten().for_each(|it| note(it.origin));
         held.sort_unstable();
         held
@@ -273,7 +272,7 @@ impl Intake {
             if is_late || !accept(&input, &waiter) {
                 continue;
             }
-            self.attempts.insert(Attempt { batch, position: inputs.len() as u32 }, waiter);
+            self.attempts.push(Attempt { batch, position: inputs.len() as u32 }, waiter);
             bytes += input_bytes;
             inputs.push(input);
             if bytes >= max_bytes {
@@ -285,48 +284,75 @@ impl Intake {
         (inputs, refused)
     }
 
-    /// Passes a notice of a released batch on to whoever waits for it, with its receipt.
+    /// Passes the notices of a released batch on to whoever waits for them, with their receipts. `hash_of` gives an earlier batch's hash.
     pub fn notify(
         &mut self,
-        notice: Notice,
-        released: BatchIndex,
-        (batch, hash): (BatchIndex, Hash),
+        notices: Vec<Notice>,
+        (released, hash): (BatchIndex, Hash),
+        hash_of: impl Fn(BatchIndex) -> Option<Hash>,
         mut reply: impl FnMut(Origin, Reply),
     ) {
-        let (attempt, last_word) = match notice {
-            Notice::Refused(attempt, problem) => {
-                if problem.code == Code::Overloaded {
-                    self.refusals.count_by_kernel(&problem.detail);
+        self.attempts.end_batch(BatchIndex(released.0 - 1));
+        let mut notices = notices.into_iter();
+        while let Some(notice) = notices.next() {
+            let (attempt, last_word) = match notice {
+                Notice::Refused(attempt, problem) => {
+                    if problem.code == Code::Overloaded {
+                        self.refusals.count_by_kernel(&problem.detail);
+                    }
+                    (attempt, Reply::Refused(problem))
                 }
-                (attempt, Reply::Refused(problem))
-            }
-            Notice::Done(attempt) => (attempt, Reply::Done(batch)),
-            Notice::Saved(attempt, request) => (attempt, Reply::Saved(request, batch, hash)),
-            Notice::Finished(finished) => {
-                for waiter in self.running.remove(&finished.request).unwrap_or_default() {
-                    reply(waiter.origin, Reply::Finished(finished.clone()));
+                Notice::Done(attempt) => (attempt, Reply::Done(released)),
+                Notice::Saved(attempt, request) => {
+                    // A repeat gets the first attempt's receipt, while that batch's hash is at hand.
+                    let first = Some(request.batch).filter(|&batch| batch < released);
+                    let first = first.and_then(|batch| Some((batch, hash_of(batch)?)));
+                    let (batch, hash) = first.unwrap_or((released, hash));
+                    (attempt, Reply::Saved(request, batch, hash))
                 }
-                return;
-            }
-        };
-        match (self.attempts.remove(&attempt), last_word) {
-            (Some(waiter), saved @ Reply::Saved(request, ..))
-                if waiter.until == Until::Finished =>
-            {
-                // Its door may need the place, and a request that is repeated can take long yet.
-                let is_repeat = request.batch < released;
-                if is_repeat {
-                    reply(waiter.origin, saved);
-                    self.last_repeat = Some(waiter.since);
-                    self.repeated.extend(waiter.mark.map(|mark| (mark, (request, batch, hash))));
+                Notice::Finished(finished) => {
+                    self.tell_watchers(&finished, &mut reply);
+                    continue;
                 }
-                let Waiter { origin, since, .. } = waiter;
-                let tell_at =
-                    (!is_repeat).then(|| since + UNTOLD_MAX.min((origin.until - since) / 4));
-                self.running.entry(request).or_default().push(Watcher { origin, tell_at });
+            };
+            match (self.attempts.remove(attempt), last_word) {
+                (Some(waiter), Reply::Saved(request, batch, hash))
+                    if waiter.until == Until::Finished =>
+                {
+                    let is_repeat = request.batch < released;
+                    let is_its_end =
+                        |it: &Notice| matches!(it, Notice::Finished(it) if it.request == request);
+                    // Most requests end in their first crank, and need never be watched.
+                    if !is_repeat
+                        && notices.as_slice().first().is_some_and(is_its_end)
+                        && let Some(Notice::Finished(finished)) = notices.next()
+                    {
+                        self.tell_watchers(&finished, &mut reply);
+                        reply(waiter.origin, Reply::Finished(finished));
+                        continue;
+                    }
+                    // Its door may need the place, and a request that is repeated can take long yet.
+                    if is_repeat {
+                        reply(waiter.origin, Reply::Saved(request, batch, hash));
+                        self.last_repeat = Some(waiter.since);
+                        self.repeated
+                            .extend(waiter.mark.map(|mark| (mark, (request, batch, hash))));
+                    }
+                    let Waiter { origin, since, .. } = waiter;
+                    let tell_at =
+                        (!is_repeat).then(|| since + UNTOLD_MAX.min((origin.until - since) / 4));
+                    self.running.entry(request).or_default().push(Watcher { origin, tell_at });
+                }
+                (Some(waiter), last_word) => reply(waiter.origin, last_word),
+                (None, _) => {}
             }
-            (Some(waiter), last_word) => reply(waiter.origin, last_word),
-            (None, _) => {}
+        }
+        self.attempts.end_batch(released);
+    }
+
+    fn tell_watchers(&mut self, finished: &Finished, reply: &mut impl FnMut(Origin, Reply)) {
+        for watcher in self.running.remove(&finished.request).unwrap_or_default() {
+            reply(watcher.origin, Reply::Finished(finished.clone()));
         }
     }
 
@@ -353,7 +379,7 @@ impl Intake {
     pub fn tick(&mut self, now: Instant, grace: Duration) {
         self.refusals.tick(now);
         let moment = Instant(now.0.saturating_sub(grace));
-        self.attempts.retain(|_, waiter| waiter.origin.until >= moment);
+        self.attempts.retain(|waiter| waiter.origin.until >= moment);
         self.running.retain(|_, waiters| {
             waiters.retain(|waiter| waiter.origin.until >= moment);
             !waiters.is_empty()
@@ -372,7 +398,7 @@ impl Intake {
     /// Everyone whose input is in a batch.
     pub fn into_batched(self) -> impl Iterator<Item = Origin> {
         let watchers = self.running.into_values().flatten().map(|it| it.origin);
-        self.attempts.into_values().map(|it| it.origin).chain(watchers)
+        Vec::from_iter(self.attempts.waiters().map(|it| it.origin)).into_iter().chain(watchers)
     }
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use crank_kernel::{
-    Batch, BatchIndex, Command, Input, KernelId, Memory, Notice, Outputs, Packet, Query, Time,
+    Batch, BatchIndex, Command, Input, KernelId, Memory, Outputs, Packet, Query, Time,
 };
 use rand_core::Rng;
 
@@ -262,20 +262,11 @@ impl Replica {
         lead.intake.credits().ran(&outputs);
         // Packets first: another kernel's work waits on them.
         lead.streams.send_batch(cx, outputs.packets);
-        let mut replies = Vec::new();
-        for notice in outputs.notices {
-            // A repeat gets the first attempt's receipt, while that batch's hash is at hand.
-            let receipt = match &notice {
-                Notice::Saved(_, request) => {
-                    self.gate.hash(request.batch).map(|hash| (request.batch, hash))
-                }
-                _ => None,
-            };
-            let receipt = receipt.unwrap_or((outputs.batch, outputs.hash));
-            lead.intake.notify(notice, outputs.batch, receipt, |origin, reply| {
-                replies.push((origin, reply))
-            });
-        }
+        let mut replies = Vec::with_capacity(outputs.notices.len().div_ceil(2));
+        let (receipt, hash_of) = ((outputs.batch, outputs.hash), |batch| self.gate.hash(batch));
+        lead.intake.notify(outputs.notices, receipt, hash_of, |origin, reply| {
+            replies.push((origin, reply))
+        });
         for (origin, reply) in replies {
             self.respond(cx, origin, Response::Reply(reply));
         }

@@ -1,5 +1,6 @@
 //! What a replica does only while it leads.
 
+mod attempts;
 pub mod credits;
 mod fair_queue;
 mod hold;
