@@ -9,7 +9,7 @@ use crate::checkpoint::stored::Stored;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
-use crate::txn::locks::{Age, Lock, Mode};
+use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, Time};
@@ -38,11 +38,13 @@ pub(crate) struct Record {
     pub prepared: Prepared,
     /// The kernels that must hear of an abort from here.
     pub peers: Kernels,
-    /// The assets that it may refuse without asking the roots of other parts again, and the lanes whose locks it has waited for.
+    /// The reasons for which it has flushed other roots, and the lanes whose locks it has waited for.
     pub flushed: Vec<Lock>,
     /// The earliest deadline of its transfers that is known here.
     pub deadline: Option<Box<Deadline>>,
     pub told_root: Told,
+    /// At the root.
+    pub strife: Strife,
     /// Whether it has replied to a call.
     pub has_served: bool,
     /// At the own kernel of a request that has moved.
@@ -86,7 +88,8 @@ pub(crate) enum Wait {
     /// For the older messages in the lane of a call.
     Messages(Lane),
     /// For the decisions that these roots had made by this batch, since they may cover a change that it would refuse.
-    Flush { batch: BatchIndex, kernels: Kernels, asset: Lock, vat: VatId },
+    /// It does not wait twice for the same reason.
+    Flush { batch: BatchIndex, kernels: Kernels, reason: Lock, vat: VatId },
     /// For rights that a home has recalled.
     Rights { ticket: u64, vat: VatId },
     /// At a root that holds nothing: for funds, or for a callee that is paused or down.
@@ -96,6 +99,16 @@ pub(crate) enum Wait {
     /// It is in the queue.
     #[default]
     Turn,
+}
+
+/// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
+/// only then can the two be in a circle.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Strife {
+    /// Whether an older transaction waits for one of its locks.
+    pub is_pressed: bool,
+    /// The kernels on which its parts may be waiting.
+    pub blocked: Kernels,
 }
 
 /// What a part has said to its root because of those that wait for it.
@@ -108,13 +121,47 @@ pub(crate) enum Told {
 }
 
 impl Record {
-    /// Makes it blank, but keeps the room of its tape and its locks.
+    /// Makes it blank, but keeps its room.
     pub fn clear(&mut self) {
-        let (mut tape, mut locks) =
-            (std::mem::take(&mut self.tape), std::mem::take(&mut self.locks));
+        self.end_attempt();
+        self.locks.clear();
+        self.holds.clear();
+        (self.terms, self.root, self.wait) = Default::default();
+        (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
+    }
+
+    /// Whether it has too much room to be used again.
+    pub fn is_stretched(&self) -> bool {
+        self.locks.capacity().max(self.tape.capacity()).max(self.flushed.capacity()) > 64
+    }
+
+    /// Forgets the present attempt, apart from its locks and holds.
+    pub fn end_attempt(&mut self) {
+        let Self {
+            terms: _,
+            root: _,
+            wait: _,
+            check_at: _,
+            last_crank: _,
+            takes_locks: _,
+            locks: _,
+            holds: _,
+            tape,
+            prepared,
+            peers,
+            flushed,
+            deadline,
+            told_root,
+            strife,
+            has_served,
+            answer,
+        } = self;
         tape.clear();
-        locks.clear();
-        *self = Self { tape, locks, ..Self::default() };
+        *prepared = Prepared::default();
+        peers.clear();
+        flushed.clear();
+        strife.blocked.clear();
+        (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
     }
 
     pub fn id(&self) -> TxnId {
@@ -123,6 +170,10 @@ impl Record {
 
     pub fn age(&self) -> Age {
         Age { began: self.terms.began, txn: self.id() }
+    }
+
+    pub fn claimant(&self) -> (Claimant, Age) {
+        (if self.takes_locks { Claimant::Keeps } else { Claimant::Passes }, self.age())
     }
 
     /// The workflow's call that it is to answer.
@@ -172,6 +223,11 @@ impl Root {
 }
 
 impl Wait {
+    /// Whether it may be waiting for another transaction, on this kernel.
+    pub fn is_blocking(&self) -> bool {
+        !matches!(self, Self::Replies { .. } | Self::Decision)
+    }
+
     /// The vat whose backlog it counts towards.
     pub fn vat(&self) -> Option<VatId> {
         match *self {

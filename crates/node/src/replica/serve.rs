@@ -82,6 +82,11 @@ impl Replica {
         let demanded = told.unwrap_or_else(|| cx.revocations.demanded(cx.now.steady));
         let is_ignorant = is_missed_by(&forward, demanded);
         let operation = Arc::unwrap_or_clone(forward.operation);
+        // These may come through carriers. A copy can only make its pass start again.
+        let may_overtake = matches!(
+            operation,
+            Operation::Read(_, Freshness::Fenced { .. } | Freshness::Lift { .. })
+        );
         let response = match (forward.term, operation) {
             (None, Operation::Read(query, Freshness::AtLeast(batch)))
                 if !is_ignorant
@@ -91,7 +96,9 @@ impl Replica {
                 let batch = if self.can_read_alone(cx, batch) { self.pin(cx) } else { batch };
                 return self.executor.ask(batch, query, Asker::Client(origin));
             }
-            (Some(term), _) if term == self.register.term && !self.register.is_new(origin) => {
+            (Some(term), _)
+                if term == self.register.term && !may_overtake && !self.register.is_new(origin) =>
+            {
                 return cx.remark(self.id, Remark::ForwardRepeated);
             }
             (Some(term), _) if term == self.register.term && !self.role.is_leader() => {
@@ -224,6 +231,9 @@ impl Replica {
                 ref query @ Query::Branch { ref actor, .. },
                 Freshness::Fenced { pass, lease },
             ) => {
+                if lead.fences.need_rest(since) {
+                    return Err(self.overloaded(cx, Overload::Sender));
+                }
                 let lease = lease.min(cx.config.timing.longest_lease());
                 let wish = Wish { reader: Reader::new(origin, pass), actor: actor.clone(), lease };
                 // The lift will prove that it still leads.

@@ -104,7 +104,8 @@ impl Worker {
         let began = Instant::now();
         let due = self.drivers.iter().map(Driver::due).min().expect("it has a shard");
         if due > began && self.drivers.iter().all(Driver::may_sleep) {
-            return thread::park_timeout(due - began);
+            thread::park_timeout(due - began);
+            return self.meter.note_wake(Instant::now() - due);
         }
         let (NodeThreads { hands, metrics, busy_ns, .. }, now) = (&*self.shared, Driver::now());
         let usage = self.meter.read(began);
