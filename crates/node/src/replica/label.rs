@@ -13,6 +13,9 @@ use crate::id::first_term_of;
 use crate::rejoin::Disk;
 use crate::{Build, Members, NodeId, Position, Remnant, SavedLog, Write, WriteId};
 
+/// Most labels are encoded in less.
+const ENCODING_BYTES_USUAL: usize = 256;
+
 /// Goes with every write, so it is never out of step with the entries.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Label {
@@ -81,7 +84,9 @@ impl Label {
     }
 
     pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![FORMAT]).expect("a label always encodes").into()
+        let mut bytes = Vec::with_capacity(ENCODING_BYTES_USUAL);
+        crank_kernel::append_encoded(&mut bytes, &(FORMAT, self));
+        bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -362,7 +362,6 @@ impl Stream {
                         None => errands.push(Errand {
                             kernel,
                             operation: Packed::new(operation),
-                            arrival: self.arrival,
                             patience,
                             reply_to: ReplyTo::Line(self.outlet.id(), line),
                         }),
@@ -383,7 +382,7 @@ impl Stream {
         }
         if !errands.is_empty() {
             self.unanswered += errands.len();
-            self.api.inbox.submit(errands, Some(&self.outlet)).await;
+            self.api.inbox.submit(errands, self.arrival, Some(&self.outlet)).await;
         }
         if is_penalised {
             sleep(PENALTY).await;
@@ -406,8 +405,8 @@ impl Stream {
                 Ok(()) => {
                     let (operation, patience) = (Packed::new(call), deadline - Instant::now());
                     let reply_to = ReplyTo::Line(outlet.id(), line);
-                    let errand = Errand { kernel, operation, arrival, patience, reply_to };
-                    api.inbox.submit(vec![errand], Some(&outlet)).await;
+                    let errand = Errand { kernel, operation, patience, reply_to };
+                    api.inbox.submit(vec![errand], arrival, Some(&outlet)).await;
                 }
                 Err(problem) => {
                     outlet.send(LineReply { line, kernel, reply: Reply::Refused(problem) })

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crank_kernel::{Code, KernelId, Problem, Time};
 use crank_node::{
@@ -13,7 +13,7 @@ use slab::Slab;
 
 use crate::metrics::Metrics;
 use crate::runtime::hands::{Chores, Hands};
-use crate::runtime::inbox::{Allowance, Errand, Mail, ReplyTo};
+use crate::runtime::inbox::{Errand, Errands, Mail, ReplyTo};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::outlets::{LineReply, Outlets};
 use crate::runtime::pool::PATIENCE;
@@ -35,8 +35,8 @@ pub struct Driver {
     /// When it needs a round if no mail comes, and whether that is for a beat.
     due: Instant,
     awaits_beat: bool,
-    /// Clients' operations that have yet to begin, with when they came.
-    errands: VecDeque<(Vec<Errand>, std::time::Instant, Allowance)>,
+    /// Clients' operations that have yet to begin.
+    errands: VecDeque<Errands>,
     /// The operations in progress, by ticket.
     waiting: Slab<Waiting>,
     waiting_bytes: usize,
@@ -161,9 +161,9 @@ impl Driver {
                     self.node.handle(now, Event::Message(from, message));
                 }
             }
-            Mail::Errands(errands, outlet, came, allowance) => {
-                outlet.into_iter().for_each(|outlet| self.outlets.owe(outlet, errands.len()));
-                self.errands.push_back((errands, came, allowance))
+            Mail::Errands(errands, outlet) => {
+                outlet.into_iter().for_each(|outlet| self.outlets.owe(outlet, errands.list.len()));
+                self.errands.push_back(errands)
             }
             Mail::Inspect(look, _allowance) => {
                 self.node.set_time(now);
@@ -174,17 +174,18 @@ impl Driver {
 
     /// Stops once it has begun about so many.
     fn begin_errands(&mut self, now: Now, mut most: usize) {
-        while let Some((errands, came, _allowance)) = self.errands.pop_front_if(|_| most > 0) {
-            let waited = (*STARTED + now.steady.0).saturating_duration_since(came);
-            self.metrics.door.count(waited, errands.len() as u64);
-            most = most.saturating_sub(errands.len());
-            errands.into_iter().for_each(|errand| self.begin(now, errand));
+        while let Some(errands) = self.errands.pop_front_if(|_| most > 0) {
+            let waited = (*STARTED + now.steady.0).saturating_duration_since(errands.submitted);
+            self.metrics.door.count(waited, errands.list.len() as u64);
+            most = most.saturating_sub(errands.list.len());
+            let age = errands.arrival.age();
+            errands.list.into_iter().for_each(|errand| self.begin(now, errand, age));
         }
     }
 
-    fn begin(&mut self, now: Now, errand: Errand) {
+    fn begin(&mut self, now: Now, errand: Errand, age: Duration) {
         let bytes = errand.bytes();
-        let Errand { kernel, operation, arrival, patience, reply_to } = errand;
+        let Errand { kernel, operation, patience, reply_to } = errand;
         if self.waiting_bytes + bytes > OPERATION_BYTES_MAX {
             let detail = "this node has too many requests in progress; try again shortly";
             let refusal = Reply::Refused(Problem::new(Code::Overloaded, detail));
@@ -195,7 +196,6 @@ impl Driver {
         let is_read = matches!(operation, Operation::Read(..));
         let ticket =
             Ticket(self.waiting.insert(Waiting { kernel, reply_to, bytes, is_read }) as u64);
-        let age = arrival.age();
         self.node.handle(now, Event::Client { ticket, kernel, operation, age, patience });
     }
 

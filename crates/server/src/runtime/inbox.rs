@@ -40,19 +40,26 @@ pub struct Inbox {
 pub enum Mail {
     Event(Event),
     Messages(NodeId, Vec<Message>, Allowance),
-    /// With the outlet of their stream, if they are its lines, and the moment at which they were submitted.
-    Errands(Vec<Errand>, Option<Outlet>, Instant, Allowance),
+    /// With the outlet of their stream, if they are its lines.
+    Errands(Errands, Option<Outlet>),
     Inspect(Box<dyn FnOnce(&Node) + Send>, Allowance),
 }
 
 /// Bytes of an allowance, which go back to it when the last shard has read its part of the mail.
 pub type Allowance = Option<Arc<OwnedSemaphorePermit>>;
 
+/// Operations that were read together.
+pub struct Errands {
+    pub list: Vec<Errand>,
+    pub arrival: Arrival,
+    pub submitted: Instant,
+    pub _allowance: Allowance,
+}
+
 /// A client's operation, and where its reply goes.
 pub struct Errand {
     pub kernel: KernelId,
     pub operation: Packed,
-    pub arrival: Arrival,
     pub patience: Duration,
     pub reply_to: ReplyTo,
 }
@@ -122,14 +129,15 @@ impl Inbox {
     }
 
     /// Starts operations. Each gets exactly one reply.
-    pub async fn submit(&self, errands: Vec<Errand>, outlet: Option<&Outlet>) {
-        let came = Instant::now();
+    pub async fn submit(&self, errands: Vec<Errand>, arrival: Arrival, outlet: Option<&Outlet>) {
+        let submitted = Instant::now();
         let allowance = reserve(&self.clients, errands.iter().map(Errand::bytes).sum()).await;
         let sort = |errand: Errand, piles: &mut [Vec<_>]| {
             piles[self.shards.of_kernel(errand.kernel)].push(errand)
         };
-        self.deal(errands, sort, |pile| {
-            Mail::Errands(pile, outlet.cloned(), came, allowance.clone())
+        self.deal(errands, sort, |list| {
+            let errands = Errands { list, arrival, submitted, _allowance: allowance.clone() };
+            Mail::Errands(errands, outlet.cloned())
         });
     }
 
@@ -153,7 +161,7 @@ impl Inbox {
     ) -> Reply {
         let (caller, reply) = oneshot::channel();
         let (operation, reply_to) = (Packed::new(operation), ReplyTo::Caller(caller));
-        self.submit(vec![Errand { kernel, operation, arrival, patience, reply_to }], None).await;
+        self.submit(vec![Errand { kernel, operation, patience, reply_to }], arrival, None).await;
         reply.await.expect("the node answers every operation")
     }
 

@@ -17,15 +17,19 @@ use std::time::{Duration, Instant};
 use crate::metrics::Metrics;
 use crate::runtime::driver::Driver;
 use crate::runtime::hands::{Chores, Hands};
+use crate::runtime::pacer::cpu_time;
 use crate::runtime::spread::Spread;
 use crate::runtime::usage::UsageMeter;
+
+/// To read a thread's CPU time takes a system call.
+const COUNT_EVERY: Duration = Duration::from_millis(4);
 
 /// What all of the threads have.
 pub struct NodeThreads {
     hands: Arc<Hands>,
     metrics: Arc<Metrics>,
     is_apart: AtomicBool,
-    /// For how long they have worked, all together, since the first thread last looked.
+    /// Their CPU time, all together, since the first thread last looked.
     busy_ns: AtomicU64,
 }
 
@@ -35,6 +39,8 @@ struct Worker {
     drivers: Vec<Driver>,
     chores: Chores,
     meter: UsageMeter,
+    /// When it last added to `busy_ns`, and its CPU time then.
+    counted: (Instant, Duration),
 }
 
 impl NodeThreads {
@@ -68,7 +74,8 @@ fn help(shared: &Arc<NodeThreads>, lent: &Receiver<(Driver, Thread)>, give_back:
 impl Worker {
     fn new(shared: Arc<NodeThreads>, drivers: Vec<Driver>) -> Self {
         drivers.iter().for_each(Driver::move_here);
-        Self { shared, drivers, chores: Chores::default(), meter: UsageMeter::new() }
+        let counted = (Instant::now(), cpu_time());
+        Self { shared, drivers, chores: Chores::default(), meter: UsageMeter::new(), counted }
     }
 
     /// The life of the first thread.
@@ -117,10 +124,12 @@ impl Worker {
         self.drivers.iter_mut().for_each(|driver| driver.sort_replies(hands));
         self.drivers.iter_mut().for_each(Driver::send_replies);
         metrics.rounds.add(1);
-        let ended = Instant::now();
-        busy_ns.fetch_add((ended - began).as_nanos() as u64, Relaxed);
+        if began - self.counted.0 >= COUNT_EVERY {
+            let (_, before) = std::mem::replace(&mut self.counted, (began, cpu_time()));
+            busy_ns.fetch_add(self.counted.1.saturating_sub(before).as_nanos() as u64, Relaxed);
+        }
         // Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
         let rest = self.drivers.iter().map(Driver::rests_until).max().expect("it has a shard");
-        thread::sleep(self.drivers.iter().map(Driver::due).fold(rest, Ord::min) - ended);
+        thread::sleep(self.drivers.iter().map(Driver::due).fold(rest, Ord::min) - Instant::now());
     }
 }

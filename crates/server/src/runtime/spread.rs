@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 /// The load is judged this often.
 const WINDOW: Duration = Duration::from_millis(32);
-/// They part when the thread is busy for this share of a window, since events then often wait for it.
-const BUSY: f64 = 0.55;
-/// They join again when all threads together have been busy for less than this, for so long.
-const CALM: f64 = 0.45;
+/// They part when the thread uses this share of a core in a window, since events then often wait for it.
+const BUSY: f64 = 0.6;
+/// They join again when all threads together have used less than this, for so long. One thread does the same work for about a third less.
+const CALM: f64 = 0.7;
 const CALM_FOR: Duration = Duration::from_millis(500);
 
 pub struct Spread {
@@ -24,7 +24,7 @@ impl Spread {
         Self { window_began: now, apart: None }
     }
 
-    /// Whether they are to be apart. `take_busy` says for how long all threads have worked since it was last called.
+    /// Whether they are to be apart. `take_busy` gives the CPU time of all threads since it was last called.
     pub fn is_apart(&mut self, now: Instant, take_busy: impl FnOnce() -> Duration) -> bool {
         if now - self.window_began >= WINDOW {
             let load = take_busy().div_duration_f64(now - self.window_began);
@@ -50,6 +50,6 @@ fn shards_part_at_once_under_load_and_join_only_after_a_calm_spell() {
         };
         (0..windows).filter(|_| is_apart()).count()
     };
-    let loads = [(50, 0.5), (1, 0.6), (50, 0.5), (10, 0.1), (1, 0.5), (50, 0.1)];
+    let loads = [(50, 0.5), (1, 0.65), (50, 0.8), (10, 0.5), (1, 0.8), (50, 0.5)];
     assert_eq!(loads.map(|(windows, load)| windows_apart(windows, load)), [0, 1, 50, 10, 1, 15]);
 }

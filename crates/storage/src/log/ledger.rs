@@ -12,6 +12,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// More than the engine wraps around an entry.
 const ENTRY_FRAME_BYTES: usize = 64;
 
+/// More than a head takes besides its label.
+const HEAD_FRAME_BYTES: usize = 32;
+
 /// A checksum of every live entry and label.
 #[derive(Default)]
 pub(super) struct Ledger(BTreeMap<KernelId, Account>);
@@ -163,7 +166,9 @@ impl Account {
 
     fn head(&mut self, label: Option<Bytes>, damaged: bool) -> Vec<u8> {
         let head = Head { first: self.first, count: self.end() - self.first, label, damaged };
-        let bytes = postcard::to_allocvec(&head).expect("a head encodes");
+        let mut bytes =
+            Vec::with_capacity(head.label.as_ref().map_or(0, Bytes::len) + HEAD_FRAME_BYTES);
+        crank_kernel::append_encoded(&mut bytes, &head);
         self.head_checksum = xxh3_64_with_seed(&bytes, 0);
         bytes
     }
