@@ -29,6 +29,7 @@
 //! stream's answers to its requests; `endpoint` opens connections. `probe` finds out which addresses
 //! answer, `events` reads what actors emit, and `gateway` sends operators' requests.
 
+mod answer_line;
 pub mod api;
 mod bulk;
 mod cancel;

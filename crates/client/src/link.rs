@@ -31,6 +31,7 @@ use tokio::sync::Notify;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
+use crate::answer_line::read_line;
 use crate::api::Problem;
 use crate::endpoint::drive;
 use crate::metronome::Metronome;
@@ -38,7 +39,6 @@ use crate::pipeline::{Pipeline, Told};
 use crate::probe::Probe;
 use crate::recipient::Recipient;
 use crate::referrals::{self, Referrals};
-use crate::request::read_line;
 use crate::{Endpoint, Request};
 
 /// How often deadlines are checked. One timer for the link is far cheaper than one a request.

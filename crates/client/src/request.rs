@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 use uuid::{NoContext, Timestamp, Uuid};
 
 use crate::Attempts;
-use crate::api::Problem;
+use crate::answer_line::is_plain;
 
 /// Room for the type, the method, the key and a small argument, so that adding them moves nothing.
 const ROOM_BYTES: usize = 96;
@@ -207,7 +207,14 @@ impl Request {
     pub(crate) fn write_line(&self, out: &mut Vec<u8>) {
         let mut write = |name: &str, span| {
             out.extend_from_slice(name.as_bytes());
-            serde_json::to_writer(&mut *out, self.text(span)).expect("a Vec takes any write");
+            match self.text(span) {
+                text if is_plain(text) => {
+                    out.push(b'"');
+                    out.extend_from_slice(text.as_bytes());
+                    out.push(b'"');
+                }
+                text => serde_json::to_writer(&mut *out, text).expect("a Vec takes any write"),
+            }
         };
         write(r#"{"type":"#, self.actor_type);
         write(r#","id":"#, self.id);
@@ -281,37 +288,8 @@ impl Answer {
     }
 }
 
-/// Reads one line of answer: the index of its request, and what that request was told.
-pub(crate) fn read_line(line: &[u8]) -> serde_json::Result<(u64, Result<Answer, Problem>)> {
-    // Spelled out, since serde can flatten neither raw JSON nor without buffering.
-    #[derive(Deserialize)]
-    struct Line {
-        index: u64,
-        status: u16,
-        #[serde(default, deserialize_with = "even_null")]
-        result: Option<Box<RawValue>>,
-        result_cbor: Option<String>,
-        request: Option<String>,
-        kernel: Option<u32>,
-        batch: Option<u64>,
-        hash: Option<String>,
-        #[serde(default)]
-        batches: Vec<KernelBatch>,
-    }
-
-    // Checked as a whole, which is quicker than string by string.
-    let text = str::from_utf8(line).map_err(serde::de::Error::custom)?;
-    let Line { index, status, result, result_cbor, request, kernel, batch, hash, batches } =
-        serde_json::from_str(text)?;
-    if !matches!(status, 200 | 202) {
-        return Ok((index, Err(Problem::from_body(status, line))));
-    }
-    let attempts = Attempts::default();
-    Ok((index, Ok(Answer { result, result_cbor, request, kernel, batch, hash, batches, attempts })))
-}
-
 /// Keeps a result of `null` apart from no result.
-fn even_null<'de, D>(deserializer: D) -> Result<Option<Box<RawValue>>, D::Error>
+pub(crate) fn even_null<'de, D>(deserializer: D) -> Result<Option<Box<RawValue>>, D::Error>
 where
     D: serde::Deserializer<'de>,
 {
@@ -321,6 +299,7 @@ where
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::answer_line::read_line;
 
     #[test]
     fn a_call_whose_key_was_shown_may_have_been_sent_from_elsewhere() {
