@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::Fault;
 use crate::actors::shape::bare;
-use crate::actors::{ActorName, Actors, Place, RowName, Span};
+use crate::actors::{ActorName, Actors, Cursor, Place, RowName, RowRoom, Span};
 use crate::escrow::{Account, Heard, Share, Shares, Status};
 use crate::parts::to_cbor;
 
@@ -79,7 +79,13 @@ impl<'a> Rows<'a> {
 
     #[inline]
     pub fn status(self) -> Result<Option<Status>, Fault> {
-        let row = self.actors.row(self.name, STATUS, ONLY_KEY)?;
+        self.find_status(&mut Cursor::default())
+    }
+
+    #[inline(always)]
+    pub fn find_status(self, cursor: &mut Cursor) -> Result<Option<Status>, Fault> {
+        let room = &mut RowRoom::new();
+        let row = self.actors.find_row(self.name, room.row(STATUS, [ONLY_KEY, &[]]), cursor)?;
         row.map(|row| Status::read(row).ok_or_else(damaged)).transpose()
     }
 
@@ -109,16 +115,27 @@ impl<'a> Rows<'a> {
         Ok(self.value(HEARD, ONLY_KEY)?.unwrap_or_default())
     }
 
-    #[inline]
-    pub fn account(self, asset: &str) -> Result<Account, Fault> {
-        let key = key_of(&[], asset);
-        match self.actors.row(self.name, ACCOUNTS, &key)? {
-            Some(row) => read_account(row),
-            None => {
-                let row = self.actors.row(self.name, EMPTY_ACCOUNTS, &key)?;
-                row.map_or(Ok(Account::default()), read_account)
+    /// Sets the cursor only to an account that owns something, and whose key is its asset as it is.
+    #[inline(always)]
+    pub fn find_account(self, asset: &str, cursor: &mut Cursor) -> Result<Account, Fault> {
+        let row = match has_zero(asset.as_bytes()) {
+            false => {
+                let room = &mut RowRoom::new();
+                self.actors.find_row(
+                    self.name,
+                    room.row(ACCOUNTS, [asset.as_bytes(), &[0, 0]]),
+                    cursor,
+                )?
             }
-        }
+            true => self.by_text(ACCOUNTS, asset)?,
+        };
+        let row = if row.is_none() { self.by_text(EMPTY_ACCOUNTS, asset)? } else { row };
+        row.map_or(Ok(Account::default()), read_account)
+    }
+
+    #[inline(never)]
+    fn by_text(self, map: &str, text: &str) -> Result<Option<&'a [u8]>, Fault> {
+        self.actors.row(self.name, map, &key_of(&[], text))
     }
 
     pub fn value<T: DeserializeOwned>(self, map: &str, key: &[u8]) -> Result<Option<T>, Fault> {
@@ -218,32 +235,26 @@ pub(crate) fn shown_value(map: &str, row: &[u8]) -> Bytes {
 }
 
 /// The key of a text, as an SDK writes it, after a prefix. A zero is followed by a one, and two zeros end it.
-#[inline(always)]
 pub(crate) fn key_of(prefix: &[u8], text: &str) -> Key {
-    let length = text.len() + 2;
-    if prefix.is_empty() && length <= KEY_BYTES_USUAL && !has_zero(text.as_bytes()) {
-        let mut key = Key::from_buf_and_len([0; KEY_BYTES_USUAL], length);
-        key[..text.len()].copy_from_slice(text.as_bytes());
-        return key;
+    let mut key = Key::from_slice(prefix);
+    match has_zero(text.as_bytes()) {
+        false => key.extend_from_slice(text.as_bytes()),
+        true => key.extend_from_slice(text.replace('\0', "\0\u{1}").as_bytes()),
     }
-    any_key_of(prefix, text)
+    key.extend_from_slice(&[0, 0]);
+    key
 }
 
-#[inline(never)]
+#[inline(always)]
 fn has_zero(bytes: &[u8]) -> bool {
     let in_word = |word: &[u8; 4]| {
         let word = u32::from_le_bytes(*word);
         word.wrapping_sub(0x0101_0101) & !word & 0x8080_8080 != 0
     };
     match bytes.last_chunk() {
-        Some(last) => in_word(last) || bytes.as_chunks().0.iter().any(in_word),
+        Some(last) => in_word(last) || bytes[..bytes.len() - 1].as_chunks().0.iter().any(in_word),
         None => bytes.contains(&0),
     }
-}
-
-#[inline(never)]
-fn any_key_of(prefix: &[u8], text: &str) -> Key {
-    [prefix, text.replace('\0', "\0\u{1}").as_bytes(), &[0, 0]].concat().into()
 }
 
 pub(crate) fn text_of(key: &[u8]) -> Result<String, Fault> {
