@@ -58,6 +58,8 @@ These three were measured only together. Wounds are now 138 in 10,000 trades.
 | Before | 1.57 | 4.18 | 4.01 | 4.10 |
 | After | 1.64 | 6.78 | 5.93 | 5.68 |
 
+A waiter also had each older holder ask its root at once whether it was still open, and the commit was nearly always on its way. It now asks after a second, which saves a tenth of SmallBank's deliveries when it is hot.
+
 ## More than a lock can take
 
 A vat admitted 1,024 waiters whatever its rate. Now it admits as many as it has lately served in a second, and a request that moves is also refused for the locks that it will need.
@@ -66,7 +68,7 @@ Three accounts that trade only with each other make 0.72 trades a round with 8 o
 | Offered far more | Trades a round | The longest wait |
 |---|---|---|
 | 1,024 waiters, 16 offered a round | 0.45 | 27 s |
-| By pace, 64 offered a round | 0.53 | 6 s |
+| By pace, 64 offered a round | 0.50 to 0.53 | 6 s |
 
 The longest wait is that of the first burst, which is admitted before any pace is known. On real nodes the rate had fallen from 65 or more a second to 25; that was not measured again.
 

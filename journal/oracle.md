@@ -27,6 +27,9 @@ inside a trade. The protocol's first model was a Python program, without split a
 
 The fix for parked vats has a cost. While a vat has a blocked lane, other kernels are not asked to hold back their messages to it, until 2,000,000 wait. Clients are still refused as before.
 
+The judge was at first too lenient in two ways. Any cancelled timer could explain a refusal, even one that was never due, and a transfer could be `Late` at any time.
+Stories have a known clock, so both are now checked there, with the kernels' skew allowed for. The whole cluster's clocks jump, so its runs still go without.
+
 ## Wrong guesses
 
 - Comparing a kernel with one restored from its records misses state that is in neither, until a later crank saves it. A restored twin must run the next batch too.

@@ -12,7 +12,7 @@ It did with more trades in flight, as after a stall, so `--rate 1000000 --headro
 | Of those: the index of those who wait for flushes | 55,000 | Under 1,000 |
 | Of those: leaving the list of a lock's holders | 7,100 | 2,000 |
 
-The workflow takes 39,300 there. A trade has 3.7 frames on streams, against the workflow's 2.3, and 4.5 deliveries against 4.9.
+That is the first two fixes below, with the queue. With the hash table and [fewer copies](transactions.md#a-second-trim) it is 53,700, and the workflow takes 39,300. A trade has 3.7 frames on streams, against the workflow's 2.3, and 4.5 deliveries against 4.9.
 
 ## Three costs that grew with the backlog
 
@@ -42,5 +42,6 @@ With 14 times the trades in flight the bare kernels reject 10%, before and after
 
 ## What stands in the way
 
-At 150,000 a second the largest firm's home has 46,000 calls and as many commits. Even at 35,000 instructions a pair that is over half a core, and a leader on two cores has about a third of one to spare.
-So that target probably needs the last design.
+**`paced-thin` was not measured again on a quiet machine.** On 320 machines of two cores, with the first fix and the queue alone, 150,000 a second still had a p99 of 5 s, and 7.3% were rejected.
+The largest firm's home made 86,000 deliveries a second where about 92,000 are needed, and its machine was full: 0.59 cores ran the kernel, 0.21 the archive, and about 0.55 carried 48 MB a second, mostly its batches to four followers.
+So bytes cost more there than instructions. To compress large batches once for all followers is the next thing to try, and then the last design above.

@@ -95,7 +95,11 @@ def _may_be_late(history: History, plan: Any, wait_ms: int) -> bool:
     start, end = plan.start, plan.answer["end"]
     if wait_ms < ROUND_TRIP_MS or {history.scene(start), history.scene(end)} != {"leave_in_peace"}:
         return True
-    beside = (each for each in history.attempts if each["op"] == "read" and each["start"] <= end and start <= each["end"])
+    beside = (
+        each
+        for each in history.attempts
+        if each["op"] == "read" and each["start"] <= end and start <= each["end"]
+    )
     # A busy machine is a fault too. Reads never wait, so they show it.
     return any(8_000 * (each["end"] - each["start"]) >= wait_ms for each in beside)
 
