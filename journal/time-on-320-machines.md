@@ -55,3 +55,34 @@ At the median leader an input waited 0.45 ms at the door and 1.5 ms for its batc
 
 No machine was full. The median leader sent 10 to 14 MB a second, against 3 at the peak, and cut 4 to 34 batches. In the uniform run, ordinary firms had split. Their 9,225 reads made 149,000 passes over the branches,
 326,000 requests were forwarded again, and streams were sent again 8,578 times. So the overload fed itself.
+
+## With carriers, and a budget for fences: `520cdd7d`
+
+These are other machines, with 200,000 or 500,000 contracts. The kernel was not yet faster. The cause of the collapse was not splitting, as first guessed: a read of any firm with an open part fenced the roots,
+and each root answered with all its unacknowledged commits, a list that grew with the backlog.
+
+One run took turns among the designs, 3 s each. A p99 is the median generator's, over six seconds at the peak and two with uniform trades. Packets are those that the median leader sends in a second.
+
+| Design | Peak: p99 ms | Packets | Uniform: p99 ms | Packets |
+|---|---|---|---|---|
+| Streams go through followers, with batches and their acknowledgements | 54 | 2,712 | 90 | 3,444 |
+| Streams go from leader to leader | 52 | 4,868 | 157 | 7,914 |
+| Clients go through followers too | 61 | 2,325 | 101 | 3,614 |
+| The beat is fixed | 49 | 2,786 | 81 | 3,358 |
+| Leads ignore stolen time | 49 | 2,657 | 87 | 3,518 |
+| Reads do not go through followers | 48 | 2,872 | 110 | 4,578 |
+| A beat of 6 ms | 58 | 2,484 | 98 | 3,322 |
+| Streams have no beat | 52 | 2,818 | 119 | 3,867 |
+
+So a leader's packets fell by almost half, and the peak's p99 did not move: they were not what it waited for. They were with uniform trades.
+
+| Offered a second | Settled | p50 ms | p99 ms | Given up |
+|---|---|---|---|---|
+| 150,000, clearing skew, 14 s from a cold start | 133,483 | 15 | 72; 52 at the median generator, and 158 in its first second | 0 |
+| The same with skewed reads, 8 s | 133,313 | 18 | 107, and 1,551 for reads | 0 |
+| Moving firms, 11 s | 124,791 | 50 | 4,702 | 24,122 |
+| Thin funds, 9 s. 7.3% were rejected | 105,123 | 153 | 4,990 | 54,628 |
+| 450,000, 10 s | 398,926 | 29 | 156 | 16 |
+| 900,000, 6 s | 350,023 | 2,172 | 5,090 | 942,587 |
+
+With thin funds, the largest firm's home made 83,000 deliveries a second and sent 46 MB, which filled its machine. At 900,000 the median leader cut 13 batches a second, and its kernel got 0.23 of a core beside 0.62 for the tunnel.
