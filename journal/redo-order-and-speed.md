@@ -32,7 +32,8 @@ It has not replaced the search for workflows' places, as was hoped. A reply's ti
 A kernel used to count as having lost batches only if a peer had heard of one. Now it counts as whole only if intact disks of most of its voters say so. Two known bugs had that one cause:
 
 - `in_doubt` lists all that is open at the last batch of any other kernel.
-- Such a kernel's last batches may be a deposed leader's. Readers are told to take back all after the last that a replica, the store or a peer knows to be committed, and the events come again. A follower knows that of all but a batch or two.
+- Such a kernel's last batches may be a deposed leader's. Readers are told to take back all after the last that a replica, the store or a peer knows to be committed, and the events come again. Those are the last few batches.
+  At first the cut moved back before them, which was simpler. But a survivor that had everything then redid 87 requests, and published events moved, and tests forbid both. Now the batches stay, and their events are retracted and published again at the end.
 
 Events were matched one by one, so those that stayed could be out of order. Now, if an actor's events differ at all, only the longest start of the new ones that is found in order among the old ones stays.
 A first version republished what followed an event that was new. It missed the case in which none is: 1, 2, 1 becoming 2, 1.

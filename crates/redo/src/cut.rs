@@ -22,7 +22,9 @@ pub struct Cut {
 pub struct Ends {
     /// The last that stays as it is.
     pub cut: BatchIndex,
-    /// The last whose events keep their places. Readers may have had those of other batches under any later number.
+    /// The last whose events stand. Under any later number, readers may have had those of another batch.
+    pub certain: BatchIndex,
+    /// The last whose events keep their places. It is the last that survives, unless that is known to be a deposed leader's.
     pub published: BatchIndex,
     /// The last that survives, or that any other kernel has heard from.
     pub known: BatchIndex,
@@ -33,8 +35,8 @@ impl Cut {
     pub fn latest(runs: Vec<FirstRun>) -> Self {
         let mut ends = Vec::from_iter(runs.iter().map(|run| {
             let committed = run.after(run.floor).iter().rfind(|ran| ran.is_committed);
-            let published = committed.map_or(run.floor, |ran| ran.index);
-            Ends { cut: run.end(), published, known: run.end() }
+            let certain = committed.map_or(run.floor, |ran| ran.index);
+            Ends { cut: run.end(), certain, published: run.end(), known: run.end() }
         }));
         let mut is_deposed = vec![false; runs.len()];
         for packet in runs.iter().flat_map(|run| run.after(run.floor)).flat_map(|ran| &ran.heard) {
@@ -42,21 +44,16 @@ impl Cut {
             let Some((run, ends)) = runs.get(from).zip(ends.get_mut(from)) else { continue };
             ends.known = ends.known.max(packet.batch);
             match run.has_sent(packet) {
-                true => ends.published = ends.published.max(packet.batch),
+                true => ends.certain = ends.certain.max(packet.batch),
                 false => is_deposed[from] |= packet.batch <= run.end(),
             }
         }
         for ((ends, is_deposed), run) in ends.iter_mut().zip(is_deposed).zip(&runs) {
             // Nobody can tell where a deposed leader's batches begin, so all that are not known to be committed are given up.
             if is_deposed {
-                ends.cut = ends.published;
-            } else if run.is_whole {
-                ends.published = ends.cut;
-            } else if let Some(ran) =
-                run.after(ends.published).iter().find(|it| it.events.iter().len() > 0)
-            {
-                // They may be a deposed leader's too. Readers take back whatever they have had, and need these events anew.
-                ends.cut = BatchIndex(ran.index.0 - 1);
+                (ends.cut, ends.published) = (ends.certain, ends.certain);
+            } else if run.is_whole && ends.known == run.end() {
+                ends.certain = ends.published;
             }
         }
         let mut cut = Self { runs, ends };

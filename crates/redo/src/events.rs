@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::cut::Cut;
-use crate::first_run::Ran;
+use crate::first_run::{FirstRun, Ran};
 
 /// An event of the first run, or of the redo.
 struct Emitted<'a> {
@@ -52,7 +52,7 @@ pub fn echo(ran: &Ran, published: BatchIndex) -> RecoveryInput {
 pub fn era_end(cut: &Cut) -> EraEnd {
     let runs = || cut.runs().iter();
     let kernels =
-        runs().map(|run| (cut.ends(run.id).published, run.time_of(cut.ends(run.id).published)));
+        runs().map(|run| (cut.ends(run.id).certain, run.time_of(cut.ends(run.id).certain)));
     EraEnd {
         stamp: runs().fold(0, |sum: u32, run| sum.wrapping_add(run.feed_era.0)),
         time: Time(runs().map(|run| run.time.0 + 1).max().unwrap_or_default()),
@@ -65,7 +65,7 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
     let all = muted.par_iter().enumerate().flat_map_iter(|(kernel, muted)| {
         let kernel = KernelId(kernel as u32);
         let echoed =
-            cut.beyond(kernel).iter().filter(move |it| it.index <= cut.ends(kernel).published);
+            cut.beyond(kernel).iter().filter(move |it| it.index <= cut.ends(kernel).certain);
         let old = echoed.flat_map(|ran| ran.events.iter().map(|event| (Some(ran.index), event)));
         old.chain(muted.iter().map(|event| (None, event))).enumerate().map(
             move |(place, (batch, event))| {
@@ -90,14 +90,29 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
     left.retain(|it| it.batch.is_none() || !it.event.is_end());
     left.sort_by_key(|it| it.place);
 
-    let mut corrections = vec![Vec::new(); muted.len()];
+    let mut corrections = Vec::from_iter(cut.runs().iter().map(|run| renewals(cut, run)));
     for Emitted { batch, place: (kernel, _), event, .. } in left {
-        let bytes =
-            batch.map_or_else(|| event.bytes().to_vec(), |it| retraction(it, event.decode()));
-        let origin = (Event::NO_CRANK, event.origin().1);
-        corrections[kernel.0 as usize].push(RecordedEvent { bytes: bytes.into(), origin });
+        corrections[kernel.0 as usize].push(correction(batch, event));
     }
     corrections
+}
+
+/// A kernel's last batches may be a deposed leader's, so a reader who has passed them is told to take back whatever it has had there.
+/// It then needs their events again, and any other reader must not be left with them twice. The redo has those beyond the cut.
+fn renewals(cut: &Cut, run: &FirstRun) -> Vec<RecordedEvent> {
+    let ends = cut.ends(run.id);
+    let batches = run.after(ends.certain).iter().filter(|it| it.index <= ends.published);
+    let events = batches.flat_map(|ran| ran.events.iter().map(|event| (ran.index, event)));
+    let events = Vec::from_iter(events.filter(|(_, event)| !event.is_end()));
+    let retractions = events.iter().map(|&(batch, event)| correction(Some(batch), event));
+    let again = events.iter().filter(|it| it.0 <= ends.cut).map(|it| correction(None, it.1));
+    retractions.chain(again).collect()
+}
+
+/// Takes back an event of an old batch, or publishes a new one.
+fn correction(batch: Option<BatchIndex>, event: EncodedEvent<'_>) -> RecordedEvent {
+    let bytes = batch.map_or_else(|| event.bytes().to_vec(), |it| retraction(it, event.decode()));
+    RecordedEvent { bytes: bytes.into(), origin: (Event::NO_CRANK, event.origin().1) }
 }
 
 /// Takes one emitter's old events, and then its new ones. A feed can only be added to, so those may stay that are the first of the

@@ -30,7 +30,7 @@ pub fn lost_steps(
     (cut, run): (&Cut, &FirstRun),
     milestones: &Milestones,
 ) -> Vec<(Moment, Step)> {
-    let (kernel, committed) = (run.id, cut.ends(run.id).published);
+    let (kernel, committed) = (run.id, cut.ends(run.id).certain);
     let is_late = |it: &&ClientRecord| it.id.kernel == kernel && it.id.batch > committed;
     let mut lost = Vec::from_iter(records.iter().filter(is_late));
     if lost.is_empty() {

@@ -11,9 +11,13 @@ use rayon::prelude::*;
 
 use crate::by_request::ByRequest;
 use crate::cut::Cut;
-use crate::script::{Retry, Script, is_revoked, is_same};
+use crate::first_run::FirstRun;
+use crate::script::{Finder, Retry, Script, is_revoked, is_same};
 use crate::stage::Pass;
 use crate::{Error, Survivors};
+
+/// Of a kernel's open requests from before its floor, only the latest are looked up in the history. Millions may be asleep.
+const OLD_CALLS_MAX: usize = 1000;
 
 /// Every request that survives and is not listed here keeps its first answer.
 #[derive(Debug, Clone)]
@@ -127,7 +131,7 @@ impl Report {
             redone: script.par_requests().count(),
             added: script.added,
             changed: changed(script, pass),
-            in_doubt: in_doubt(cut, script, pass),
+            in_doubt: in_doubt((survivors, cut), script, pass),
             lost: lost((survivors, cut), script, pass)?,
             calls: calls.collect(),
             commands: pass.dropped_commands().cloned().collect(),
@@ -157,17 +161,32 @@ fn changed(script: &Script, pass: &Pass) -> Vec<Changed> {
     changed.into_values().collect()
 }
 
-fn in_doubt(cut: &Cut, script: &Script, pass: &Pass) -> Vec<Changed> {
-    let open = cut.runs().iter().filter(|run| cut.may_have_lost(run.id)).flat_map(|run| &run.open);
-    let bare = |&request: &RequestId| {
-        let after = pass.outcome(request).cloned();
-        (request, Changed { request, call: None, before: None, after })
+fn in_doubt(
+    (survivors, cut): (&dyn Survivors, &Cut),
+    script: &Script,
+    pass: &Pass,
+) -> Vec<Changed> {
+    let scripted = BTreeMap::from_iter(
+        script.requests().filter(|it| it.first.is_none()).map(|it| (it.id, it)),
+    );
+    let of_kernel = |run: &FirstRun| {
+        let mut finder = Finder::new(survivors, run);
+        let old =
+            run.open.partition_point(|it| it.batch <= run.floor).saturating_sub(OLD_CALLS_MAX);
+        Vec::from_iter(run.open.iter().enumerate().map(|(nth, &request)| {
+            let retry = scripted.get(&request).map(|&it| it.clone());
+            match retry.or_else(|| (nth >= old).then(|| finder.under_way(request))?) {
+                Some(retry) => Changed::of(&retry, pass),
+                None => Changed {
+                    request,
+                    call: None,
+                    before: None,
+                    after: pass.outcome(request).cloned(),
+                },
+            }
+        }))
     };
-    let mut in_doubt = BTreeMap::from_iter(open.map(bare));
-    for retry in script.requests().filter(|it| it.first.is_none()) {
-        in_doubt.entry(retry.id).and_modify(|it| *it = Changed::of(retry, pass));
-    }
-    in_doubt.into_values().collect()
+    cut.runs().par_iter().filter(|run| cut.may_have_lost(run.id)).flat_map_iter(of_kernel).collect()
 }
 
 /// Whatever ran beyond the cut for a request that does not survive, and has not run again.

@@ -14,7 +14,8 @@ use crank_kernel::{
 use rayon::prelude::*;
 
 pub use self::order::{Milestone, Milestones, Place};
-use self::reader::{Evidence, Finder, Reader};
+pub use self::reader::Finder;
+use self::reader::{Evidence, Reader};
 use crate::cut::Cut;
 use crate::footprints::Footprints;
 use crate::records::lost_steps;

@@ -124,6 +124,17 @@ impl Feed {
         self.cursor(self.extent.last)
     }
 
+    /// The place after the last event of this batch or an earlier one, as far as events are kept.
+    pub fn end_of(&self, batch: BatchIndex) -> Result<Cursor, Fault> {
+        let mut number = self.extent.last;
+        while let Some(stored) = self.events.get(&number)
+            && take::<BatchIndex>(stored.read()?).is_some_and(|(own, _)| own > batch)
+        {
+            number -= 1;
+        }
+        Ok(self.cursor(number))
+    }
+
     /// The era as cursors name it.
     pub fn shifted(&self, era: Era) -> Era {
         Era(era.0.wrapping_add(self.extent.shift))

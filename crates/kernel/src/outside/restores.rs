@@ -43,7 +43,7 @@ pub struct EndedEra {
     pub end: EraEnd,
     /// The era, as the cursors of this kernel's own feed name it.
     pub era: Era,
-    /// The place after its last event there.
+    /// The place there after its last event that stands.
     pub last: Cursor,
 }
 

@@ -262,6 +262,7 @@ fn a_request_that_still_waits_is_listed_though_no_kernel_has_heard_of_the_loss()
     let report = Logs::losing(&cluster, survive).recover().1;
     let listed = Vec::from_iter(report.in_doubt.iter().map(|it| (it.request, it.after.clone())));
     assert_eq!(listed, [(first.request, None)]);
+    assert_eq!(report.in_doubt[0].call.as_ref().unwrap().0.id, names[0]);
 }
 
 /// The lengths of the shouts that a reader of a kernel's events is left with, in the order in which it has had them.
@@ -302,7 +303,10 @@ fn events_are_published_anew_if_their_batches_may_be_a_deposed_leaders() {
     }
     let (after, report) = logs.recover();
     let Answer::EndedEras(eras) = after.query(0, &Query::EndedEras) else { panic!("no eras") };
-    assert_eq!(eras[0].end.kernels[0].0.0, committed as u64);
-    assert!(crate::recovery::feed(&after, 0, survive).is_empty() && report.changed.is_empty());
-    assert_eq!(shouts(&after, 0), [1]);
+    assert_eq!((eras[0].end.kernels[0].0.0, eras[0].last.number), (committed as u64, 0));
+    let topics = Vec::from_iter(
+        crate::recovery::feed(&after, 0, usize::MAX).into_iter().map(|it| it.2.topic),
+    );
+    assert_eq!(topics, ["shout", "retracted:shout", "shout"]);
+    assert_eq!((shouts(&after, 0), report.redone), (vec![1], 0));
 }

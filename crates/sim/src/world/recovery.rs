@@ -109,10 +109,15 @@ impl World {
             let had = &old[..old.iter().take_while(|it| it.1.0 <= committed as u64).count()];
             let (in_place, taken_back) = had.split_at(had.partition_point(|it| it.1 <= kept));
             assert!(
-                new.starts_with(in_place),
+                new.starts_with(if committed < true_length.min(tail.len()) {
+                    in_place
+                } else {
+                    had
+                }),
                 "a recovery changes the events that kernel {kernel} has published"
             );
-            let mut later = Vec::from_iter(new[in_place.len()..].iter().map(|it| &it.2));
+            let later = new.iter().filter(|it| it.1.0 > tail.len() as u64);
+            let mut later = Vec::from_iter(later.map(|it| &it.2));
             for (.., Event { actor, topic, data, .. }) in taken_back.iter().filter(|_| is_all_kept)
             {
                 let again = later

@@ -49,7 +49,11 @@ impl State {
         Ok(())
     }
 
-    pub fn take_recovery_input(&mut self, input: &RecoveryInput, work: &mut Work) {
+    pub fn take_recovery_input(
+        &mut self,
+        input: &RecoveryInput,
+        work: &mut Work,
+    ) -> Result<(), Fault> {
         let restores = &mut *self.restores;
         match input {
             RecoveryInput::Echo { time, events, .. } => {
@@ -58,7 +62,8 @@ impl State {
             }
             RecoveryInput::EndEra(end) => {
                 restores.published_until = restores.published_until.max(end.time);
-                let (era, last) = (self.feed.shifted(restores.era), self.feed.end());
+                let kept = end.kernels.get(self.id.0 as usize).map_or(self.head.batch, |it| it.0);
+                let (era, last) = (self.feed.shifted(restores.era), self.feed.end_of(kept)?);
                 restores.ended_eras.push(EndedEra { end: end.clone(), era, last });
             }
             RecoveryInput::Recall { values, forget } => {
@@ -70,6 +75,7 @@ impl State {
                 events.iter().for_each(|event| work.events.add_recorded(event))
             }
         }
+        Ok(())
     }
 
     /// The time that feeds give to this batch. A redo runs behind the events that were echoed before it.
