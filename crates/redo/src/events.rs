@@ -91,7 +91,7 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
     left.sort_by_key(|it| it.place);
 
     let mut corrections = Vec::from_iter(cut.runs().iter().map(|run| renewals(cut, run)));
-    for Emitted { batch, place: (kernel, _), event, .. } in left {
+    for &Emitted { batch, place: (kernel, _), event, .. } in left {
         corrections[kernel.0 as usize].push(correction(batch, event));
     }
     corrections
