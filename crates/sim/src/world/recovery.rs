@@ -118,8 +118,9 @@ impl World {
             );
             let later = new.iter().filter(|it| it.1.0 > tail.len() as u64);
             let mut later = Vec::from_iter(later.map(|it| &it.2));
-            for (.., Event { actor, topic, data, .. }) in taken_back.iter().filter(|_| is_all_kept)
-            {
+            let cut = report.kernels[kernel.0 as usize].cut;
+            let standing = taken_back.iter().filter(|it| is_all_kept || it.1 <= cut);
+            for (.., Event { actor, topic, data, .. }) in standing.filter(|it| !it.2.is_end()) {
                 let again = later
                     .iter()
                     .position(|it| (&it.actor, &it.topic, &it.data) == (actor, topic, data));
