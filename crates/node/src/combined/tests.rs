@@ -391,3 +391,48 @@ fn results_and_steps_have_limits() {
     assert!(rig.poll_after(500).is_empty());
     assert_eq!(rig.refusals(), [(2, Code::Overloaded)]);
 }
+
+fn needs_roots(roots: &[u32]) -> Reply {
+    let only = Some(roots.iter().copied().collect());
+    Reply::Read(Answer::NeedsBranches(BranchRead { only, ..wanted(6) }), BatchIndex(5))
+}
+
+#[test]
+fn a_view_waits_a_little_for_a_few_open_parts_before_it_fences_their_roots() {
+    let checks_alone = |roots: &[u32]| {
+        let mut rig = Rig::new();
+        rig.join(0);
+        let check_alone = |_: &u32| match &rig.poll_after(1)[..] {
+            [check] => {
+                rig.hear(check, needs_roots(roots));
+                true
+            }
+            _ => false,
+        };
+        (0..100).take_while(check_alone).count()
+    };
+    assert_eq!([&[0, 2][..], &[0, 2, 3, 4]].map(checks_alone), [5, 1]);
+
+    let mut rig = Rig::new();
+    rig.join(0);
+    for reply in [needs_roots(&[2]), result(b"plain", 6)] {
+        let [check] = &rig.poll_after(1)[..] else { panic!("a root is asked") };
+        rig.hear(check, reply);
+    }
+    assert_eq!(rig.replies(), [(0, result(b"plain", 6))]);
+}
+
+#[test]
+fn a_pass_that_is_refused_for_load_is_made_again_ever_later_and_then_given_up() {
+    let (mut rig, mut starts_ms) = (Rig::warm(), Vec::new());
+    rig.join(1);
+    for ms in 0..1_000 {
+        if let [check, branches @ ..] = &rig.poll_after(1)[..] {
+            starts_ms.push(ms);
+            rig.hear(check, needs(3));
+            branches.iter().for_each(|branch| rig.hear(branch, overloaded()));
+        }
+    }
+    assert_eq!(starts_ms, [0, 40, 120, 280, 600]);
+    assert_eq!(rig.refusals(), [(1, Code::Overloaded)]);
+}

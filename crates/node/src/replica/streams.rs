@@ -491,8 +491,7 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent() {
+    fn context() -> Context {
         let (me, timing, limits) = (NodeId(1), Timing::default(), Limits::default());
         let placement = Placement::spread(&[me], 3, 1);
         let config = Config {
@@ -505,7 +504,37 @@ mod tests {
             timing,
             limits,
         };
-        let cx = &mut Context::new(config, Now { steady: Instant::default(), wall: Time(0) });
+        Context::new(config, Now { steady: Instant::default(), wall: Time(0) })
+    }
+
+    #[test]
+    fn packets_are_put_in_order_for_a_moment_after_their_way_has_changed() {
+        let (cx, mut streams) = (&mut context(), Streams::new(KernelId(0), 2));
+        streams.take_over(cx, Vec::new(), (BatchIndex(9), 0));
+        let mut taken = |cx: &mut Context, came: &[(u64, Way)]| {
+            let mut firsts = Vec::new();
+            for &(first, way) in came {
+                let packet = Packet { first, count: 1, ..acking(1, 0) };
+                let mut next = streams.arrive(cx, packet, (NodeId(2), way, Carriage::default()));
+                while let Some(packet) = next.take().or_else(|| streams.pass_early(cx)) {
+                    firsts.extend(streams.sift(cx, packet).map(|it| (it.first, it.count)));
+                }
+            }
+            firsts
+        };
+        let (direct, carried) = (Way::Direct, Way::Carried(NodeId(3), None));
+        let overtaking = [(1, direct), (4, carried), (3, carried), (2, direct)];
+        assert_eq!(taken(cx, &overtaking), [1, 2, 3, 4].map(|first| (first, 1)));
+
+        // Message 5 is lost. The kernel is shown the gap, and none of what follows it.
+        assert_eq!(taken(cx, &[(6, carried)]), []);
+        cx.now.steady = cx.now.steady + cx.config.timing.overtaken_within();
+        assert_eq!(taken(cx, &[(7, carried)]), [(8, 0), (7, 0)]);
+    }
+
+    #[test]
+    fn a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent() {
+        let cx = &mut context();
         let mut streams = Streams::new(KernelId(0), 2);
         for early in [acking(1, 4), acking(1, 5), acking(2, 6)] {
             assert_eq!(streams.admit(early), None);

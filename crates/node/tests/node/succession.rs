@@ -80,6 +80,20 @@ fn a_lead_moves_once_to_the_machine_whose_host_takes_least_and_back_when_that_ha
 }
 
 #[test]
+fn a_leader_whose_process_is_stopped_again_and_again_gives_way() {
+    let mut group = Group::of(&FIVE, Limits::default());
+    for _ in 0..15 {
+        for node in FIVE {
+            let stop_squares = if node == FIVE[0] { 100_000_u128.pow(2) } else { 0 };
+            let sync = Usage::of_sync(Duration::from_millis(1));
+            group.post(node, Event::Usage(Usage { stop_squares, ..sync }));
+        }
+        group.pass(Usage::WINDOW);
+    }
+    assert!(group.is_served_by(FIVE[1]));
+}
+
+#[test]
 fn a_leader_that_stays_hemmed_in_is_tried_ever_more_seldom() {
     let mut group = hemmed_in();
     for _ in 0..600 {
