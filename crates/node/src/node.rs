@@ -271,6 +271,18 @@ impl Node {
         }
     }
 
+    /// Another node to which a client had better send a kernel's requests. That is its leader, unless the leader has
+    /// carriers: they take its clients' packets too. `pick` spreads clients over them.
+    pub fn better_door(&self, kernel: KernelId, pick: usize) -> Option<NodeId> {
+        let is_on = self.cx.config.limits.trial & (256 | 512) != 0;
+        match self.leader(kernel)? {
+            leader if leader == self.cx.config.me => {
+                self.cx.carrier_of(kernel, pick).filter(|_| is_on)
+            }
+            leader => Some(leader).filter(|_| !is_on || !self.cx.carries_for(leader)),
+        }
+    }
+
     /// This node's own chain hash for a batch that has passed its gate, if it still has that in
     /// memory. It does for every batch since the checkpoint that it loaded, up to the last 10,000.
     pub fn hash(&self, kernel: KernelId, batch: BatchIndex) -> Option<Hash> {
