@@ -804,7 +804,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [switch-locks-out-needed-build](switch-locks-out-needed-build.md): A switch of rules that failed locked out the build that the kernels waited for.
 - [test-passes-without-running](test-passes-without-running.md): `crank test` passes though it has run nothing, or one seed of a thousand.
 - [text-keys-pass-the-door](text-keys-pass-the-door.md): Calls that waited for a search of their keys filled a node's memory.
-- [throttled-leader-keeps-the-lead](throttled-leader-keeps-the-lead.md): A leader that signals keep stopping does not give way. **Open.**
+- [throttled-leader-keeps-the-lead](throttled-leader-keeps-the-lead.md): A leader that signals keep stopping does not give way. **Fixed.**
 - [timely-funds-refused-as-short](timely-funds-refused-as-short.md): A transfer is refused as short, though its funds came seconds before the deadline.
 - [timer-stays-on-old-code](timer-stays-on-old-code.md): A timer that set itself again ran the old code for ever.
 - [timer-still-on-rolled-back-code](timer-still-on-rolled-back-code.md): After a rollback, a timer that sets itself again still runs the faulty code for ever, if its argument has a random id, a set or a map with integer keys.

@@ -102,3 +102,14 @@ fn a_reading_has_the_syncs_and_the_cpu_time_since_the_last() {
     let usage = meter.read(Instant::now() + Usage::WINDOW).unwrap();
     assert!(usage.syncs > 0 && usage.syncing > Duration::ZERO && usage.cpu > Duration::ZERO);
 }
+
+#[test]
+fn oversleeping_counts_as_a_stop() {
+    let stop_squares = |late| {
+        let mut meter = UsageMeter::new();
+        meter.note_wake(late);
+        meter.read(Instant::now() + Usage::WINDOW).unwrap().stop_squares
+    };
+    assert_eq!(stop_squares(Duration::ZERO), 0);
+    assert!(stop_squares(Duration::from_secs(3_600)) > 0);
+}
