@@ -34,6 +34,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Levers](levers.md): what an operator may do to a kernel, and how heat is counted.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Fields inside `keep_on_failure`](kept-fields.md): the guess at which fields a Rust step keeps, since deleted.
+- [Refusals at a busy escrow](refusals-at-a-busy-escrow.md): why thin funds stalled transactions, and what the home still does for each trade.
 - [Deciding at the hot kernel](hot-fields.md): money in the fields of busy actors, and why waiters wounded each other.
 - [Transactions in the Rust SDK](rust-transactions.md): futures that are ready at once, `roll_back`, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-rust-sdk.md).
 - [Transactions in TypeScript](typescript-transactions.md): awaits that do not yield, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-typescript.md).
@@ -50,12 +51,14 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
+- [A trade as one turn](one-turn.md): what the kernel itself spends on a request, and what each cut gained.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [A shorter path for a delivery](direct-delivery.md): local calls without the queue, live tasks, and fixed headers.
 - [The kernel's data path, a second time](kernel-second-design.md): why a fifth is out of reach, and how cost grows with rows and calls.
 - [Three other designs for the usual path](three-other-paths.md): stages, a table of accounts and a guest by hand, and the kernel's size.
 - [What a settlement adds to the history](history-size.md): the number of batches decides.
 - [The guest's side of a settlement](guest-side.md): what each delivery asks of the host, and the tenth that was saved.
+- [A leaner guest](lean-guest.md): a nursery, less decoding and cheaper asks, and why a call still has its own instance.
 - [Plain codecs](plain-codecs.md): the same bytes without serde, why not a positional layout, and what a call costs in the guest.
 - [What filled the modules](module-size.md): schemas that are now derived when an app is built.
 
@@ -129,6 +132,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The console](the-console.md): a p99 that adds up across nodes, and 320 of them on one screen.
 - [Addresses](addresses.md): keeping to one cluster, through tunnels, proxies and silent nodes.
 - [What a request costs at the edges](cost-at-the-edges.md): the generator, the server's HTTP, and the three clients.
+- [One feed for an app, and sinks](sinks.md): Postgres exactly once, and which client for Kafka.
+- [Questions in SQL](sql.md): DuckDB as a child, at a cut that only reads the cluster.
 - [Five clients](five-clients.md): Go and Java, the table of cases, generated clients, and what each costs.
 - [Sign-on](sign-on.md): an OpenID Connect issuer's tokens, its keys, and its outages.
 - [Spans across kernels](opentelemetry.md): following a request for OpenTelemetry, outside the history.

@@ -16,14 +16,14 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "small", &Recorded { fuel: 59_000, instructions: 113_500 });
+    check("tidewater", "small", &Recorded { fuel: 55_400, instructions: 102_400 });
     check("tidewater-five", "small", &Recorded { fuel: 86_400, instructions: 169_000 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "streams", &Recorded { fuel: 114_400, instructions: 297_100 });
+    check("tidewater", "streams", &Recorded { fuel: 108_800, instructions: 267_700 });
     check("tidewater-five", "streams", &Recorded { fuel: 87_300, instructions: 217_900 });
 }
 

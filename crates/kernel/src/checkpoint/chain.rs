@@ -1,11 +1,17 @@
 //! The chain hash: one hash over everything that a kernel has ever taken in and done.
 
+use std::collections::BTreeSet;
+
 use crank_abi::VatId;
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, append, write_within};
 use crate::collections::prefetch::prefetch_lines;
-use crate::{Batch, BatchIndex, Hash, Input, KernelId, Transcript};
+use crate::{
+    Batch, BatchIndex, Finished, Hash, Input, KernelId, Notice, Outcome, RequestId, Transcript,
+};
 
 /// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
 const BYTES_AN_INPUT: usize = 2048;
@@ -29,6 +35,16 @@ pub(crate) enum Link {
     Image,
 }
 
+/// A notice, as it is hashed.
+#[derive(Serialize)]
+enum Spelt<'a> {
+    Whole(&'a Notice),
+    /// The request that the notice before has saved has ended in this batch.
+    Ended(&'a Outcome),
+    /// A large result is spelt out once, in the batch in which its request ends. Each repeat has only its checksum.
+    Repeated(RequestId, BatchIndex, Hash, u64),
+}
+
 impl Chain {
     pub fn new(
         rules: u8,
@@ -44,10 +60,8 @@ impl Chain {
             Self(Vec::with_capacity(BYTES_AN_INPUT * (messages + 1).next_multiple_of(2).min(64)));
         chain.prefetch();
         let Batch { members, time, fuel, seed, memory, inputs, checkpoint: _ } = batch;
-        chain.add(
-            Link::Inputs,
-            &(rules, before, kernel, index, members, time, fuel, seed, memory, inputs),
-        );
+        chain.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, memory));
+        Input::write_all(inputs, &mut chain.0);
         chain
     }
 
@@ -67,6 +81,29 @@ impl Chain {
                 None => pen,
             }
         });
+    }
+
+    /// Adds a batch's notices, and returns how many bytes of repeated results that leaves out.
+    pub fn add_notices(&mut self, notices: &[Notice], index: BatchIndex) -> u64 {
+        self.add(Link::Outputs, &notices.len());
+        let (mut saved, mut large, mut left_out) = (None, BTreeSet::new(), 0);
+        for notice in notices {
+            let mut spelt = Spelt::Whole(notice);
+            if let &Notice::Finished(Finished { request, batch, hash, ref outcome }) = notice {
+                if let Outcome::Returned(result) = outcome
+                    && result.len() > SMALL_OUTCOME_BYTES
+                    && (batch < index || !large.insert(request))
+                {
+                    spelt = Spelt::Repeated(request, batch, hash, xxh3_64(result));
+                    left_out += result.len() as u64;
+                } else if batch == index && saved == Some(request) {
+                    spelt = Spelt::Ended(outcome);
+                }
+            }
+            saved = if let Notice::Saved(_, request) = notice { Some(*request) } else { None };
+            append(&mut self.0, &spelt);
+        }
+        left_out
     }
 
     /// Adds pieces that are spelt already, each after its link.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::collections::encoding::append;
-use crate::{Command, Directive, Hash, Key, KeyDigest, Request, Time};
+use crate::{Command, Directive, Hash, KeyDigest, Request, Time};
 
 /// What a request says about its key.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -34,11 +34,49 @@ impl Owner {
     }
 }
 
+/// The principal whose hash was last asked for. Most requests in a row have the same.
+#[derive(Default)]
+pub(crate) struct Owners(String, Owner);
+
+impl Owners {
+    fn of(&mut self, principal: &str) -> Owner {
+        if self.0 != principal {
+            principal.clone_into(&mut self.0);
+            self.1 = Owner::of(principal);
+        }
+        self.1
+    }
+}
+
 impl Claim {
-    pub fn of(request: &Request) -> Self {
-        let made = request.key.made_at();
-        let fingerprint = xxh3_64_with_seed(&request.argument, xxh3_64(request.method.as_bytes()));
-        Self { digest: request.digest(), fingerprint, made, owner: Owner::of(&request.principal) }
+    pub fn of(request: &Request, owners: &mut Owners) -> Self {
+        let made = request.made_at();
+        let fingerprint =
+            xxh3_64_with_seed(request.argument(), xxh3_64(request.method().as_bytes()));
+        Self { digest: request.digest(), fingerprint, made, owner: owners.of(request.principal()) }
+    }
+
+    /// No UUIDv7 is made at the end of time, so that stands for none.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; 40] {
+        let (mut bytes, made) = ([0; _], self.made.map_or(u64::MAX, |it| it.0));
+        bytes[..16].copy_from_slice(&self.digest.0);
+        bytes[16..].copy_from_slice(
+            [self.fingerprint, made, self.owner.0].map(u64::to_le_bytes).as_flattened(),
+        );
+        bytes
+    }
+
+    #[inline]
+    pub fn from_bytes(bytes: [u8; 40]) -> Self {
+        let word = |nth: usize| u64::from_le_bytes(bytes.as_chunks().0[nth]);
+        let made = Some(Time(word(3))).filter(|it| it.0 != u64::MAX);
+        Self {
+            digest: KeyDigest(bytes.as_chunks().0[0]),
+            fingerprint: word(2),
+            made,
+            owner: Owner(word(4)),
+        }
     }
 
     /// A directive's key is scoped by its principal and its kernel.
@@ -54,17 +92,5 @@ impl Claim {
         let digest = *Hash::of(&scope).0.first_chunk().expect("a hash is longer than a digest");
         let (fingerprint, owner) = (xxh3_64(&content), Owner::of(principal));
         Self { digest: KeyDigest(digest), fingerprint, made: key.made_at(), owner }
-    }
-}
-
-impl Key {
-    /// When it says that it was made, if it is a UUIDv7.
-    pub fn made_at(&self) -> Option<Time> {
-        match *self {
-            Key::Uuid(uuid) if uuid[6] >> 4 == 7 && uuid[8] >> 6 == 0b10 => {
-                Some(Time((u128::from_be_bytes(uuid) >> 80) as u64))
-            }
-            Key::Uuid(_) | Key::Text(_) => None,
-        }
     }
 }
