@@ -116,6 +116,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Where the time goes](where-the-time-goes.md): how the limit moved after split firms, and what is left.
 - [Where the time goes on 320 machines](time-on-320-machines.md): the limit, what the machines spend, why the last are last, and where it collapses.
 - [The beat](the-beat.md): when batches are cut, the end of the couriers, fewer hand-offs, and slow machines that lead.
+- [A leader's packets](carriers.md): streams that ride with batches, eight designs on 320 machines, and a collapse made of reads.
 - [Packets](packets.md): what one costs a small machine, three designs for streams, and time that hosts take.
 - [Hops](hops.md): the path of a slow settlement, eight designs measured in one run, and elections that never end.
 - [The cost of a batch](cost-of-a-batch.md): followers on standby, fewer polls and wake-ups, and the memory of 1,024 kernels.

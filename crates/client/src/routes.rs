@@ -120,27 +120,6 @@ impl Routes {
         let table = self.table.read();
         let hosts = kernel.and_then(|kernel| table.kernels.get(kernel as usize));
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
-        static TRIALS: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
-            std::env::var("CRANK_TRIALS")
-                .unwrap_or_default()
-                .split(',')
-                .filter_map(|it| it.parse().ok())
-                .collect()
-        });
-        static PICK: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| rand::random::<u16>().into());
-        let turn = || std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as usize / 3;
-        let via = (failures == 0 && !TRIALS.is_empty() && TRIALS[turn() % TRIALS.len()] & 256 != 0)
-            .then(|| *PICK);
-        if let Some(((pick, hosts), leader)) = via.zip(hosts).zip(leader) {
-            let mut followers = hosts.replicas.iter().filter(|it| !Arc::ptr_eq(it, leader));
-            let pick = pick + kernel.unwrap_or(0) as usize;
-            let follower =
-                pick.checked_rem(followers.clone().count()).and_then(|it| followers.nth(it));
-            if let Some(follower) = follower.filter(|it| it.is_responsive()) {
-                return follower.clone();
-            }
-        }
         match leader.filter(|leader| failures % 3 != 2 && leader.is_responsive()) {
             Some(leader) => leader.clone(),
             // Our own site may be the one that is cut off.

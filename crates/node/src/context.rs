@@ -49,8 +49,6 @@ pub struct Context {
     pub tally: Tally,
     /// The followers that carry for the leaders here, with their kernels.
     carriers: Vec<(KernelId, NodeId)>,
-    /// The leader for which this node has last carried something, and when.
-    pub carried_for: Option<(NodeId, Instant)>,
     next_write: WriteId,
 }
 
@@ -78,7 +76,7 @@ impl Context {
             beat: Beat::default(),
             tally: Tally::default(),
             carriers: Vec::new(),
-            carried_for: None,
+
             next_write: WriteId(1),
         }
     }
@@ -98,9 +96,7 @@ impl Context {
     pub fn send_by(&mut self, way: Way, to: NodeId, kernel: KernelId, body: Body) {
         let (first_hop, detour) = (way.first_hop(to), Detour::new(self.config.me, way, to));
         let message = Message { kernel, body, detour };
-        let has_rides =
-            self.carriers.iter().any(|&(_, it)| it == first_hop) || self.carries_for(first_hop);
-        match has_rides && message.can_ride() {
+        match message.is_stream() && self.carriers.iter().any(|&(_, it)| it == first_hop) {
             true => self.post_riding(first_hop, message),
             false => self.post(first_hop, message),
         }
@@ -111,18 +107,6 @@ impl Context {
         self.carriers.retain(|&(it, _)| it != kernel);
         self.carriers.extend(carriers.map(|carrier| (kernel, carrier)));
         self.beat.set_contended(self.is_contended());
-    }
-
-    /// Whether this node has just carried something to that leader.
-    pub fn carries_for(&self, node: NodeId) -> bool {
-        let is_recent = |at| self.since(at) < self.config.timing.heartbeat;
-        self.carried_for.is_some_and(|(leader, at)| leader == node && is_recent(at))
-    }
-
-    /// One of those that carry for a kernel's leader here.
-    pub fn carrier_of(&self, kernel: KernelId, pick: usize) -> Option<NodeId> {
-        let mut carriers = self.carriers.iter().filter(|it| it.0 == kernel).map(|it| it.1);
-        carriers.nth(pick.checked_rem(carriers.clone().count())?)
     }
 
     /// A carrier that is no member of that kernel, if there is one.

@@ -83,11 +83,19 @@ struct Sent {
     /// The node that it was handed to, and the route's edition then.
     first_hop: NodeId,
     edition: u64,
+    is_carried: bool,
     term: Option<u64>,
     /// When to ask about a call, or to repeat anything else.
     retry_at: Instant,
     /// If it was refused for load, no copy follows before then.
     rests_until: Instant,
+}
+
+impl Sent {
+    /// Whether the route that it took still holds.
+    fn is_current(&self, cx: &Context, kernel: KernelId) -> bool {
+        self.term.is_none() || self.edition == cx.routes.edition(kernel)
+    }
 }
 
 impl Door {
@@ -417,13 +425,18 @@ impl Pending {
             };
             return self.give_up(cx, kernel, Problem::new(Code::Timeout, detail));
         }
+        // To keep the route fresh would take more packets than the carriers save.
+        if self.sent.as_ref().is_some_and(|sent| {
+            sent.is_carried && sent.is_current(cx, kernel) && now < sent.retry_at
+        }) && cx.routes.leader(kernel).is_some()
+        {
+            return true;
+        }
         cx.routes.want(kernel, now);
         match cx.routes.live_leader(kernel, now) {
             Some(leader) => {
                 let awaited = |sent: &Sent| {
-                    let is_current =
-                        sent.term.is_none() || sent.edition == cx.routes.edition(kernel);
-                    is_current && (now < sent.retry_at || self.is_call())
+                    sent.is_current(cx, kernel) && (now < sent.retry_at || self.is_call())
                 };
                 if !self.sent.as_ref().is_some_and(awaited) {
                     self.abandon_try();
@@ -468,6 +481,7 @@ impl Pending {
             number: *numbers,
             first_hop,
             edition,
+            is_carried: way.is_carried(),
             term,
             retry_at,
             rests_until: cx.now.steady,
@@ -497,7 +511,7 @@ impl Pending {
         let (leader, carrier) = cx.routes.leader(kernel).zip(cx.carrier_to(kernel))?;
         let is_plain =
             cx.routes.way(kernel) == Way::Direct && ![cx.config.me, carrier].contains(&leader.node);
-        let is_plain = is_plain && cx.config.limits.trial & 8 == 0;
+
         is_plain.then_some((leader.node, Some(leader.term), Way::Carried(carrier, None)))
     }
 

@@ -307,12 +307,6 @@ impl Message {
         }
     }
 
-    /// Whether it may wait for the next packet between a leader and its carrier.
-    pub(crate) fn can_ride(&self) -> bool {
-        matches!(self.body, Body::Stream { .. } | Body::Return { response: Response::Reply(_), .. })
-            || self.is_input()
-    }
-
     /// Whether it is a packet from one kernel to another.
     pub fn is_stream(&self) -> bool {
         matches!(self.body, Body::Stream { .. })

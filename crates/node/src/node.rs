@@ -75,7 +75,11 @@ impl Node {
     /// Chooses among the designs that are being compared.
     pub fn set_trial(&mut self, trial: u32) {
         self.cx.config.limits.trial = trial;
-        self.cx.config.limits.beat = Duration::from_millis(if trial & 128 == 0 { 2 } else { 3 });
+        self.cx.config.limits.beat = Duration::from_micros(match trial & 384 {
+            0 => 2_000,
+            128 => 1_500,
+            _ => 1_000,
+        });
     }
 
     /// Takes note of an event.
@@ -271,18 +275,6 @@ impl Node {
         }
     }
 
-    /// Another node to which a client had better send a kernel's requests. That is its leader, unless the leader has
-    /// carriers: they take its clients' packets too. `pick` spreads clients over them.
-    pub fn better_door(&self, kernel: KernelId, pick: usize) -> Option<NodeId> {
-        let is_on = self.cx.config.limits.trial & (256 | 512) != 0;
-        match self.leader(kernel)? {
-            leader if leader == self.cx.config.me => {
-                self.cx.carrier_of(kernel, pick).filter(|_| is_on)
-            }
-            leader => Some(leader).filter(|_| !is_on || !self.cx.carries_for(leader)),
-        }
-    }
-
     /// This node's own chain hash for a batch that has passed its gate, if it still has that in
     /// memory. It does for every batch since the checkpoint that it loaded, up to the last 10,000.
     pub fn hash(&self, kernel: KernelId, batch: BatchIndex) -> Option<Hash> {
@@ -411,8 +403,7 @@ impl Node {
         let beat = self.cx.config.limits.beat;
         let is_ours = |replica: &Replica| replica.peers().contains(&next);
         match message.body {
-            _ if message.can_ride() && self.replicas.get(message.kernel).is_some_and(is_ours) => {
-                self.cx.carried_for = Some((next, self.cx.now.steady));
+            Body::Stream { .. } if self.replicas.get(message.kernel).is_some_and(is_ours) => {
                 self.cx.post_riding(next, message)
             }
             Body::Stream { carriage, .. } if carriage.may_wait => {

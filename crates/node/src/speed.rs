@@ -30,6 +30,9 @@ const WINDOWS: usize = 5;
 const SYNC_MARGIN_US: u64 = 3_000;
 /// The same for stolen time, in millionths.
 const STOLEN_MARGIN_PPM: u32 = 50_000;
+/// Even a good host takes up to this much from a machine that is full.
+const STOLEN_WHEN_FULL_PPM: u32 = 250_000;
+
 /// That is averaged over about so many windows.
 const STOLEN_WINDOWS: u32 = 20;
 /// But it is at least this part of what each of the last two has lost.
@@ -140,6 +143,11 @@ impl Speed {
     /// Whether its host takes so much more time than the other's that a lead should move.
     pub fn is_robbed_much_more_than(self, other: Self) -> bool {
         self.stolen_ppm.saturating_sub(STOLEN_MARGIN_PPM) / 2 > other.stolen_ppm
+    }
+
+    /// Whether its host takes more time than a full load explains.
+    pub fn is_mostly_robbed(self) -> bool {
+        self.stolen_ppm > STOLEN_WHEN_FULL_PPM
     }
 
     /// Whether a lead should not move back.

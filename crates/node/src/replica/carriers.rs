@@ -6,7 +6,6 @@
 //!
 //! - What it has for other kernels rides to a carrier with the next batch, and the carrier sends it on.
 //! - Other leaders send to a carrier, and that rides to the leader with the carrier's next acknowledgement.
-//! - It cuts a batch when the last one is answered, so that neither waits long for its ride.
 //!
 //! A leader then exchanges one packet a batch with each follower, however many peers and messages it has.
 //!
@@ -36,7 +35,8 @@ const DELAY_MAX: Duration = Duration::from_millis(100);
 const DELAY_MARGIN: Duration = Duration::from_millis(1);
 
 /// A carrier is silent once so many batches have been released without a word from it, and enough time has passed.
-const SILENT_BATCHES: u32 = 4;
+/// Under load, batches are slow and so is every answer.
+const SILENT_BATCHES: u32 = 12;
 
 /// With more packets than this many times the limit, even the carriers have too many, and streams get a beat.
 const CROWDED_FACTOR: u64 = 6;
@@ -88,11 +88,6 @@ impl Carriers {
         self.is_crowded
     }
 
-    /// Whether each has answered what was sent at that moment.
-    pub fn have_answered(&self, sent: Instant) -> bool {
-        self.followers.values().all(|it| !it.is_able || it.echo.ms() >= sent.ms())
-    }
-
     /// Counts a packet to or from a node outside the group. Carrying begins as soon as there are too many.
     pub fn count_packet(&mut self, cx: &mut Context) {
         self.packets += 1;
@@ -140,8 +135,7 @@ impl Carriers {
         self.quiet_ticks = if packets < limit / 2 { self.quiet_ticks + 1 } else { 0 };
         self.is_on &= self.quiet_ticks < TICKS_TO_STOP && cx.config.limits.trial & 64 == 0;
         self.quiet_ticks %= TICKS_TO_STOP;
-        self.is_crowded =
-            packets > limit.saturating_mul(CROWDED_FACTOR) && cx.config.limits.trial & 4 == 0;
+        self.is_crowded = packets > limit.saturating_mul(CROWDED_FACTOR);
 
         self.followers.retain(|node, _| followers.iter().any(|it| it.0 == *node));
         let robbed = if self.is_crowded { Vec::new() } else { most_robbed(followers) };
@@ -153,7 +147,7 @@ impl Carriers {
             let is_there = cx.since(follower.heard) < cx.config.timing.live_for()
                 && follower
                     .unanswered
-                    .is_none_or(|(_, batches)| follower.is_able || batches < SILENT_BATCHES * 4);
+                    .is_none_or(|(_, batches)| follower.is_able || batches < SILENT_BATCHES);
             follower.is_able = is_quick
                 && is_there
                 && !robbed.contains(&node)

@@ -8,8 +8,8 @@
 //! A fence also falls once its lease has run out and something waits behind it, and with its leader. The reader learns of
 //! that when it comes to lift it, and starts again. So no clock bears on the answer.
 //!
-//! Fences slow transactions down, and slow transactions make more reads need fences. So once they have held outputs back
-//! for more than a third of the time, a leader raises none for a while.
+//! Fences slow transactions down, and slow transactions make more reads need fences. So once outputs have been overdue
+//! behind them for more than a third of the time, a leader raises none for a while.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,7 +20,10 @@ use super::leader::intake::Origin;
 use crate::timing::FENCE_FORGOTTEN_AFTER;
 use crate::{Instant, NodeId};
 
-/// For each moment that outputs wait, so many must pass before the debt is paid.
+/// An output is overdue once it has waited this long. Fences overlap, so shorter ones cost no more than that, however many.
+const OVERDUE_AFTER: Duration = Duration::from_millis(25);
+
+/// For each moment that outputs are overdue, so many must pass before the debt is paid.
 const DEBT_FACTOR: u32 = 3;
 
 /// New fences are refused while it would take longer than the first to pay the debt, which never grows beyond the second.
@@ -60,16 +63,17 @@ struct Fence {
 /// Invariants: nothing of a later batch than a standing fence's has left. Both queues are in the order of their batches.
 pub struct Fences<T> {
     standing: VecDeque<Fence>,
-    waiting: VecDeque<(BatchIndex, T)>,
-    /// Since when something has waited, as far as that is not in the debt yet.
-    held_since: Option<Instant>,
+    /// With when each began to wait.
+    waiting: VecDeque<(BatchIndex, Instant, T)>,
+    /// The debt covers the time up to the first, and is paid at the second.
+    counted_until: Instant,
     paid_at: Instant,
 }
 
 impl<T> Fences<T> {
     pub fn new() -> Self {
-        let (standing, waiting, held_since, paid_at) = Default::default();
-        Self { standing, waiting, held_since, paid_at }
+        let (standing, waiting, counted_until, paid_at) = Default::default();
+        Self { standing, waiting, counted_until, paid_at }
     }
 
     /// Whether fences have lately held outputs back for so long that there is to be no new one.
@@ -98,27 +102,27 @@ impl<T> Fences<T> {
     }
 
     /// Takes something that has passed the gate, and gives it back if it may leave at once.
-    pub fn admit(&mut self, batch: BatchIndex, item: T) -> Option<T> {
+    pub fn admit(&mut self, batch: BatchIndex, item: T, now: Instant) -> Option<T> {
         if self.waiting.is_empty() && self.before(batch).next().is_none() {
             return Some(item);
         }
-        self.waiting.push_back((batch, item));
+        self.waiting.push_back((batch, now, item));
         None
     }
 
     /// The next thing that has waited and may now leave.
     pub fn pass(&mut self, now: Instant) -> Option<(BatchIndex, T)> {
-        let &(batch, _) = self.waiting.front()?;
-        if let Some(since) = self.held_since.take() {
-            self.paid_at =
-                (self.paid_at.max(since) + (now - since) * DEBT_FACTOR).min(now + DEBT_MAX);
+        let &(batch, came, _) = self.waiting.front()?;
+        let since = self.counted_until.max(came + OVERDUE_AFTER);
+        if since < now {
+            let paid_at = self.paid_at.max(since) + (now - since) * DEBT_FACTOR;
+            (self.counted_until, self.paid_at) = (now, paid_at.min(now + DEBT_MAX));
         }
         if self.deadline().is_some_and(|until| now < until) {
-            self.held_since = Some(now);
             return None;
         }
         while self.standing.pop_front_if(|fence| fence.batch < batch).is_some() {}
-        self.waiting.pop_front()
+        self.waiting.pop_front().map(|(batch, _, item)| (batch, item))
     }
 
     /// When the first thing that waits will leave at the latest.
@@ -136,7 +140,7 @@ impl<T> Fences<T> {
     }
 
     pub fn into_waiting(self) -> impl Iterator<Item = T> {
-        self.waiting.into_iter().map(|(_, item)| item)
+        self.waiting.into_iter().map(|(.., item)| item)
     }
 
     fn before(&self, batch: BatchIndex) -> impl Iterator<Item = &Fence> {
@@ -165,10 +169,10 @@ mod tests {
     fn what_follows_a_fence_leaves_in_order_when_it_is_lifted() {
         let mut fences = Fences::new();
         assert!(raise(&mut fences, 1, "a", 5, 0));
-        assert_eq!(fences.admit(BatchIndex(5), "read"), Some("read"));
-        assert_eq!(fences.admit(BatchIndex(6), "six"), None);
+        assert_eq!(fences.admit(BatchIndex(5), "read", at(0)), Some("read"));
+        assert_eq!(fences.admit(BatchIndex(6), "six", at(0)), None);
         assert!(raise(&mut fences, 2, "b", 6, 1));
-        assert_eq!(fences.admit(BatchIndex(7), "seven"), None);
+        assert_eq!(fences.admit(BatchIndex(7), "seven", at(0)), None);
         assert_eq!(fences.pass(at(2)), None);
 
         assert!(!fences.lift(reader(1), BatchIndex(6)), "that is another try's answer");
@@ -179,19 +183,20 @@ mod tests {
     }
 
     #[test]
-    fn fences_that_hold_outputs_back_for_over_a_third_of_the_time_get_a_rest() {
-        let needs_rest = |held_ms| {
+    fn fences_get_a_rest_if_outputs_are_overdue_for_over_a_third_of_the_time() {
+        let needs_rest = |(held_ms, period_ms)| {
             let mut fences = Fences::new();
-            for round in 0..100 {
-                assert!(raise(&mut fences, round, "a", round, round * 30));
-                assert_eq!(fences.admit(BatchIndex(round + 1), "later"), None);
-                assert_eq!(fences.pass(at(round * 30)), None);
+            for round in 0..6_000 / period_ms {
+                let began_ms = round * period_ms;
+                assert!(raise(&mut fences, round, "a", round, began_ms));
+                assert_eq!(fences.admit(BatchIndex(round + 1), "later", at(began_ms)), None);
                 assert!(fences.lift(reader(round), BatchIndex(round)));
-                assert!(fences.pass(at(round * 30 + held_ms)).is_some());
+                assert!(fences.pass(at(began_ms + held_ms)).is_some());
             }
-            [3_000, 3_500].map(|ms| fences.need_rest(at(ms)))
+            [6_000, 6_500].map(|ms| fences.need_rest(at(ms)))
         };
-        assert_eq!([10, 20].map(needs_rest), [[false, false], [true, false]]);
+        assert_eq!([(20, 20), (50, 100)].map(needs_rest), [[false, false]; 2]);
+        assert_eq!(needs_rest((75, 100)), [true, false]);
     }
 
     #[test]
@@ -201,7 +206,7 @@ mod tests {
         assert_eq!((fences.deadline(), fences.pass(at(900))), (None, None));
         assert!(fences.lift(reader(1), BatchIndex(5)));
 
-        assert_eq!(fences.admit(BatchIndex(6), "six"), None);
+        assert_eq!(fences.admit(BatchIndex(6), "six", at(0)), None);
         assert_eq!(fences.deadline(), Some(at(50)));
         assert_eq!(fences.pass(at(900)), Some((BatchIndex(6), "six")));
         assert!(!fences.lift(reader(2), BatchIndex(5)));
@@ -211,7 +216,7 @@ mod tests {
     fn no_reader_of_an_actor_sees_what_anothers_fence_hides() {
         let mut fences = Fences::new();
         assert!(raise(&mut fences, 1, "a", 5, 0));
-        assert_eq!(fences.admit(BatchIndex(6), "six"), None);
+        assert_eq!(fences.admit(BatchIndex(6), "six", at(0)), None);
         assert!(!raise(&mut fences, 2, "a", 6, 1));
         assert!(fences.lift(reader(1), BatchIndex(5)));
         assert!(raise(&mut fences, 3, "a", 6, 2));

@@ -21,6 +21,8 @@ pub struct Carriage {
     pub is_crowded: bool,
     /// Those of either end have, so this packet may wait for the stream's next.
     pub may_wait: bool,
+    /// It is a probe, but only because an acknowledgement is late. What it has overtaken may yet come.
+    pub is_patient: bool,
 }
 
 /// The sending side.
@@ -53,13 +55,13 @@ impl Path {
         is_crowded: bool,
         now: Instant,
     ) -> (Way, Carriage) {
-        let is_replacement = std::mem::take(&mut self.ours.is_replacement);
+        let Carriage { is_replacement, is_patient, .. } = self.ours;
         let may_wait = is_crowded || self.theirs.is_crowded;
-        self.ours = Carriage { carrier, is_replacement: false, is_crowded, may_wait };
+        self.ours = Carriage { carrier, is_crowded, may_wait, ..Carriage::default() };
         let best = self.best();
         self.failed.take_if(|(way, _)| *way != best);
         let way = if now < self.direct_until || self.failed.is_some() { Way::Direct } else { best };
-        (way, Carriage { is_replacement, ..self.ours })
+        (way, Carriage { is_replacement, is_patient, ..self.ours })
     }
 
     /// Notes what the other end says. True if what was sent before may be lost.
@@ -71,6 +73,15 @@ impl Path {
     pub fn lose(&mut self, node: NodeId) -> bool {
         self.ours.is_replacement |= self.ours.carrier == Some(node);
         self.ours.is_replacement
+    }
+
+    /// The next packet is a probe for no other reason than a late acknowledgement.
+    pub fn be_patient(&mut self) {
+        self.ours.is_patient = true;
+    }
+
+    pub fn has_carriers(&self) -> bool {
+        self.best() != Way::Direct
     }
 
     /// One end waits for an acknowledgement, so the answer had better go directly.
@@ -111,7 +122,7 @@ impl Arrivals {
         if std::mem::replace(&mut self.way, way) != way && self.early.is_empty() {
             self.settled_at = cx.now.steady + cx.config.timing.overtaken_within();
         }
-        if packet.first <= next || packet.probe || cx.now.steady >= self.settled_at {
+        if packet.first <= next || cx.now.steady >= self.settled_at {
             return Some(packet);
         }
         let place = self.early.partition_point(|it| it.first <= packet.first);

@@ -58,7 +58,7 @@ impl Replica {
     pub(super) fn pass_gate(&mut self, cx: &mut Context) {
         while let Some((batch, held)) = self.gate.pass() {
             let held = match self.role.lead_mut() {
-                Some(lead) if heeds_fences(&held) => lead.fences.admit(batch, held),
+                Some(lead) if heeds_fences(&held) => lead.fences.admit(batch, held, cx.now.steady),
                 _ => Some(held),
             };
             if let Some(held) = held {

@@ -76,6 +76,8 @@ struct Stream {
     is_ack_put_off: bool,
     path: Path,
     arrivals: Arrivals,
+    /// The route's, when the last packet was sent.
+    edition: u64,
     /// When to probe, if `acked` is still short of `sent` then.
     probe_at: Instant,
     probes: u32,
@@ -184,8 +186,9 @@ impl Streams {
             self.probe(cx, peer);
         }
         let stream = self.streams.entry(peer).or_default();
-        let is_known = self.early.is_none() && packet.era == stream.era;
-        let next = if is_known { stream.queued_through(cx) + 1 } else { u64::MAX };
+        let expects_loss = packet.probe && !carriage.is_patient;
+        let may_wait = self.early.is_none() && packet.era == stream.era && !expects_loss;
+        let next = if may_wait { stream.queued_through(cx) + 1 } else { u64::MAX };
         let admitted = stream.arrivals.admit(cx, (packet, way), next);
         self.unsettled.extend(admitted.is_none().then_some(peer));
         admitted
@@ -283,7 +286,10 @@ impl Streams {
 
     /// A peer has a new leader, or there is a new way to it. It may have missed anything.
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
-        if let Some(stream) = self.streams.get_mut(&peer) {
+        // What is carried has not depended on the link that works again.
+        let edition = cx.routes.edition(peer);
+        let is_affected = |it: &&mut Stream| !it.path.has_carriers() || it.edition != edition;
+        if let Some(stream) = self.streams.get_mut(&peer).filter(is_affected) {
             (stream.resent, stream.probes) = (None, 0);
             stream.path.hear(Carriage::default());
             if stream.acked < stream.sent || stream.owes_ack {
@@ -339,6 +345,7 @@ impl Streams {
         for peer in self.peers(|it| it.acked < it.sent && it.probe_at + slack <= now) {
             cx.routes.want(peer, now);
             cx.remark(self.me, Remark::StreamStalled(peer));
+            self.streams.entry(peer).or_default().path.be_patient();
             self.probe(cx, peer);
         }
         for peer in self.peers(|_| true) {
@@ -413,6 +420,7 @@ impl Streams {
         let stream = self.streams.entry(peer).or_default();
         match leader {
             Some(receiver) => {
+                stream.edition = cx.routes.edition(peer);
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
                 (stream.untold_bytes, stream.is_ack_put_off) = (0, false);

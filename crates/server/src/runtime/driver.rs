@@ -202,7 +202,7 @@ impl Driver {
     fn end(&mut self, ticket: Ticket, reply: Reply) {
         let waiting = self.waiting.remove(&ticket).expect("an operation has exactly one reply");
         self.waiting_bytes -= waiting.bytes;
-        let elsewhere = self.node.better_door(waiting.kernel, ticket.0 as usize);
+        let elsewhere = self.node.leader(waiting.kernel).filter(|&leader| leader != self.me);
         self.hands.inbox.leaders().note(waiting.kernel, elsewhere);
         let reply = match reply {
             // Whatever became of a read, it had no effect.

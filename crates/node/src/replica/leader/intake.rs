@@ -156,6 +156,11 @@ impl Intake {
             && majority(sample) == Some(Sender::of_method(request))
     }
 
+    /// Whether it has refused requests for load in about the last second.
+    pub fn is_refusing(&self) -> bool {
+        self.refusals.are_recent()
+    }
+
     /// Why requests are being refused for load, if any are.
     pub fn overload(&self, waits: Waits) -> Option<String> {
         self.refusals.describe(&self.room, waits)

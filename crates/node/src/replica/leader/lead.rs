@@ -58,7 +58,7 @@ pub struct Lead {
     /// When it last cut a batch, or served a read that needs heartbeats.
     stirred: Instant,
     last_cut: Instant,
-    last_release: Instant,
+
     /// The last batch that was told to take a checkpoint.
     pub checkpoint: BatchIndex,
     /// When the kernel's next timer falls due, or the beat that inputs or reads wait for.
@@ -88,19 +88,6 @@ impl Lead {
         .into_iter()
         .flatten()
         .fold(self.next_heartbeat, Ord::min)
-    }
-
-    /// Until when the next batch waits for the last one's answers. They bring what the carriers have gathered, and free
-    /// the packets that ride with it.
-    fn answers_awaited_until(&self, cx: &Context, in_flight: u64) -> Instant {
-        let (carriers, period) = (self.streams.carriers(), cx.beat.period());
-        let latest = self.last_cut + period * 2;
-        match in_flight {
-            _ if !carriers.are_at_work() || cx.config.limits.trial & 2 != 0 => Instant::default(),
-            0 if carriers.have_answered(self.last_cut) => Instant::default(),
-            0 => latest.min(self.last_release + period / 4),
-            _ => latest,
-        }
     }
 
     fn take_idle_acks(&mut self) {
@@ -148,7 +135,7 @@ impl Replica {
             standstill: Standstill::default(),
             stirred: now,
             last_cut: now,
-            last_release: now,
+
             checkpoint: BatchIndex::default(),
             wake: None,
             has_cut: false,
@@ -289,7 +276,7 @@ impl Replica {
         let Some(lead) = self.role.lead_mut().filter(|lead| outputs.batch >= lead.first) else {
             return;
         };
-        lead.last_release = cx.now.steady;
+
         cx.tally.batches += 1;
         cx.tally.deliveries += outputs.deliveries;
         lead.intake.credits().ran(&outputs);
@@ -357,11 +344,6 @@ impl Replica {
                 lead.last_cut + self.keeper.pause(&limits, cx.config.timing.longest_batch_pause());
             if now < allowed {
                 wake = Some(allowed);
-                break;
-            }
-            let answered_by = lead.answers_awaited_until(cx, in_flight);
-            if now < answered_by && !pressure.runnable {
-                wake = Some(answered_by);
                 break;
             }
             if let Err(next) = cx.beat.take(&limits, now)

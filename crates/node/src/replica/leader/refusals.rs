@@ -33,6 +33,10 @@ impl Refusals {
         detail.clone_into(&mut self.current.detail);
     }
 
+    pub fn are_recent(&self) -> bool {
+        [&self.current, &self.last].iter().any(|it| it.by_leader + it.by_kernel > 0)
+    }
+
     pub fn tick(&mut self, now: Instant) {
         if now - self.since >= PERIOD {
             (self.since, self.last) = (now, std::mem::take(&mut self.current));

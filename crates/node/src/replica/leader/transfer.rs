@@ -143,6 +143,7 @@ impl Replica {
         let (now, timing, me) = (cx.now.steady, cx.config.timing, cx.config.me);
         let (has_kernel, is_hemmed_in) = (self.executor.has_kernel(), self.is_hemmed_in(cx));
         let can_lead = has_kernel && self.is_fit(cx) && !is_hemmed_in;
+        let is_overloaded = self.role.lead()?.intake.is_refusing();
         let (is_behind, near_enough) = (self.is_behind(), NEAR_ENOUGH + self.round_trips.batches());
         let (Lead { quorum, transfer, .. }, members) = (self.role.lead_mut()?, &self.members);
 
@@ -198,6 +199,7 @@ impl Replica {
             return Some(successor);
         }
 
+        // A host takes more from a machine that asks for all it can get, and would from the successor too.
         let placement = &cx.config.placement;
         let is_free = |node| !placement.is_control(self.id) && placement.is_only_for(node, self.id);
         let spared = ready.clone().filter_map(|(node, follower)| {
@@ -205,10 +207,10 @@ impl Replica {
             (ours.is_robbed_much_more_than(its)
                 && !its.is_slower_than(ours)
                 && is_free(node)
-                && (cx.config.limits.trial & 32 == 0 || ours.stolen_ppm() > 150_000))
-                .then_some((its.stolen_ppm(), node))
+                && (!is_overloaded || ours.is_mostly_robbed()))
+            .then_some((its.stolen_ppm(), node))
         });
-        if let Some((_, successor)) = spared.min().filter(|_| cx.config.limits.trial & 16 == 0) {
+        if let Some((_, successor)) = spared.min() {
             // No other would be given the lead back without a reason.
             if members.wanted[0] == me {
                 self.reluctance.begin(cx);
