@@ -28,7 +28,7 @@ use crate::escrow::{
     is_predecessors, note_undo, objection_to_destroy, own_all,
 };
 use crate::guest::Halt;
-use crate::messages::txn::Setback;
+use crate::messages::txn::{Deadline, Setback};
 use crate::parts::ESCROW;
 use crate::parts::rows::Rows;
 use crate::txn::holds::{Holds, Sums};
@@ -56,13 +56,23 @@ pub(super) enum Lines {
     Passes,
     /// It may take only what is left after the older places, and waits otherwise.
     Waits,
-    /// The same, but its deadline was at this time, so a refusal is its answer.
-    LastTry(Time),
+    /// The same, but a refusal is its answer. If it has waited for the asset in this place of its changes, that must have come before this time.
+    LastTry(Option<(usize, Time)>),
 }
 
 impl Lines {
-    pub fn until(deadline: Time, now: Time) -> Self {
-        if now < deadline { Self::Waits } else { Self::LastTry(deadline) }
+    pub fn until(
+        deadline: &Deadline,
+        now: Time,
+        party: Address<'_>,
+        changes: &[Change<'_>],
+    ) -> Self {
+        if now < deadline.at {
+            return Self::Waits;
+        }
+        let lacks = deadline.lacks.as_deref().filter(|_| deadline.party.address() == party);
+        let place = changes.iter().position(|it| Some(it.0) == lacks);
+        Self::LastTry(place.map(|place| (place, deadline.at)))
     }
 }
 
@@ -507,8 +517,9 @@ impl Part<'_, '_, '_> {
                 .attempt(action, changes)
                 .map(|()| Decision::Done);
         }
-        if let Lines::LastTry(deadline) = manner.lines
-            && let Some(asset) = self.side(changes, manner.birth).is_funded_from(deadline.0)
+        if let (Lines::LastTry(Some((place, deadline))), Some(birth)) = (manner.lines, manner.birth)
+            && let Some(&(asset, ..0)) = changes.get(place)
+            && self.store().funded_ms(asset, birth).is_some_and(|ms| ms >= deadline.0)
         {
             return Ok(Decision::Refused(Refusal::Short(asset)));
         }
@@ -579,15 +590,15 @@ impl Crank<'_> {
             SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
         for of_one in held.chunk_by(|a, b| a.0 == b.0) {
             self.with_part(of_one[0].0, TaskId(0), |part| {
-                for &(_, asset, hold) in of_one {
-                    let (held, change) = ([hold.lowest, hold.highest], sums.of(hold));
-                    match part.branch() {
-                        Some(number) => {
-                            Branch::load(part.store(), number).settle(asset, held, change)
-                        }
-                        None => part.home().settle(asset, held, change),
-                    }
+                let ends =
+                    of_one.iter().map(|it| (it.1, [it.2.lowest, it.2.highest], sums.of(it.2)));
+                if let Some(number) = part.branch() {
+                    return ends.for_each(|it| {
+                        Branch::load(part.store(), number).settle(it.0, it.1, it.2)
+                    });
                 }
+                let mut home = part.home();
+                ends.for_each(|(asset, held, change)| home.settle(asset, held, change));
             })?;
         }
         Ok(())
