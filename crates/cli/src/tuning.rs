@@ -11,6 +11,9 @@ use serde::Serialize;
 
 use crate::report::Usage;
 
+/// A packet out and one in cost a small virtual machine about 200 µs, so these take a tenth of a core.
+const DIRECT_PACKETS_A_CORE: u32 = 500;
+
 /// Whatever is not given keeps the default of the part that uses it.
 #[derive(Clone, clap::Args, Serialize)]
 #[command(next_help_heading = "Tuning (docs/operations/running.md gives the defaults)")]
@@ -34,6 +37,9 @@ pub struct Tuning {
     /// Requests that one kernel lets wait for their turn
     #[arg(long, env = "CRANK_QUEUED_REQUESTS", value_name = "N")]
     queued_requests: Option<NonZeroUsize>,
+    /// With more packets a second to and from other kernels, a leader has its followers carry them
+    #[arg(long, env = "CRANK_DIRECT_PACKETS", value_name = "N")]
+    direct_packets: Option<u32>,
     /// A batch takes no more inputs once it is this large
     #[arg(long, env = "CRANK_BATCH_BYTES", value_name = "BYTES")]
     batch_bytes: Option<NonZeroUsize>,
@@ -132,6 +138,8 @@ impl Tuning {
         let mut limits = Limits::default();
         set(&mut limits.operations, self.operations);
         set(&mut limits.queued_requests, self.queued_requests);
+        let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
+        limits.direct_packets = self.direct_packets.unwrap_or(DIRECT_PACKETS_A_CORE * cores);
         set(&mut limits.batch_bytes, self.batch_bytes);
         set(&mut limits.checkpoint_bytes, self.checkpoint_bytes);
         set(&mut limits.checkpoint_fuel, self.checkpoint_fuel);

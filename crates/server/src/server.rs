@@ -46,9 +46,6 @@ use crate::timeouts::server::{
 use crate::tracer::Tracer;
 use crate::{Settings, listen, succession};
 
-/// A packet out and one in cost a small virtual machine about 200 µs, so these take a tenth of a core.
-const DIRECT_PACKETS_A_CORE: u32 = 500;
-
 /// Why a server did not start. It has changed nothing that was on its disk.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -319,8 +316,6 @@ fn start(
     let (timing, mut limits) = (settings.timing, settings.limits);
     limits.operations = limits.operations.div_ceil(mail.len());
     let mut drivers = Vec::new();
-    let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
-    limits.direct_packets = DIRECT_PACKETS_A_CORE * cores;
     let switch = |name| std::env::var(name).ok()?.parse::<u32>().ok();
     limits.trial = switch("CRANK_TRIAL").unwrap_or(0);
     for (shard, mail) in shards.iter().zip(mail) {
