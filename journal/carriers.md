@@ -95,4 +95,4 @@ That needs the kernel to follow every crank's actors. With carriers, the peak's 
 
 - **The peak's p99 of 50 ms.** A trade on one kernel takes 11.5 ms, and one that crosses 33, so each further batch costs about 10.5: 1.7 to gather, 3.6 to save, two rides and three links. The target of 30 is below that trade's median.
 - **A leader's other 1,350 packets** are its clients'.
-- **Overload.** At 900,000 a second, kernels' threads had a quarter of a core beside 7,000 packets, carriers were dropped as silent, and less settled than at 450,000. Those causes were addressed after that run. Clients also repeat what is refused, so their waits reach the timeout whatever a leader does.
+- **Overload.** At 900,000 a second, kernels' threads had a quarter of a core beside 7,000 packets, carriers were dropped as silent, and less settled than at 450,000. Those causes were addressed after that run, in `308a9ccc`, which has switches for shorter beats. Clients also repeat what is refused, so their waits reach the timeout whatever a leader does.

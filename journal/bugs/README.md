@@ -583,7 +583,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k56-repaired-halt-comes-back](k56-repaired-halt-comes-back.md): A replica halts for a divergence that was repaired long before.
 - [k57-starved-cluster-settles-little](k57-starved-cluster-settles-little.md): A starved cluster settled almost nothing in a surge (K57). **Fixed in part.**
 - [k58-requests-given-up-at-half-load](k58-requests-given-up-at-half-load.md): Some loads have requests given up at half of saturation (K58). **No bug.**
-- [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines, and has not been tried there since (K59). **Open.**
+- [k59-full-load-on-320-machines](k59-full-load-on-320-machines.md): The full load collapsed on 320 machines (K59). **Fixed.**
 - [k6-old-cluster-runs-on](k6-old-cluster-runs-on.md): After a restore, the old cluster can run on beside the new one.
 - [k60-timer-blocks-every-close](k60-timer-blocks-every-close.md): One reminder held up every close.
 - [k61-two-flips-stop-two-voters](k61-two-flips-stop-two-voters.md): Two flipped bits stopped a kernel with two voters. **The rest is an assumption.**

@@ -1,3 +1,4 @@
-# The full load collapsed on 320 machines, and has not been tried there since (K59)
+# The full load collapsed on 320 machines (K59)
 
-**Open.** At c45a34cd, [79,000 of 134,000 trades a second settled](../../docs/performance.md). Several causes have been fixed, but only on 40 machines. Only a run at full size can settle it.
+**Fixed.** At c45a34cd, 79,000 of 134,000 trades a second settled. At `520cdd7d` all settle on those machines, with clearing skew or uniform trades, and three times as many with clearing skew.
+[The journal](../carriers.md) has the causes and the runs. Their waits still miss the target.

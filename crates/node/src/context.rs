@@ -118,8 +118,7 @@ impl Context {
 
     /// Sends a message between a leader and its carrier, with the next batch or its acknowledgement.
     pub fn post_riding(&mut self, to: NodeId, message: Message) {
-        let beats = if self.config.limits.trial & 1 == 0 { RIDE_BEATS } else { 0 };
-        self.post_paced(to, self.config.limits.beat * beats, message);
+        self.post_paced(to, self.config.limits.beat * RIDE_BEATS, message);
     }
 
     /// Answers a door, by the way that its latest try came. A leader gives its term and its time.

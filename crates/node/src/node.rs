@@ -72,16 +72,6 @@ impl Node {
         self.cx.set_time(now);
     }
 
-    /// Chooses among the designs that are being compared.
-    pub fn set_trial(&mut self, trial: u32) {
-        self.cx.config.limits.trial = trial;
-        self.cx.config.limits.beat = Duration::from_micros(match trial & 384 {
-            0 => 2_000,
-            128 => 1_500,
-            _ => 1_000,
-        });
-    }
-
     /// Takes note of an event.
     pub fn handle(&mut self, now: Now, event: Event) {
         self.cx.set_time(now);

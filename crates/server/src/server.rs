@@ -316,8 +316,7 @@ fn start(
     let (timing, mut limits) = (settings.timing, settings.limits);
     limits.operations = limits.operations.div_ceil(mail.len());
     let mut drivers = Vec::new();
-    let switch = |name| std::env::var(name).ok()?.parse::<u32>().ok();
-    limits.trial = switch("CRANK_TRIAL").unwrap_or(0);
+
     for (shard, mail) in shards.iter().zip(mail) {
         let logs =
             saved.extract_if(.., |&kernel, _| shards.of_kernel(kernel) == shard.index).collect();

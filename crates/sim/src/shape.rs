@@ -116,7 +116,6 @@ impl Shape {
                 batches_in_flight: chance.between(1..=12),
                 beat: std::time::Duration::from_micros(chance.between(0..=3000)),
                 direct_packets: 0,
-                trial: 0,
                 batch_bytes: chance.scale(64..=65_535) as usize,
                 batch_fuel: chance.scale(100_000..=fuel_max),
                 checkpoint_bytes: chance.scale(512..=65_535),

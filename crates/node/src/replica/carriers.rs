@@ -91,7 +91,7 @@ impl Carriers {
     /// Counts a packet to or from a node outside the group. Carrying begins as soon as there are too many.
     pub fn count_packet(&mut self, cx: &mut Context) {
         self.packets += 1;
-        if !self.is_on && self.packets > limit(cx) && cx.config.limits.trial & 64 == 0 {
+        if !self.is_on && self.packets > limit(cx) {
             self.is_on = true;
             self.announce(cx);
         }
@@ -133,7 +133,7 @@ impl Carriers {
     pub fn tick(&mut self, cx: &mut Context, followers: &[(NodeId, Option<Speed>)]) {
         let (packets, limit) = (std::mem::take(&mut self.packets), limit(cx));
         self.quiet_ticks = if packets < limit / 2 { self.quiet_ticks + 1 } else { 0 };
-        self.is_on &= self.quiet_ticks < TICKS_TO_STOP && cx.config.limits.trial & 64 == 0;
+        self.is_on &= self.quiet_ticks < TICKS_TO_STOP;
         self.quiet_ticks %= TICKS_TO_STOP;
         self.is_crowded = packets > limit.saturating_mul(CROWDED_FACTOR);
 

@@ -115,16 +115,6 @@ impl Driver {
             return;
         }
         if let Some(usage) = usage {
-            static TRIALS: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
-                std::env::var("CRANK_TRIALS")
-                    .unwrap_or_default()
-                    .split(',')
-                    .filter_map(|it| it.parse().ok())
-                    .collect()
-            });
-            if let Some(turn) = (now.wall.0 as usize / 3_000).checked_rem(TRIALS.len()) {
-                self.node.set_trial(TRIALS[turn]);
-            }
             self.node.handle(now, Event::Usage(usage));
             self.metrics.is_contended.store(self.node.is_contended(), Relaxed);
         }

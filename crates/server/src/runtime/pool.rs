@@ -92,9 +92,7 @@ impl<J: Send + 'static> Pool<J> {
 /// Only on Linux does a thread have a priority of its own. If it cannot be changed, that costs only speed.
 fn lower_priority() {
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(
-            std::env::var("CRANK_NICE").ok().and_then(|it| it.parse().ok()).unwrap_or(NICENESS),
-        );
+        let _ = rustix::process::nice(NICENESS);
     }
 }
 
