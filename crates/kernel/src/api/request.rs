@@ -74,6 +74,12 @@ impl Request {
         Self { bytes: bytes.into(), ..request }
     }
 
+    /// The reverse of [`bytes`](Self::bytes).
+    pub fn copy_of(bytes: &[u8]) -> Option<Self> {
+        let request = Self::locate(bytes).filter(|it| it.argument.end as usize == bytes.len())?;
+        Some(Self { bytes: Bytes::copy_from_slice(bytes), ..request })
+    }
+
     /// The one with which the rest of a buffer begins. It shares that buffer.
     pub(crate) fn read(buffer: &Bytes, rest: &mut Reader<'_>) -> Option<Self> {
         let request = Self::locate(rest.0)?;

@@ -434,7 +434,10 @@ fn parse(
     line: Result<&[u8], TooLong>,
 ) -> Result<(ActorRequest, u64, Option<Box<Context>>), ApiError> {
     let text = line.map_err(|TooLong| ApiError::too_large("a line", JSON_BYTES_MAX))?;
-    let line: Line<'_> = serde_json::from_slice(text).map_err(|error| match text.contains(&0) {
+    // Checked as a whole, which is quicker than string by string.
+    let line =
+        str::from_utf8(text).map_or_else(|_| serde_json::from_slice(text), serde_json::from_str);
+    let line: Line<'_> = line.map_err(|error| match text.contains(&0) {
         true => ApiError::bad_json(error).advising("bad_json", "a batch must be UTF-8, not UTF-16"),
         false => ApiError::bad_json(error),
     })?;
