@@ -134,6 +134,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [What a request costs at the edges](cost-at-the-edges.md): the generator, the server's HTTP, and the three clients.
 - [One feed for an app, and sinks](sinks.md): Postgres exactly once, and which client for Kafka.
 - [Questions in SQL](sql.md): DuckDB as a child, at a cut that only reads the cluster.
+- [A settlement's cost outside the kernel](outside-the-kernel.md): shards that share a thread, cheaper packing, and a generator without futures.
 - [Five clients](five-clients.md): Go and Java, the table of cases, generated clients, and what each costs.
 - [Sign-on](sign-on.md): an OpenID Connect issuer's tokens, its keys, and its outages.
 - [Spans across kernels](opentelemetry.md): following a request for OpenTelemetry, outside the history.
