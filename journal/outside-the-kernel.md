@@ -28,12 +28,12 @@ next by a third. Shares of a profile and counts of instructions are better than 
 | Three of five replicas keep an index, and not four. Every majority still has one | A quarter of the index's CPU and disk there, by count |
 | History is packed in frames of 1 MiB, with a context that the thread keeps | Not measured in a node. zstd had spent 25% of the archives' time in the variant for a window that has wrapped round. A real segment is 1.4% larger |
 | Pieces of checkpoints are packed at level -1 | zstd's own benchmark, on real pieces: 555 MB/s against 276, and 15% larger |
-| A leader's waiting doors lie in a row, a request that ends in its first crank is never watched, tickets are places in a slab, and a replica is prefetched when it is first stirred | Not measured apart. Hash tables left the node's profile's first sixteen entries, and `Replica::poll` went from 2.7% to 1.7% |
+| A leader's waiting doors lie in a row, a request that ends in its first crank is never watched, tickets are places in a slab, and a replica is prefetched when it is first stirred | Not measured apart. Hash tables left the node's profile's first sixteen entries, and `Replica::poll` went from 2.7% to 1.7%, but in a run with more time in the system |
 | A call passes to the node's thread as the bytes of its request, and the clocks are read once for a run of them | Not measured. It spares two encodings and two readings of a clock |
 
 ## The generator
 
-A third of its time went into fetching futures that had left the cache. Each request also took a lock that all threads share, to see whether the token had changed.
+A fifth of its time went into futures and channels that had left the cache. Each request also took a lock that all threads share, to see whether the token had changed.
 
 | Change | By itself |
 |---|---|
