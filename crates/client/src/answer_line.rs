@@ -21,7 +21,7 @@ pub(crate) fn read_line(line: &[u8]) -> serde_json::Result<(u64, Told)> {
     }
 }
 
-/// Reads a call's result as nodes write it, in a third of the time that [`read_any`] takes. It gives nothing for any other line.
+/// Reads a call's result as nodes write it, without the cost of [`read_any`]. It gives nothing for any other line.
 fn read_usual(text: &str) -> Option<(u64, Answer)> {
     let mut rest = Rest(text);
     let index = rest.after(r#"{"index":"#)?.number()?;

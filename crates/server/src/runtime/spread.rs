@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 const WINDOW: Duration = Duration::from_millis(32);
 /// They part when the thread uses this share of a core in a window, since events then often wait for it.
 const BUSY: f64 = 0.6;
-/// They join again when all threads together have used less than this, for so long. One thread does the same work for about a third less.
+/// They join again when all threads together have used less than this, for so long. One thread does the same work for about a fifth less.
 const CALM: f64 = 0.7;
 const CALM_FOR: Duration = Duration::from_millis(500);
 
