@@ -1,6 +1,6 @@
 //! The [inputs of a recovery](crate::api::recovery). A request that is redone keeps its id, and either runs or is only given its answer.
 
-use crank_abi::FailureKind;
+use crank_abi::{Failure, FailureKind};
 
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::origin::Account;
@@ -9,7 +9,7 @@ use crate::messages::message::{Handle, Waiter};
 use crate::state::State;
 use crate::{
     ActorId, Attempt, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput, Redo,
-    RequestId, Time,
+    RequestId, Source, Time,
 };
 
 impl State {
@@ -88,13 +88,12 @@ impl State {
             .apps
             .vat_of(actor.address())
             .map(|vat| Handle { vat, waiter: Waiter::Client(request.key) });
-        if handle.is_some_and(|it| self.txns.answering(it).is_some())
-            && self.queue_cancel((request, None), (attempt, None), work).is_ok()
-        {
+        if let Some(txn) = handle.and_then(|it| self.txns.answering(it)) {
             self.restores.withdrawn.insert(request.key);
-        } else {
-            work.notices.push(Notice::Done(attempt));
+            let failure = Failure::new(FailureKind::Cancelled, "a recovery has withdrawn it");
+            self.fail_at_once(txn, failure, Source::Request(attempt));
         }
+        work.notices.push(Notice::Done(attempt));
     }
 
     /// Frees the keys of the requests that this batch has withdrawn. One that was decided first stands.
