@@ -75,7 +75,11 @@ impl Node {
     /// Chooses among the designs that are being compared.
     pub fn set_trial(&mut self, trial: u32) {
         self.cx.config.limits.trial = trial;
-        self.cx.config.limits.beat = Duration::from_millis(if trial & 128 == 0 { 2 } else { 3 });
+        self.cx.config.limits.beat = Duration::from_micros(match trial & 384 {
+            0 => 2_000,
+            128 => 1_500,
+            _ => 1_000,
+        });
     }
 
     /// Takes note of an event.
@@ -399,8 +403,7 @@ impl Node {
         let beat = self.cx.config.limits.beat;
         let is_ours = |replica: &Replica| replica.peers().contains(&next);
         match message.body {
-            _ if message.can_ride() && self.replicas.get(message.kernel).is_some_and(is_ours) => {
-                self.cx.carried_for = Some((next, self.cx.now.steady));
+            Body::Stream { .. } if self.replicas.get(message.kernel).is_some_and(is_ours) => {
                 self.cx.post_riding(next, message)
             }
             Body::Stream { carriage, .. } if carriage.may_wait => {
