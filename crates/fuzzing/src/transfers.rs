@@ -93,7 +93,7 @@ impl Market {
         let at = self.home(&actor);
         let (key, method) = (Key::Text(self.kernels[at].batch().to_string()), method);
         let argument = serde_cbor_2::to_vec(&argument).unwrap();
-        let request = Request::new("", &key, actor.address(), &method, &argument);
+        let request = Request::new("", &key, actor.address(), method, &argument);
         self.run(at, vec![Input::Request(request)]);
         (at, self.kernels[at].batch())
     }
