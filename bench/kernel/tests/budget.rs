@@ -1,6 +1,6 @@
 //! Fails if a settlement has become a tenth dearer, in fuel or in instructions.
 //!
-//! Valgrind counts the instructions inside `Kernel::run`, so a busy machine changes nothing. They are those of the tests'
+//! Valgrind counts the instructions that decode and run batches, so a busy machine changes nothing. They are those of the tests'
 //! profile, which inlines less than a release. If a rise is worth its price, or the count has fallen, record the new figure.
 
 use std::process::Command;
@@ -16,15 +16,15 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "small", &Recorded { fuel: 55_400, instructions: 102_400 });
-    check("tidewater-five", "small", &Recorded { fuel: 86_400, instructions: 169_000 });
+    check("tidewater", "small", &Recorded { fuel: 55_600, instructions: 92_800 });
+    check("tidewater-five", "small", &Recorded { fuel: 86_500, instructions: 157_000 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "streams", &Recorded { fuel: 108_800, instructions: 267_700 });
-    check("tidewater-five", "streams", &Recorded { fuel: 87_300, instructions: 217_900 });
+    check("tidewater", "streams", &Recorded { fuel: 109_400, instructions: 257_000 });
+    check("tidewater-five", "streams", &Recorded { fuel: 87_700, instructions: 217_200 });
 }
 
 fn check(app: &str, workload: &str, recorded: &Recorded) {

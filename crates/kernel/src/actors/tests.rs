@@ -83,7 +83,7 @@ fn writing_what_is_there_is_no_effect() {
 fn damage(actors: &mut Actors, id: &str, place: &Place, large: bool) {
     let stored = Stored::new(vec![1; if large { 5000 } else { 1 }]).damaged();
     let held = if large { Held::Large(&stored) } else { Held::Paged(Value::of(&stored)) };
-    actors.store.set(&actor(id), place, Some(held), |_| true);
+    actors.store.undo(&actor(id), place, Some(held));
 }
 
 #[test]

@@ -90,8 +90,8 @@ impl Heat {
             self.previous = if age_ms < 2 * PERIOD_MS { ended } else { idle() };
         }
         // Most messages are starts, for a vat that has been named before.
-        let is_start = Letter::is_start(message.letter.unchecked());
-        let vat = if is_start { message.lane.to } else { receiver(message).0 };
+        let opened = (!Letter::is_start(message.letter.unchecked())).then(|| receiver(message));
+        let vat = opened.map_or(message.lane.to, |(vat, _)| vat);
         self.current.fuel += stands_for;
         if self.current.vats.get(&vat).is_none() {
             self.current.vats.add(vat, Share::default());
@@ -100,8 +100,10 @@ impl Heat {
         share.fuel += stands_for;
         share.deliveries += stands_for as f64 / fuel as f64;
         if share.actor.is_none()
-            && let Some(actor) =
-                receiver(message).1.filter(|it| it.actor_type.len() <= NAME_BYTES_MAX)
+            && let Some(actor) = opened
+                .unwrap_or_else(|| receiver(message))
+                .1
+                .filter(|it| it.actor_type.len() <= NAME_BYTES_MAX)
         {
             share.actor = Some(ActorName::new(vat, actor));
         }

@@ -34,14 +34,15 @@ impl Decisions {
         self.0.entry(peer).or_default().push_back((frame, commit));
     }
 
-    /// Forgets those that their parts have applied.
+    /// Forgets those that a peer has applied. Must follow each of its packets.
     #[inline]
-    pub fn drop_acknowledged(&mut self, streams: &Streams) {
-        self.0.retain(|peer, commits| {
-            let acked = streams.position_with(*peer).acked;
-            while commits.pop_front_if(|it| it.0 <= acked).is_some() {}
-            !commits.is_empty()
-        });
+    pub fn drop_acknowledged(&mut self, peer: KernelId, streams: &Streams) {
+        let Some(commits) = self.0.get_mut(&peer) else { return };
+        let acked = streams.position_with(peer).acked;
+        while commits.pop_front_if(|it| it.0 <= acked).is_some() {}
+        if commits.is_empty() {
+            self.0.remove(&peer);
+        }
     }
 
     /// The number of the last that a peer may lack.
