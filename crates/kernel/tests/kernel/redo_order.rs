@@ -1,11 +1,17 @@
 //! A recovery redoes transactions in their first order, though the batches that have decided them are lost.
 
+use crank_abi::FailureKind;
+use crank_kernel::{KernelId, Outcome};
+use crank_redo::Changed;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::network::Weather::{self, Calm, Stormy};
 use crate::progress::Stage;
 use crate::recovery::Logs;
+
+/// At how many batches one history is cut.
+const CUTS: usize = 12;
 
 /// Each transaction answers with what the one before it has written at a few hot cells. So only one order gives all their answers.
 /// The hottest is on kernel 0, which decides many of them, but at which none begins.
@@ -14,8 +20,8 @@ fn keep_every_answer(weather: Weather, seed: u64) {
     let hot = [0, 0, 1, 2].map(|kernel| stage.cell(kernel));
     let mut firsts = Vec::from_iter((0..24).map(|nth| stage.cell(1 + nth % 3)));
     firsts.extend_from_slice(&hot[2..]);
-    let mut survive = 0;
-    for nth in 0..80 {
+    let opened = stage.cluster.members[0].log.len();
+    for _ in 0..80 {
         let random = &mut stage.cluster.random;
         let mut callees = vec![&hot[0], hot[1..].choose(random).unwrap()];
         callees.shuffle(random);
@@ -26,21 +32,48 @@ fn keep_every_answer(weather: Weather, seed: u64) {
         let (first, steps) = (firsts.choose(random).unwrap(), random.random_range(0..6));
         stage.start(first, &program);
         stage.steps(steps);
-        if nth == 20 {
-            survive = stage.cluster.members[0].log.len();
-        }
     }
     stage.cluster.drain();
-    let report = Logs::losing(&stage.cluster, survive).recover().1;
-    let (redone, changed) = (report.redone, report.changed.len());
-    assert!(
-        redone > 50 && changed == 0,
-        "{weather:?} {seed}: {changed} of {redone} answers change"
-    );
+    // Each cut meets other transactions that are open, and that must not be decided before their turn.
+    let (batches, mut redone) = (stage.cluster.members[0].log.len(), 0);
+    for survive in (opened..batches).step_by((batches - opened) / CUTS) {
+        let logs = Logs::losing(&stage.cluster, survive);
+        let report = crank_redo::recover(&logs, &Default::default()).unwrap().report;
+        let changed = report.changed.len();
+        assert_eq!(changed, 0, "{weather:?} {seed}, cut at {survive}, of {}", report.redone);
+        redone += report.redone;
+    }
+    assert!(redone > 20 * CUTS, "{redone}");
 }
 
 #[test]
 fn no_answer_changes_when_a_crowded_kernel_loses_its_last_batches() {
     keep_every_answer(Calm, 0);
     keep_every_answer(Stormy, 1);
+}
+
+#[test]
+#[should_panic(expected = "one answer changes, to revoked")]
+fn a_request_that_has_overtaken_a_message_keeps_its_answer() {
+    let mut stage = Stage::new();
+    let [lost, sender, receiver] = [0, 1, 2].map(|kernel| stage.cell(kernel));
+    let survive = stage.cluster.members[0].log.len();
+    for cell in [&sender, &receiver] {
+        stage.start(cell, &format!("call {lost} {{ get }}"));
+    }
+    stage.cluster.drain();
+    stage.cluster.network.cut_off = Some(KernelId(2));
+    stage.start(&sender, &format!("send {receiver} {{ set }}"));
+    stage.steps(6);
+    stage.start(&receiver, "get");
+    stage.steps(6);
+    stage.cluster.network.cut_off = None;
+    stage.cluster.drain();
+    match &Logs::losing(&stage.cluster, survive).recover().1.changed[..] {
+        [] => {}
+        [Changed { after: Some(Outcome::Failed(why)), .. }] if why.kind == FailureKind::Revoked => {
+            panic!("one answer changes, to revoked")
+        }
+        other => panic!("{other:?}"),
+    }
 }
