@@ -12,6 +12,8 @@ QUIET_S = 4
 OUTAGE_S = 5
 GAP_MS_MAX = 1500
 HEALING_S_MAX = 300
+SWITCH_MS_MAX = 2000
+PROMOTION_S_MAX = 60
 
 
 def waits(rig, settings):
@@ -88,6 +90,52 @@ def healing(rig, settings):
     }
 
 
+def standbys(rig, settings):
+    """A switch to site b, and then on a fresh cluster the loss of site a and a promotion."""
+    switched, promoted = (with_standbys(rig, settings, act) for act in (switch, promote))
+    figures = verdict(switched, promoted) | {
+        "quiet_p99_ms": switched["quiet_p99_ms"],
+        "switch_pause_ms": switched["longest_kernel_gap_ms"],
+        "switch_s": switched["took_s"],
+        "promotion_s": promoted["took_s"],
+        "lost_ms": promoted["lost_ms"],
+        "changed": promoted["changed"],
+    }
+    # Beyond a bound of 0 confirmed trades may be gone, which the generator would find.
+    figures["ok"] = switched["ok"] and (promoted["ok"] or settings["max_lag_ms"] > 0)
+    return figures | {"met": figures["switch_pause_ms"] < SWITCH_MS_MAX and figures["promotion_s"] <= PROMOTION_S_MAX}
+
+
+def with_standbys(rig, settings, act):
+    with rig.cluster(settings) as cluster:
+        asked = nodes_of(cluster, "b")[0]
+        crank(rig, asked, "policy", "--standby", "b", "--max-lag-ms", str(settings["max_lag_ms"]))
+        is_ready = lambda: all(not it["moves"] and not it["needed"] for it in asked.get("/v1/cluster")["sites"])
+        wait_for("the standbys", is_ready, period_s=0.5)
+        trading = cluster.begin(*load_options(settings))
+        began = sleep_until(trading.start_of_measuring(OPENING_LIMIT_S) + QUIET_S + 0.25)
+        figures = act(rig, cluster, asked) | {"took_s": round(time.time() - began, 1)}
+        report = trading.report()
+    return report | figures | {"quiet_p99_ms": Span(report, end=began - 0.5).usual_p99_ms}
+
+
+def switch(rig, cluster, asked):
+    return crank(rig, asked, "sites", "switch", "b")
+
+
+def promote(rig, cluster, asked):
+    cuts_of(cluster).write_text("a")
+    failed_ms = 1000 * time.time()
+    for node in nodes_of(cluster, "a"):
+        node.kill()
+    plan = crank(rig, asked, "recover", "--dead", "site:a")
+    crank(rig, asked, "recover", "--dead", "site:a", "--accept", plan["hash"])
+    kernels = len(asked.get("/v1/cluster")["kernels"])
+    # The oldest end of a kernel's surviving log. What it lacks from then on was confirmed only within the bound.
+    ends_ms = [kernel["time_ms"] for kernel in plan["kernels"] if kernel["kernel"] < kernels]
+    return {"lost_ms": round(failed_ms - min(ends_ms)), "changed": len(plan["changed"])}
+
+
 def nodes_of(cluster, site):
     return [node for node in cluster.nodes if node.site == site]
 
@@ -130,5 +178,11 @@ WORKLOADS = {
         at_half_of_saturation(healing),
         SITES | {"contracts": 2_000_000, "seconds": 120},
         ["healed_s", "under_load", "ordered_after_ms", "longest_gap_ms", "given_up", "met"],
+    ),
+    "sites-standbys": Workload(
+        "two sites: a planned switch, and a promotion",
+        standbys,
+        SITES | {"nodes": 6, "replicas": 3, "sites": 2, "max_lag_ms": 0, "rate": 20_000, "in_flight": None},
+        ["quiet_p99_ms", "switch_pause_ms", "switch_s", "promotion_s", "lost_ms", "changed", "met"],
     ),
 }

@@ -43,7 +43,7 @@ export function largeOverview(second, { down = [], halted = [], behind = [], stu
     const replicas = members.map(replica);
     const serving = replicas.filter((it) => it.answers);
     const leader = serving.length > 2 ? serving[id % serving.length].node : null;
-    return { id, leader, replicas, joining: [], leaving: [] };
+    return { id, leader, replicas, joining: [], leaving: [], standbys: [] };
   };
   const five = (id) => [1, 2, 3, 4, 5].map((place) => 5 * id + place);
   return {

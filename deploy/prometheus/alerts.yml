@@ -50,7 +50,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node of site {{ $labels.site }} answers"
-          action: "Unless it is back within minutes, run `crank sites lost {{ $labels.site }}`."
+          action: "Unless it is back within minutes, do as `crank sites list` says."
 
       - alert: CrankSiteNeeded
         expr: crank_site_needed == 1

@@ -37,6 +37,7 @@ export interface Site {
   up: number;
   leads: number;
   lost: boolean;
+  standby: boolean;
   needed: string | null;
 }
 
@@ -61,6 +62,7 @@ export interface Kernel {
   replicas: Replica[];
   joining: number[];
   leaving: number[];
+  standbys: number[];
 }
 
 export interface Overview {

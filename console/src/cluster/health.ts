@@ -84,10 +84,12 @@ function markOf(replica: Replica, kernel: Kernel, isBehind: boolean): Mark {
   return isBehind ? "behind" : "follows";
 }
 
-function conditionOf({ replicas, joining, leaving, leader }: Kernel, isStuck: boolean): Condition {
+function conditionOf(kernel: Kernel, isStuck: boolean): Condition {
+  const { replicas, joining, leaving, standbys, leader } = kernel;
+  const voters = replicas.filter((it) => !standbys.includes(it.node) || leaving.includes(it.node));
   // Midway through a move, either the old group or the new may be the one that counts.
   const groups = [joining, leaving].map((apart) =>
-    replicas.filter((it) => !apart.includes(it.node)),
+    voters.filter((it) => !apart.includes(it.node)),
   );
   const hasMajority = (group: Replica[]) =>
     2 * group.filter((it) => it.answers).length > group.length;

@@ -12,14 +12,15 @@ export function Sites({ sites }: { sites: Site[] }) {
         rows={sites}
         tone={(site) => (site.lost || site.up === 0 ? "bad" : site.needed ? "warn" : "")}
       >
-        {(site) => [plain(site.name), `${site.up} of ${site.nodes}`, site.leads, verdict(site)]}
+        {(site) => [plain(site.name), `${site.up} of ${site.nodes}`, site.standby ? "Standby" : site.leads, verdict(site, sites)]}
       </Table>
     </Panel>
   );
 }
 
-function verdict({ lost, up, needed }: Site) {
+function verdict({ lost, up, standby, needed }: Site, sites: Site[]) {
   if (lost) return "It is lost";
   if (up === 0) return "It is down";
-  return needed ? `No: ${plain(needed)}` : "Yes";
+  if (needed) return `No: ${plain(needed)}`;
+  return !standby && sites.some((it) => it.standby && !it.lost) ? "Yes, by a promotion" : "Yes";
 }

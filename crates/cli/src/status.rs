@@ -77,7 +77,7 @@ impl fmt::Display for Tables<'_> {
         let rows = rows.into_iter().map(|node| self.node_row(node));
         self.list(out, "node  state     leads  url\n", rows)?;
         if !self.cluster.sites.is_empty() {
-            out.write_str(&sites::table(&self.cluster.sites))?;
+            out.write_str(&sites::table(self.cluster))?;
         }
         let rows = self.worth_showing(kernels, gravity).into_iter().map(kernel_row);
         self.list(out, "kernel  leader  batch       hash          replicas\n", rows)?;
@@ -188,11 +188,13 @@ fn unrenewed(node: &Node) -> Option<String> {
 }
 
 /// The nodes that are down, if a kernel waits for them although most of its replicas are there.
-fn awaited_nodes(Kernel { leader, replicas, .. }: &Kernel) -> Vec<u64> {
+fn awaited_nodes(Kernel { leader, replicas, standbys, .. }: &Kernel) -> Vec<u64> {
+    let replicas = Vec::from_iter(replicas.iter().filter(|it| !standbys.contains(&it.node)));
     let down = replicas.iter().filter(|it| it.state == ReplicaState::Unreachable);
     let down = Vec::from_iter(down.map(|it| it.node));
     let says_so = |it: &Replica| it.reason.as_ref().is_some_and(|it| it.contains(REMEDY));
-    let waits = leader.is_none() && 2 * down.len() < replicas.len() && replicas.iter().any(says_so);
+    let waits =
+        leader.is_none() && 2 * down.len() < replicas.len() && replicas.into_iter().any(says_so);
     if waits { down } else { Vec::new() }
 }
 
@@ -202,12 +204,15 @@ fn gravity(kernel: &Kernel) -> u8 {
     if kernel.leader.is_none() { u8::MAX } else { lacking as u8 }
 }
 
-fn kernel_row(Kernel { id, leader, replicas, .. }: &Kernel) -> String {
+fn kernel_row(Kernel { id, leader, replicas, standbys, .. }: &Kernel) -> String {
     let serving = replicas.iter().filter(|replica| replica.state == ReplicaState::Serving);
     let furthest = serving.max_by_key(|replica| replica.batch);
     let batch = or_dash(furthest.and_then(|replica| replica.batch));
     let hash = or_dash(furthest.and_then(|replica| replica.hash.as_ref()));
     let states = replicas.iter().map(|replica| match replica.state {
+        ReplicaState::Serving if standbys.contains(&replica.node) => {
+            format!("{} (standby)", replica.node)
+        }
         ReplicaState::Serving => replica.node.to_string(),
         state => format!("{} ({state})", replica.node),
     });

@@ -80,6 +80,9 @@ pub struct Cluster {
     /// The longest round trip between a leader and one of its followers.
     #[serde(default)]
     pub round_trip_ms: u64,
+    /// The bound on the lag of standbys, if there is one.
+    #[serde(default)]
+    pub max_lag_ms: Option<u32>,
     /// The version of that map.
     #[serde(default)]
     pub version: u64,
@@ -112,6 +115,8 @@ pub struct Site {
     pub moves: usize,
     /// An operator has declared it lost.
     pub lost: bool,
+    /// It has standbys, and no voters.
+    pub standby: bool,
     /// Why the cluster cannot do without it just now, if it cannot.
     pub needed: Option<String>,
 }
@@ -160,6 +165,8 @@ pub struct Kernel {
     /// Nodes that were voted out, and may have history that the replicas lack.
     #[serde(default)]
     pub former: Vec<u64>,
+    /// Nodes whose replicas follow without a vote.
+    pub standbys: Vec<u64>,
     /// An operator has placed it, so it is not evened out.
     pub pinned: bool,
 }

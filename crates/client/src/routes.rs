@@ -211,9 +211,10 @@ impl Routes {
 
     fn take_up(&self, cluster: Cluster, from: &Endpoint) {
         let mut table = self.table.write();
-        // A node that is cut off finds all the others down, and its routes all lead to itself.
-        let sees_most =
-            2 * cluster.nodes.iter().filter(|node| node.up).count() > cluster.nodes.len();
+        // A node that is cut off finds all the others down, and its routes all lead to itself. One of two sites may serve alone.
+        let sees_most = 2 * cluster.nodes.iter().filter(|node| node.up).count()
+            > cluster.nodes.len()
+            || (!cluster.sites.is_empty() && cluster.all_kernels().all(|it| it.leader.is_some()));
         if !sees_most && !table.kernels.is_empty() {
             return self.doubt();
         }

@@ -6,7 +6,7 @@ use crank_kernel::Generation;
 use crank_node::NodeId;
 
 use crate::layout::Layout;
-use crate::{Fact, Group, Map, Member, Standing, Version};
+use crate::{Fact, Group, Map, Member, SitePolicy, Sites, StandbyGroup, Standing, Version};
 
 /// More changes than a map has between two recoveries, so that no version of a lost node's map is used again.
 const VERSIONS_SKIPPED: u64 = 1 << 24;
@@ -54,6 +54,20 @@ impl Map {
         for (kernel, &Group { ref wanted, size, pinned, .. }) in self.groups() {
             let wanted = wanted.iter().copied().filter(is_alive).collect();
             facts.push(Fact::Group(kernel, Group { wanted, size, pinned, ..Group::default() }));
+            if self.standbys(kernel) != StandbyGroup::default() {
+                facts.push(StandbyGroup::default().into_fact(kernel));
+            }
+        }
+        // This promotes the standby site, so whatever nodes the other gets from now on are to have the standbys.
+        let sites = Sites::of(self);
+        if let [voting, standby] = Vec::from_iter(sites.iter())[..]
+            && standby.is_standby
+            && !voting.nodes.iter().any(is_alive)
+        {
+            let mut policy =
+                SitePolicy { standby: Some(voting.name.clone()), ..self.site_policy() };
+            policy.lost.clear();
+            facts.push(policy.into_fact());
         }
         let mut map = self.clone();
         map.apply(map.propose(facts));
@@ -71,6 +85,7 @@ impl Map {
                 let home = layout.best_home(kernel, None).map(|it| it.node).or_else(any);
                 layout.edit(kernel, |group| group.wanted.extend(home));
             }
+            layout.order_by_site(kernel);
         }
         let note = postcard::to_allocvec(&generation).expect("it is plain data");
         let facts = map.since(Version::default()).into_facts();

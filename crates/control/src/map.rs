@@ -12,7 +12,7 @@ use crank_kernel::{Era, KernelId, Revision, Versioned};
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Group, Member, Policy, Profile, Standing};
+use crate::{Charter, Group, Member, Policy, Profile, StandbyGroup, Standing};
 
 /// How many nodes may have joined in batches that the control kernel has lost.
 const NUMBERS_SKIPPED: u64 = 1000;
@@ -112,20 +112,25 @@ impl Map {
         self.groups.iter().map(|(&kernel, (_, group))| (kernel, group))
     }
 
-    /// The version at which a kernel's group last changed, or 0 while it has yet to be founded.
+    /// The version at which a kernel's group or its standbys last changed, or 0 while it has yet to be founded.
     pub fn epoch(&self, kernel: KernelId) -> u64 {
         let running = self.groups.get(&kernel).filter(|(_, group)| group.has_run);
-        running.map_or(0, |(version, _)| version.0)
+        let of_standbys = self.notes.get(&StandbyGroup::note(kernel)).map_or(0, |(it, _)| it.0);
+        running.map_or(0, |(version, _)| version.0.max(of_standbys))
     }
 
     /// The kernels of which a node has, or is getting, a replica.
     pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = KernelId> {
-        self.groups().filter(move |(_, group)| group.holds(node)).map(|(kernel, _)| kernel)
+        let is_standby = move |kernel| self.standbys(kernel).nodes.contains(&node);
+        self.groups()
+            .filter(move |&(kernel, it)| it.holds(node) || is_standby(kernel))
+            .map(|it| it.0)
     }
 
     /// Whether a node has no replica, and no history that the members of some kernel lack.
     pub(crate) fn can_forget(&self, node: NodeId) -> bool {
-        self.groups().all(|(_, group)| !group.holds(node) && !group.former.contains(&node))
+        self.held_by(node).next().is_none()
+            && self.groups().all(|(_, it)| !it.former.contains(&node))
     }
 
     /// The cluster's settings.

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use crank_kernel::{Code, Problem};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fact, Group, Map, Sites, check_replicas};
+use crate::{Fact, Group, Map, Site, Sites, check_replicas};
 
 /// The name of the map's note that holds it.
 const NOTE: &str = "sites";
 
 /// The default spreads replicas evenly, and has the first node's site lead.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SitePolicy {
     /// How many replicas of each kernel each site has. It holds for the kernels that have as many as these add up to.
     pub replicas: BTreeMap<String, usize>,
@@ -19,6 +19,25 @@ pub struct SitePolicy {
     pub lead: Vec<String>,
     /// These have no replicas, even if that leaves another site with a majority.
     pub lost: BTreeSet<String>,
+    /// This one has standbys, and no voters.
+    pub standby: Option<String>,
+    /// The bound on their lag. At 0 they have saved all that is confirmed.
+    pub max_lag_ms: Option<u32>,
+}
+
+impl Default for SitePolicy {
+    fn default() -> Self {
+        let (replicas, lead, lost, standby) = Default::default();
+        Self { replicas, lead, lost, standby, max_lag_ms: Some(0) }
+    }
+}
+
+impl SitePolicy {
+    /// What puts it in force.
+    pub(crate) fn into_fact(self) -> Fact {
+        let note = postcard::to_allocvec(&self).expect("it is plain data");
+        Fact::Note(NOTE.to_owned(), Some(note.into()))
+    }
 }
 
 impl Map {
@@ -32,8 +51,7 @@ impl Map {
         let (before, mut after) = (self.site_policy(), self.site_policy());
         change(&mut after);
         self.check_site_policy(&before, &after).map_err(|it| Problem::new(Code::Conflict, it))?;
-        let note = postcard::to_allocvec(&after).expect("it is plain data");
-        Ok(vec![Fact::Note(NOTE.to_owned(), Some(note.into()))])
+        Ok(vec![after.into_fact()])
     }
 
     /// What gives every kernel as many replicas as these counts add up to, or why the sites cannot have them.
@@ -54,9 +72,36 @@ impl Map {
         }
         for name in after.lost.difference(&before.lost) {
             sites.named(name)?;
-            if sites.iter().all(|site| after.lost.contains(&site.name)) {
-                return Err(format!("{name} is the last site"));
+            let is_left = |site: &Site| {
+                !after.lost.contains(&site.name) && after.standby.as_ref() != Some(&site.name)
+            };
+            if !sites.iter().any(is_left) {
+                return Err(format!(
+                    "no other site has voters; to go on without {name}, run `crank recover --dead site:{name}`"
+                ));
             }
+        }
+        if let Some(name) = after.standby.as_ref().filter(|_| after.standby != before.standby) {
+            sites.named(name)?;
+            if Sites::under(self, before).iter().any(|site| site.is_standby) {
+                return Err("the other site has the standbys; use `crank sites switch`".to_owned());
+            }
+            if sites.iter().count() != 2 || sites.iter().any(|site| site.is_lost) {
+                return Err(
+                    "standbys are for a cluster of two sites, neither of them lost".to_owned()
+                );
+            }
+            let mut others = self.groups().filter(|(kernel, _)| *kernel != self.control());
+            others.try_for_each(|(_, group)| sites.check_spread(group.size))?;
+        }
+        if sites.iter().any(|site| site.is_standby)
+            && after.replicas != before.replicas
+            && !after.replicas.is_empty()
+        {
+            return Err(
+                "with standbys each site has as many replicas as the other; use `crank replicas`"
+                    .to_owned(),
+            );
         }
         Ok(())
     }

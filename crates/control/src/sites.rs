@@ -28,6 +28,8 @@ pub struct Site {
     pub nodes: Vec<NodeId>,
     /// An operator has said so.
     pub is_lost: bool,
+    /// It has standbys, and no voters.
+    pub is_standby: bool,
     /// How many of its nodes take replicas.
     room: usize,
     /// The seats that the policy gives it.
@@ -77,6 +79,7 @@ impl Sites {
                     name: zone.site.clone(),
                     nodes: Vec::new(),
                     is_lost: policy.lost.contains(&zone.site),
+                    is_standby: policy.standby.as_ref() == Some(&zone.site),
                     room: 0,
                     given: policy.replicas.get(&zone.site).copied().unwrap_or(0),
                 });
@@ -86,12 +89,12 @@ impl Sites {
             ranked[at].room += usize::from(is_active);
         }
         // A recovery may have left no other.
-        if ranked.iter().all(|site| site.is_lost) {
-            ranked.iter_mut().for_each(|site| site.is_lost = false);
+        if !ranked.iter().any(Site::has_voters) {
+            ranked.iter_mut().for_each(|site| (site.is_lost, site.is_standby) = (false, false));
         }
         ranked.sort_by_key(|site| {
             let place = policy.lead.iter().position(|name| *name == site.name);
-            (site.is_lost, place.unwrap_or(usize::MAX), Reverse(site.given))
+            (!site.has_voters(), place.unwrap_or(usize::MAX), Reverse(site.given))
         });
         let ranks = ranked.iter().enumerate();
         let ranks = ranks.flat_map(|(rank, site)| site.nodes.iter().map(move |&it| (it, rank)));
@@ -129,9 +132,9 @@ impl Sites {
         self.rank(node).is_some_and(|rank| self.ranked[rank].is_lost)
     }
 
-    /// How many replicas each site gets of a kernel that has so many. They are fewer in all if nodes are lacking.
+    /// How many voters each site gets of a kernel that has so many. They are fewer in all if nodes are lacking.
     pub fn seats(&self, size: usize) -> Vec<usize> {
-        let room = |site: &Site| if site.is_lost { 0 } else { site.room };
+        let room = |site: &Site| if site.has_voters() { site.room } else { 0 };
         let is_given = self.iter().map(|site| site.given).sum::<usize>() == size;
         let given = |site: &Site| if is_given { site.given.min(room(site)) } else { 0 };
         let mut seats = Vec::from_iter(self.iter().map(given));
@@ -154,8 +157,18 @@ impl Sites {
         seats.iter().sum::<usize>() == size && seats.iter().all(|&seats| 2 * seats < size)
     }
 
-    /// Fails if three sites or more have too few nodes to keep each from a majority of so many replicas.
+    /// Fails if three sites or more have too few nodes to keep each from a majority of so many replicas, or if
+    /// one of two sites that may switch could not hold them all.
     pub(crate) fn check_spread(&self, size: usize) -> Result<(), String> {
+        if self.iter().any(|site| site.is_standby && !site.is_lost) {
+            return match self.iter().find(|site| site.room < size) {
+                _ if size == 1 => Err("standbys need three replicas or five".to_owned()),
+                Some(Site { name, room, .. }) => Err(format!(
+                    "site {name} would have {room} active nodes for {size} replicas; add nodes there first"
+                )),
+                None => Ok(()),
+            };
+        }
         if size == 1 || self.iter().filter(|it| !it.is_lost).count() < 3 || self.can_spread(size) {
             return Ok(());
         }
@@ -176,13 +189,17 @@ impl Sites {
         self
     }
 
-    /// How many nodes take replicas in the sites that are not lost.
+    /// How many nodes take voters.
     pub(crate) fn room(&self) -> usize {
-        self.iter().filter(|site| !site.is_lost).map(|site| site.room).sum()
+        self.iter().filter(|site| site.has_voters()).map(|site| site.room).sum()
     }
 }
 
 impl Site {
+    fn has_voters(&self) -> bool {
+        !self.is_lost && !self.is_standby
+    }
+
     /// How many of its nodes take replicas.
     pub(crate) fn room(&self) -> usize {
         self.room

@@ -15,6 +15,7 @@ use crank_node::{Instant, NodeId, ReplicaState};
 use crate::founding::control_size;
 use crate::layout::Layout;
 use crate::presence::Presence;
+use crate::standby_layout::StandbyLayout;
 use crate::{Fact, Group, Map, Member, Standing, Survey, balance};
 
 /// A replica that halts again this soon after its repair is left for an operator to look at meanwhile.
@@ -81,9 +82,13 @@ impl Steward {
             let is_whole = |it| is_led.contains(&it) && survey.missing(map, it) == 0;
             balance::even_out(&mut layout, is_whole, budget);
         }
-        led.into_iter().for_each(|kernel| layout.order_by_site(kernel));
+        led.iter().for_each(|&kernel| layout.order_by_site(kernel));
+        let mut standbys = StandbyLayout::new(map, layout.sites(), &self.presence);
+        let of_standbys =
+            led.into_iter().filter_map(|it| standbys.decide(it, layout.group(it), survey));
+        let of_standbys: Vec<_> = of_standbys.collect();
         let removals: Vec<_> = removals(map, &layout).collect();
-        let facts = layout.changes().chain(removals).collect();
+        let facts = layout.changes().chain(of_standbys).chain(removals).collect();
         Decisions { facts, repairs: self.repairs(map, survey, now) }
     }
 

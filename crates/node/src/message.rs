@@ -234,6 +234,10 @@ pub(crate) enum Obstacle {
     Stopping,
     #[error("its last results came from another build, and are not confirmed yet")]
     Unconfirmed,
+    #[error(
+        "its standbys are too far behind; bring their site back, or run `crank sites lost` for it"
+    )]
+    StandbysBehind,
 }
 
 /// A leader's word that a replica is no member, and holds nothing that the members lack.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crank_kernel::KernelId;
+use crank_kernel::{KernelId, Standbys};
 use serde::{Deserialize, Serialize};
 
 use crate::{Members, NodeId};
@@ -22,9 +22,9 @@ pub struct Wanted {
     pub joining: Vec<NodeId>,
     /// Others, which may still vote.
     pub leaving: Vec<NodeId>,
+    /// Others that are to follow without a vote.
+    pub standbys: Standbys,
 }
-
-impl Wanted {}
 
 /// Those of a kernel's wanted members that keep its index. The first are spared, as far as every majority has another.
 pub fn indexers(members: &[NodeId]) -> &[NodeId] {
@@ -55,10 +55,13 @@ impl Placement {
         self.control == Some(kernel)
     }
 
-    /// One that is leaving goes on, since its successor's index may take long to build.
+    /// One that is leaving goes on, since its successor's index may take long to build. A standby keeps one ready for a switch.
     pub(crate) fn is_indexed_by(&self, kernel: KernelId, node: NodeId) -> bool {
-        let names =
-            |it: &Wanted| indexers(&it.members).contains(&node) || it.leaving.contains(&node);
+        let names = |it: &Wanted| {
+            indexers(&it.members).contains(&node)
+                || it.leaving.contains(&node)
+                || it.standbys.nodes.contains(&node)
+        };
         !self.is_control(kernel) && self.wanted(kernel).is_some_and(names)
     }
 
@@ -115,7 +118,9 @@ impl Placement {
     pub fn place(&mut self, kernel: KernelId, wanted: Wanted) -> bool {
         let is_older = |known: &&mut Wanted| known.epoch < wanted.epoch || known.members.is_empty();
         let known = self.groups.get_mut(kernel.0 as usize).filter(is_older);
-        let is_sound = Members::founders(&wanted.members).is_sound();
+        let is_sound =
+            Members { standbys: wanted.standbys.clone(), ..Members::founders(&wanted.members) }
+                .is_sound();
         known.filter(|_| is_sound).map(|known| *known = wanted).is_some()
     }
 }

@@ -8,7 +8,9 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, Era, Hash, KernelId, Members, RootSum, Settings, Time, file_key};
+use crank_kernel::{
+    BatchIndex, Era, Hash, KernelId, Members, NodeId, RootSum, Settings, Time, file_key,
+};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -79,9 +81,29 @@ struct Summary {
     batch: BatchIndex,
     digest: Hash,
     era: Era,
-    members: Members,
+    members: OldMembers,
     heard: BTreeMap<KernelId, Moment>,
     seam: BatchIndex,
+}
+
+/// They had no standbys.
+#[derive(Clone, Deserialize)]
+struct OldMembers {
+    since: BatchIndex,
+    epoch: u64,
+    wanted: Vec<NodeId>,
+    voters: Vec<NodeId>,
+    outgoing: Vec<NodeId>,
+    former: Vec<NodeId>,
+    demoted: Option<NodeId>,
+}
+
+impl From<OldMembers> for Members {
+    fn from(
+        OldMembers { since, epoch, wanted, voters, outgoing, former, demoted }: OldMembers,
+    ) -> Self {
+        Self { since, epoch, wanted, voters, outgoing, former, demoted, ..Self::default() }
+    }
 }
 
 #[derive(Deserialize)]
@@ -150,7 +172,8 @@ impl<'a> Segment<'a> {
 impl Batch {
     /// Its time. Those that consensus writes for itself have none.
     pub fn time(&self) -> Option<Time> {
-        let (_, time): (Option<Members>, Time) = postcard::from_bytes(self.bytes.get(1..)?).ok()?;
+        let (_, time): (Option<OldMembers>, Time) =
+            postcard::from_bytes(self.bytes.get(1..)?).ok()?;
         (time > Time(0)).then_some(time)
     }
 
@@ -234,7 +257,7 @@ impl Inventory {
 impl Summary {
     fn converted(&self) -> crate::Summary {
         let &Self { batch, digest, era, ref members, ref heard, .. } = self;
-        let (members, heard) = (members.clone(), heard.clone());
+        let (members, heard) = (members.clone().into(), heard.clone());
         crate::Summary { batch, digest, era, members, heard, seam: batch }
     }
 }

@@ -25,7 +25,7 @@ pub enum Command {
     /// List, drain and remove nodes
     #[command(subcommand)]
     Nodes(nodes::Command),
-    /// List sites, declare one lost, or take it back
+    /// List sites, declare one lost, take it back, or switch to it
     #[command(subcommand)]
     Sites(sites::Command),
     /// Move a replica or a leader

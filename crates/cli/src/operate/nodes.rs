@@ -97,7 +97,7 @@ impl Nodes {
     /// Gives an order about each, and waits until it has been carried out.
     async fn order(&self, order: &str) -> Result<()> {
         let remaining = |kernel: &Kernel| {
-            let holders = kernel.wanted.iter().chain(&kernel.leaving);
+            let holders = kernel.wanted.iter().chain(&kernel.leaving).chain(&kernel.standbys);
             holders.filter(|node| order != "activate" && self.nodes.contains(node)).count()
         };
         if order != "activate" {

@@ -13,6 +13,9 @@ use super::sites;
 use crate::remote::Remote;
 use crate::report::Report;
 
+/// The value of a flag that takes a setting away.
+const NONE: &str = "none";
+
 #[derive(clap::Args)]
 pub struct Which {
     /// The kernel
@@ -82,6 +85,12 @@ pub struct Policy {
     /// Leaders go to the first of these sites that is up. `auto` is the order of the sites' first nodes
     #[arg(long, value_name = "SITE,..", value_parser = site_list)]
     lead: Option<::std::vec::Vec<String>>,
+    /// Of two sites, the one whose replicas follow without a vote, or `none`
+    #[arg(long, value_name = "SITE", value_parser = |it: &str| or_none(it, sites::name))]
+    standby: Option<Value>,
+    /// The span of confirmed requests that those may lack, or `none`. Beyond it, requests wait. It is 0 at first
+    #[arg(long, value_name = "MS", value_parser = |it: &str| or_none(it, str::parse::<u32>))]
+    max_lag_ms: Option<Value>,
     #[command(flatten)]
     #[serde(skip)]
     remote: Remote,
@@ -145,6 +154,7 @@ impl Policy {
     pub async fn run(self, report: Report) -> Result<()> {
         let mut changes = members(json!(self));
         changes.retain(|_, value| !value.is_null());
+        changes.values_mut().filter(|value| *value == NONE).for_each(|value| *value = Value::Null);
         let policy: Value = match changes.is_empty() {
             true => self.remote.ask(Method::GET, "/v1/policy").await?,
             false => {
@@ -155,6 +165,10 @@ impl Policy {
         report.result(&policy, members(policy.clone()).into_iter().map(line).collect::<String>());
         Ok(())
     }
+}
+
+fn or_none<T: Serialize, E>(text: &str, parse: fn(&str) -> Result<T, E>) -> Result<Value, E> {
+    if text == NONE { Ok(NONE.into()) } else { parse(text).map(|it| json!(it)) }
 }
 
 fn seats(text: &str) -> Result<BTreeMap<String, usize>, String> {

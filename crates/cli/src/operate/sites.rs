@@ -16,6 +16,8 @@ pub enum Command {
     Lost(Which),
     /// Give a site that was lost its replicas again, once its nodes are up
     Back(Which),
+    /// Give the standby site the votes, and the other the standbys. Nothing is lost
+    Switch(Which),
 }
 
 #[derive(clap::Args)]
@@ -32,6 +34,7 @@ pub fn name(text: &str) -> Result<String, String> {
     let is_plain = text.starts_with(|it: char| it.is_ascii_alphanumeric())
         && text.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
     match is_plain && text.len() <= 63 {
+        true if ["auto", "none"].contains(&text) => Err(format!("no site may be named {text}")),
         true => Ok(text.to_owned()),
         false => {
             Err("a site's name is a letter or digit, and up to 62 more of those, `-`, `_` or `.`"
@@ -42,17 +45,21 @@ pub fn name(text: &str) -> Result<String, String> {
 
 impl Command {
     pub async fn run(self, report: Report) -> Result<()> {
-        let (Which { site, orders }, is_lost) = match &self {
+        let (Which { site, orders }, order, done) = match &self {
             Self::List(remote) => return list(remote, report).await,
-            Self::Lost(which) => (which, true),
-            Self::Back(which) => (which, false),
+            Self::Lost(which) => (which, "lost", "is lost"),
+            Self::Back(which) => (which, "back", "is back"),
+            Self::Switch(which) => (which, "switch", "has the votes"),
         };
-        let order = if is_lost { "lost" } else { "back" };
         let version = orders.give(&format!("/v1/sites/{site}/{order}"), json!({})).await?;
-        let stands =
-            |all: &Cluster| all.sites.iter().all(|it| it.name != *site || it.lost == is_lost);
+        let is_so = |site: &Site| match self {
+            Self::Lost(_) => site.lost,
+            Self::Switch(_) => !site.standby,
+            _ => !site.lost,
+        };
+        let stands = |all: &Cluster| all.sites.iter().all(|it| it.name != *site || is_so(it));
         orders.wait_while(version, stands, remaining, check_room).await?;
-        let done = format!("site {site} is {order}, and every kernel has all its replicas");
+        let done = format!("site {site} {done}, and every kernel has all its replicas");
         orders.report(report, json!({"site": site}), done);
         Ok(())
     }
@@ -71,7 +78,9 @@ fn remaining(cluster: &Cluster, kernel: &Kernel) -> usize {
 fn check_room(cluster: &Cluster) -> Result<()> {
     let size = cluster.all_kernels().map(|kernel| kernel.size).max().unwrap_or(0);
     let open = || cluster.sites.iter().filter(|site| !site.lost);
-    if open().map(|site| site.nodes).sum::<usize>() < size {
+    let (standbys, voters): (Vec<_>, Vec<_>) = open().partition(|site| site.standby);
+    let nodes = |sites: &[&Site]| sites.iter().map(|site| site.nodes).sum::<usize>();
+    if nodes(&voters) < size || (1..size).contains(&nodes(&standbys)) {
         bail!(
             "the sites that are left have too few nodes for {size} replicas; add nodes, and the kernels heal by themselves"
         );
@@ -81,11 +90,14 @@ fn check_room(cluster: &Cluster) -> Result<()> {
 
 async fn list(remote: &Remote, report: Report) -> Result<()> {
     let described = remote.survey::<serde_json::Value>("/v1/cluster").await?;
-    let Cluster { sites, round_trip_ms, .. } = serde_json::from_value(described.clone())?;
-    let words = match sites.is_empty() {
+    let cluster @ Cluster { round_trip_ms, .. } = &serde_json::from_value(described.clone())?;
+    let words = match cluster.sites.is_empty() {
         true => "this cluster has no sites; start every node with --site".to_owned(),
         false => {
-            format!("{}the longest round trip within a kernel is {round_trip_ms} ms", table(&sites))
+            format!(
+                "{}the longest round trip within a kernel is {round_trip_ms} ms",
+                table(cluster)
+            )
         }
     };
     report.result(&json!({"sites": described["sites"], "round_trip_ms": round_trip_ms}), words);
@@ -93,25 +105,39 @@ async fn list(remote: &Remote, report: Report) -> Result<()> {
 }
 
 /// One line for each, below a heading.
-pub fn table(sites: &[Site]) -> String {
+pub fn table(cluster @ Cluster { sites, .. }: &Cluster) -> String {
     let width = sites.iter().map(|site| site.name.len()).fold(4, usize::max);
     let row = |site: &Site| {
         let Site { name, nodes, up, seats, leads, .. } = site;
+        let seats = if site.standby { format!("{seats} standby") } else { seats.to_string() };
         let up = format!("{up} of {nodes}");
-        format!("{name:<width$}  {up:<10}  {seats:<8}  {leads:<5}  {}\n", verdict(site))
+        format!("{name:<width$}  {up:<10}  {seats:<9}  {leads:<5}  {}\n", verdict(cluster, site))
     };
-    let heading = format!("{:<width$}  nodes up    replicas  leads  may it be lost now?\n", "site");
+    let heading =
+        format!("{:<width$}  nodes up    replicas   leads  may it be lost now?\n", "site");
     [heading].into_iter().chain(sites.iter().map(row)).chain(["\n".to_owned()]).collect()
 }
 
-fn verdict(Site { name, up, lost, needed, .. }: &Site) -> String {
+fn verdict(cluster: &Cluster, Site { name, up, lost, standby, needed, .. }: &Site) -> String {
+    let needs_promotion = !standby && cluster.sites.iter().any(|it| it.standby && !it.lost);
     match needed {
         _ if *lost && *up > 0 => {
             format!("it is LOST, but answers; take it back with: crank sites back {name}")
         }
         _ if *lost => "it is LOST".to_owned(),
+        _ if *up == 0 && needs_promotion => {
+            format!("it is DOWN; to promote the standbys: crank recover --dead site:{name}")
+        }
         _ if *up == 0 => format!("it is DOWN; to go on without it: crank sites lost {name}"),
         Some(why) => format!("NO: {why}"),
+        None if needs_promotion => match cluster.max_lag_ms {
+            Some(0) => "yes, by a promotion that loses nothing".to_owned(),
+            Some(ms) => format!("yes, by a promotion that loses {ms} ms at most"),
+            None => "yes, by a promotion that loses whatever the standbys lack".to_owned(),
+        },
+        None if *standby && cluster.max_lag_ms.is_some() => {
+            format!("yes, but requests then wait for: crank sites lost {name}")
+        }
         None => "yes".to_owned(),
     }
 }

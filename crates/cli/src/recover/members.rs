@@ -292,7 +292,7 @@ impl<'a> Members<'a> {
 }
 
 /// A node that is paused must not use up all the time, while the others are still starting.
-fn survey(remote: &Remote, runtime: &Runtime) -> Result<Cluster> {
+pub fn survey(remote: &Remote, runtime: &Runtime) -> Result<Cluster> {
     let answer =
         runtime.block_on(async { timeout(3 * ANSWER_LIMIT, remote.survey("/v1/cluster")).await });
     answer.context("no node answers")?

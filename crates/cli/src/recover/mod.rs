@@ -1,5 +1,6 @@
 //! `crank recover`: seals a cluster that has lost too many disks, works out a whole history, and installs that once it is accepted.
 
+mod dead;
 mod members;
 mod proposal;
 
@@ -19,6 +20,7 @@ use crank_node::NodeId;
 use crank_storage::{Store, Whereabouts};
 use tokio::runtime::Runtime;
 
+use self::dead::Dead;
 use self::members::Members;
 use self::proposal::Proposal;
 use crate::export::{copy_at, create_privately, location};
@@ -33,9 +35,12 @@ pub struct Options {
     /// Only show what a recovery would do now. Nothing is sealed or changed
     #[arg(long, conflicts_with = "accept")]
     plan: bool,
-    /// The nodes that are gone for good. They are removed from the cluster
+    /// The nodes that are gone for good, or `site:NAME` for all of one site's. They are removed from the cluster
     #[arg(long, value_name = "NODE,..", value_delimiter = ',')]
-    dead: Vec<u64>,
+    dead: Vec<Dead>,
+    /// The same, by their numbers.
+    #[arg(skip)]
+    dead_nodes: Vec<u64>,
     /// Also read a stopped node's data folder, a shared store or an export. May be repeated
     #[arg(long, value_name = "SOURCE", value_parser = location)]
     from: Vec<String>,
@@ -69,10 +74,17 @@ struct Planned<'a> {
 }
 
 impl Options {
-    pub fn run(self, report: Report) -> Result<()> {
+    pub fn run(mut self, report: Report) -> Result<()> {
         match &self.to {
             Some(destination) => self.restore(destination, report),
-            None => self.recover(&Runtime::new()?, report),
+            None => {
+                let runtime = Runtime::new()?;
+                let may_be_removed = self.accept.is_some();
+                self.dead_nodes = Dead::numbers(&self.dead, may_be_removed, || {
+                    members::survey(&self.remote, &runtime)
+                })?;
+                self.recover(&runtime, report)
+            }
         }
     }
 
@@ -98,7 +110,7 @@ impl Options {
     }
 
     fn recover(&self, runtime: &Runtime, report: Report) -> Result<()> {
-        let dead = BTreeSet::from_iter(self.dead.iter().copied().map(NodeId));
+        let dead = BTreeSet::from_iter(self.dead_nodes.iter().copied().map(NodeId));
         let mut members = Members::reach(&self.remote, runtime, &dead)?;
         let installed = |members: &Members<'_>| {
             self.accept.filter(|&it| crank_server::was_accepted(members.map(), it))
@@ -249,7 +261,7 @@ impl Options {
         let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
         let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
         let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));
-        let proposal = &Proposal::of(recovery, (&self.dead, &snapshots.1), &warnings);
+        let proposal = &Proposal::of(recovery, (&self.dead_nodes, &snapshots.1), &warnings);
         then(Planned { recovery, proposal, maps: &maps, snapshots })
     }
 }

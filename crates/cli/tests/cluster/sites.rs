@@ -105,3 +105,46 @@ fn leaders_follow_the_policy_through_cuts_and_a_site_behind_a_cut_link_still_ser
     wait_for_sites(&mut cluster, 1, "c2:2 b2:0 a1:0");
     trading.finish();
 }
+
+#[test]
+fn standbys_take_over_by_a_switch_and_by_a_promotion_and_lose_nothing() {
+    let mut cluster = start_in_sites(6, 3, &["--sites", "2", "--secure"]);
+    assert_refused(&cluster, "sites switch b", "crank policy --standby");
+    let trading = Trading::begin(&mut cluster);
+    crank(&cluster, &["policy", "--standby", "b"]);
+    wait_for_sites(&mut cluster, 1, "a3:2 b3:0");
+    cluster.wait_until_serving().unwrap();
+    crank(&cluster, &["sites", "switch", "b"]);
+    wait_for_sites(&mut cluster, 1, "b3:2 a3:0");
+    trading.goes_on(&mut cluster);
+
+    // The standbys' site is lost, and comes back.
+    cut(&cluster, "a");
+    let waits = |it: &Cluster| {
+        described_by(it, 2)?.kernels[0].replicas[1]
+            .reason
+            .clone()
+            .filter(|it| it.contains("standbys"))
+    };
+    cluster.wait_for("the kernels to wait for their standbys", waits).unwrap();
+    crank(&cluster, &["sites", "lost", "a", "--url", &cluster.node(2).url]);
+    trading.goes_on(&mut cluster);
+    cut(&cluster, "");
+    let is_up = |it: &Cluster| described_by(it, 2).filter(|it| it.nodes.iter().all(|it| it.up));
+    cluster.wait_for("site a to answer", is_up).unwrap();
+    crank(&cluster, &["sites", "back", "a"]);
+    wait_for_sites(&mut cluster, 2, "b3:2 a3:0");
+
+    // The voters' site is lost in the midst of trading.
+    trading.goes_on(&mut cluster);
+    cluster.kill(&[2, 4, 6]).unwrap();
+    assert_refused(&cluster, "sites lost b", "crank recover --dead site:b");
+    let report = crank(&cluster, &["recover", "--dead", "site:b"]);
+    assert_eq!(report["changed"], serde_json::json!([]));
+    let accept = ["recover", "--dead", "site:b", "--accept", report["hash"].as_str().unwrap()];
+    crank(&cluster, &accept);
+    crank(&cluster, &accept);
+    wait_for_sites(&mut cluster, 1, "a3:2!");
+    trading.goes_on(&mut cluster);
+    trading.finish();
+}

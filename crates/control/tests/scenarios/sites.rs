@@ -173,3 +173,82 @@ fn no_story_gives_a_site_half_of_any_group_even_for_one_step() {
         world.check_even();
     }
 }
+
+impl World {
+    fn with_standbys(sites: &str) -> Self {
+        let mut world = Self::in_sites(1, sites, 8, 3);
+        world.change(|it| it.standby = Some("b".into())).unwrap();
+        world.rest();
+        world
+    }
+
+    /// The sites of every kernel's standbys, which must be the same for all.
+    fn standbys(&self) -> String {
+        let kernels = (0..self.map.control().0).map(KernelId);
+        let all =
+            BTreeSet::from_iter(kernels.map(|it| self.sites_of(&self.map.standbys(it).nodes)));
+        Vec::from_iter(all).join(" or ")
+    }
+
+    fn switch(&mut self, name: &str) -> Result<(), String> {
+        let survey = self.survey();
+        let facts = self.map.switch_to(name, &survey).map_err(|it| it.detail)?;
+        self.amend(facts);
+        Ok(())
+    }
+}
+
+#[test]
+fn voters_and_standbys_change_places_at_a_switch_and_only_while_all_are_ready() {
+    let mut world = World::with_standbys("abababab");
+    assert_eq!((world.patterns(), world.standbys()), (vec!["aaa".into()], "bbb".into()));
+    assert_eq!(world.may_lose(), "ab");
+    assert!(
+        [2, 4, 6, 8].iter().all(|&it| (6..=7).contains(&world.map.held_by(NodeId(it)).count()))
+    );
+
+    world.down.insert(NodeId(2));
+    assert!(world.switch("b").unwrap_err().contains("node 2 that is not ready"));
+    world.rest();
+    world.switch("b").and_then(|()| world.switch("b")).unwrap();
+    world.rest();
+    assert_eq!((world.patterns(), world.standbys()), (vec!["bbb".into()], "aaa".into()));
+    assert_eq!(world.map.standbys(KernelId(0)).max_lag_ms, Some(0));
+    assert_eq!(world.map.standbys(world.map.control()).max_lag_ms, None);
+}
+
+#[test]
+fn only_an_operator_lifts_the_bound_and_it_returns_once_the_standbys_have_caught_up() {
+    let mut world = World::with_standbys("ababab");
+    let bound = |world: &World| world.map.standbys(KernelId(0)).max_lag_ms;
+    world.fail_site("b");
+    world.rest();
+    assert_eq!((bound(&world), world.may_lose()), (Some(0), "b".into()));
+    assert!(world.change(|it| _ = it.lost.insert("a".into())).unwrap_err().contains("site:a"));
+
+    world.change(|it| _ = it.lost.insert("b".into())).unwrap();
+    world.step();
+    assert_eq!((bound(&world), world.standbys()), (None, String::new()));
+    world.down.clear();
+    world.change(|it| it.lost.clear()).unwrap();
+    while bound(&world).is_none() {
+        assert_eq!(world.may_lose(), "b");
+        world.step();
+    }
+    let standbys = world.map.standbys(KernelId(0));
+    assert!(standbys.nodes.len() - standbys.joining.len() >= 2);
+}
+
+#[test]
+fn a_drain_replaces_one_standby_at_a_time_and_leaves_each_site_enough_nodes() {
+    let mut world = World::with_standbys("aaabbbbbb");
+    (4..=6).for_each(|node| world.order(Order::Remove(NodeId(node))));
+    for node in [1, 7] {
+        assert!(Order::Drain(NodeId(node)).facts(&world.map).is_err());
+    }
+    while world.map.nodes().count() > 6 {
+        world.step();
+        assert!(world.map.groups().all(|(it, _)| world.map.standbys(it).joining.len() <= 1));
+    }
+    assert_eq!(world.standbys(), "bbb");
+}

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crank_control::{
-    Charter, Fact, Map, Order, Policy, Profile, Sighting, Standing, Steward, Survey, Zone,
+    Charter, Fact, Map, Order, Policy, Profile, Sighting, StandbyGroup, Standing, Steward, Survey,
+    Zone,
 };
-use crank_kernel::{KernelId, Settings};
+use crank_kernel::{KernelId, Settings, Standbys};
 use crank_node::{Instant, Members, NodeId, ReplicaState};
 
 pub const GRACE_S: u32 = 20;
@@ -135,10 +136,16 @@ impl World {
             let (epoch, voters) = &self.voters[&kernel];
             let leader =
                 voters.iter().find(|node| is_led && survey.nodes.contains_key(node)).copied();
-            survey.members.extend(leader.map(|_| (kernel, Members::founders(voters))));
+            let StandbyGroup { nodes, joining, max_lag_ms } = self.map.standbys(kernel);
+            let follows =
+                |node| nodes.contains(&node) && !(joining.contains(&node) && self.second % 3 > 0);
+            let standbys = Standbys { nodes: nodes.clone(), max_lag_ms };
+            survey.members.extend(
+                leader.map(|_| (kernel, Members { standbys, ..Members::founders(voters) })),
+            );
             let left = self.leftovers.iter().filter(|it| it.1 == kernel).map(|it| it.0);
-            for node in group.holders().chain(left) {
-                let state = match voters.contains(&node) && is_led {
+            for node in group.holders().chain(left).chain(nodes.clone()) {
+                let state = match (voters.contains(&node) || follows(node)) && is_led {
                     true if self.halted.contains(&(node, kernel)) => ReplicaState::Halted,
                     true => ReplicaState::Serving,
                     false => ReplicaState::CatchingUp,
@@ -188,6 +195,9 @@ impl World {
                 self.voters.values().all(|(_, voters)| !voters.contains(node)),
                 "{fact}"
             );
+        }
+        if matches!(fact, Fact::Note(name, _) if name.starts_with("standbys/")) {
+            return;
         }
         let Fact::Group(kernel, group) = fact else { panic!("the steward decided {fact}") };
         let holders: BTreeSet<_> = group.holders().collect();

@@ -22,6 +22,9 @@
 //! settled      1 2 3    1 2                 3
 //! joint        1 2 3    1 2 3    1 2        3
 //! ```
+//!
+//! *Standbys* are sent everything and count in no majority, like learners that stay so. To switch to their site is a move
+//! whose aim has the wanted and the standbys change places.
 
 use std::fmt;
 
@@ -50,6 +53,17 @@ pub struct Members {
     /// One that has a voter's seat, but no vote for as long as it is away. Every joint step
     /// into or out of that state names it too, also one of a move that takes its seat.
     pub demoted: Option<NodeId>,
+    /// Those that the placement keeps without a vote.
+    pub standbys: Standbys,
+}
+
+/// The replicas of a group in a second site.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standbys {
+    /// None of them is wanted as a voter.
+    pub nodes: Vec<NodeId>,
+    /// A leader releases no batch that is this much later than the first which most of them lack.
+    pub max_lag_ms: Option<u32>,
 }
 
 impl Members {
@@ -99,9 +113,20 @@ impl Members {
         self.wanted.iter().copied().filter(|&it| !self.is_voter(it) && self.demoted != Some(it))
     }
 
-    /// Whether a node is a voter, a learner or demoted.
+    /// The members in the site that has no votes, and the bound on their lag, if there is one.
+    pub fn bounded_standbys(&self) -> Option<(&[NodeId], u32)> {
+        // Until the joint step of a switch, those that are to become standbys still have all the votes.
+        let is_switching = self.voters.iter().all(|voter| self.standbys.nodes.contains(voter));
+        let nodes = if is_switching { &self.wanted } else { &self.standbys.nodes };
+        Some((&**nodes, self.standbys.max_lag_ms?)).filter(|_| !nodes.is_empty())
+    }
+
+    /// Whether a node is a voter, a learner, a standby or demoted.
     pub fn contains(&self, node: NodeId) -> bool {
-        self.is_voter(node) || self.wanted.contains(&node) || self.demoted == Some(node)
+        self.is_voter(node)
+            || self.wanted.contains(&node)
+            || self.demoted == Some(node)
+            || self.standbys.nodes.contains(&node)
     }
 
     /// Each of those, once, in order of preference as leader.
@@ -109,7 +134,16 @@ impl Members {
         let leaving = self.outgoing.iter().filter(|node| !self.voters.contains(node));
         let demoted = self.demoted.iter().filter(|&&node| !self.is_voter(node));
         let seated = self.voters.iter().chain(leaving).chain(demoted);
-        self.wanted.iter().chain(seated.filter(|node| !self.wanted.contains(node))).copied()
+        let standbys = self
+            .standbys
+            .nodes
+            .iter()
+            .filter(|&&it| !self.is_voter(it) && self.demoted != Some(it));
+        self.wanted
+            .iter()
+            .chain(seated.filter(|node| !self.wanted.contains(node)))
+            .chain(standbys)
+            .copied()
     }
 
     /// Whether those who pass a test make a majority of each set of voters.
@@ -146,7 +180,7 @@ impl Members {
         let is_filled = !self.voters.is_empty() && !self.wanted.is_empty();
         is_filled
             && self.halves().all(rises)
-            && rises(&sorted(&self.wanted))
+            && rises(&sorted(&[&self.wanted[..], &self.standbys.nodes].concat()))
             && rises(&self.seats())
     }
 
@@ -210,6 +244,7 @@ impl fmt::Display for Members {
             (", outgoing", &self.outgoing),
             (", learners", &learners),
             (", demoted", self.demoted.as_slice()),
+            (", standbys", &self.standbys.nodes),
         ];
         for (name, nodes) in lists.into_iter().filter(|(_, nodes)| !nodes.is_empty()) {
             write!(out, "{name}")?;
@@ -270,6 +305,22 @@ mod tests {
         assert_eq!(joint.with_all_seats().to_string(), "voters 1 2 4, outgoing 1 2 3");
         let moved = joint.leave_joint(since);
         assert!(moved.is_settled() && !moved.contains(NodeId(3)) && moved.former == nodes(&[3]));
+    }
+
+    #[test]
+    fn the_lag_of_the_site_without_votes_is_bounded_at_every_step_of_a_switch() {
+        let with = |members, standbys| Members {
+            standbys: Standbys { nodes: nodes(standbys), max_lag_ms: Some(0) },
+            ..members
+        };
+        let before = with(Members::founders(&nodes(&[1, 2, 3])), &[4, 5, 6]);
+        assert!(before.is_settled() && before.is_sound() && !before.is_quorum(|node| node.0 > 2));
+        let aiming = with(moving(&[1, 2, 3], &[4, 5, 6]), &[1, 2, 3]);
+        let joint = aiming.enter_joint(BatchIndex(6));
+        let after = joint.leave_joint(BatchIndex(7));
+        let steps = [&before, &aiming, &joint, &after];
+        assert_eq!(steps.map(|it| it.bounded_standbys().unwrap().0[0].0), [4, 4, 1, 1]);
+        assert!(steps.iter().all(|it| it.all().count() == 6) && after.is_settled());
     }
 
     #[test]

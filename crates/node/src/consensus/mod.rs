@@ -180,6 +180,11 @@ impl Consensus {
         Position { term, index: BatchIndex(index) }
     }
 
+    /// For a leader, how far a member has saved its log.
+    pub fn saved_by(&self, node: NodeId) -> BatchIndex {
+        BatchIndex(self.raw.raft.prs().get(node.0).map_or(0, |progress| progress.matched))
+    }
+
     /// For a leader, a number that changes whenever a follower is found to have saved more.
     pub fn saved_by_followers(&self) -> u64 {
         let followers = self.raw.raft.prs().iter().filter(|(id, _)| **id != self.raw.raft.id);

@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::message::Body;
 use crate::rejoin::name_nodes;
 use crate::way::Way;
-use crate::{Members, NodeId, Remark};
+use crate::{Members, NodeId, Remark, Wanted};
 
 impl Replica {
     /// The members as of the last batch that it knows to be committed.
@@ -135,7 +135,10 @@ impl Replica {
             _ if members.is_joint() && !members.voters.contains(&cx.config.me) => return,
             _ if members.is_joint() => (members.leave_joint(since), Remark::LeftJoint),
             _ if is_back => (members.promote(since), Remark::Promoting),
-            Some(wanted) => (members.aim(since, wanted.epoch, &wanted.members), Remark::Aimed),
+            Some(Wanted { epoch, members: wanted, standbys, .. }) => (
+                Members { standbys: standbys.clone(), ..members.aim(since, *epoch, wanted) },
+                Remark::Aimed,
+            ),
             None if !members.is_settled() && self.may_promote(cx, lead) => {
                 (members.enter_joint(since), Remark::EnteredJoint)
             }

@@ -43,7 +43,11 @@ impl Replica {
             Some(Obstacle::Unconfirmed)
         } else if cx.since(lead.progressed) > cx.config.timing.blocked_after() {
             let is_saved = self.consensus.committed() > self.gate.released();
-            Some(if is_saved { Obstacle::NotAgreed } else { Obstacle::NotSaved })
+            Some(match is_saved {
+                true if lead.lag.holds_after(self.gate.released()) => Obstacle::StandbysBehind,
+                true => Obstacle::NotAgreed,
+                false => Obstacle::NotSaved,
+            })
         } else if self.clock.kept(cx.now).is_none() && writes {
             Some(Obstacle::NoTime)
         } else if needs_room && (cx.disk_full || !with_us(|follower| !follower.said.disk_full)) {

@@ -3,6 +3,7 @@
 //! The node that is asked [surveys](crate::cluster::survey) the others at that moment, and reports those that do
 //! not answer quickly as unreachable. None of this needs the control plane.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Json;
@@ -35,12 +36,12 @@ pub fn schema() -> Value {
     node["properties"]["certificate_left_s"] = number();
     let kernel = object(json!({
         "id": number(), "leader": leader, "replicas": list_of(shared("Replica")), "size": number(),
-        "wanted": nodes, "joining": nodes, "leaving": nodes, "former": nodes, "pinned": switch,
+        "wanted": nodes, "joining": nodes, "leaving": nodes, "former": nodes, "standbys": nodes, "pinned": switch,
     }));
     object(json!({
         "id": text(), "name": text(), "version": number(), "outage": switch,
         "rules": number(), "latest_rules": number(),
-        "sites": list_of(super::sites::schema()), "round_trip_ms": number(),
+        "sites": list_of(super::sites::schema()), "round_trip_ms": number(), "max_lag_ms": {"type": ["integer", "null"]},
         "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
     }))
 }
@@ -81,7 +82,7 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
         node
     };
     let mut kernels: Vec<_> =
-        map.groups().map(|(kernel, group)| describe_kernel(survey, kernel, group)).collect();
+        map.groups().map(|(kernel, group)| describe_kernel(survey, map, kernel, group)).collect();
     let control = kernels.pop();
     let round_trips = survey.nodes().flat_map(|(_, replicas)| replicas).map(|it| it.round_trip_ms);
     json!({
@@ -92,6 +93,7 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
         "rules": map.policy().rules,
         "latest_rules": crank_kernel::RULES,
         "sites": map.site_reports(&sightings(survey)),
+        "max_lag_ms": map.site_policy().max_lag_ms,
         "round_trip_ms": round_trips.max().unwrap_or(0),
         "nodes": map.nodes().map(node).collect::<Value>(),
         "kernels": kernels,
@@ -177,12 +179,14 @@ pub fn no_replica(node: NodeId, kernel: KernelId) -> ApiError {
     ApiError::refused(StatusCode::NOT_FOUND, "no_replica", detail)
 }
 
-fn describe_kernel(survey: &Survey, kernel: KernelId, group: &Group) -> Value {
+fn describe_kernel(survey: &Survey, map: &Map, kernel: KernelId, group: &Group) -> Value {
     let Group { wanted, joining, leaving, former, size, pinned, .. } = group;
     let has_left = |node| {
         leaving.contains(&node) && survey.is_up(node) && survey.replica(node, kernel).is_none()
     };
     let mut holders: Vec<_> = group.holders().filter(|&node| !has_left(node)).collect();
+    let standbys = map.standbys(kernel).nodes;
+    holders.extend(&standbys);
     let leader = survey.leader(kernel, &holders);
     // The furthest log that is left may be a former member's, or need the votes of some.
     let nodes = survey.nodes().map(|(node, _)| node).filter(|_| leader.is_none());
@@ -194,7 +198,8 @@ fn describe_kernel(survey: &Survey, kernel: KernelId, group: &Group) -> Value {
     let replicas = holders.iter().map(|&node| describe_replica(survey, node, kernel));
     json!({
         "id": kernel, "leader": leader, "replicas": replicas.collect::<Value>(),
-        "size": size, "wanted": wanted, "joining": joining, "leaving": leaving, "former": former, "pinned": pinned,
+        "size": size, "wanted": wanted, "joining": joining, "leaving": leaving, "former": former,
+        "standbys": standbys, "pinned": pinned,
     })
 }
 
@@ -236,6 +241,8 @@ impl ApiState {
     }
 
     fn holders(&self, kernel: KernelId) -> Vec<NodeId> {
-        self.control.map().group(kernel).into_iter().flat_map(Group::holders).collect()
+        let map = self.control.map();
+        let holders = map.group(kernel).into_iter().flat_map(Group::holders);
+        Vec::from_iter(BTreeSet::from_iter(holders.chain(map.standbys(kernel).nodes)))
     }
 }

@@ -13,7 +13,7 @@ use crank_control::{Fact, Map, Order, Policy};
 use crank_kernel::{Code, KernelId, Problem};
 use crank_node::NodeId;
 use crank_trust::Need;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
 use super::directives::{Answered, InKernel};
@@ -72,6 +72,15 @@ struct Changes {
     repair_halted: Option<bool>,
     sites: Option<BTreeMap<String, usize>>,
     lead: Option<Vec<String>>,
+    #[serde(default, deserialize_with = "present")]
+    standby: Option<Option<String>>,
+    #[serde(default, deserialize_with = "present")]
+    max_lag_ms: Option<Option<u32>>,
+}
+
+/// Tells a member that is null from one that is left out.
+fn present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
 }
 
 pub fn routes() -> Vec<Route> {
@@ -87,6 +96,7 @@ pub fn routes() -> Vec<Route> {
         "heal_after_s": number(), "moves_percent": number(), "outage_percent": number(),
         "balance": switch, "repair_halted": switch,
         "sites": {"type": "object", "additionalProperties": number()}, "lead": list_of(text()),
+        "standby": {"type": ["string", "null"]}, "max_lag_ms": {"type": ["integer", "null"]},
     });
     let node = object(json!({
         "id": number(), "up": switch, "standing": {"enum": ["active", "draining", "removing"]}, "site": text(), "zone": text(),
@@ -274,6 +284,8 @@ async fn policy(State(api): Shared) -> Json<Value> {
 fn describe_policy(map: &Map) -> Value {
     let (mut described, sites) = (json!(map.policy()), map.site_policy());
     (described["sites"], described["lead"]) = (json!(sites.replicas), json!(sites.lead));
+    (described["standby"], described["max_lag_ms"]) =
+        (json!(sites.standby), json!(sites.max_lag_ms));
     described
 }
 
@@ -290,12 +302,15 @@ async fn set_policy(State(api): Shared, by: Author, body: Body) -> Answered {
             ..was
         };
         let mut facts = facts_of(Order::Set(policy), map)?;
-        if changes.sites.is_some() || changes.lead.is_some() {
+        let Changes { sites, lead, standby, max_lag_ms, .. } = &changes;
+        if sites.is_some() || lead.is_some() || standby.is_some() || max_lag_ms.is_some() {
             facts.extend(map.set_site_policy(|policy| {
-                changes.sites.iter().for_each(|it| policy.replicas.clone_from(it));
-                changes.lead.iter().for_each(|it| policy.lead.clone_from(it));
+                sites.iter().for_each(|it| policy.replicas.clone_from(it));
+                lead.iter().for_each(|it| policy.lead.clone_from(it));
+                standby.iter().for_each(|it| policy.standby.clone_from(it));
+                policy.max_lag_ms = max_lag_ms.unwrap_or(policy.max_lag_ms);
             })?);
-            facts.extend(map.resize_for(&changes.sites.clone().unwrap_or_default())?);
+            facts.extend(map.resize_for(&sites.clone().unwrap_or_default())?);
         }
         Ok(facts)
     };

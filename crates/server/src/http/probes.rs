@@ -3,8 +3,8 @@
 use axum::extract::State;
 use axum::http::{Version, header};
 use axum::response::IntoResponse;
-use crank_control::Group;
-use crank_kernel::Query;
+use crank_control::Map;
+use crank_kernel::{KernelId, Query};
 use crank_node::{Freshness, Operation, ReplicaState, ReplicaStatus, Reply};
 use crank_trust::Need;
 use tokio::sync::Mutex;
@@ -111,19 +111,23 @@ async fn probe(
 }
 
 /// Whether this node has a replica in a group, and not one that is only on its way in or out.
-fn belongs_to(api: &ApiState, group: &Group) -> bool {
-    group.wanted.contains(&api.me) && !group.joining.contains(&api.me)
+fn belongs_to(api: &ApiState, map: &Map, kernel: KernelId) -> bool {
+    let is_seated =
+        |nodes: &[_], joining: &[_]| nodes.contains(&api.me) && !joining.contains(&api.me);
+    let standbys = map.standbys(kernel);
+    map.group(kernel).is_some_and(|group| is_seated(&group.wanted, &group.joining))
+        || is_seated(&standbys.nodes, &standbys.joining)
 }
 
 /// Whether clients need it.
 fn is_needed(api: &ApiState, replica: &ReplicaStatus) -> bool {
     let (map, kernel) = (api.control.map(), replica.kernel);
-    kernel != map.control() && map.group(kernel).is_some_and(|group| belongs_to(api, group))
+    kernel != map.control() && belongs_to(api, &map, kernel)
 }
 
 fn obstacle(api: &ApiState, replicas: &[ReplicaStatus]) -> Option<String> {
     let map = api.control.map();
-    for (kernel, _) in map.groups().filter(|(_, group)| belongs_to(api, group)) {
+    for (kernel, _) in map.groups().filter(|&(kernel, _)| belongs_to(api, &map, kernel)) {
         let Some(replica) = replicas.iter().find(|replica| replica.kernel == kernel) else {
             return Some(format!("kernel {kernel} is not ready: its replica has yet to start"));
         };

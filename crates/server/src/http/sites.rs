@@ -13,6 +13,7 @@ use super::directives::Answered;
 use super::nodes::give_up_disks;
 use super::route::{Route, number, object, text};
 use super::{ApiState, Author, Shared};
+use crate::cluster::control::sightings;
 use crate::cluster::survey::Survey;
 use crate::timeouts::http_sites::SURVEY_PATIENCE;
 
@@ -22,7 +23,8 @@ type Name = Result<Path<String>, PathRejection>;
 pub fn schema() -> Value {
     object(json!({
         "name": text(), "nodes": number(), "up": number(), "seats": number(), "leads": number(),
-        "moves": number(), "lost": {"type": "boolean"}, "needed": {"type": ["string", "null"]},
+        "moves": number(), "lost": {"type": "boolean"}, "standby": {"type": "boolean"},
+        "needed": {"type": ["string", "null"]},
     }))
 }
 
@@ -41,6 +43,11 @@ pub fn routes() -> Vec<Route> {
             Route::post("/v1/sites/{site}/back", Need::Operate, take_back),
             "siteBack",
             "Give a site that was lost its replicas again",
+        ),
+        order(
+            Route::post("/v1/sites/{site}/switch", Need::Operate, switch),
+            "switchSite",
+            "Give the standby site the votes, and the other the standbys",
         ),
     ]
 }
@@ -72,6 +79,17 @@ async fn take_back(State(api): Shared, by: Author, name: Name) -> Answered {
         return Err(Problem::new(Code::Conflict, detail).into());
     }
     amend(&api, (&by, &format!("SiteBack({name})")), |policy| _ = policy.lost.remove(&name)).await
+}
+
+async fn switch(State(api): Shared, by: Author, name: Name) -> Answered {
+    let (Path(name), survey) = (name?, sightings(&survey(&api).await));
+    // Without the voters' site the control kernel cannot answer, which would be the wrong reason to give.
+    if survey.members.is_empty() {
+        api.control.map().switch_to(&name, &survey)?;
+    }
+    let (words, decide) = (format!("SwitchTo({name})"), |map: &Map| map.switch_to(&name, &survey));
+    let map = api.control.amend_for(Some((&by, &words)), decide).await?;
+    Ok(Json(json!({"version": map.version()})))
 }
 
 async fn amend(

@@ -236,6 +236,7 @@ impl Backfill {
         let map = self.control.map();
         map.group(kernel)
             .is_some_and(|it| crank_node::indexers(&it.wanted).contains(&self.indexer.me))
+            || map.standbys(kernel).nodes.contains(&self.indexer.me)
     }
 
     /// A replay holds a second copy of its kernel.

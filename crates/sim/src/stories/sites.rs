@@ -144,3 +144,89 @@ impl Stage {
         }
     }
 }
+
+const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(3), NodeId(5)];
+const STANDBYS: [NodeId; 3] = [NodeId(2), NodeId(4), NodeId(6)];
+
+impl Stage {
+    fn with_standbys(app: &App, max_lag_ms: Option<u32>, seed: u64) -> Self {
+        let world = world(app, Shape::new(1, 1, 1));
+        let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
+        stage.found_with_seed(Shape::new(6, 1, 3).in_sites(2, ms(70)), seed);
+        stage.seat(VOTERS, STANDBYS, max_lag_ms);
+        stage.wait(ms(6_000));
+        assert!(stage.world.is_placed(KERNEL), "{}", stage.status());
+        stage
+    }
+
+    fn seat(&mut self, voters: [NodeId; 3], standbys: [NodeId; 3], max_lag_ms: Option<u32>) {
+        let standbys = crank_kernel::Standbys { nodes: standbys.to_vec(), max_lag_ms };
+        self.world.place_with_standbys(KERNEL, voters.to_vec(), standbys);
+        self.world.shape.node_ids().for_each(|node| self.world.inform(node));
+    }
+
+    fn released(&self) -> u64 {
+        let statuses = self.world.shape.node_ids().filter_map(|it| self.world.status(it, KERNEL));
+        statuses.map(|status| status.batch.0).max().unwrap()
+    }
+
+    /// The last batch that two of these nodes have synced.
+    fn saved_in(&mut self, site: [NodeId; 3]) -> u64 {
+        let last = |node| {
+            self.world.stop(node, Death::PowerLoss);
+            self.world.copy_disk(node).logs[&KERNEL].entries.last().unwrap().position.index.0
+        };
+        let mut lasts = site.map(last);
+        lasts.sort_unstable();
+        lasts[1]
+    }
+}
+
+#[test]
+fn at_a_bound_of_zero_both_sites_have_all_that_is_released_at_every_moment_of_a_switch() {
+    let app = tidewater();
+    for step in 0..24 {
+        let mut stage = Stage::with_standbys(&app, Some(0), step);
+        stage.trade_for(ms(200));
+        stage.seat(STANDBYS, VOTERS, Some(0));
+        stage.trade_for(ms(35) * step as u32);
+        let released = stage.released();
+        let saved = [VOTERS, STANDBYS].map(|site| stage.saved_in(site));
+        assert!(saved.iter().all(|&it| it >= released), "at step {step}: {released}, {saved:?}");
+    }
+}
+
+#[test]
+fn a_switch_under_load_ends_with_the_other_site_leading() {
+    let mut stage = Stage::with_standbys(&tidewater(), Some(500), 0);
+    assert_eq!(stage.open_firm(NodeId(2), "a"), "firm/a open: done");
+    stage.trade_for(ms(2_000));
+    stage.seat(STANDBYS, VOTERS, Some(500));
+    stage.trade_for(ms(2_000));
+    assert!(stage.world.is_placed(KERNEL), "{}", stage.status());
+    assert_eq!(stage.world.leader(KERNEL), Some(STANDBYS[0]));
+    while stage.world.advance(stage.world.now() + ms(1_000)).is_some() {}
+    stage.assert_has_firm(NodeId(1), "a");
+    stage.world.audit();
+}
+
+#[test]
+fn without_its_standbys_a_kernel_serves_for_as_long_as_the_bound_and_again_once_they_are_given_up()
+{
+    let app = tidewater();
+    for (max_lag_ms, expected) in [(Some(0), 0), (Some(1_000), 2), (None, 5)] {
+        let mut stage = Stage::with_standbys(&app, max_lag_ms, 0);
+        stage.lose_site(1, false);
+        let open = |number: u8| {
+            stage.wait(ms(600));
+            stage.open_firm(NodeId(1), &number.to_string()).ends_with("done")
+        };
+        assert_eq!((0..5).map(open).filter(|&is_done| is_done).count(), expected);
+        assert_eq!(stage.status().contains("standbys are too far behind"), max_lag_ms.is_some());
+
+        stage.world.place(KERNEL, VOTERS.to_vec());
+        stage.world.inform(NodeId(1));
+        stage.wait(ms(500));
+        assert_eq!(stage.open_firm(NodeId(1), "a"), "firm/a open: done");
+    }
+}

@@ -1,6 +1,6 @@
 //! The control plane's part: wanting replicas elsewhere, and telling the nodes, or only some of them.
 
-use crank_kernel::KernelId;
+use crank_kernel::{KernelId, Standbys};
 use crank_node::{Event, NodeId, Remark, ReplicaState, Wanted};
 use crank_storage::{Store, segment};
 
@@ -10,6 +10,16 @@ use crate::probe::Probe;
 impl World {
     /// Wants a kernel's replicas on these nodes from now on. Nobody knows until [`inform`](Self::inform)ed.
     pub fn place(&mut self, kernel: KernelId, members: Vec<NodeId>) {
+        self.place_with_standbys(kernel, members, Standbys::default());
+    }
+
+    /// The same, and others are to follow without a vote.
+    pub fn place_with_standbys(
+        &mut self,
+        kernel: KernelId,
+        members: Vec<NodeId>,
+        standbys: Standbys,
+    ) {
         let numbers: Vec<u64> = members.iter().map(|node| node.0).collect();
         self.tell(format_args!("k{kernel} is wanted on {numbers:?}"));
         let mut before = self.shape.placement.wanted(kernel).expect("it is listed").clone();
@@ -23,7 +33,11 @@ impl World {
         let groups = self.groups.get_mut(&kernel).expect("there is such a kernel");
         let epoch = groups.len() as u64;
         groups.push(members.clone());
-        assert!(self.shape.placement.place(kernel, Wanted { epoch, members, joining, leaving }));
+        assert!(
+            self.shape
+                .placement
+                .place(kernel, Wanted { epoch, members, joining, leaving, standbys })
+        );
     }
 
     /// Tells a node, up or not, where every kernel is wanted.

@@ -8,6 +8,7 @@ use crank_kernel::{
 use rand_core::Rng;
 
 use super::intake::{Intake, Waiter};
+use super::lag::Lag;
 use super::quorum::{Finding, Follower, HashQuorum};
 use super::transfer::Transfer;
 use crate::beat::Backlog;
@@ -48,6 +49,7 @@ pub struct Lead {
     pub quorum: HashQuorum,
     pub streams: Streams,
     pub transfer: Transfer,
+    pub lag: Lag,
     pub stopwatch: Stopwatch,
     patience: Patience,
     /// When to send heartbeats and call the roll.
@@ -141,6 +143,7 @@ impl Replica {
             quorum: HashQuorum::new(cx.config.me, cx.config.build, &self.members),
             streams: Streams::new(self.id, term),
             transfer: Transfer::default(),
+            lag: Lag::default(),
             stopwatch: Stopwatch::default(),
             patience: Patience::default(),
             next_heartbeat: now,
@@ -250,6 +253,7 @@ impl Replica {
 
     /// Opens the gate as far as a majority agrees, or finds that it is this replica that does not.
     pub(in crate::replica) fn count_votes(&mut self, cx: &mut Context) {
+        let lag_limit = self.lag_limit(cx);
         let Some(lead) = self.role.lead_mut().filter(|_| self.executor.has_kernel()) else {
             return;
         };
@@ -260,7 +264,7 @@ impl Replica {
         let vote = self.votes.vote(&self.gate, &self.consensus);
         let committed = self.consensus.committed();
         let agreed = match lead.quorum.count(&self.gate, vote, proven) {
-            Finding::Agreed(batch) => batch.min(committed),
+            Finding::Agreed(batch) => batch.min(committed).min(lag_limit.unwrap_or(batch)),
             Finding::Outvoted(batch) if batch <= committed => return self.outvoted(cx, batch),
             Finding::Outvoted(_) => return lead.quorum.recall(),
         };

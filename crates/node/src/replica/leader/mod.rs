@@ -4,6 +4,7 @@ pub mod credits;
 mod fair_queue;
 mod hold;
 pub mod intake;
+pub mod lag;
 pub mod lead;
 mod memory;
 pub mod quorum;

@@ -119,7 +119,8 @@ impl HashQuorum {
             self.members.is_quorum(|node| node == self.me || ranked[..count].contains(&node))
         };
         let needed = (0..ranked.len()).find(suffice).unwrap_or(ranked.len());
-        for node in ranked.iter().skip(needed + spares) {
+        let (awaited, _) = self.members.bounded_standbys().unwrap_or_default();
+        for node in ranked.iter().skip(needed + spares).filter(|node| !awaited.contains(node)) {
             self.followers
                 .entry(*node)
                 .and_modify(|follower| follower.is_standby = follower.said.fit);

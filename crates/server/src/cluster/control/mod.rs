@@ -17,8 +17,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_control::{Delta, Fact, Group, Map, Version};
-use crank_kernel::{Answer, Code, Command, Era, KernelId, Problem, Query, Revision};
+use crank_control::{Delta, Fact, Group, Map, StandbyGroup, Version};
+use crank_kernel::{Answer, Code, Command, Era, KernelId, Problem, Query, Revision, Standbys};
 use crank_node::{Event, Freshness, Operation, Placement, Reply, Wanted};
 use crank_storage::Memo;
 use tokio::sync::watch;
@@ -380,7 +380,9 @@ pub fn placement(map: &Map) -> Placement {
 
 fn wanted(map: &Map, kernel: KernelId) -> Wanted {
     let Group { wanted, joining, leaving, .. } = map.group(kernel).cloned().unwrap_or_default();
-    Wanted { epoch: map.epoch(kernel), members: wanted, joining, leaving }
+    let StandbyGroup { nodes, max_lag_ms, .. } = map.standbys(kernel);
+    let standbys = Standbys { nodes, max_lag_ms };
+    Wanted { epoch: map.epoch(kernel), members: wanted, joining, leaving, standbys }
 }
 
 fn unavailable(why: impl std::fmt::Display) -> Problem {
