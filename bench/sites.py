@@ -3,10 +3,16 @@
 import json
 import subprocess
 import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
-from rig import RigError, sleep_until, wait_for
+from meter import RigError
+from rig import Cluster, Node, Rig, sleep_until, wait_for
 from trading import MARKET, Span, Workload, load_options, verdict
 from workloads import KEY_FIGURES, OPENING_LIMIT_S, at_half_of_saturation, load
+
+Figures = dict[str, Any]
 
 QUIET_S = 4
 OUTAGE_S = 5
@@ -16,20 +22,26 @@ SWITCH_MS_MAX = 2000
 PROMOTION_S_MAX = 60
 
 
-def waits(rig, settings):
+def waits(rig: Rig, settings: Figures) -> Figures:
     figures, round_trip_ms = load(rig, settings), settings["site_rtt_ms"]
-    marks = {"p50_mark_ms": round(1.3 * round_trip_ms + 15, 1), "p99_mark_ms": round(3.5 * round_trip_ms + 40, 1)}
+    marks = {
+        "p50_mark_ms": round(1.3 * round_trip_ms + 15, 1),
+        "p99_mark_ms": round(3.5 * round_trip_ms + 40, 1),
+    }
     met = figures["p50_ms"] <= marks["p50_mark_ms"] and figures["p99_ms"] <= marks["p99_mark_ms"]
-    return figures | marks | {"met": met}
+    return dict(figures) | marks | {"met": met}
 
 
-def outages(rig, settings):
+def outages(rig: Rig, settings: Figures) -> Figures:
     """Each fault on a fresh cluster: every site is cut off and loses power, and then each link of the leaders' site is cut."""
-    faults = [(fault, site) for fault in ("cut", "power") for site in "abc"] + [("cut", "a b"), ("cut", "a c")]
+    faults = [(fault, site) for fault in ("cut", "power") for site in "abc"] + [
+        ("cut", "a b"),
+        ("cut", "a c"),
+    ]
     runs = {f"{fault} {where}": outage(rig, settings, fault, where) for fault, where in faults}
     gaps = {name: run["longest_gap_ms"] for name, run in runs.items()}
     unready = sum(run["unready"] for run in runs.values())
-    return verdict(*runs.values()) | {
+    return dict(verdict(*runs.values())) | {
         "gaps_ms": gaps,
         "given_up": sum(run["given_up"] for run in runs.values()),
         "unready": unready,
@@ -38,7 +50,7 @@ def outages(rig, settings):
     }
 
 
-def outage(rig, settings, fault, where):
+def outage(rig: Rig, settings: Figures, fault: str, where: str) -> Figures:
     with rig.cluster(settings) as cluster:
         victims, cuts = nodes_of(cluster, where), cuts_of(cluster)
         trading = cluster.begin(*load_options(settings))
@@ -48,14 +60,16 @@ def outage(rig, settings, fault, where):
         else:
             cuts.write_text(where)
         sleep_until(failed + OUTAGE_S - 1)
-        unready = sum(node.ask("/readyz/traffic")[0] != 200 for node in cluster.nodes if node not in victims)
+        unready = sum(
+            node.ask("/readyz/traffic")[0] != 200 for node in cluster.nodes if node not in victims
+        )
         sleep_until(failed + OUTAGE_S)
         for node in victims if fault == "power" else []:
             node.kill()
             node.start()
         cuts.unlink()
         report = trading.report()
-    return verdict(report) | {
+    return dict(verdict(report)) | {
         "longest_gap_ms": report["longest_kernel_gap_ms"],
         "given_up": report["refused"] + report["unknown"],
         "unready": unready,
@@ -63,7 +77,7 @@ def outage(rig, settings, fault, where):
     }
 
 
-def healing(rig, settings):
+def healing(rig: Rig, settings: Figures) -> Figures:
     """The leaders' site loses power, and a second later a node elsewhere restarts. Then comes the one command."""
     with rig.cluster(settings) as cluster:
         trading = cluster.begin(*load_options(settings))
@@ -79,7 +93,7 @@ def healing(rig, settings):
         healed = time.time()
         report = trading.report()
     is_under_load = healed <= report["started_at_ms"] / 1000 + settings["seconds"]
-    return verdict(report) | {
+    return dict(verdict(report)) | {
         "healed_s": round(healed - ordered, 1),
         "under_load": is_under_load,
         "ordered_after_ms": round(1000 * (ordered - failed)),
@@ -90,10 +104,10 @@ def healing(rig, settings):
     }
 
 
-def standbys(rig, settings):
+def standbys(rig: Rig, settings: Figures) -> Figures:
     """A switch to site b, and then on a fresh cluster the loss of site a and a promotion."""
     switched, promoted = (with_standbys(rig, settings, act) for act in (switch, promote))
-    figures = verdict(switched, promoted) | {
+    figures = dict(verdict(switched, promoted)) | {
         "quiet_p99_ms": switched["quiet_p99_ms"],
         "switch_pause_ms": switched["longest_kernel_gap_ms"],
         "switch_s": switched["took_s"],
@@ -103,27 +117,37 @@ def standbys(rig, settings):
     }
     # Beyond a bound of 0 confirmed trades may be gone, which the generator would find.
     figures["ok"] = switched["ok"] and (promoted["ok"] or settings["max_lag_ms"] > 0)
-    return figures | {"met": figures["switch_pause_ms"] < SWITCH_MS_MAX and figures["promotion_s"] <= PROMOTION_S_MAX}
+    return figures | {
+        "met": figures["switch_pause_ms"] < SWITCH_MS_MAX
+        and figures["promotion_s"] <= PROMOTION_S_MAX
+    }
 
 
-def with_standbys(rig, settings, act):
+def with_standbys(
+    rig: Rig, settings: Figures, act: Callable[[Rig, Cluster, Node], Figures]
+) -> Figures:
     with rig.cluster(settings) as cluster:
         asked = nodes_of(cluster, "b")[0]
         crank(rig, asked, "policy", "--standby", "b", "--max-lag-ms", str(settings["max_lag_ms"]))
-        is_ready = lambda: all(not it["moves"] and not it["needed"] for it in asked.get("/v1/cluster")["sites"])
+
+        def is_ready() -> bool:
+            return all(
+                not it["moves"] and not it["needed"] for it in asked.get("/v1/cluster")["sites"]
+            )
+
         wait_for("the standbys", is_ready, period_s=0.5)
         trading = cluster.begin(*load_options(settings))
         began = sleep_until(trading.start_of_measuring(OPENING_LIMIT_S) + QUIET_S + 0.25)
         figures = act(rig, cluster, asked) | {"took_s": round(time.time() - began, 1)}
         report = trading.report()
-    return report | figures | {"quiet_p99_ms": Span(report, end=began - 0.5).usual_p99_ms}
+    return dict(report) | figures | {"quiet_p99_ms": Span(report, end=began - 0.5).usual_p99_ms}
 
 
-def switch(rig, cluster, asked):
+def switch(rig: Rig, cluster: Cluster, asked: Node) -> Figures:
     return crank(rig, asked, "sites", "switch", "b")
 
 
-def promote(rig, cluster, asked):
+def promote(rig: Rig, cluster: Cluster, asked: Node) -> Figures:
     cuts_of(cluster).write_text("a")
     failed_ms = 1000 * time.time()
     for node in nodes_of(cluster, "a"):
@@ -136,30 +160,37 @@ def promote(rig, cluster, asked):
     return {"lost_ms": round(failed_ms - min(ends_ms)), "changed": len(plan["changed"])}
 
 
-def nodes_of(cluster, site):
+def nodes_of(cluster: Cluster, site: str) -> list[Node]:
     return [node for node in cluster.nodes if node.site == site]
 
 
-def cuts_of(cluster):
-    return cluster.nodes[0].data_dir.with_name("cut")
+def cuts_of(cluster: Cluster) -> Path:
+    return Path(cluster.nodes[0].data_dir).with_name("cut")
 
 
-def power_off(cluster, site):
+def power_off(cluster: Cluster, site: str) -> None:
     """Its nodes freeze, so that no connection closes. They are killed later."""
     cuts_of(cluster).write_text(site)
     for node in nodes_of(cluster, site):
         node.pause()
 
 
-def crank(rig, node, *words):
+def crank(rig: Rig, node: Node, *words: str) -> Figures:
     command = [rig.build.crank, *words, "--url", node.url, "--json"]
     ended = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=3 * HEALING_S_MAX)
     if ended.returncode != 0:
         raise RigError(f"`crank {' '.join(words)}` failed: {ended.stdout}")
-    return json.loads(ended.stdout)
+    return dict(json.loads(ended.stdout))
 
 
-SITES = MARKET | {"nodes": 9, "replicas": 5, "sites": 3, "site_rtt_ms": 30, "skew": "clearing", "in_flight": 16_384}
+SITES = MARKET | {
+    "nodes": 9,
+    "replicas": 5,
+    "sites": 3,
+    "site_rtt_ms": 30,
+    "skew": "clearing",
+    "in_flight": 16_384,
+}
 WORKLOADS = {
     "sites-waits": Workload(
         "the waits over three sites, at half of saturation",
@@ -182,7 +213,15 @@ WORKLOADS = {
     "sites-standbys": Workload(
         "two sites: a planned switch, and a promotion",
         standbys,
-        SITES | {"nodes": 6, "replicas": 3, "sites": 2, "max_lag_ms": 0, "rate": 20_000, "in_flight": None},
+        SITES
+        | {
+            "nodes": 6,
+            "replicas": 3,
+            "sites": 2,
+            "max_lag_ms": 0,
+            "rate": 20_000,
+            "in_flight": None,
+        },
         ["quiet_p99_ms", "switch_pause_ms", "switch_s", "promotion_s", "lost_ms", "changed", "met"],
     ),
 }

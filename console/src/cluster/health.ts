@@ -88,9 +88,7 @@ function conditionOf(kernel: Kernel, isStuck: boolean): Condition {
   const { replicas, joining, leaving, standbys, leader } = kernel;
   const voters = replicas.filter((it) => !standbys.includes(it.node) || leaving.includes(it.node));
   // Midway through a move, either the old group or the new may be the one that counts.
-  const groups = [joining, leaving].map((apart) =>
-    voters.filter((it) => !apart.includes(it.node)),
-  );
+  const groups = [joining, leaving].map((apart) => voters.filter((it) => !apart.includes(it.node)));
   const hasMajority = (group: Replica[]) =>
     2 * group.filter((it) => it.answers).length > group.length;
   if (!groups.some(hasMajority)) return "lost";

@@ -12,7 +12,12 @@ export function Sites({ sites }: { sites: Site[] }) {
         rows={sites}
         tone={(site) => (site.lost || site.up === 0 ? "bad" : site.needed ? "warn" : "")}
       >
-        {(site) => [plain(site.name), `${site.up} of ${site.nodes}`, site.standby ? "Standby" : site.leads, verdict(site, sites)]}
+        {(site) => [
+          plain(site.name),
+          `${site.up} of ${site.nodes}`,
+          site.standby ? "Standby" : site.leads,
+          verdict(site, sites),
+        ]}
       </Table>
     </Panel>
   );
