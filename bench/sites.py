@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from meter import RigError
+from recoveries import books, open_market
 from rig import Cluster, Node, Rig, sleep_until, wait_for
 from trading import MARKET, Span, Workload, load_options, verdict
 from workloads import KEY_FIGURES, OPENING_LIMIT_S, at_half_of_saturation, load
@@ -115,8 +116,10 @@ def standbys(rig: Rig, settings: Figures) -> Figures:
         "lost_ms": promoted["lost_ms"],
         "changed": promoted["changed"],
     }
-    # Beyond a bound of 0 confirmed trades may be gone, which the generator would find.
-    figures["ok"] = switched["ok"] and (promoted["ok"] or settings["max_lag_ms"] > 0)
+    # Beyond a bound of 0 confirmed trades may be gone, which the generator finds. The books must balance all the same.
+    figures["ok"] = (
+        switched["ok"] and promoted["balances"] and (promoted["ok"] or settings["max_lag_ms"] > 0)
+    )
     return figures | {
         "met": figures["switch_pause_ms"] < SWITCH_MS_MAX
         and figures["promotion_s"] <= PROMOTION_S_MAX
@@ -136,10 +139,13 @@ def with_standbys(
             )
 
         wait_for("the standbys", is_ready, period_s=0.5)
-        trading = cluster.begin(*load_options(settings))
+        trading, prefix = open_market(cluster, settings)
+        opening = books(asked, prefix, settings["firms"])
+        trading.cue()
         began = sleep_until(trading.start_of_measuring(OPENING_LIMIT_S) + QUIET_S + 0.25)
         figures = act(rig, cluster, asked) | {"took_s": round(time.time() - began, 1)}
         report = trading.report()
+        figures["balances"] = books(asked, prefix, settings["firms"]) == opening
     return dict(report) | figures | {"quiet_p99_ms": Span(report, end=began - 0.5).usual_p99_ms}
 
 

@@ -53,7 +53,7 @@ impl Map {
             [other] if site.is_standby => policy.standby = Some(other.name.clone()),
             _ => {
                 return Err(
-                    "a switch takes two sites, of which `crank policy --standby` names one".into()
+                    "a switch takes two sites, of which `crank policy --standby` names one".into(),
                 );
             }
         }

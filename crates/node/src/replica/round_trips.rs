@@ -12,6 +12,9 @@ use crate::{Instant, NodeId};
 /// A link that seems longer is congested, and longer waits would not help.
 const LONGEST: Duration = Duration::from_millis(150);
 
+/// No round trip within a site is longer.
+const NEAR: Duration = Duration::from_millis(6);
+
 /// In two round trips of one millisecond, at the shortest beat.
 const BATCHES_A_MILLISECOND: u64 = 1;
 
@@ -28,6 +31,11 @@ impl RoundTrips {
     /// The round trip between the leader and the furthest follower that has lately answered.
     pub fn longest(&self) -> Duration {
         self.longest
+    }
+
+    /// For a leader, whether a follower seems to be in another site.
+    pub fn is_distant(&self, follower: NodeId) -> bool {
+        self.previous.get(follower).is_some_and(|&shortest| shortest > NEAR)
     }
 
     /// By how many batches that follower's word may trail. A near majority goes on while news goes there and back twice.
@@ -75,4 +83,5 @@ fn it_is_the_youngest_echo_of_the_furthest_follower_and_outlasts_silence() {
     assert_eq!(window(&[]), 70);
     window(&[(1, 3)]);
     assert_eq!(window(&[(1, 3), (2, 800)]), 3);
+    assert_eq!(followers.map(|it| trips.is_distant(it)), [false, true]);
 }

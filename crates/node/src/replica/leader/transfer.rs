@@ -6,7 +6,7 @@
 //! | is being removed | the first voter that stays |
 //! | was elected with many batches still to run | the first voter that has run them |
 //! | runs on a machine that is [much slower](crate::speed) than a follower's | that follower |
-//! | loses much more time to its host than a follower that has no other kernel | the one of those that loses least |
+//! | loses much more time to its host than a near follower that has no other kernel | the one of those that loses least |
 //! | is not the group's preferred leader | that one, once it is ready and no slower |
 //!
 //! Load is no reason, since it would move with the lead.
@@ -200,7 +200,9 @@ impl Replica {
 
         let placement = &cx.config.placement;
         let is_free = |node| !placement.is_control(self.id) && placement.is_only_for(node, self.id);
-        let spared = ready.clone().filter_map(|(node, follower)| {
+        // In another site it would cost every trade more than the host does.
+        let near = ready.clone().filter(|&(node, _)| !self.round_trips.is_distant(node));
+        let spared = near.filter_map(|(node, follower)| {
             let (ours, its) = speeds(follower)?;
             (ours.is_robbed_much_more_than(its)
                 && !its.is_slower_than(ours)
