@@ -87,6 +87,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Changing members](membership.md): a log that names them, and a replica that may have forgotten.
 - [Reopening](reopening.md): going on after committed batches were given up.
 - [One recovery](recovery.md): why the vouch gave way to a cut and a redo. [Its replaced tests](replaced-tests-recovery.md).
+- [Sites](sites.md): one table of seats, standbys with a logged bound, and why a trade still takes three round trips.
 - [The control plane](control-plane.md): where the map lives, who is alive, founding once and moving little.
 - [Founding](founding.md): why a new cluster takes `crank init`, and seeds under other names.
 
