@@ -14,7 +14,9 @@ use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::message::{Handover, Message, Start, Verdict, Waiter};
-use crate::messages::txn::{AttemptId, Call, Placing, Setback, Terms, TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{
+    AttemptId, Call, Obstacle, Placing, Setback, Terms, TxnId, TxnMessage, side_vat,
+};
 use crate::tasks::task::open_start;
 use crate::txn::record::{Answer, Record, Root, Wait};
 
@@ -101,6 +103,11 @@ impl Crank<'_> {
 
     /// One run of such a root.
     pub(super) fn run_adopted(&mut self, request: &Message) -> Result<(), Fault> {
+        // A recovery decides requests in an order of its own, at their own kernels.
+        if self.state.restores.is_redoing {
+            self.set_back(Setback::Stuck(Obstacle { vat: self.vat, code: None }, None));
+            return Ok(());
+        }
         let start = &open_start(request)?;
         let fuel_factor = self.work.scope.record.terms.fuel_factor;
         let mut task = self.new_task(request, start, None);
