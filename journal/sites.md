@@ -55,6 +55,9 @@ All are from a debug build on a machine that others kept at a load of 50 or more
 `no_story_gives_a_site_half_of_any_group_even_for_one_step` found two ways to a majority that reading had not. A kernel that was told to grow, but first had to leave a draining node, took a seat of its future size.
 And the removal of a node that held nothing skipped the check that a drain has, so that its site could no longer fill its seats.
 
+An independent check found that one cut link made a serving site look dead, and let `crank sites lost` give up the leaders' site. A survey now asks a silent site again through a third,
+and a node that does not reach most of the control kernel refuses the order.
+
 ## What stands in the way
 
 **The waits are the protocol's three and five commits, at 13 ms over R each.** The targets assume that most trades take one batch and none takes five. At this rate no firm splits, so most take three.

@@ -120,14 +120,18 @@ pub fn table(cluster @ Cluster { sites, .. }: &Cluster) -> String {
 
 fn verdict(cluster: &Cluster, Site { name, up, lost, standby, needed, .. }: &Site) -> String {
     let needs_promotion = !standby && cluster.sites.iter().any(|it| it.standby && !it.lost);
+    let voters = cluster.control.iter().flat_map(|kernel| &kernel.wanted);
+    let is_up = |id: &&u64| cluster.nodes.iter().any(|node| node.id == **id && node.up);
+    let sees_most = 2 * voters.clone().filter(is_up).count() > voters.count();
     match needed {
         _ if *lost && *up > 0 => {
             format!("it is LOST, but answers; take it back with: crank sites back {name}")
         }
         _ if *lost => "it is LOST".to_owned(),
         _ if *up == 0 && needs_promotion => {
-            format!("it is DOWN; to promote the standbys: crank recover --dead site:{name}")
+            format!("it is DOWN, or cut off; if it is gone for good: crank recover --dead site:{name}")
         }
+        _ if *up == 0 && !sees_most => "it does not answer, but the node that was asked may be the one that is cut off".to_owned(),
         _ if *up == 0 => format!("it is DOWN; to go on without it: crank sites lost {name}"),
         Some(why) => format!("NO: {why}"),
         None if needs_promotion => match cluster.max_lag_ms {

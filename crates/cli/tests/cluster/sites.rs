@@ -86,10 +86,18 @@ fn leaders_follow_the_policy_through_cuts_and_a_site_behind_a_cut_link_still_ser
         (answer.status == 200).then_some(())
     };
     cluster.wait_for("site b to take traffic all the same", is_ready).unwrap();
+    wait_for_sites(&mut cluster, 2, "c2:2! b2:0 a1:0!");
+    let through = |cluster: &Cluster, node| format!("--url {}", cluster.node(node).url);
+    assert_refused(&cluster, &format!("sites lost c {}", through(&cluster, 2)), "node 3 answers");
     trading.goes_on(&mut cluster);
 
     cut(&cluster, "c");
     wait_for_sites(&mut cluster, 1, "c2:0 b2:2! a1:0!");
+    assert_refused(
+        &cluster,
+        &format!("sites lost b {}", through(&cluster, 3)),
+        "may itself be cut off",
+    );
     let metrics = |it: &Cluster, node| {
         Some(String::from_utf8_lossy(&it.get(node, "/metrics").ok()?.body).into_owned())
     };

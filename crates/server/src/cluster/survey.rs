@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use crank_control::Version;
+use crank_control::{Sites, Version};
 use crank_kernel::KernelId;
 use crank_node::{NodeId, ReplicaStatus};
 use futures_util::future::join_all;
@@ -66,8 +66,29 @@ impl Surveyor {
         Self { control, silent, shelf, fetching, was_asked, round_trip_ms }
     }
 
-    /// Asks every node. In a large cluster this may take three times the `patience` that each is given.
+    /// Asks every node. A site that is silent is asked again through a third, since only the link to it may be cut.
     pub async fn ask_all(&self, peers: &Arc<Peers>, patience: Duration) -> Survey {
+        let (mut survey, map) = (self.ask_squads(peers, patience).await, self.control.map());
+        let (sites, me) = (Sites::of(&map), self.control.incarnations.me);
+        let others = || sites.iter().filter(|site| !site.is_lost && !site.nodes.contains(&me));
+        let relays = others().flat_map(|site| &site.nodes).filter(|&&node| survey.is_up(node));
+        let silent = others().filter(|site| !site.nodes.iter().any(|&node| survey.is_up(node)));
+        let ask = |(squad, &relay): (&[NodeId], &NodeId)| {
+            peers.ask(relay, Question::Squad(map.version(), squad.to_vec(), patience), patience * 2)
+        };
+        let squads = silent.flat_map(|site| site.nodes.chunks(SQUAD));
+        let asked: Vec<_> =
+            squads.zip(Vec::from_iter(relays).into_iter().cycle()).map(ask).collect();
+        for answer in join_all(asked).await {
+            if let Some(Response::Squad(said)) = answer {
+                survey.0.extend(said.0);
+            }
+        }
+        survey
+    }
+
+    /// In a large cluster this may take three times the `patience` that each node is given.
+    async fn ask_squads(&self, peers: &Arc<Peers>, patience: Duration) -> Survey {
         let map = self.control.map();
         let nodes: Vec<_> = map.nodes().map(|(node, _)| node).collect();
         if nodes.len() <= SQUAD {

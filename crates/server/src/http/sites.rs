@@ -60,6 +60,11 @@ async fn lose(State(api): Shared, by: Author, name: Name) -> Answered {
     map.set_site_policy(declare)?;
     let nodes = nodes_of(&map, &name)?;
     match nodes.iter().find(|&&node| survey.is_up(node)) {
+        None if !sees_most(&map, &survey) => {
+            let detail = "most of the control kernel's nodes do not answer this node, which may itself be \
+                          cut off; ask one in another site, or bring more nodes back";
+            return Err(Problem::new(Code::Conflict, detail).into());
+        }
         None => give_up_disks(&api, &nodes, &survey).await?,
         Some(_) if map.site_policy().lost.contains(&name) => {}
         Some(node) => {
@@ -103,6 +108,12 @@ async fn amend(
 
 async fn survey(api: &ApiState) -> Survey {
     api.surveyor.ask_all(&api.peers, SURVEY_PATIENCE).await
+}
+
+/// Otherwise the order could not be saved, and would only bar nodes that may be serving.
+fn sees_most(map: &Map, survey: &Survey) -> bool {
+    let voters = map.group(map.control()).map_or(&[][..], |group| &group.wanted);
+    2 * voters.iter().filter(|&&node| survey.is_up(node)).count() > voters.len()
 }
 
 fn nodes_of(map: &Map, name: &str) -> Result<Vec<NodeId>, Problem> {
