@@ -25,7 +25,7 @@ pub struct Survey {
 pub struct Sighting {
     /// Whether it serves.
     pub state: ReplicaState,
-    /// Whether it votes, as it does already while it fetches its history.
+    /// Whether it hears a leader and votes, as it does already while it fetches its history.
     pub votes: bool,
     /// Whether it takes itself for the leader, and has committed something.
     pub leads: bool,

@@ -129,9 +129,14 @@ fn verdict(cluster: &Cluster, Site { name, up, lost, standby, needed, .. }: &Sit
         }
         _ if *lost => "it is LOST".to_owned(),
         _ if *up == 0 && needs_promotion => {
-            format!("it is DOWN, or cut off; if it is gone for good: crank recover --dead site:{name}")
+            format!(
+                "it is DOWN, or cut off; if it is gone for good: crank recover --dead site:{name}"
+            )
         }
-        _ if *up == 0 && !sees_most => "it does not answer, but the node that was asked may be the one that is cut off".to_owned(),
+        _ if *up == 0 && !sees_most => {
+            "it does not answer, but the node that was asked may be the one that is cut off"
+                .to_owned()
+        }
         _ if *up == 0 => format!("it is DOWN; to go on without it: crank sites lost {name}"),
         Some(why) => format!("NO: {why}"),
         None if needs_promotion => match cluster.max_lag_ms {

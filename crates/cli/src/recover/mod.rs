@@ -277,11 +277,7 @@ impl Options {
         let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
         let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
         let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));
-<<<<<<< HEAD
         let proposal = &Proposal::of(recovery, (&self.dead_nodes, &snapshots.1), &warnings);
-        then(Planned { recovery, proposal, maps: &maps, snapshots })
-=======
-        let proposal = &Proposal::of(recovery, (&self.dead, &snapshots.1), &warnings);
         then(Planned { recovery, proposal, snapshots })
     }
 }
@@ -295,7 +291,6 @@ impl Planned<'_> {
         warn_of_gaps(self.recovery.write(&export)?.short);
         export.put(crank_server::REPORT, self.proposal.json(true).to_string().into())?;
         members.send(&export, map)
->>>>>>> trunk
     }
 }
 

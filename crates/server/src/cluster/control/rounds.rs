@@ -170,7 +170,7 @@ fn census(map: &Map, survey: &Survey) -> Census {
 pub fn sightings(survey: &Survey) -> crank_control::Survey {
     let sighting = |node, replica: &ReplicaStatus| Sighting {
         state: replica.state,
-        votes: replica.answers,
+        votes: replica.answers && replica.leader.is_some(),
         leads: replica.leader == Some(node) && replica.committed > BatchIndex(0),
         settled: replica.members.is_settled().then_some(replica.members.epoch),
         has_history: replica.answers && replica.history >= replica.checkpoint,
