@@ -76,7 +76,9 @@ fn remaining(cluster: &Cluster, kernel: &Kernel) -> usize {
 
 /// Fails once only more nodes could help.
 fn check_room(cluster: &Cluster) -> Result<()> {
-    let size = cluster.all_kernels().map(|kernel| kernel.size).max().unwrap_or(0);
+    // The control kernel shrinks by itself, but not below three.
+    let control = cluster.control.as_ref().map_or(0, |kernel| kernel.size.min(3));
+    let size = cluster.kernels.iter().map(|kernel| kernel.size).fold(control, usize::max);
     let open = || cluster.sites.iter().filter(|site| !site.lost);
     let (standbys, voters): (Vec<_>, Vec<_>) = open().partition(|site| site.standby);
     let nodes = |sites: &[&Site]| sites.iter().map(|site| site.nodes).sum::<usize>();

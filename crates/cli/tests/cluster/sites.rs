@@ -115,6 +115,15 @@ fn leaders_follow_the_policy_through_cuts_and_a_site_behind_a_cut_link_still_ser
 }
 
 #[test]
+fn four_nodes_are_enough_to_heal_kernels_of_three_though_the_control_kernel_had_five() {
+    let mut cluster = start_in_sites(6, 3, &["--sites", "3"]);
+    wait_for_sites(&mut cluster, 2, "a1:2 b1:0 c1:0");
+    cluster.kill(&[1, 4]).unwrap();
+    crank(&cluster, &["sites", "lost", "a"]);
+    wait_for_sites(&mut cluster, 2, "b1:2 c2:0! a0:0");
+}
+
+#[test]
 fn standbys_take_over_by_a_switch_and_by_a_promotion_and_lose_nothing() {
     let mut cluster = start_in_sites(6, 3, &["--sites", "2", "--secure"]);
     assert_refused(&cluster, "sites switch b", "crank policy --standby");
