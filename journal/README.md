@@ -118,6 +118,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Where the time goes](where-the-time-goes.md): how the limit moved after split firms, and what is left.
 - [Where the time goes on 320 machines](time-on-320-machines.md): the limit, what the machines spend, why the last are last, and where it collapses.
 - [The beat](the-beat.md): when batches are cut, the end of the couriers, fewer hand-offs, and slow machines that lead.
+- [A leader's packets](carriers.md): streams that ride with batches, eight designs on 320 machines, and a collapse made of reads.
 - [Packets](packets.md): what one costs a small machine, three designs for streams, and time that hosts take.
 - [Hops](hops.md): the path of a slow settlement, eight designs measured in one run, and elections that never end.
 - [The cost of a batch](cost-of-a-batch.md): followers on standby, fewer polls and wake-ups, and the memory of 1,024 kernels.
@@ -136,6 +137,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [What a request costs at the edges](cost-at-the-edges.md): the generator, the server's HTTP, and the three clients.
 - [One feed for an app, and sinks](sinks.md): Postgres exactly once, and which client for Kafka.
 - [Questions in SQL](sql.md): DuckDB as a child, at a cut that only reads the cluster.
+- [A settlement's cost outside the kernel](outside-the-kernel.md): shards that share a thread, cheaper packing, and a generator without futures.
 - [Five clients](five-clients.md): Go and Java, the table of cases, generated clients, and what each costs.
 - [Sign-on](sign-on.md): an OpenID Connect issuer's tokens, its keys, and its outages.
 - [Spans across kernels](opentelemetry.md): following a request for OpenTelemetry, outside the history.

@@ -404,6 +404,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
+- [reads-of-two-actors-fork](reads-of-two-actors-fork.md): Reads of two actors at once can show two changes to amounts in opposite orders.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
 - [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
@@ -804,7 +805,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [switch-locks-out-needed-build](switch-locks-out-needed-build.md): A switch of rules that failed locked out the build that the kernels waited for.
 - [test-passes-without-running](test-passes-without-running.md): `crank test` passes though it has run nothing, or one seed of a thousand.
 - [text-keys-pass-the-door](text-keys-pass-the-door.md): Calls that waited for a search of their keys filled a node's memory.
-- [throttled-leader-keeps-the-lead](throttled-leader-keeps-the-lead.md): A leader that signals keep stopping does not give way. **Open.**
+- [throttled-leader-keeps-the-lead](throttled-leader-keeps-the-lead.md): A leader that signals keep stopping does not give way. **Fixed.**
 - [timely-funds-refused-as-short](timely-funds-refused-as-short.md): A transfer is refused as short, though its funds came seconds before the deadline.
 - [timer-stays-on-old-code](timer-stays-on-old-code.md): A timer that set itself again ran the old code for ever.
 - [timer-still-on-rolled-back-code](timer-still-on-rolled-back-code.md): After a rollback, a timer that sets itself again still runs the faulty code for ever, if its argument has a random id, a set or a map with integer keys.

@@ -49,8 +49,6 @@ pub struct Context {
     pub tally: Tally,
     /// The followers that carry for the leaders here, with their kernels.
     carriers: Vec<(KernelId, NodeId)>,
-    /// The leader for which this node has last carried something, and when.
-    pub carried_for: Option<(NodeId, Instant)>,
     next_write: WriteId,
 }
 
@@ -78,7 +76,7 @@ impl Context {
             beat: Beat::default(),
             tally: Tally::default(),
             carriers: Vec::new(),
-            carried_for: None,
+
             next_write: WriteId(1),
         }
     }
@@ -98,11 +96,7 @@ impl Context {
     pub fn send_by(&mut self, way: Way, to: NodeId, kernel: KernelId, body: Body) {
         let (first_hop, detour) = (way.first_hop(to), Detour::new(self.config.me, way, to));
         let message = Message { kernel, body, detour };
-        let is_served =
-            |(leader, at)| leader == first_hop && self.since(at) < self.config.timing.heartbeat;
-        let has_rides = self.carriers.iter().any(|&(_, it)| it == first_hop)
-            || self.carried_for.is_some_and(is_served);
-        match has_rides && message.can_ride() {
+        match message.is_stream() && self.carriers.iter().any(|&(_, it)| it == first_hop) {
             true => self.post_riding(first_hop, message),
             false => self.post(first_hop, message),
         }

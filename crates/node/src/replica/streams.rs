@@ -76,6 +76,8 @@ struct Stream {
     is_ack_put_off: bool,
     path: Path,
     arrivals: Arrivals,
+    /// The route's, when the last packet was sent.
+    edition: u64,
     /// When to probe, if `acked` is still short of `sent` then.
     probe_at: Instant,
     probes: u32,
@@ -184,8 +186,9 @@ impl Streams {
             self.probe(cx, peer);
         }
         let stream = self.streams.entry(peer).or_default();
-        let is_known = self.early.is_none() && packet.era == stream.era;
-        let next = if is_known { stream.queued_through(cx) + 1 } else { u64::MAX };
+        let expects_loss = packet.probe && !carriage.is_patient;
+        let may_wait = self.early.is_none() && packet.era == stream.era && !expects_loss;
+        let next = if may_wait { stream.queued_through(cx) + 1 } else { u64::MAX };
         let admitted = stream.arrivals.admit(cx, (packet, way), next);
         self.unsettled.extend(admitted.is_none().then_some(peer));
         admitted
@@ -283,7 +286,10 @@ impl Streams {
 
     /// A peer has a new leader, or there is a new way to it. It may have missed anything.
     pub fn peer_found(&mut self, cx: &mut Context, peer: KernelId) {
-        if let Some(stream) = self.streams.get_mut(&peer) {
+        // What is carried has not depended on the link that works again.
+        let edition = cx.routes.edition(peer);
+        let is_affected = |it: &&mut Stream| !it.path.has_carriers() || it.edition != edition;
+        if let Some(stream) = self.streams.get_mut(&peer).filter(is_affected) {
             (stream.resent, stream.probes) = (None, 0);
             stream.path.hear(Carriage::default());
             if stream.acked < stream.sent || stream.owes_ack {
@@ -339,6 +345,7 @@ impl Streams {
         for peer in self.peers(|it| it.acked < it.sent && it.probe_at + slack <= now) {
             cx.routes.want(peer, now);
             cx.remark(self.me, Remark::StreamStalled(peer));
+            self.streams.entry(peer).or_default().path.be_patient();
             self.probe(cx, peer);
         }
         for peer in self.peers(|_| true) {
@@ -413,6 +420,7 @@ impl Streams {
         let stream = self.streams.entry(peer).or_default();
         match leader {
             Some(receiver) => {
+                stream.edition = cx.routes.edition(peer);
                 stream.told = stream.told.max(packet.ack);
                 stream.owes_ack &= stream.told < stream.received;
                 (stream.untold_bytes, stream.is_ack_put_off) = (0, false);
@@ -491,8 +499,7 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent() {
+    fn context() -> Context {
         let (me, timing, limits) = (NodeId(1), Timing::default(), Limits::default());
         let placement = Placement::spread(&[me], 3, 1);
         let config = Config {
@@ -505,7 +512,37 @@ mod tests {
             timing,
             limits,
         };
-        let cx = &mut Context::new(config, Now { steady: Instant::default(), wall: Time(0) });
+        Context::new(config, Now { steady: Instant::default(), wall: Time(0) })
+    }
+
+    #[test]
+    fn packets_are_put_in_order_for_a_moment_after_their_way_has_changed() {
+        let (cx, mut streams) = (&mut context(), Streams::new(KernelId(0), 2));
+        streams.take_over(cx, Vec::new(), (BatchIndex(9), 0));
+        let mut taken = |cx: &mut Context, came: &[(u64, Way)]| {
+            let mut firsts = Vec::new();
+            for &(first, way) in came {
+                let packet = Packet { first, count: 1, ..acking(1, 0) };
+                let mut next = streams.arrive(cx, packet, (NodeId(2), way, Carriage::default()));
+                while let Some(packet) = next.take().or_else(|| streams.pass_early(cx)) {
+                    firsts.extend(streams.sift(cx, packet).map(|it| (it.first, it.count)));
+                }
+            }
+            firsts
+        };
+        let (direct, carried) = (Way::Direct, Way::Carried(NodeId(3), None));
+        let overtaking = [(1, direct), (4, carried), (3, carried), (2, direct)];
+        assert_eq!(taken(cx, &overtaking), [1, 2, 3, 4].map(|first| (first, 1)));
+
+        // Message 5 is lost. The kernel is shown the gap, and none of what follows it.
+        assert_eq!(taken(cx, &[(6, carried)]), []);
+        cx.now.steady = cx.now.steady + cx.config.timing.overtaken_within();
+        assert_eq!(taken(cx, &[(7, carried)]), [(8, 0), (7, 0)]);
+    }
+
+    #[test]
+    fn a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent() {
+        let cx = &mut context();
         let mut streams = Streams::new(KernelId(0), 2);
         for early in [acking(1, 4), acking(1, 5), acking(2, 6)] {
             assert_eq!(streams.admit(early), None);
