@@ -46,6 +46,34 @@ class StandIn(BaseHTTPRequestHandler):
         return is_parsed
 
 
+class Sites(unittest.TestCase):
+    def test_the_nodes_of_the_first_address_s_site_are_tried_before_any_other(self) -> None:
+        asked: list[str] = []
+
+        def serve(site: str) -> str:
+            class Handler(StandIn):
+                cluster = f"a\r\ncrank-site: {site}"
+
+                def do_POST(self) -> None:
+                    self.rfile.read(int(self.headers["content-length"] or 0))
+                    asked.append(site)
+                    status, body = problem(503 if site == "near" else 401)
+                    self.wfile.write(f"HTTP/1.0 {status} X\r\n\r\n{body}".encode())
+
+            server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            for end in server.server_close, server.shutdown:
+                self.addCleanup(end)
+            return f"http://127.0.0.1:{server.server_port}"
+
+        urls = [serve(site) for site in ("near", "far", "near", "far")]
+        for _ in range(5):
+            asked.clear()
+            with mock.patch("crankworks._probe.MINORITY_LIMIT_S", 60), Client(urls) as client:
+                self.assertRaises(Error, client.send, CALL)
+            self.assertEqual(asked, ["near", "near", "far"])
+
+
 class Attempts(unittest.TestCase):
     def serve(self, *replies: tuple[int, str], of_cluster: str = "a") -> Client:
         """Gives these replies in turn, and notes what it got in `self.got`."""

@@ -120,27 +120,6 @@ impl Routes {
         let table = self.table.read();
         let hosts = kernel.and_then(|kernel| table.kernels.get(kernel as usize));
         let leader = hosts.and_then(|hosts| hosts.leader.as_ref());
-        static TRIALS: std::sync::LazyLock<Vec<u32>> = std::sync::LazyLock::new(|| {
-            std::env::var("CRANK_TRIALS")
-                .unwrap_or_default()
-                .split(',')
-                .filter_map(|it| it.parse().ok())
-                .collect()
-        });
-        static PICK: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| rand::random::<u16>().into());
-        let turn = || std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as usize / 3;
-        let via = (failures == 0 && !TRIALS.is_empty() && TRIALS[turn() % TRIALS.len()] & 256 != 0)
-            .then(|| *PICK);
-        if let Some(((pick, hosts), leader)) = via.zip(hosts).zip(leader) {
-            let mut followers = hosts.replicas.iter().filter(|it| !Arc::ptr_eq(it, leader));
-            let pick = pick + kernel.unwrap_or(0) as usize;
-            let follower =
-                pick.checked_rem(followers.clone().count()).and_then(|it| followers.nth(it));
-            if let Some(follower) = follower.filter(|it| it.is_responsive()) {
-                return follower.clone();
-            }
-        }
         match leader.filter(|leader| failures % 3 != 2 && leader.is_responsive()) {
             Some(leader) => leader.clone(),
             // Our own site may be the one that is cut off.
@@ -211,9 +190,10 @@ impl Routes {
 
     fn take_up(&self, cluster: Cluster, from: &Endpoint) {
         let mut table = self.table.write();
-        // A node that is cut off finds all the others down, and its routes all lead to itself.
-        let sees_most =
-            2 * cluster.nodes.iter().filter(|node| node.up).count() > cluster.nodes.len();
+        // A node that is cut off finds all the others down, and its routes all lead to itself. One of two sites may serve alone.
+        let sees_most = 2 * cluster.nodes.iter().filter(|node| node.up).count()
+            > cluster.nodes.len()
+            || (!cluster.sites.is_empty() && cluster.all_kernels().all(|it| it.leader.is_some()));
         if !sees_most && !table.kernels.is_empty() {
             return self.doubt();
         }
