@@ -45,6 +45,26 @@ async function expect(outcome: string, request: Call | Read, ...replies: Reply[]
   return got.map((it) => it.request.headers);
 }
 
+test("the nodes of the first address's site are tried before any other", async () => {
+  const asked: string[] = [];
+  const urlIn = async (site: string) => {
+    const server = createServer((request, response) => {
+      if (request.url === "/healthz") return void response.writeHead(200, { "crank-cluster": "a", "crank-site": site }).end();
+      const [status, body] = problem(site === "near" ? 503 : 401);
+      asked.push(site);
+      response.writeHead(status, { connection: "crank-direct" }).end(body);
+    });
+    await once(server.listen(0, "127.0.0.1").unref(), "listening");
+    server.on("connection", (socket) => socket.unref());
+    return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  };
+  const urls = await Promise.all(["near", "far", "near", "far"].map(urlIn));
+  for (let turn = 0; turn < 5; turn++) {
+    await assert.rejects(new Client({ urls, timeoutMs: 180_000 }).send(CALL), { outcome: "refused" });
+    assert.deepEqual(asked.splice(0), ["near", "near", "far"]);
+  }
+});
+
 test("a call is refused only if every attempt was", async () => {
   await expect("refused", CALL, problem(503), problem(429), problem(401));
   for (const doubt of [HANG_UP, problem(504, "unknown"), [502, "{}"], [200, '{"resu']] as Reply[]) {
