@@ -70,7 +70,7 @@ impl Command {
             }
             Self::Lost(Nodes { nodes, orders }) => {
                 orders.tell("/v1/nodes/lost", json!({"nodes": nodes})).await?;
-                orders.wait_without(&nodes).await?;
+                orders.wait_without(nodes).await?;
                 let names: Vec<_> = nodes.iter().map(u64::to_string).collect();
                 let words = format!("no kernel waits for node {} any more", names.join(", "));
                 orders.report(report, json!({"nodes": nodes}), words);

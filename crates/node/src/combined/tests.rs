@@ -393,7 +393,7 @@ fn results_and_steps_have_limits() {
 }
 
 fn needs_roots(roots: &[u32]) -> Reply {
-    let only = Some(roots.iter().copied().collect());
+    let only = Some(roots.to_vec());
     Reply::Read(Answer::NeedsBranches(BranchRead { only, ..wanted(6) }), BatchIndex(5))
 }
 
