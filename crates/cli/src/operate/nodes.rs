@@ -70,7 +70,7 @@ impl Command {
             }
             Self::Lost(Nodes { nodes, orders }) => {
                 orders.tell("/v1/nodes/lost", json!({"nodes": nodes})).await?;
-                orders.wait_without(&nodes).await?;
+                orders.wait_without(nodes).await?;
                 let names: Vec<_> = nodes.iter().map(u64::to_string).collect();
                 let words = format!("no kernel waits for node {} any more", names.join(", "));
                 orders.report(report, json!({"nodes": nodes}), words);
@@ -93,7 +93,7 @@ impl Nodes {
     /// Gives an order about each, and waits until it has been carried out.
     async fn order(&self, order: &str) -> Result<()> {
         let remaining = |kernel: &Kernel| {
-            let holders = kernel.wanted.iter().chain(&kernel.leaving);
+            let holders = kernel.wanted.iter().chain(&kernel.leaving).chain(&kernel.standbys);
             holders.filter(|node| order != "activate" && self.nodes.contains(node)).count()
         };
         if order != "activate" {

@@ -13,6 +13,7 @@ use super::directives::Answered;
 use super::nodes::give_up_disks;
 use super::route::{Route, number, object, text};
 use super::{ApiState, Author, Shared};
+use crate::cluster::control::sightings;
 use crate::cluster::survey::Survey;
 use crate::timeouts::http_sites::SURVEY_PATIENCE;
 
@@ -22,7 +23,8 @@ type Name = Result<Path<String>, PathRejection>;
 pub fn schema() -> Value {
     object(json!({
         "name": text(), "nodes": number(), "up": number(), "seats": number(), "leads": number(),
-        "moves": number(), "lost": {"type": "boolean"}, "needed": {"type": ["string", "null"]},
+        "moves": number(), "lost": {"type": "boolean"}, "standby": {"type": "boolean"},
+        "needed": {"type": ["string", "null"]},
     }))
 }
 
@@ -42,6 +44,11 @@ pub fn routes() -> Vec<Route> {
             "siteBack",
             "Give a site that was lost its replicas again",
         ),
+        order(
+            Route::post("/v1/sites/{site}/switch", Need::Operate, switch),
+            "switchSite",
+            "Give the standby site the votes, and the other the standbys",
+        ),
     ]
 }
 
@@ -53,6 +60,11 @@ async fn lose(State(api): Shared, by: Author, name: Name) -> Answered {
     map.set_site_policy(declare)?;
     let nodes = nodes_of(&map, &name)?;
     match nodes.iter().find(|&&node| survey.is_up(node)) {
+        None if !sees_most(&map, &survey) => {
+            let detail = "most of the control kernel's nodes do not answer this node, which may itself be \
+                          cut off; ask one in another site, or bring more nodes back";
+            return Err(Problem::new(Code::Conflict, detail).into());
+        }
         None => give_up_disks(&api, &nodes, &survey).await?,
         Some(_) if map.site_policy().lost.contains(&name) => {}
         Some(node) => {
@@ -74,6 +86,17 @@ async fn take_back(State(api): Shared, by: Author, name: Name) -> Answered {
     amend(&api, (&by, &format!("SiteBack({name})")), |policy| _ = policy.lost.remove(&name)).await
 }
 
+async fn switch(State(api): Shared, by: Author, name: Name) -> Answered {
+    let (Path(name), survey) = (name?, sightings(&survey(&api).await));
+    // Without the voters' site the control kernel cannot answer, which would be the wrong reason to give.
+    if survey.members.is_empty() {
+        api.control.map().switch_to(&name, &survey)?;
+    }
+    let (words, decide) = (format!("SwitchTo({name})"), |map: &Map| map.switch_to(&name, &survey));
+    let map = api.control.amend_for(Some((&by, &words)), decide).await?;
+    Ok(Json(json!({"version": map.version()})))
+}
+
 async fn amend(
     api: &ApiState,
     order: (&Author, &str),
@@ -85,6 +108,12 @@ async fn amend(
 
 async fn survey(api: &ApiState) -> Survey {
     api.surveyor.ask_all(&api.peers, SURVEY_PATIENCE).await
+}
+
+/// Otherwise the order could not be saved, and would only bar nodes that may be serving.
+fn sees_most(map: &Map, survey: &Survey) -> bool {
+    let voters = map.group(map.control()).map_or(&[][..], |group| &group.wanted);
+    2 * voters.iter().filter(|&&node| survey.is_up(node)).count() > voters.len()
 }
 
 fn nodes_of(map: &Map, name: &str) -> Result<Vec<NodeId>, Problem> {
