@@ -234,6 +234,10 @@ pub(crate) enum Obstacle {
     Stopping,
     #[error("its last results came from another build, and are not confirmed yet")]
     Unconfirmed,
+    #[error(
+        "its standbys are too far behind; bring their site back, or run `crank sites lost` for it"
+    )]
+    StandbysBehind,
 }
 
 /// A leader's word that a replica is no member, and holds nothing that the members lack.
@@ -305,12 +309,6 @@ impl Message {
             }
             body => matches!(body, Body::Stream { .. }),
         }
-    }
-
-    /// Whether it may wait for the next packet between a leader and its carrier.
-    pub(crate) fn can_ride(&self) -> bool {
-        matches!(self.body, Body::Stream { .. } | Body::Return { response: Response::Reply(_), .. })
-            || self.is_input()
     }
 
     /// Whether it is a packet from one kernel to another.
