@@ -109,6 +109,8 @@ The full size of six million trades has not been run. The command holds about 5 
 
 - One-way messages and workflows' steps are redone with their requests, and not at their own moments. A request that ran in between, and whose answer shows it, is revoked: `a_request_that_has_overtaken_a_message_keeps_its_answer`.
   The moments of those that ran in surviving batches are known. The kernel would have to hold each message until the script releases its lane, and footprints would have to be those of deliveries. For one that ran in a lost batch and sent nothing, no moment is known.
+- A client's record does not say whether its call was rejected, so each is put on trial. With whole logs and thin funds, 84 of 287 added requests were rejections and became revoked, and so did one surviving trade. With only the settled ones none did.
+  A failed trial would have to give its answer, so that records with those very bytes could keep them without running.
 - A request that a lost batch admitted and answered, and of which no other kernel heard, cannot be named. Neither can a transfer, which runs no handler on its parties' kernels.
 - The search for workflows' places is greedy, so nothing proves that it always finds an order. A rejection in a lost batch is recognised only if an escrow's refusal brings it about.
 - A workflow's crank that ran in a lost batch gets a new time and seed, so an answer that shows them is revoked.
