@@ -58,7 +58,7 @@ struct Explorer<'a> {
 /// A step of an interleaving.
 enum Made {
     /// This kernel has run this batch.
-    Batch(usize, Batch),
+    Batch(usize, Box<Batch>),
     /// The action with this index has read.
     Read(usize),
 }
@@ -213,7 +213,7 @@ impl Explorer<'_> {
 
         let (purposes, inputs): (Vec<_>, Vec<_>) = input.into_iter().unzip();
         let batch = Batch { time, fuel: AMPLE_FUEL, inputs, ..Batch::default() };
-        self.trail.push(Made::Batch(index, batch.clone()));
+        self.trail.push(Made::Batch(index, Box::new(batch.clone())));
         let ran = self.run(index, &state.kernels[index], next, &batch)?;
         let news = &ran.dead_letters[state.kernels[index].dead_letters.len()..];
         state.recorder.hear(index, purposes, &ran.outputs, news, now + 1);

@@ -137,8 +137,9 @@ impl World {
             let leader =
                 voters.iter().find(|node| is_led && survey.nodes.contains_key(node)).copied();
             let StandbyGroup { nodes, joining, max_lag_ms } = self.map.standbys(kernel);
-            let follows =
-                |node| nodes.contains(&node) && !(joining.contains(&node) && self.second % 3 > 0);
+            let follows = |node| {
+                nodes.contains(&node) && (!joining.contains(&node) || self.second.is_multiple_of(3))
+            };
             let standbys = Standbys { nodes: nodes.clone(), max_lag_ms };
             survey.members.extend(
                 leader.map(|_| (kernel, Members { standbys, ..Members::founders(voters) })),

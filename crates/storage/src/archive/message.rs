@@ -19,7 +19,7 @@ pub(super) enum Message {
     /// Have you a kept checkpoint that is this new? Silence means no.
     AskCheckpoint { at_least: BatchIndex },
     /// I have this one, and will hold on to its pieces while you fetch them.
-    Offer(Manifest),
+    Offer(Box<Manifest>),
     /// Send me a window of this file.
     Want { file: File, offset: u64 },
     /// A chunk of it.

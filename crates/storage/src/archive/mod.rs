@@ -342,7 +342,7 @@ impl Archive {
     fn hear(&mut self, peer: NodeId, bytes: &[u8]) -> Result {
         match Message::decode(bytes).ok() {
             Some(Message::AskCheckpoint { at_least }) => self.offer(peer, at_least),
-            Some(Message::Offer(manifest)) => self.consider(peer, manifest)?,
+            Some(Message::Offer(manifest)) => self.consider(peer, *manifest)?,
             Some(Message::Want { file, offset }) => self.supply(peer, file, offset)?,
             Some(Message::Supply { file, chunk }) => {
                 self.receive_for_loading(peer, file, Some(&chunk))?;

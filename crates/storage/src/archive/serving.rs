@@ -35,7 +35,7 @@ impl Archive {
         if self.kept.checkpoint.batch >= at_least.max(BatchIndex(1)) && self.erasure.is_none() {
             let lease = Lease { pieces: self.kept.pieces().collect(), renewed_at: self.ticks };
             self.leases.insert(peer, lease);
-            self.handled.send(peer, &Message::Offer(self.kept.clone()));
+            self.handled.send(peer, &Message::Offer(Box::new(self.kept.clone())));
         }
     }
 
