@@ -48,7 +48,8 @@ def totals(pid: int, device: str) -> Figures:
         "in": int(counts[2]),
         "out": int(counts[10]),
         "bytes_out": int(counts[9]),
-        "mib": int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20,
+        "mib": int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+        >> 20,
     }
 
 
@@ -70,8 +71,13 @@ class Span:
         return len(self._lines) > 1
 
     def figures(self) -> Figures:
-        cores = {name: self._rate(name) / TICKS_PER_S for name in ("all", "busy", "disk", "stolen", "user", "system")}
-        threads = {name: self._rate(name, "threads") / TICKS_PER_S for name in self._lines[-1]["threads"]}
+        cores = {
+            name: self._rate(name) / TICKS_PER_S
+            for name in ("all", "busy", "disk", "stolen", "user", "system")
+        }
+        threads = {
+            name: self._rate(name, "threads") / TICKS_PER_S for name in self._lines[-1]["threads"]
+        }
         uses = {
             "computing": cores["user"],
             "system_calls": cores["system"],
@@ -81,7 +87,10 @@ class Span:
             "disk": cores["disk"],
             "idle": cores["all"] - cores["busy"] - cores["disk"],
         }
-        stages = {stage: self._mean_ms("stage_duration_seconds", f'{{stage="{stage}"}}') for stage in STAGES}
+        stages = {
+            stage: self._mean_ms("stage_duration_seconds", f'{{stage="{stage}"}}')
+            for stage in STAGES
+        }
         return {
             "machine": self._machine,
             "cores": round(cores["busy"], 3),
@@ -98,14 +107,20 @@ class Span:
         }
 
     def _rate(self, figure: str, group: str | None = None) -> float:
-        readings = [(line["at"], line[group] if group else line) for line in self._lines if not group or group in line]
+        readings = [
+            (line["at"], line[group] if group else line)
+            for line in self._lines
+            if not group or group in line
+        ]
         if len(readings) < 2:
             return 0
         (start, first), (end, last) = readings[0], readings[-1]
         return float((last.get(figure, 0) - first.get(figure, 0)) / (end - start))
 
     def _mean_ms(self, histogram: str, labels: str = "") -> float | None:
-        seconds, count = (self._rate(f"{histogram}_{part}{labels}", "counters") for part in ("sum", "count"))
+        seconds, count = (
+            self._rate(f"{histogram}_{part}{labels}", "counters") for part in ("sum", "count")
+        )
         return round(1000 * seconds / count, 2) if count > 0 else None
 
 
