@@ -28,7 +28,7 @@ export function inlineSmallFunctions(script, isSdk) {
    * @returns {string}
    */
   function text(node, place) {
-    if (ts.isIdentifier(node) && node.parent.name !== node) return place.names.get(node.text) ?? node.getText();
+    if (ts.isIdentifier(node) && /** @type {any} */ (node.parent).name !== node) return place.names.get(node.text) ?? node.getText();
     const callee = ts.isCallExpression(node) && ts.isIdentifier(node.expression) && marked.get(node.expression.text);
     if (callee && place.frame && isOwn(node)) return writtenOut(callee, node, place);
     // Parameters and the members of a class have no body in which to declare a variable.
