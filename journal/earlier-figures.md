@@ -311,3 +311,25 @@ Only the later build emits an event for each settlement, and indexes its key.
 | `bench-kernel node --settlements 300000 --contracts 500000`: µs a settlement | 69, 70, 65 | 31, 29, 28 | 0.43 | 0.2, missed |
 | `single`: p50 in ms | 2.7, 2.5, 2.9 | 2.6, 2.7, 2.9 | 0.99 | No worse |
 | `relay`: p50 in ms | 20.5, 20.5, 17.9 | 18.9, 18.6, 19.8 | 0.92 | No worse |
+
+## Forty small machines
+
+An eighth of Tidewater's cluster, firms and peak: 8 kernels of five replicas on 40 virtual machines of two cores, with TLS, tokens and default flags, driven by `bench/fleet` from separate machines.
+The machines' hosts take time from them, and their speeds differ by up to twice. A, B and C are [three successive quick builds](the-peak-on-small-machines.md#three-more-rehearsals), each on other machines, and each figure is one run.
+Nothing was given up, and every answer was right. [The reports](../bench/results/forty-machines.jsonl) have each second.
+
+| At 18,750 requests a second | A | B | C | Target |
+|---|---|---|---|---|
+| Clearing skew for 180 s, from a cold start: p99 ms | 31 | 28 | 33 | 35 |
+| The same: seconds over 50 ms, after the first two | 5 | 2 | 5 | None, **missed** |
+| Uniform trades, moving firms, plain ids, thin funding: p99 ms | | 40, 36, 43, 60 | | 100 |
+| A leader loses power, and another is cut off: seconds over 50 ms | 1, 2 | 1, 1 | | 1 each, missed by A with a second of 50.4 |
+| A leader and a follower are lost at once, and the follower returns empty: the same | | 1 | | 3 |
+| Beside a flood of 500,000: the worst second's p99 ms | 58 | 49.5 | | 50, missed by A |
+| A relay through all 8 kernels beside that: p50 ms | | 105 | | 200 through 12 |
+| Three times the rate: p99 ms | 35 | 40 | | 50 |
+| Saturation: thousands settled a second | 117 | | 112 | 125, missed |
+
+![The three runs of 180 s](../docs/images/forty-machines.svg)
+
+Most slow seconds come when [a host takes time from a leader](hops.md#the-slow-seconds). The busiest leader's two cores limit saturation.

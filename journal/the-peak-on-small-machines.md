@@ -48,7 +48,7 @@ The history of all runs, 886,801 batches in 1.28 GB, was exported in 28 s and re
 
 ## Three more rehearsals
 
-[Their figures](../docs/performance.md#forty-small-machines) meet 35 ms, and miss 50 ms in every second. [The changes between them](hops.md#the-slow-seconds) each removed a cause of the slow seconds before.
+[Their figures](earlier-figures.md#forty-small-machines) meet 35 ms, and miss 50 ms in every second. [The changes between them](hops.md#the-slow-seconds) each removed a cause of the slow seconds before.
 They were built before they were merged: A is `c8e9627b` with its switches off, B has what `2355bde3` adds, and C is `950a574c` with what `e56a5d95` adds. No build ran the 180 s twice.
 The first deploys took 2.0, 2.8 and 3.7 s.
 

@@ -86,3 +86,51 @@ So a leader's packets fell by almost half, and the peak's p99 did not move: they
 | 900,000, 6 s | 350,023 | 2,172 | 5,090 | 942,587 |
 
 With thin funds, the largest firm's home made 83,000 deliveries a second and sent 46 MB, which filled its machine. At 900,000 the median leader cut 13 batches a second, and its kernel got 0.23 of a core beside 0.62 for the tunnel.
+
+## With a cheaper kernel too: `848b24ab`
+
+These are other machines again. [The manual](../docs/performance.md#320-small-machines) has the runs. This is its peak, with 2,000,000 contracts for 60 s.
+
+| Phase | Half had finished | 90% | The last | Limit |
+|---|---|---|---|---|
+| Opening 30,000 firms, by generator | 0.4 s | 0.6 s | 0.6 s | |
+| Opening 2,000,000 contracts | 3.3 s | 4.1 s | 4.1 s | |
+| Checking the books | 1.6 s | 2.0 s | 2.0 s | |
+| A settlement | 12.6 ms | | p99: 50 ms, and 46 in the median generator's median second | 4.9 and 12.7 ms |
+
+| Share of a machine's two cores, % | Our code | Our system calls | Tunnel and interrupts | Taken by the host | Idle, with the disk busy | Idle | Packets each way |
+|---|---|---|---|---|---|---|---|
+| 41 that led throughout | 17 | 7 | 22 | 1 | 2 | 47 | 2,740 |
+| 227 that only followed | 11 | 5 | 15 | 6 | 3 | 60 | 1,000 |
+
+Our processes used 115 cores, which is more than before, since followers now carry streams. A fifth fewer instructions for a trade do not show at all: a follower's kernel still takes 0.14 of a core.
+The hosts took less from these machines, which may be all of the gain in the combined p99.
+
+**Machines mostly wait, and for each other.** At the median leader an input waited 0.45 ms at the door, 1.5 ms for its batch to be cut, and 3.05 ms for a majority to save it, which is at that step's limit of 2.9.
+A crossing trade also waits for its packets to ride to a follower and from another, with batches 4 ms apart. One run took turns among beats, with six seconds for each:
+
+| Design | p99 ms | Packets of the median leader |
+|---|---|---|
+| A beat of 4 ms, which is the default | 46 | 2,762 |
+| 3 ms | 42 | 3,174 |
+| 2 ms | 42 | 4,032 |
+| 4 ms, and streams do not wait for a ride | 39 | 3,939 |
+| 2 ms, and they do not wait | 44 | 5,236 |
+
+Each buys at most 7 ms with packets, which are the limit under every other load. None was tried there, so the default stays. The p99 is 3.6 times its limit, and no beat closes that gap.
+
+**Why the last were last.** The first second had 185 ms, before the large firms had split. Seven later seconds were between 50 and 56 ms. Leads moved 42 times with no fault.
+The two generators that lost most to their hosts had 54 and 57 ms, and the other six 48 or 49.
+
+**Faults.** Three leaders were to be hit, but two had handed over by then, so a follower lost power and another was cut off. The paused leader made a second of 64 ms, and the 16 killed nodes one of 102.
+The longest that a kernel was silent was 436 ms. This history was not replayed.
+
+## What stands in the way
+
+| Load | The measurement |
+|---|---|
+| The peak | The rides and beats above. A trade on three kernels takes five batches, and their share was not measured |
+| 450,000 a second | **It was worse than on `520cdd7d`:** a usual p99 of 2,228 ms against 125, at the same rate. The machines differ, and so do the rules for leads and carriers under load. Which is the cause is not known. A tenth of the leaders took 34 ms or more to run a batch, while their kernels had under half a core |
+| Past saturation | Refused requests are repeated until their timeout, and admitted ones wait for seconds too. One budget for load is not built |
+| Thin funds | The largest firm's home is one machine. The cuts since `520cdd7d` took it only from 105,000 to 111,000 a second. Its batches are not compressed |
+| Moving firms | The first five seconds have 2 to 4.6 s, and the next five 81 to 140 ms. So it depends on which firms are busy. The cause is not isolated |
