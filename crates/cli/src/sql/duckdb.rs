@@ -40,8 +40,7 @@ impl DuckDb {
         if text.trim().is_empty() {
             bail!("there is no query, only comments or other statements");
         }
-        let results = serde_json::Deserializer::from_str(&text).into_iter();
-        results.collect::<Result<_, _>>().context("JSON cannot hold the result; is there a NaN?")
+        results_in(&text)
     }
 
     fn run(
@@ -67,5 +66,25 @@ impl DuckDb {
             bail!("DuckDB: {}", if said.is_empty() { ran.status.to_string() } else { said });
         }
         Ok(String::from_utf8_lossy(&ran.stdout).into_owned())
+    }
+}
+
+fn results_in(json: &str) -> Result<Vec<Vec<Box<RawValue>>>> {
+    // DuckDB 1.5.1 prints this line for a result with no rows.
+    let lines: Vec<_> = json.lines().map(|line| if line == "[{]" { "[]" } else { line }).collect();
+    let json = lines.join("\n");
+    let results = serde_json::Deserializer::from_str(&json).into_iter();
+    results.collect::<Result<_, _>>().context("JSON cannot hold the result; is there a NaN?")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_result_is_read_however_duckdb_prints_it() {
+        let results = results_in("[]\n[{]\n[{\"a\":\"[{]\"}]\n").unwrap();
+        assert_eq!(results.iter().map(Vec::len).collect::<Vec<_>>(), [0, 0, 1]);
+        assert_eq!(results[2][0].get(), r#"{"a":"[{]"}"#);
     }
 }
