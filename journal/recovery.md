@@ -127,3 +127,6 @@ The full size of six million trades has not been run. The command holds about 5 
 
 A redo could leave a request queued at a paused vat. It was then listed as running, or not at all, and could answer otherwise after the resume. It is now put off like one that has answered otherwise, and in the end revoked.
 So is the second use of an expired key, if the redo takes that for a repeat. Seed 90 of `outside` found both.
+
+A revocation was refused if the request's key had grown older than the window by the end of the redo. The report listed the request, but the history gave it no answer. An answer is now recorded whatever its key's age.
+Seed 25 found it. A request that is to run is still refused for that age, and so revoked.

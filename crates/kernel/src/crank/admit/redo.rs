@@ -8,8 +8,8 @@ use crate::crank::work::Work;
 use crate::messages::message::{Handle, Waiter};
 use crate::state::State;
 use crate::{
-    ActorId, Attempt, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput, Redo,
-    RequestId, Source, Time,
+    ActorId, Attempt, Code, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput,
+    Redo, RequestId, Source, Time,
 };
 
 impl State {
@@ -21,7 +21,10 @@ impl State {
     ) -> Result<(), Fault> {
         let (claim, admitted) =
             (Claim::of(&redo.request, &mut work.owners), redo.admitted.min(attempt.batch));
-        if !self.check_key(attempt, claim, &mut work.notices)? {
+        // A request that was saved must get its answer, though its key has grown too old meanwhile.
+        let is_late_answer = redo.outcome.is_some()
+            && self.look_up_key(claim)?.is_err_and(|it| it.code == Code::KeyExpired);
+        if !is_late_answer && !self.check_key(attempt, claim, &mut work.notices)? {
             return Ok(());
         }
         // An earlier try may have been refused.
