@@ -43,3 +43,18 @@ Only a proof that no fix exists allows that.
 | [K45](bugs/k45-one-crank-holds-its-kernel.md) | **Put back.** It shows that no count is exact. Counting the chases that it names was rejected for its cost, and the optimiser's seconds are not covered |
 | [An old handler's successor](bugs/successor-made-after-switch-is-hit.md) | **Put back.** The history has the destroys, and an old undo beyond the bound could stall instead of changing another actor |
 | [K76](bugs/k76-earlier-key-has-no-look-up.md) | **Put back.** It was called fixed, but is so only for format 6. For format 5 it argues only from cost |
+
+## With the work on speed and sites
+
+Someone who wrote none of it read every deleted line of the tests and judges between `63a54b7f` and `8d381791`, and ran none. No fault test or judge is weaker.
+
+| Check | Verdict |
+|---|---|
+| The simulator's judge of feeds after a recovery | It was weakened for a while to fit a fix. The fix was redone, and the old demand is back with stricter ones |
+| The tutorial | Weaker, since a save now deploys a draft. It still shows that two folders build the same module |
+| `a_leader_with_few_packets..` | As strict for the new rule of carriers. The old promise went with its design |
+| `orders_that_are_overdue..`, `it_can_be_killed_at_every_step`, `monitoring` | As strict. Prometheus now sees only a cluster with sites |
+| The judges of purses and refusals, the budgets, a rejected workflow in a recovery | Stricter |
+
+`a_segment_that_was_cut_again..` failed afterwards. It spoiled the piece whose hash sorts first, and with the new hashes the newest checkpoint did not need that one, so no segment was cut again.
+It now spoils every piece, and asserts that no checkpoint loads.

@@ -31,9 +31,10 @@ fn a_segment_that_has_turned_up_is_lacking_while_there_is_no_room_for_it() {
 #[test]
 fn a_segment_that_was_cut_again_is_waited_for_if_it_is_lost_again() {
     let (mut group, names) = lose(1..2);
-    // Its log still reaches back to the first batch.
-    group.members[0].disk.flip(&group.files(0, "pieces")[0]);
+    // No checkpoint loads, but its log still reaches back to the first batch.
+    group.files(0, "pieces").iter().for_each(|piece| group.members[0].disk.flip(piece));
     group.order(0, Order::Load { at_least: BatchIndex(0) });
+    assert_eq!(group.members[0].kept, 0, "it must run the lost batches again");
     group.keep_until(0, 20);
     group.until(|group| group.members.iter().all(|it| it.history == 20));
 
