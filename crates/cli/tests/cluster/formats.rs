@@ -108,7 +108,8 @@ fn trade(cluster: &Cluster) {
 fn record_anew() {
     let recording = recordings().join(FORMAT.to_string());
     assert!(!recording.exists(), "format {FORMAT} has been recorded; raise `FORMAT` first");
-    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    // Its path is recorded, so it must not name the checkout.
+    let store = tempfile::tempdir().unwrap();
     let flags = ["--checkpoint-bytes", "8000", "--landmark-every", "0", "--archive"];
     let mut cluster = lone_node().flags(flags).flags([store.path()]).start().unwrap();
     trade(&cluster);
