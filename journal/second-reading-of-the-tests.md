@@ -56,5 +56,5 @@ Someone who wrote none of it read every deleted line of the tests and judges bet
 | `orders_that_are_overdue..`, `it_can_be_killed_at_every_step`, `monitoring` | As strict. Prometheus now sees only a cluster with sites |
 | The judges of purses and refusals, the budgets, a rejected workflow in a recovery | Stricter |
 
-`a_segment_that_was_cut_again..` failed afterwards. It spoiled the piece whose hash sorts first, and with the new hashes the newest checkpoint did not need that one, so no segment was cut again.
-It now spoils every piece, and asserts that no checkpoint loads.
+`a_segment_that_was_cut_again..` failed afterwards. It spoiled the piece whose hash sorts first, and with the new hashes the newest checkpoint still loaded, so no segment was cut again. That piece is probably a file of keys, which is checked only when it is read.
+It now spoils every piece, and asserts that no checkpoint loads. Another reader found that at least as strict.

@@ -61,7 +61,7 @@ export function ActorPage({ type, id, at }: Address & { at?: string }) {
       {portrait.data?.branches[0] && (
         <Panel title="Split" aside="State shows the home’s part, and History that of every part">
           <Branches names={portrait.data.branches} />
-          <Totals type={type} id={id} batch={portrait.data.batch} />
+          <Totals type={type} id={id} key={round} />
         </Panel>
       )}
       {at && past}
@@ -100,9 +100,9 @@ function Pause({ of: { kernel, vat } }: { of: Portrait }) {
   return <span class="badge warn">paused{pause.note && `: ${plain(pause.note)}`}</span>;
 }
 
-/** What a split actor owned as a whole, at a batch of its home's kernel. */
-function Totals({ type, id, batch }: Address & { batch: number }) {
-  const snapshot = useGet<Snapshot>(path`/v1/history/actors/${type}/${id}?batch=${batch}&limit=1`);
+/** What a split actor owns as a whole. It names no batch, since branches go on while the home's kernel is idle. */
+function Totals({ type, id }: Address) {
+  const snapshot = useGet<Snapshot>(path`/v1/history/actors/${type}/${id}?limit=1`);
   return (
     <Loaded query={snapshot} doing="Adding up its branches">
       {({ totals }) =>
