@@ -35,7 +35,7 @@ enum Task {
     Fuzz(fuzz::Options),
     /// Lint and type-check the Python, JavaScript and TypeScript
     LintScripts(scripts::Options),
-    /// Build the last crank of format 6 from this repository's history, and print its path
+    /// Build the last crank of an earlier format from this repository's history, and print its path
     OldProgram(old_program::Options),
     /// Write a release's archive, Python wheel and npm package to target/package
     Package(package::Options),

@@ -1,20 +1,20 @@
 //! `cargo xtask old-program`: the `crank` that `--old` wants.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use crank_forge::OldRelease;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The last build of format 5, instead of the last of format 6
-    #[arg(long)]
-    format_5: bool,
+    /// Its format, from 5 to 7
+    #[arg(long, default_value_t = *OldRelease::FORMATS.end())]
+    format: u8,
 }
 
 impl Options {
     pub fn run(self) -> Result<()> {
+        ensure!(OldRelease::FORMATS.contains(&self.format), "no program has that format");
         eprintln!("==> building the earlier crank, unless this machine has it");
-        let build = if self.format_5 { OldRelease::of_format_5 } else { OldRelease::find_or_build };
-        println!("{}", build()?.crank().display());
+        println!("{}", OldRelease::of_format(self.format)?.crank().display());
         Ok(())
     }
 }

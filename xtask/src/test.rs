@@ -41,8 +41,7 @@ impl Options {
         thread::scope(|scope| {
             let steps = [
                 build_apps,
-                build_old_release,
-                build_format_5,
+                build_old_releases,
                 check_format,
                 check_dependencies,
                 install_programs,
@@ -131,16 +130,14 @@ fn build_apps() -> Result<()> {
     }))
 }
 
-fn build_old_release() -> Result<()> {
-    OldRelease::find_or_build()?;
-    eprintln!("==> built the program of format 6");
-    Ok(())
-}
-
-fn build_format_5() -> Result<()> {
-    OldRelease::of_format_5()?;
-    eprintln!("==> built the program of format 5");
-    Ok(())
+fn build_old_releases() -> Result<()> {
+    side_by_side(OldRelease::FORMATS.map(|format| {
+        move || {
+            OldRelease::of_format(format)?;
+            eprintln!("==> built the program of format {format}");
+            Ok(())
+        }
+    }))
 }
 
 fn install_programs() -> Result<()> {

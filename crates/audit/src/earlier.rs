@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash, KernelId};
 use crank_storage::checkpoint::{PieceId, landmark};
-use crank_storage::{Damage, Store, envelope, format6};
+use crank_storage::{Damage, Store, envelope, format7};
 use rayon::prelude::*;
 
 use crate::index::{INDEX, Index, Listing, Text};
@@ -15,7 +15,7 @@ impl Auditor<'_> {
         let kernels = self.kernels(None).into_par_iter().map(|id| self.unpack_kernel(id, store));
         let kernels = kernels.collect::<Result<_, _>>()?;
         let index = Index {
-            format: format6::FORMAT,
+            format: format7::FORMAT,
             settings: self.history.settings().clone(),
             cut: Text::default(),
             kernels,
@@ -37,16 +37,14 @@ impl Auditor<'_> {
             let segment = self.history.segment(kernel, span)?;
             let earlier = segment.earlier().map_err(finding)?;
             let mut files = vec![(span.name(), &earlier.segment)];
-            if let Some(checkpoint) = &earlier.checkpoint {
-                files.push((landmark::name(span.last), &checkpoint.manifest));
-                files.extend(checkpoint.pieces.iter().map(|it| (PieceId::of(it).name(), it)));
-            }
+            files.extend(earlier.manifest.iter().map(|it| (landmark::name(span.last), it)));
+            files.extend(earlier.pieces.iter().map(|it| (PieceId::of(it).name(), it)));
             for (name, file) in files {
                 put(store, &listing.path(&name), file.clone())?;
                 listing.files.insert(name, Text(Hash::of(file)));
             }
             if span.last == outline.seam {
-                let old = format6::Segment::decode(kernel, &earlier.segment).map_err(finding)?;
+                let old = format7::Segment::decode(kernel, &earlier.segment).map_err(finding)?;
                 let last = old.batches().map_err(finding)?.pop().expect("a span is never empty");
                 (listing.batch, listing.seam) = (span.last, old.older_seam());
                 (listing.hash, listing.digest) = (Text(last.hash), Text(old.digest()));

@@ -67,7 +67,7 @@ mod what_if;
 
 pub use actor::{Part, Row, Snapshot};
 pub use auditor::{AuditError, Auditor, Budget, Period, bytes_to_replay};
-pub use conversion::{Begun, Blockers, Conversion, ConversionError, OldKernel};
+pub use conversion::{Begun, Conversion, ConversionError, OldKernel};
 pub use crank_storage::{ObjectStore, SharedStore};
 pub use divergence::{Divergence, FirstDifference, StepView};
 pub use export::{ExportError, Exported, export, export_until};

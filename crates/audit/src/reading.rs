@@ -48,8 +48,10 @@ pub trait History: Sync {
         let span = outline.span(outline.seam).filter(|span| span.last == outline.seam);
         let stray = || Finding::in_index(kernel, outline.seam, "no segment ends at the upgrade");
         let span = span.ok_or_else(stray)?;
-        let converted = self.segment(kernel, span)?.convert_again(settings, sandbox);
-        converted.map_err(|damage| Finding::in_file(kernel, span.last, &span.name(), damage))
+        let earlier = |batch| self.segment(kernel, outline.span(batch)?).ok();
+        let converted = self.segment(kernel, span)?.convert_again(settings, sandbox, earlier);
+        let false_one = |damage| Finding::in_file(kernel, span.last, &span.name(), damage);
+        converted.map(|it| (it.kernel, it.sum)).map_err(false_one)
     }
 
     /// Where a kernel can read its files as it runs. Without that it holds them all in memory.

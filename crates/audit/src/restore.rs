@@ -99,8 +99,9 @@ impl Export {
                 archive.adopt_landmark(&manifest, piece, deposits.through == span.last)?;
             }
             if span.last == from && from > newest {
-                let converted = (segment.earlier())
-                    .and_then(|earlier| earlier.convert_again(id, self.settings(), sandbox))
+                let holding = |batch| self.listing(id).spans().find(|it| it.contains(batch));
+                let earlier = |batch| self.segment(id, holding(batch)?).ok();
+                let converted = (segment.convert_again(self.settings(), sandbox, earlier))
                     .map_err(|damage| Finding::in_file(id, from, &span.name(), damage))?;
                 let (manifest, pieces) = first_checkpoint(id, &converted, summary.clone());
                 check_belongs(id, &manifest, &segment, &summary)?;

@@ -5,17 +5,17 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail};
-use crank_storage::format6::FORMAT;
+use crank_storage::format7::FORMAT;
 use serde_json::Value;
 
 use crate::report::Usage;
 
 /// Its name in an installed release, where it lies beside `crank`.
-const INSTALLED_AS: &str = "crank-format-6";
+const INSTALLED_AS: &str = "crank-format-7";
 
 #[derive(Clone, clap::Args)]
 pub struct OldFlag {
-    /// The `crank` of format 6 [default: crank-format-6, which a release installs beside this program]
+    /// The `crank` of format 7 [default: crank-format-7, which a release installs beside this program]
     #[arg(long, value_name = "PROGRAM")]
     old: Option<PathBuf>,
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use crank_audit::{Export, ObjectStore, Signed, SnapshotCut, SnapshotRows};
 use crank_client::{Method, Snapshot};
 use crank_kernel::KernelId;
-use crank_storage::{Store, envelope, format6};
+use crank_storage::{Store, envelope, format7};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -329,7 +329,7 @@ fn is_in_earlier_format(place: &str) -> bool {
         let file = ObjectStore::open(place).ok()?.get("index.json").ok()??;
         envelope::unwrap_json::<Value>(&file).ok()
     };
-    index().is_some_and(|index| index["format"] == format6::FORMAT)
+    index().is_some_and(|index| index["format"] == format7::FORMAT)
 }
 
 fn read(file: &Path) -> Result<SnapshotCut> {

@@ -1,6 +1,7 @@
 //! Earlier builds, made from this repository's history. Tests upgrade their data, and releases carry their programs.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -8,10 +9,14 @@ use crate::error::{At, Error};
 use crate::process::{cache_folder, lock_folder, run};
 use crate::repository::workspace;
 
-const FORMAT_5: &str = "c45a34cd0fdafd0acbdcc654ec1c8507da3aa562";
-const FORMAT_6: &str = "66738c8564568a8e1c0969fa5a08434f60af7a4c";
+/// The last commit of each of the [earlier formats](OldRelease::FORMATS).
+const COMMITS: [&str; 3] = [
+    "c45a34cd0fdafd0acbdcc654ec1c8507da3aa562",
+    "66738c8564568a8e1c0969fa5a08434f60af7a4c",
+    "627c58c1c0186cc7eefb0389a4bc3f2da93afda5",
+];
 
-/// The apps that tests run on it, with their folders in that commit. Format 5 is tested with the first two.
+/// The apps that tests run on them, with their folders in those commits. Only the last format is tested with the last app.
 const APPS: [(&str, &str); 3] = [
     ("tidewater", "apps/tidewater/actors"),
     ("probe", "crates/kernel/tests/probe"),
@@ -22,17 +27,18 @@ const APPS: [(&str, &str); 3] = [
 pub struct OldRelease(PathBuf);
 
 impl OldRelease {
-    /// The last build of format 6. The first call on a machine builds it, which takes minutes, at a low priority.
+    /// The earlier formats. The program of each needs that of the one before, for history that began there.
+    pub const FORMATS: RangeInclusive<u8> = 5..=7;
+
+    /// The last build of the format before this one.
     pub fn find_or_build() -> Result<Self, Error> {
-        Self::of(FORMAT_6, &APPS)
+        Self::of_format(*Self::FORMATS.end())
     }
 
-    /// Likewise, the last build of format 5. That of format 6 needs it for data and history of that format.
-    pub fn of_format_5() -> Result<Self, Error> {
-        Self::of(FORMAT_5, &APPS[..2])
-    }
-
-    fn of(commit: &str, apps: &[(&str, &str)]) -> Result<Self, Error> {
+    /// The last build of one of [those](Self::FORMATS). The first call on a machine builds it, which takes minutes, at a low priority.
+    pub fn of_format(format: u8) -> Result<Self, Error> {
+        let commit = COMMITS[usize::from(format - Self::FORMATS.start())];
+        let apps = if format == *Self::FORMATS.end() { &APPS[..] } else { &APPS[..2] };
         let release = Self(cache_folder().join("releases").join(commit));
         let _turn = lock_folder(&release.0)?;
         let missing = Vec::from_iter(apps.iter().copied().filter(|it| !release.app(it.0).exists()));

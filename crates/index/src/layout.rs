@@ -16,8 +16,8 @@ use crank_node::excerpt::Tag;
 
 /// Raise it with any change to keys, values or records. An index of another layout is built anew.
 pub const VERSION: [u8; 2] = [crank_kernel::FORMAT, 4];
-/// That of format 6, whose keys, values and records are read as today's. Histories keep its runs since their upgrade.
-pub const EARLIER_VERSION: [u8; 2] = [6, 3];
+/// That of format 7, whose keys, values and records are read as today's. Histories keep its runs since their upgrade.
+pub const EARLIER_VERSION: [u8; 2] = [7, 4];
 pub const VERSION_KEY: &str = "version";
 
 /// The keys of one generation of one kernel.

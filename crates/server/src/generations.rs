@@ -140,6 +140,11 @@ pub fn seal_folder(data_dir: &Path) -> Result<(), StoreError> {
     ObjectStore::create(data_dir)?.put(SEALED, Bytes::new())
 }
 
+/// Whether a recovery has sealed this folder, or chosen its next generation.
+pub fn is_in_recovery(data_dir: &Path) -> bool {
+    [SEALED, NEXT].iter().any(|name| data_dir.join(name).exists())
+}
+
 /// Moves a folder on to its next generation, if one was decided. Its claim is then out of date.
 pub fn move_on(claim: &Claim, data_dir: &Path) -> Result<(), StartError> {
     let generation: Generation = match std::fs::read_to_string(data_dir.join(NEXT)) {

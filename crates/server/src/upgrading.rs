@@ -12,7 +12,7 @@ use crank_kernel::{Hash, KernelId, Sandbox};
 use crank_node::{NodeId, SavedLog};
 use crank_storage::{
     Archive, ArchiveConfig, Claim, FolderError, Identity, KEY_FILE, ObjectStore, OnDamage,
-    SharedStore, Store, format6,
+    SharedStore, Store, format7,
 };
 use rayon::prelude::*;
 
@@ -46,10 +46,14 @@ impl OldFolder {
             TryLockError::WouldBlock => FolderError::Locked(path.clone()),
             TryLockError::Error(error) => failed(error),
         })?;
-        let Some((node, map, own, latest)) = format6::read_memo(&path).map_err(failed)? else {
-            let why = format!("is not in format {}, or has lost its cluster map", format6::FORMAT);
+        let Some((node, map, own, latest)) = format7::read_memo(&path).map_err(failed)? else {
+            let why = format!("is not in format {}, or has lost its cluster map", format7::FORMAT);
             return Err(FolderError::Foreign(path, why));
         };
+        if crate::generations::is_in_recovery(&path) {
+            let why = "is in the middle of a recovery; finish that with the old program first";
+            return Err(FolderError::Foreign(path, why.into()));
+        }
         let fingerprint = fingerprint(&path, &own).map_err(failed)?;
         Ok(Self { path, node, map, own, latest, fingerprint, _lock: lock })
     }
@@ -104,8 +108,13 @@ impl OldFolder {
                 secret => crank_trust::write_secret(&path.join(name), &secret?)?,
             }
         }
-        let shared = archive.zip(store_id(map)).map(|(at, id)| adopt_store(at, id, map));
-        let shared = shared.transpose()?;
+        let mut shared = None;
+        if let Some((first, id)) = archive.zip(store_id(map)) {
+            // Tools find the store of the last generation by way of the earlier ones.
+            for generation in 0..=map.generation().number {
+                shared = Some(adopt_store(&crate::store_of(first, generation), id, map)?);
+            }
+        }
 
         let restore = |kernel: KernelId| {
             let summary = export.manifest(kernel, export.end(kernel).batch)?.summary;

@@ -1,20 +1,22 @@
 //! History from before an upgrade.
 //!
-//! Each segment of [the earlier format](crate::format6) is wrapped, byte for byte, in a segment of today's that has the
+//! Each segment of [the earlier format](crate::format7) is wrapped, byte for byte, in a segment of today's that has the
 //! same name. So it is fetched, scrubbed, stored, exported and restored like any other, and its digest is in the chain
 //! that replicas sign. Only the earlier program can run its batches.
 //!
 //! The last of them ends at the *seam*. It also holds the checkpoint that was converted, so anyone can convert again.
+//! The pieces of a checkpoint that is too large for one segment lie in those before it.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use crank_kernel::{
-    BatchIndex, ConvertError, Converted, Converter, Fault, Hash, KernelId, Sandbox, Settings,
-};
+use crank_kernel::{BatchIndex, Converted, Hash, KernelId, Sandbox, Settings};
 use crank_node::archive::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Layer, Manifest, PieceId};
-use crate::{Damage, Summary, Tuning, format6};
+use crate::segment::Segment;
+use crate::{Damage, Summary, Tuning, format7};
 
 /// The content of a segment from before an upgrade.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -23,30 +25,20 @@ pub struct Earlier {
     pub segment: Bytes,
     /// Of the old history, up to that segment's end.
     pub after: Summary,
-    /// The old checkpoint there, if one was kept.
-    pub checkpoint: Option<EarlierCheckpoint>,
+    /// The manifest of the old checkpoint there, if one was kept.
+    pub manifest: Option<Bytes>,
+    /// Pieces of old checkpoints. A history has each of them once.
+    pub pieces: Vec<Bytes>,
     /// If the old history ends with that checkpoint: the converted kernel's chain hash, which stands for the old chain and for the converted state.
     pub seam: Option<Hash>,
     /// The runs of the old index that end in it. Feeds and look-ups need them, and only the earlier program can compute them.
     pub index: Bytes,
 }
 
-/// The files of a checkpoint in the earlier format.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct EarlierCheckpoint {
-    /// Its manifest.
-    pub manifest: Bytes,
-    /// Those of its pieces that no later segment holds.
-    pub pieces: Vec<Bytes>,
-}
-
-/// Lets `?` turn damage into the converter's error.
-struct Failure(ConvertError);
-
 impl Earlier {
     /// The summary at its end, once the old segment is found to lead there from the given one.
     pub(crate) fn summary(&self, kernel: KernelId, before: &Summary) -> Result<Summary, Damage> {
-        let old = format6::Segment::decode(kernel, &self.segment)?;
+        let old = format7::Segment::decode(kernel, &self.segment)?;
         old.batches()?;
         let Summary { batch, digest, seam, .. } = self.after;
         let fits = old.before() == *before
@@ -65,48 +57,43 @@ impl Earlier {
         if let Some(seam) = self.seam.as_ref().filter(|_| batch == self.after.batch) {
             return Ok(Some(*seam));
         }
-        let old = format6::Segment::decode(kernel, &self.segment)?;
+        let old = format7::Segment::decode(kernel, &self.segment)?;
         let mut numbered = old.batches()?.into_iter().zip(old.span().first.0..);
         Ok(numbered.find(|(_, index)| *index == batch.0).map(|(found, _)| found.hash))
     }
 
     /// The kernel just after the seam, once that is found to have the recorded hash.
-    pub fn convert_again(
+    pub(crate) fn convert_again(
         &self,
-        id: KernelId,
+        (id, mut before): (KernelId, BatchIndex),
         settings: &Settings,
         sandbox: &Sandbox,
+        mut segment_with: impl FnMut(BatchIndex) -> Option<Segment>,
     ) -> Result<Converted, Damage> {
-        let both = self.checkpoint.as_ref().zip(self.seam.as_ref());
-        let (checkpoint, seam) = both.ok_or(Damage::new("it does not end at an upgrade"))?;
-        let belongs = format6::Manifest::decode(id, &checkpoint.manifest)?.summary() == self.after;
+        let both = self.manifest.as_ref().zip(self.seam);
+        let (manifest, theirs) = both.ok_or(Damage::new("it does not end at an upgrade"))?;
+        let manifest = format7::read_manifest(id, manifest)?;
+        let belongs = format7::converted(&manifest.summary) == self.after;
         Damage::unless(belongs, "its checkpoint does not belong to this history")?;
-        let converted = checkpoint.convert(id, settings, sandbox).map_err(Damage::new)?;
-        let (ours, theirs) = (converted.seam.hash, *seam);
+
+        let wanted = BTreeSet::from_iter(manifest.pieces());
+        let wanted_in = |earlier: &Self| {
+            let named = earlier.pieces.iter().map(|file| (PieceId::of(file), file.clone()));
+            Vec::from_iter(named.filter(|(piece, _)| wanted.contains(piece)))
+        };
+        let mut pieces = BTreeMap::from_iter(wanted_in(self));
+        while pieces.len() < wanted.len() && before > BatchIndex(0) {
+            let lacking = || Damage(format!("it needs batch {before}, for its checkpoint"));
+            let segment = segment_with(before).ok_or_else(lacking)?;
+            pieces.extend(wanted_in(segment.earlier()?));
+            before = segment.before().batch;
+        }
+        let converted =
+            manifest.convert(settings, sandbox, &|piece| Ok(pieces.get(&piece).cloned()));
+        let converted = converted.map_err(Damage::new)?;
+        let ours = converted.seam.hash;
         let differs = format!("converting again gives hash {ours}, the history {theirs}");
         Damage::unless(ours == theirs, &differs).map(|()| converted)
-    }
-}
-
-impl EarlierCheckpoint {
-    /// The kernel that it becomes. It must have all of its pieces.
-    pub fn convert(
-        &self,
-        id: KernelId,
-        settings: &Settings,
-        sandbox: &Sandbox,
-    ) -> Result<Converted, ConvertError> {
-        let mut converter = Converter::new(id, settings, sandbox.clone());
-        let add = |key: &[u8], value: &[u8]| converter.add(key, value).map_err(Failure);
-        let manifest = format6::Manifest::decode(id, &self.manifest).map_err(Failure::from);
-        manifest.and_then(|it| it.each_record(&self.pieces, add)).map_err(|it| it.0)?;
-        converter.finish()
-    }
-}
-
-impl From<Damage> for Failure {
-    fn from(Damage(reason): Damage) -> Self {
-        Self(Fault::Damaged(reason).into())
     }
 }
 

@@ -31,11 +31,14 @@ pub struct OtherFormat(pub u16);
 impl OtherFormat {
     fn advice(self) -> String {
         match self.0 {
-            crate::format6::FORMAT => {
-                "`crank upgrade` converts a cluster or an export, and `crank-format-6` reads one as it is"
+            crate::format7::FORMAT => {
+                "`crank upgrade` converts a cluster or an export, and `crank-format-7` reads one as it is"
                     .into()
             }
-            5 => "`crank-format-6 upgrade` converts it to format 6, and `crank upgrade` from there".into(),
+            older @ (5 | 6) => {
+                let next = older + 1;
+                format!("upgrade one format at a time, beginning with `crank-format-{next} upgrade`")
+            }
             other => format!("use a build of format {other} for it"),
         }
     }
@@ -91,6 +94,16 @@ pub(crate) fn unwrap_version<'a, T: Deserialize<'a>>(
     if version != wanted {
         return Err(Damage(format!("it is in format {version}, and not in format {wanted}")));
     }
+    postcard::from_bytes(content).map_err(Damage::new)
+}
+
+/// The same, for a file that was found by its hash in another, which has said what their format is.
+pub(crate) fn unwrap_named<'a, T: Deserialize<'a>>(
+    kind: Kind,
+    bytes: &'a [u8],
+) -> Result<T, Damage> {
+    let (found, _, content) = open(bytes)?;
+    Damage::unless(found == kind, "it is another kind of file")?;
     postcard::from_bytes(content).map_err(Damage::new)
 }
 

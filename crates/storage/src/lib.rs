@@ -20,7 +20,7 @@ mod earlier;
 pub mod envelope;
 pub mod evidence;
 mod folder;
-pub mod format6;
+pub mod format7;
 mod key_file;
 mod log;
 mod mark;
@@ -46,7 +46,7 @@ mod uploader;
 mod whereabouts;
 
 pub use archive::{Archive, ArchiveConfig, ArchiveError, HALT, Handled, Remark, Tuning};
-pub use earlier::{Earlier, EarlierCheckpoint, first_checkpoint};
+pub use earlier::{Earlier, first_checkpoint};
 pub use envelope::{Damage, OtherFormat};
 pub use folder::{Claim, Folder, FolderError, Identity};
 pub use key_file::KEY_FILE;

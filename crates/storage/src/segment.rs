@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Fault, Hash, Kernel, KernelId, Record, RootSum, Sandbox, Settings,
+    Batch, BatchIndex, Converted, Fault, Hash, Kernel, KernelId, Record, RootSum, Sandbox, Settings,
 };
 use crank_node::archive::Recorded;
 use postcard::ser_flavors::Size;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::{self, Damage, Kind};
 use crate::packing::{self, Effort, Packer};
-use crate::{Earlier, Signature, Statement, Summary, format6};
+use crate::{Earlier, Signature, Statement, Summary, format7};
 
 /// The folder that holds a kernel's segments.
 pub const FOLDER: &str = "history";
@@ -134,7 +134,7 @@ impl Segment {
 
     /// The segment that holds one of the earlier format.
     pub fn wrapping(kernel: KernelId, earlier: Earlier) -> Result<Self, Damage> {
-        let old = format6::Segment::decode(kernel, &earlier.segment)?;
+        let old = format7::Segment::decode(kernel, &earlier.segment)?;
         let (span, before, digest) = (old.span(), old.before(), earlier.digest());
         let (packed, earlier) = (Bytes::new(), Some(Box::new(earlier)));
         Ok(Self { kernel, span, before, digest, packed, earlier, attestation: None })
@@ -151,14 +151,15 @@ impl Segment {
         self.earlier.as_deref().ok_or(Damage::new("it is not from before an upgrade"))
     }
 
-    /// The kernel that goes on from it, if it ends at an upgrade, and the sum of that kernel's records.
+    /// The kernel that goes on from it, if it ends at an upgrade. That may take the segments which hold earlier batches.
     pub fn convert_again(
         &self,
         settings: &Settings,
         sandbox: &Sandbox,
-    ) -> Result<(Kernel, RootSum), Damage> {
-        let converted = self.earlier()?.convert_again(self.kernel, settings, sandbox)?;
-        Ok((converted.kernel, converted.sum))
+        segment_with: impl FnMut(BatchIndex) -> Option<Self>,
+    ) -> Result<Converted, Damage> {
+        let place = (self.kernel, self.before.batch);
+        self.earlier()?.convert_again(place, settings, sandbox, segment_with)
     }
 
     /// The same, with the root of the state after its last batch, and who has signed for that.

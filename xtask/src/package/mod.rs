@@ -32,8 +32,6 @@ impl Options {
     pub fn run(self) -> Result<()> {
         let is_supported = cfg!(all(target_os = "linux", target_env = "gnu"));
         ensure!(is_supported, "packages can only be made on Linux with glibc");
-        // A release must be able to upgrade and replay what came before it.
-        let old = OldRelease::find_or_build()?;
         let crank = match self.crank {
             Some(given) => given.canonicalize().with_context(|| given.display().to_string())?,
             None => {
@@ -47,7 +45,7 @@ impl Options {
 
         // Outside the repository, whose ignore files the packaging tools would obey.
         let staged = tempfile::tempdir()?;
-        stage(&crank, &old, staged.path())?;
+        stage(&crank, staged.path())?;
 
         // Each spends its time compressing the program on one core.
         let (staged, out) = (staged.path(), &out);
@@ -64,15 +62,17 @@ impl Options {
 }
 
 /// Lays out the files that every package holds.
-fn stage(crank: &Path, old: &OldRelease, folder: &Path) -> Result<()> {
+fn stage(crank: &Path, folder: &Path) -> Result<()> {
     let (bin, share) = (folder.join("bin"), folder.join("share/crankworks"));
     fs::create_dir_all(&bin)?;
     fs::create_dir_all(&share)?;
     // The names of functions stay, for backtraces.
     read(command("strip", &["--strip-debug", "-o"]).arg(bin.join("crank")).arg(crank))?;
-    read(command("strip", &["-o"]).arg(bin.join("crank-format-6")).arg(old.crank()))?;
-    let older = OldRelease::of_format_5()?.crank();
-    read(command("strip", &["-o"]).arg(bin.join("crank-format-5")).arg(older))?;
+    // A release must be able to upgrade and replay what came before it.
+    for format in OldRelease::FORMATS {
+        let (old, name) = (OldRelease::of_format(format)?, format!("crank-format-{format}"));
+        read(command("strip", &["-o"]).arg(bin.join(name)).arg(old.crank()))?;
+    }
     fs::copy(crank_forge::build_app("tidewater", false)?, share.join("tidewater.wasm"))?;
     read(command("cp", &["-R", "docs", "deploy", "CHANGELOG.md"]).arg(&share))?;
     copy_tracked(&["clients/go", "clients/java", "clients/python"], &share)?;

@@ -8,12 +8,13 @@ mod old_kernel;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use crank_kernel::{ConvertError, Fault, Hash, KernelId, Mark, Obstacle, Sandbox, Seam, Time};
-use crank_storage::checkpoint::{PieceId, landmark};
+use crank_kernel::{Fault, Hash, KernelId, Mark, Sandbox, Seam, Time};
+use crank_storage::checkpoint::{CheckpointError, PieceId, landmark};
 use crank_storage::segment::{self, Segment, Span};
-use crank_storage::{Damage, Store, envelope, first_checkpoint, format6};
+use crank_storage::{Damage, Earlier, Store, envelope, first_checkpoint, format7};
 use rayon::prelude::*;
 
+use self::old_kernel::OldCheckpoint;
 pub use self::old_kernel::OldKernel;
 use crate::ExportError;
 use crate::export::remove_unlisted;
@@ -27,6 +28,8 @@ pub struct Conversion<'a> {
     pub isolated_since: Time,
     /// Whether a history may begin after a batch that nobody has.
     pub accepts_gaps: bool,
+    /// About how much of old checkpoints one segment may hold.
+    pub segment_bytes: usize,
     /// Where the export goes.
     pub store: &'a dyn Store,
 }
@@ -34,9 +37,12 @@ pub struct Conversion<'a> {
 /// Why there is no export.
 #[derive(Debug, thiserror::Error)]
 pub enum ConversionError {
-    /// These checkpoints cannot be converted, though later ones might.
-    #[error("the cluster's state cannot be converted")]
-    Blocked(Blockers),
+    /// These calls, each as `APP=ORIGIN`, have failed only because the cluster is isolated.
+    #[error("the cluster has calls to the outside open")]
+    OpenCalls(BTreeSet<String>),
+    /// This kernel's checkpoint does not fit into the segments that it has, and takes so many more.
+    #[error("kernel {0} has too few segments to hold its checkpoint")]
+    FewSegments(KernelId, usize),
     /// A file could not be read or written.
     #[error(transparent)]
     Export(#[from] ExportError),
@@ -45,21 +51,13 @@ pub enum ConversionError {
     Fault(KernelId, Fault),
 }
 
-/// All that stands in the way, on any kernel.
-#[derive(Debug, Default)]
-pub struct Blockers {
-    /// In the kernels' states.
-    pub obstacles: Vec<Obstacle>,
-    /// The `APP=ORIGIN` of each call that has failed only because the cluster is isolated.
-    pub refused_calls: BTreeSet<String>,
-}
-
-/// A kernel whose checkpoint and last segment are written.
+/// A kernel whose checkpoint is written, and the last segments, which hold the old one.
 pub struct Begun {
     listing: Listing,
     pieces: BTreeSet<PieceId>,
     seam: Mark,
-    last: Span,
+    /// The last first.
+    written: Vec<Span>,
 }
 
 impl Begun {
@@ -74,20 +72,12 @@ type Result<T> = std::result::Result<T, ConversionError>;
 impl Conversion<'_> {
     /// Converts the checkpoints of all kernels, of which the control kernel is the last. They must be a consistent cut.
     pub fn begin_all(&self, kernels: &[OldKernel<'_>]) -> Result<Vec<Begun>> {
-        let (mut begun, mut blockers) = (Vec::new(), Blockers::default());
-        for result in kernels.par_iter().map(|old| self.begin(old)).collect::<Vec<_>>() {
-            match result {
-                Err(ConversionError::Blocked(more)) => {
-                    blockers.obstacles.extend(more.obstacles);
-                    blockers.refused_calls.extend(more.refused_calls);
-                }
-                other => begun.push(other?),
-            }
+        let calls = kernels.par_iter().map(|old| self.refused_calls(old));
+        let calls = BTreeSet::from_iter(calls.collect::<Result<Vec<_>>>()?.into_iter().flatten());
+        if !calls.is_empty() {
+            return Err(ConversionError::OpenCalls(calls));
         }
-        if begun.len() < kernels.len() {
-            return Err(ConversionError::Blocked(blockers));
-        }
-        Ok(begun)
+        kernels.par_iter().map(|old| self.begin(old)).collect()
     }
 
     /// Writes their histories. `index_of` makes what gives each of a kernel's segments [its runs](crank_storage::Earlier::index), the last first.
@@ -113,23 +103,24 @@ impl Conversion<'_> {
     }
 
     fn begin(&self, old: &OldKernel<'_>) -> Result<Begun> {
-        let (id, mut pieces) = (old.id(), BTreeSet::new());
+        let id = old.id();
         let missing = || ExportError::Missing(id, old.checkpoint().batch);
-        let checkpoint = old.checkpoint_at(old.checkpoint(), &mut pieces)?.ok_or_else(missing)?;
-        let refused_calls = self.refused_calls(old)?;
-        let converted = match checkpoint.convert(id, old.settings(), self.sandbox) {
-            Ok(converted) if refused_calls.is_empty() => Ok(converted),
-            Ok(_) => Err(Vec::new()),
-            Err(ConvertError::Obstacles(obstacles)) => Err(obstacles),
-            Err(ConvertError::Fault(fault)) => return Err(ConversionError::Fault(id, fault)),
-        };
-        let blocked = |obstacles| ConversionError::Blocked(Blockers { obstacles, refused_calls });
-        let converted = converted.map_err(blocked)?;
+        let OldCheckpoint { manifest, pieces } =
+            old.checkpoint_at(old.checkpoint(), &BTreeSet::new())?.ok_or_else(missing)?;
+        let mut holders = self.spread(old, pieces.values())?.into_iter();
+        let converted = format7::read_manifest(id, &manifest).map_err(damaged(id))?.convert(
+            old.settings(),
+            self.sandbox,
+            &|piece| Ok(pieces.get(&piece).cloned()),
+        );
+        let converted = converted.map_err(|error| match error {
+            CheckpointError::Machine(fault) => ConversionError::Fault(id, fault),
+            other => damaged(id)(Damage::new(other)),
+        })?;
         let Seam { batch, hash, .. } = converted.seam;
 
-        let mut last = old.history().next().ok_or_else(missing)??;
-        last.checkpoint = Some(checkpoint);
-        last.seam = Some(hash);
+        let last = holders.next().ok_or_else(missing)?;
+        let last = Earlier { manifest: Some(manifest), seam: Some(hash), ..last };
         let segment = Segment::wrapping(id, last).map_err(damaged(id))?;
         let summary = segment.summary(batch).map_err(damaged(id))?;
         let mut listing = Listing::new(id, &summary);
@@ -139,15 +130,58 @@ impl Conversion<'_> {
             self.put(&mut listing, piece.name(), file)?;
         }
         self.put(&mut listing, landmark::name(batch), manifest.encode())?;
-        let segment = segment.attested(manifest.checkpoint.root, Vec::new());
-        self.put(&mut listing, segment.span().name(), segment.encode())?;
-        Ok(Begun { listing, pieces, seam: converted.kernel.mark(), last: segment.span() })
+        let last = Ok(segment.attested(manifest.checkpoint.root, Vec::new()));
+        let mut written = Vec::new();
+        for segment in [last].into_iter().chain(holders.map(|it| Segment::wrapping(id, it))) {
+            let segment = segment.map_err(damaged(id))?;
+            self.put(&mut listing, segment.span().name(), segment.encode())?;
+            written.push(segment.span());
+        }
+        let pieces = pieces.into_keys().collect();
+        Ok(Begun { listing, pieces, seam: converted.kernel.mark(), written })
+    }
+
+    /// As many of the last segments as it takes to hold these pieces, the last first.
+    fn spread<'p>(
+        &self,
+        old: &OldKernel<'_>,
+        pieces: impl Iterator<Item = &'p Bytes>,
+    ) -> Result<Vec<Earlier>> {
+        let (mut shares, mut bytes) = (vec![Vec::new()], 0);
+        for piece in pieces {
+            if bytes > 0 && bytes + piece.len() > self.segment_bytes {
+                shares.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += piece.len();
+            shares.last_mut().expect("there is always one").push(piece.clone());
+        }
+        let (needed, mut holders) = (shares.len(), Vec::new());
+        for (pieces, earlier) in shares.into_iter().zip(old.history()) {
+            match earlier {
+                Ok(earlier) if self.has_room(&earlier) => {
+                    holders.push(Earlier { pieces, ..earlier })
+                }
+                Ok(_) => break,
+                Err(ExportError::Missing(..)) if self.accepts_gaps => break,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        match needed - holders.len() {
+            0 => Ok(holders),
+            lacking => Err(ConversionError::FewSegments(old.id(), lacking)),
+        }
+    }
+
+    /// Whether a segment can hold its share of old checkpoints beside its own batches.
+    fn has_room(&self, earlier: &Earlier) -> bool {
+        earlier.segment.len() + self.segment_bytes <= segment::BYTES_MAX / 2
     }
 
     fn finish(
         &self,
         old: &OldKernel<'_>,
-        Begun { mut listing, mut pieces, last, .. }: Begun,
+        Begun { mut listing, mut pieces, written, .. }: Begun,
         mut index: impl FnMut(Span) -> std::result::Result<Bytes, Damage>,
     ) -> Result<Listing> {
         let mut put = |listing: &mut Listing, segment: Segment| {
@@ -155,11 +189,13 @@ impl Conversion<'_> {
             let segment = index(span).map(|runs| segment.with_index(runs));
             self.put(listing, span.name(), segment.map_err(damaged(old.id()))?.encode())
         };
-        // It holds a whole checkpoint, so it was not kept in memory.
-        let file = self.store.get(&listing.path(&last.name())).map_err(ExportError::from)?;
-        let last = Segment::decode_as(old.id(), last, &file.unwrap_or_default());
-        put(&mut listing, last.map_err(damaged(old.id()))?)?;
-        for earlier in old.history().skip(1) {
+        // They hold a whole checkpoint, so they were not kept in memory.
+        for &span in &written {
+            let file = self.store.get(&listing.path(&span.name())).map_err(ExportError::from)?;
+            let segment = Segment::decode_as(old.id(), span, &file.unwrap_or_default());
+            put(&mut listing, segment.map_err(damaged(old.id()))?)?;
+        }
+        for earlier in old.history().skip(written.len()) {
             let mut earlier = match earlier {
                 Err(ExportError::Missing(..)) if self.accepts_gaps => {
                     listing.has_gaps = true;
@@ -168,8 +204,15 @@ impl Conversion<'_> {
                 earlier => earlier?,
             };
             // An isolated cluster takes a checkpoint at every other batch, and those would only take room.
-            if self.isolated_batches(old.id(), &earlier.segment)?.1 {
-                earlier.checkpoint = old.checkpoint_at(&earlier.after, &mut pieces)?;
+            // The others only save the old program time, so one that does not fit is left out too.
+            if self.isolated_batches(old.id(), &earlier.segment)?.1
+                && self.has_room(&earlier)
+                && let Some(checkpoint) = old.checkpoint_at(&earlier.after, &pieces)?
+                && checkpoint.pieces.values().map(Bytes::len).sum::<usize>() <= self.segment_bytes
+            {
+                pieces.extend(checkpoint.pieces.keys());
+                earlier.manifest = Some(checkpoint.manifest);
+                earlier.pieces = checkpoint.pieces.into_values().collect();
             }
             let segment = Segment::wrapping(old.id(), earlier).map_err(damaged(old.id()))?;
             put(&mut listing, segment)?;
@@ -182,7 +225,7 @@ impl Conversion<'_> {
         let mut calls = BTreeSet::new();
         for earlier in old.history() {
             let (batches, has_older) = self.isolated_batches(old.id(), &earlier?.segment)?;
-            calls.extend(batches.iter().filter_map(format6::Batch::refused_call));
+            calls.extend(batches.iter().filter_map(format7::Batch::refused_call));
             if has_older {
                 break;
             }
@@ -191,9 +234,9 @@ impl Conversion<'_> {
     }
 
     /// Those of a segment's batches that were cut in isolation, and whether it has one from before.
-    fn isolated_batches(&self, id: KernelId, file: &[u8]) -> Result<(Vec<format6::Batch>, bool)> {
-        let batches = format6::Segment::decode(id, file).and_then(|it| it.batches());
-        let is_older = |it: &format6::Batch| it.time().is_some_and(|it| it < self.isolated_since);
+    fn isolated_batches(&self, id: KernelId, file: &[u8]) -> Result<(Vec<format7::Batch>, bool)> {
+        let batches = format7::Segment::decode(id, file).and_then(|it| it.batches());
+        let is_older = |it: &format7::Batch| it.time().is_some_and(|it| it < self.isolated_since);
         let (older, isolated): (Vec<_>, _) =
             batches.map_err(damaged(id))?.into_iter().partition(is_older);
         let has_older = !older.is_empty() || isolated.is_empty();

@@ -1,15 +1,15 @@
 //! One kernel of a running cluster of the earlier format, as its replicas describe it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId, Settings};
 use crank_node::NodeId;
 use crank_storage::checkpoint::{PieceId, landmark};
-use crank_storage::format6::{Inventory, Manifest, Segment};
+use crank_storage::format7::{self, Segment};
 use crank_storage::segment::Span;
-use crank_storage::{Earlier, EarlierCheckpoint, Store, Summary};
+use crank_storage::{Earlier, Store, Summary};
 
 use crate::source::first_copy;
 use crate::{ExportError, Origin};
@@ -21,6 +21,12 @@ pub struct OldKernel<'a> {
     checkpoint: Summary,
     end: BatchIndex,
     places: Vec<Place<'a>>,
+}
+
+/// The files of a checkpoint.
+pub(super) struct OldCheckpoint {
+    pub manifest: Bytes,
+    pub pieces: BTreeMap<PieceId, Bytes>,
 }
 
 /// A replica or a shared store, and the names of what it has.
@@ -47,11 +53,12 @@ impl<'a> OldKernel<'a> {
         for node in origin.replicas(id) {
             let failed = |why: String| ExportError::Unreachable(id, format!("node {node}: {why}"));
             let bytes = origin.inventory(node, id).map_err(|it| failed(it.to_string()))?;
-            let inventory = Inventory::decode(&bytes).map_err(|it| failed(it.0))?;
+            let inventory = format7::read_inventory(&bytes).map_err(|it| failed(it.0))?;
             if inventory.may_be_behind {
                 return Err(failed("it hears no leader".into()));
             }
-            let kept = inventory.manifest.as_ref().map(Manifest::summary).unwrap_or_default();
+            let kept =
+                inventory.manifest.map(|it| format7::converted(&it.summary)).unwrap_or_default();
             let tail = inventory.tail.as_deref().map(|file| Segment::decode(id, file));
             let tail = tail.transpose().map_err(|it| failed(it.0))?;
             end = end.max(kept.batch).max(tail.map(|it| it.span().last).unwrap_or_default());
@@ -103,7 +110,8 @@ impl<'a> OldKernel<'a> {
             let end = Some(std::mem::take(&mut after)).filter(|it| it.batch > BatchIndex(0))?;
             Some(self.segment(&end).map(|(segment, before)| {
                 after = before;
-                Earlier { segment, after: end, checkpoint: None, seam: None, index: Bytes::new() }
+                let (manifest, pieces, seam, index) = Default::default();
+                Earlier { segment, after: end, manifest, pieces, seam, index }
             }))
         })
     }
@@ -123,28 +131,26 @@ impl<'a> OldKernel<'a> {
             .ok_or(ExportError::Missing(self.id, end.batch))
     }
 
-    /// The checkpoint at the end of a segment, if anyone has a whole one. Pieces that are `known` are left out, and
-    /// the others become so.
+    /// The checkpoint at the end of a segment, if anyone has a whole one. Pieces that are `known` are left out.
     pub(super) fn checkpoint_at(
         &self,
         end: &Summary,
-        known: &mut BTreeSet<PieceId>,
-    ) -> Result<Option<EarlierCheckpoint>> {
+        known: &BTreeSet<PieceId>,
+    ) -> Result<Option<OldCheckpoint>> {
         let read = |place: &Place<'_>| {
             let file = self.file(place.holder, &landmark::name(end.batch))?.unwrap_or_default();
-            let manifest = Manifest::decode(self.id, &file).ok();
-            let Some(manifest) = manifest.filter(|it| it.summary() == *end) else {
+            let manifest = format7::read_manifest(self.id, &file).ok();
+            let Some(manifest) = manifest.filter(|it| format7::converted(&it.summary) == *end)
+            else {
                 return Ok(None);
             };
             let ids: BTreeSet<_> = manifest.pieces().filter(|id| !known.contains(id)).collect();
-            let pieces = ids.iter().map(|&id| self.piece(id)).collect::<Result<Option<_>>>()?;
-            Ok(pieces.map(|pieces| (ids, EarlierCheckpoint { manifest: file, pieces })))
+            let piece = |id| Ok(self.piece(id)?.map(|file| (id, file)));
+            let pieces = ids.into_iter().map(piece).collect::<Result<Option<_>>>()?;
+            Ok(pieces.map(|pieces| OldCheckpoint { manifest: file, pieces }))
         };
         let holders = self.places.iter().filter(|place| place.landmarks.contains(&end.batch));
-        let (ids, checkpoint) =
-            first_copy(holders.map(read).filter_map(Result::transpose))?.unzip();
-        known.extend(ids.unwrap_or_default());
-        Ok(checkpoint)
+        first_copy(holders.map(read).filter_map(Result::transpose))
     }
 
     fn piece(&self, id: PieceId) -> Result<Option<Bytes>> {

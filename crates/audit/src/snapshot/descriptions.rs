@@ -32,6 +32,15 @@ impl SnapshotCut {
         }
     }
 
+    /// Gives one store the descriptions of another that it lacks.
+    pub fn copy_all(from: &dyn Store, to: &dyn Store) -> Result<(), StoreError> {
+        for name in (&Self::ids_in(from)? - &Self::ids_in(to)?).iter().map(|id| Self::file_name(id))
+        {
+            from.get(&name)?.map_or(Ok(()), |file| to.put(&name, file))?;
+        }
+        Ok(())
+    }
+
     /// The text of its description.
     pub fn description(&self) -> String {
         serde_json::to_string_pretty(self).expect("it is plain data") + "\n"

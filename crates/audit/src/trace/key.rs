@@ -9,7 +9,7 @@ use crank_kernel::{
     ActorId, Attempt, Batch, BatchIndex, KernelId, Key, Notice, Request, RequestId,
 };
 use crank_storage::segment::Span;
-use crank_storage::{Damage, format6};
+use crank_storage::{Damage, format7};
 use memchr::memmem::Finder;
 
 use crate::sweep::in_turns;
@@ -74,7 +74,7 @@ impl Auditor<'_> {
             let unreadable = |why: Damage| Finding::in_file(kernel, span.first, &span.name(), why);
             let (segment, mut attempts) = (self.history.segment(kernel, span)?, Vec::new());
             let old =
-                segment.earlier().and_then(|it| format6::Segment::decode(kernel, &it.segment));
+                segment.earlier().and_then(|it| format7::Segment::decode(kernel, &it.segment));
             let batches = old.and_then(|it| it.batches()).map_err(unreadable)?;
             for (batch, recorded) in (span.first.0..).map(BatchIndex).zip(batches) {
                 for principal in principals_in(&recorded.bytes, actor, key) {
@@ -139,7 +139,7 @@ impl Auditor<'_> {
     }
 }
 
-/// Who seems to have used a key in a batch of format 6. There a request is a zero, its principal, its key and its actor.
+/// Who seems to have used a key in a batch of the earlier format. There a request is a zero, its principal, its key and its actor.
 fn principals_in(batch: &[u8], actor: &ActorId, key: &Key) -> BTreeSet<String> {
     let (sought, mut found) =
         (postcard::to_allocvec(&(key, actor)).expect("they encode"), BTreeSet::new());

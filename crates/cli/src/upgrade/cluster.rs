@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use crank_audit::{Export, History, ObjectStore};
+use crank_audit::{Export, History, ObjectStore, SnapshotCut};
 use crank_client::CredentialFlags;
 use crank_control::{Delta, Map};
 use crank_kernel::{Answer, NodeId, Optimize, Query};
@@ -88,7 +88,13 @@ fn attempt(
     let urls = urls.filter(|&(node, _)| roster.runs(node));
     let since = registrations.values().map(|it| it.time).min().expect("a cluster has a node");
     let handover = Handover::new(exchange.store(), id);
-    OldCluster::new(urls, admin, since, watchdog)?.convert(job, exchange.store(), &handover)?;
+    let generation = roster.map.generation().number;
+    let old_archive = job.old_archive.as_ref().map(|it| crank_server::store_of(it, generation));
+    let cluster = OldCluster::new(urls, admin, since, watchdog)?;
+    cluster.convert((job, old_archive.as_deref()), exchange.store(), &handover)?;
+    if let Some(old) = old_archive {
+        SnapshotCut::copy_all(&ObjectStore::open(old)?, exchange.store())?;
+    }
     check_replicas(&roster, &exchange.export()?)?;
     let fingerprints =
         registrations.values().filter_map(|it| Some((it.node, it.disk.as_ref()?.fingerprint)));
@@ -125,10 +131,11 @@ fn roster(registrations: &BTreeMap<NodeId, Registration>) -> Result<Poll<Roster>
 
 /// Fails if the old control plane, which runs in the copies too, has moved replicas to stand-ins.
 fn check_replicas(roster: &Roster, export: &Export) -> Result<()> {
-    for (kernel, before) in roster.map.groups() {
+    for (kernel, _) in roster.map.groups() {
         let members = export.manifest(kernel, export.end(kernel).batch)?.summary.members;
         let has_gained = |&node: &NodeId| {
-            roster.is_lost(node) && members.contains(node) && before.holders().all(|it| it != node)
+            let has_held = roster.map.held_by(node).any(|it| it == kernel);
+            roster.is_lost(node) && members.contains(node) && !has_held
         };
         ensure!(
             !roster.nodes.keys().any(has_gained)

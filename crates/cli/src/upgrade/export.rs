@@ -1,14 +1,14 @@
 //! The upgrade of an export, for a cluster that is gone.
 //!
-//! An export need not end at a checkpoint, and may be under earlier rules. So the old program first restores it on one node.
+//! An export need not end at a checkpoint. So the old program first restores it on one node.
 
 use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use crank_audit::ObjectStore;
+use crank_audit::{ObjectStore, SnapshotCut};
 use crank_kernel::{Hash, KernelId, NodeId, Settings};
-use crank_storage::format6::FORMAT;
+use crank_storage::format7::FORMAT;
 use crank_storage::{Store, envelope};
 use serde::Deserialize;
 
@@ -67,5 +67,7 @@ fn convert(
     };
     let urls = [(NodeId(1), listeners.url.as_str())];
     let cluster = OldCluster::new(urls.into_iter(), &Default::default(), since, &watchdog)?;
-    cluster.convert(job, &ObjectStore::open(destination.path())?, &handover)
+    let store = ObjectStore::open(destination.path())?;
+    cluster.convert((job, job.old_archive.as_deref()), &store, &handover)?;
+    Ok(SnapshotCut::copy_all(&ObjectStore::open(source)?, &store)?)
 }

@@ -3,7 +3,7 @@
 //! ```text
 //! each node                                       once
 //! locks its old folder, and signs up      ──▶     waits for every node
-//! runs the old program on a copy          ◀──▶    switches the rules, and waits for a checkpoint of each kernel
+//! runs the old program on a copy          ◀──▶    waits for a checkpoint of each kernel
 //! writes its new folder from the export   ◀──     converts those into an export
 //! ```
 //!
@@ -83,7 +83,10 @@ struct ConversionFlags {
     /// If no replica and no store has a batch, leave that kernel's history before it behind
     #[arg(long)]
     accept_gaps: bool,
-    /// How long to wait for the old cluster to serve, and then for what stands in the way to end
+    /// About how much of old checkpoints one file of the history may hold
+    #[arg(long, hide = true, default_value_t = 256 << 20)]
+    segment_bytes: usize,
+    /// How long to wait for the old cluster to serve, and then for its checkpoints
     #[arg(long, value_name = "MS", default_value_t = 120_000)]
     timeout_ms: u64,
 }
@@ -94,6 +97,7 @@ struct Job {
     old_archive: Option<String>,
     archive: Option<String>,
     accept_gaps: bool,
+    segment_bytes: usize,
     timeout: Duration,
 }
 
@@ -126,8 +130,9 @@ impl Options {
 
 impl ConversionFlags {
     fn read(self) -> Job {
-        let Self { check, old_archive, archive, accept_gaps, timeout_ms } = self;
-        Job { check, old_archive, archive, accept_gaps, timeout: Duration::from_millis(timeout_ms) }
+        let Self { check, old_archive, archive, accept_gaps, segment_bytes, timeout_ms } = self;
+        let timeout = Duration::from_millis(timeout_ms);
+        Job { check, old_archive, archive, accept_gaps, segment_bytes, timeout }
     }
 }
 

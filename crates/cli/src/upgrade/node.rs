@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use crank_audit::{ObjectStore, SnapshotCut};
+use crank_control::Zone;
 use crank_kernel::{NodeId, Optimize};
 use crank_server::OldFolder;
 
@@ -187,7 +189,9 @@ impl Participant<'_> {
 
         let mut command = OldNode::command(self.old, &map.charter().kernel, &self.ports, &data);
         command.arg(format!("--cluster={}", map.charter().name));
-        command.arg(format!("--zone={}", member.profile.zone.name));
+        let Zone { site, name } = &member.profile.zone;
+        command.arg(format!("--zone={name}"));
+        command.args((!site.is_empty()).then(|| format!("--site={site}")));
         command.args(["--advertise", &seat.address, "--url", &member.profile.url]);
         command.args(nodes.values().map(|seat| format!("--seeds={}", seat.address)));
         command
@@ -217,5 +221,10 @@ pub fn write_folder(
     let sandbox = crank_code_cache::sandbox(Optimize::Speed)?;
     let written =
         folder.write_successor(path, (&exchange.export()?, map), archive.as_deref(), &sandbox);
-    written.map_err(|error| anyhow!("cannot write {}: {error}", path.display()))
+    written.map_err(|error| anyhow!("cannot write {}: {error}", path.display()))?;
+    if let Some(first) = archive.as_ref().filter(|_| crank_server::has_shared_store(map)) {
+        let store = ObjectStore::open(crank_server::store_of(first, map.generation().number))?;
+        SnapshotCut::copy_all(exchange.store(), &store)?;
+    }
+    Ok(())
 }

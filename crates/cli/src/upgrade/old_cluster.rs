@@ -4,15 +4,13 @@
 //! not fall silent: nobody sees the batches that follow, and the new cluster does their work again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail};
-use crank_audit::{
-    Begun, Blockers, Conversion, ConversionError, ExportError, ObjectStore, OldKernel,
-};
+use anyhow::{Context, Result, bail, ensure};
+use crank_audit::{Begun, Conversion, ConversionError, ExportError, ObjectStore, OldKernel};
 use crank_client::api::{Cluster, Kernel, ReplicaState};
 use crank_client::{CredentialFlags, Endpoint, Method};
-use crank_kernel::{BatchIndex, KernelId, LAST_RULES_OF_FORMAT_6, NodeId, Optimize, Time};
+use crank_kernel::{BatchIndex, KernelId, NodeId, Optimize, Time};
 use crank_storage::Store;
 use rayon::prelude::*;
 use tokio::runtime::Runtime;
@@ -23,10 +21,6 @@ use super::waiting::{Poll, Watchdog, wait};
 use crate::export::Nodes;
 
 const REQUEST_LIMIT: Duration = Duration::from_secs(15);
-/// Between conversions that find work still under way. It doubles.
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-/// So many obstacles are named, and the others counted.
-const NAMED_MAX: usize = 30;
 
 pub struct OldCluster<'a> {
     endpoints: BTreeMap<NodeId, Endpoint>,
@@ -51,23 +45,28 @@ impl<'a> OldCluster<'a> {
         Ok(Self { endpoints, runtime: Runtime::new()?, isolated_since, watchdog })
     }
 
-    /// Writes the converted export to a store.
-    pub fn convert(&self, job: &Job, store: &dyn Store, handover: &Handover<'_>) -> Result<()> {
-        let open = |at: &String| ObjectStore::open(at).with_context(|| format!("cannot read {at}"));
-        let old_store = job.old_archive.as_ref().map(open).transpose()?;
-        let (sandbox, isolated_since) =
-            (&crank_code_cache::sandbox(Optimize::Speed)?, self.isolated_since);
-        let conversion =
-            Conversion { sandbox, isolated_since, accepts_gaps: job.accept_gaps, store };
+    /// Writes the converted export to a store. The old cluster's shared store is at `old_archive`, if it has one.
+    pub fn convert(
+        &self,
+        (job, old_archive): (&Job, Option<&str>),
+        store: &dyn Store,
+        handover: &Handover<'_>,
+    ) -> Result<()> {
+        let open = |at| ObjectStore::open(at).with_context(|| format!("cannot read {at}"));
+        let old_store = old_archive.map(open).transpose()?;
+        let conversion = Conversion {
+            sandbox: &crank_code_cache::sandbox(Optimize::Speed)?,
+            isolated_since: self.isolated_since,
+            accepts_gaps: job.accept_gaps,
+            segment_bytes: job.segment_bytes,
+            store,
+        };
 
         eprintln!("The old program is running on copies, without clients.");
         let nodes = wait(job.timeout, self.watchdog, || self.serving()).context(
             "the old cluster does not serve; start it as usual, mend what `crank status` shows, \
              stop it, and upgrade again",
         )?;
-        wait(job.timeout, self.watchdog, || Ok(self.switch_rules()))
-            .context("the old cluster does not switch its rules; start it as usual, and run `crank rules 3` there")?;
-        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
         loop {
             let mut kernels = self.cut(&nodes, job.timeout)?;
             if let Some(old_store) = &old_store {
@@ -84,9 +83,16 @@ impl<'a> OldCluster<'a> {
                 }
                 Err(error) => Err(error),
             };
-            let blockers = match converted {
+            match converted {
                 Ok(()) => return Ok(()),
-                Err(ConversionError::Blocked(blockers)) => blockers,
+                Err(ConversionError::FewSegments(kernel, lacking)) => {
+                    // Each checkpoint ends a segment.
+                    let prompt = |_| self.prompt_checkpoint(kernel, kernels.len());
+                    ensure!((0..lacking).all(prompt), "kernel {kernel} takes no checkpoint");
+                }
+                Err(ConversionError::OpenCalls(calls)) => {
+                    bail!("nothing was changed, since this stands in the way:{}", describe(&calls))
+                }
                 Err(error @ ConversionError::Export(ExportError::Missing(..))) => {
                     bail!(
                         "{error}; if it is in a shared store, name that with --old-archive URL; \
@@ -94,23 +100,7 @@ impl<'a> OldCluster<'a> {
                     )
                 }
                 Err(error) => return Err(error.into()),
-            };
-            if !blockers.refused_calls.is_empty() || began.elapsed() + pause > job.timeout {
-                bail!("nothing was changed, since this stands in the way:{}", describe(&blockers));
             }
-            eprintln!("waiting: {}", blockers.obstacles[0]);
-            std::thread::sleep(pause);
-            pause *= 2;
-        }
-    }
-
-    /// Has every kernel adopt the last rules of its format, which only the old program can do.
-    fn switch_rules(&self) -> Poll<()> {
-        let body = format!(r#"{{"rules": {LAST_RULES_OF_FORMAT_6}}}"#);
-        match self.send(Method::POST, "/v1/rules", &body).map(|it| it.json::<serde_json::Value>()) {
-            Ok(Ok(_)) => Poll::Ready(()),
-            Ok(Err(problem)) => Poll::Waiting(problem.detail),
-            Err(error) => Poll::Waiting(format!("{error:#}")),
         }
     }
 
@@ -214,22 +204,14 @@ fn unsettled(Kernel { id, leader, replicas, joining, leaving, .. }: &Kernel) -> 
         .or_else(|| is_moving.then(|| format!("kernel {id} is moving to other nodes")))
 }
 
-fn describe(Blockers { obstacles, refused_calls }: &Blockers) -> String {
-    let call = |call: &String| {
+fn describe(open_calls: &BTreeSet<String>) -> String {
+    let line = |call: &String| {
         let (app, origin) = call.split_once('=').unwrap_or_default();
         format!(
-            "the app {app} has a call to {origin} open or due, and an upgrade calls nobody. Start \
+            "\n  - the app {app} has a call to {origin} open or due, and an upgrade calls nobody. Start \
              the old cluster as usual, without clients, until the call has its answer. If a timer \
              keeps making calls, `crank vat pause` its actor there, and resume it after the upgrade"
         )
     };
-    let mut seen = BTreeSet::new();
-    let mut lines: Vec<_> = refused_calls.iter().map(call).collect();
-    lines.extend(obstacles.iter().map(ToString::to_string));
-    lines.retain(|line| seen.insert(line.clone()));
-    if lines.len() > NAMED_MAX {
-        let others = lines.split_off(NAMED_MAX).len();
-        lines.push(format!("and {others} more"));
-    }
-    lines.iter().map(|line| format!("\n  - {line}")).collect()
+    open_calls.iter().map(line).collect()
 }

@@ -107,7 +107,8 @@ impl Drop for OldNode {
 /// Copies a data folder. A node never writes into the files of its archives, so those are linked where that works.
 pub fn copy_data_folder(from: &Path, to: &Path) -> Result<()> {
     let is_needed = |entry: &walkdir::DirEntry| {
-        !["lost+found", "reserve", "log.damaged"].iter().any(|name| entry.file_name() == *name)
+        let unused = ["lost+found", "reserve", "log.damaged", "before"];
+        entry.depth() == 0 || !unused.iter().any(|name| entry.file_name() == *name)
     };
     for entry in walkdir::WalkDir::new(from).follow_links(true).into_iter().filter_entry(is_needed)
     {

@@ -18,7 +18,7 @@ fn described_by(cluster: &Cluster, node: u64) -> Option<Described> {
 }
 
 /// Until a node sees the sites so: each with its name, seats and leads, and a `!` if the cluster needs it.
-fn wait_for_sites(cluster: &mut Cluster, node: u64, expected: &str) {
+pub fn wait_for_sites(cluster: &mut Cluster, node: u64, expected: &str) {
     let show = |Site { name, seats, leads, needed, .. }: &Site| {
         format!("{name}{seats}:{leads}{}", if needed.is_some() { "!" } else { "" })
     };

@@ -16,7 +16,7 @@ pub const FIRST_RULES: u8 = 3;
 ///
 /// A build reads only its own format. Raise this with any change to those bytes, or to a result under rules
 /// that already exist.
-pub const FORMAT: u8 = 7;
+pub const FORMAT: u8 = 8;
 
 /// The most that one crank or view may spend: about 100 ms of work.
 pub const CRANK_FUEL: u64 = 500_000_000;

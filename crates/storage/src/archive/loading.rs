@@ -236,6 +236,13 @@ impl Archive {
         loading.transfer.as_mut().expect("a transfer is under way")
     }
 
+    /// The segment that holds a batch, from this disk or else from those of the shared store.
+    fn segment_with(&mut self, batch: BatchIndex, shared: &[Span]) -> Result<Option<Segment>> {
+        let here = self.history.holding(batch).map(|span| self.read_segment(span)).transpose()?;
+        let pruned = || self.shared_segment(*shared.iter().find(|span| span.contains(batch))?);
+        Ok(here.flatten().map(|(_, it)| it).or_else(pruned))
+    }
+
     /// Rebuilds a checkpoint that the history leads to and holds the agreed root of.
     fn replay_history(&mut self, at_least: BatchIndex) -> Result {
         let Some((checkpoint, summary)) = self.checkpoint_in_history(at_least)? else {
@@ -251,15 +258,13 @@ impl Archive {
         let shared = self.shared_spans();
         while kernel.batch() < end {
             let next = kernel.batch().next().max(summary.seam);
-            let here =
-                self.history.holding(next).map(|span| self.read_segment(span)).transpose()?;
-            let pruned = || self.shared_segment(*shared.iter().find(|span| span.contains(next))?);
-            let Some(segment) = here.flatten().map(|(_, it)| it).or_else(pruned) else {
-                return Ok(());
-            };
+            let Some(segment) = self.segment_with(next, &shared)? else { return Ok(()) };
             if next == summary.seam {
-                match segment.convert_again(&self.config.settings, &self.config.sandbox) {
-                    Ok(converted) => (kernel, sum) = converted,
+                let (settings, sandbox) =
+                    (self.config.settings.clone(), self.config.sandbox.clone());
+                let earlier = |batch| self.segment_with(batch, &shared).ok()?;
+                match segment.convert_again(&settings, &sandbox, earlier) {
+                    Ok(converted) => (kernel, sum) = (converted.kernel, converted.sum),
                     Err(damage) => {
                         self.remark(Remark::Unloadable(format!("batch {next}: {damage}")));
                         return Ok(());

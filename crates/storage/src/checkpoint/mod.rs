@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::{
-    BatchIndex, Fault, Files, Hash, Kernel, KernelId, Restorer, RootSum, Sandbox, Settings,
-    file_key,
+    BatchIndex, Converted, Converter, Fault, Files, Hash, Kernel, KernelId, Restorer, RootSum,
+    Sandbox, Settings, file_key,
 };
 use crank_node::archive::Checkpoint;
 use serde::{Deserialize, Serialize};
@@ -141,11 +141,12 @@ impl Manifest {
         files: Option<Arc<dyn Files>>,
         helpers: usize,
     ) -> Result<(Kernel, RootSum), CheckpointError> {
-        let restorer = match files {
-            Some(files) => Restorer::with_files(files),
-            None => self.read_files(pieces)?,
-        };
-        let (mut restorer, mut sum) = (restorer, RootSum::default());
+        let mut sum = RootSum::default();
+        let has_files = files.is_some();
+        let mut restorer = files.map(Restorer::with_files).unwrap_or_default();
+        if !has_files {
+            self.each_file(pieces, |key, file| restorer.add(key, file))?;
+        }
         if helpers == 0 {
             self.each_record(pieces, |key, value| {
                 sum.add(key, value);
@@ -179,14 +180,34 @@ impl Manifest {
         })
     }
 
-    fn read_files(&self, pieces: Pieces<'_>) -> Result<Restorer, CheckpointError> {
-        let mut restorer = Restorer::default();
+    /// The kernel that it becomes, if it is in [the earlier format](crate::format7).
+    pub fn convert(
+        &self,
+        settings: &Settings,
+        sandbox: &Sandbox,
+        pieces: Pieces<'_>,
+    ) -> Result<Converted, CheckpointError> {
+        let (mut converter, mut sum) = (Converter::default(), RootSum::default());
+        self.each_file(pieces, |key, file| converter.add(key, file))?;
+        self.each_record(pieces, |key, value| {
+            sum.add(key, value);
+            converter.add(key, value)
+        })?;
+        Damage::unless(sum.root() == self.checkpoint.root, "its records do not match its root")?;
+        Ok(converter.finish(self.kernel, settings, sandbox)?)
+    }
+
+    fn each_file(
+        &self,
+        pieces: Pieces<'_>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), Fault>,
+    ) -> Result<(), CheckpointError> {
         for id in self.files() {
             let file =
                 pieces(id)?.filter(|file| id.names(file)).ok_or(CheckpointError::Piece(id))?;
-            restorer.add(&file_key(id.into()), &file)?;
+            visit(&file_key(id.into()), &file)?;
         }
-        Ok(restorer)
+        Ok(())
     }
 
     fn each_record(

@@ -100,7 +100,7 @@ impl Rows {
     pub fn open(&mut self, id: PieceId, pieces: Pieces<'_>) -> Result<(), CheckpointError> {
         let file = pieces(id)?.filter(|file| id.names(file)).ok_or(CheckpointError::Piece(id))?;
         self.row = 0..0;
-        let packed = envelope::unwrap(KIND, &file)?;
+        let packed = envelope::unwrap_named(KIND, &file)?;
         Ok(packing::unpack(packed, packing::UNPACKED_BYTES_MAX, &mut self.bytes)?)
     }
 

@@ -1,9 +1,10 @@
-//! `crank upgrade`, on what the last build of format 6 writes. That program is built from this repository's history.
+//! `crank upgrade`, on what the last build of format 7 writes. That program is built from this repository's history.
 
 mod feeds;
 mod lost_calls;
 mod market;
 mod older;
+mod sites;
 mod successors;
 mod traces;
 mod transfers;
@@ -310,7 +311,15 @@ fn an_export_that_was_cut_under_load_can_be_restored() {
     });
     market.forget_all_but(answers);
 
-    passes(&mut upgrade(&old, &export, &converted));
+    // No segment has room for more than one piece of a checkpoint.
+    passes(upgrade(&old, &export, &converted).arg("--segment-bytes=1"));
+    let pieces = Vec::from_iter(read(&converted).into_iter().filter_map(|(name, file)| {
+        let segment = Segment::decode(KernelId(0), &file).ok();
+        Some(
+            segment.filter(|_| name.starts_with("kernels/0/history"))?.earlier().ok()?.pieces.len(),
+        )
+    }));
+    assert!(pieces.iter().max() == Some(&1) && pieces.iter().sum::<usize>() > 1, "{pieces:?}");
     passes(with_old(&old, &["replay"]).arg(&converted));
     let forged = old.folder().join("forged");
     write(&forged, &read(&converted));

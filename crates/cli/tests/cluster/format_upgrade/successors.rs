@@ -3,11 +3,12 @@
 use std::path::Path;
 use std::process::Command;
 
+use crank_forge::OldRelease;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use super::older::{format_5, upgrade_to_format_6};
-use super::{OLD, new_setup, passes, upgrade};
+use super::older::{format_5, upgrade_to};
+use super::{new_setup, passes, upgrade};
 use crate::events::perform;
 use crate::stage::{crank, post};
 
@@ -36,8 +37,9 @@ fn an_old_undo_reaches_its_own_actor_and_no_successor() {
     // A cluster that comes from format 5 runs under the first rules.
     let mut oldest = format_5().start().unwrap();
     oldest.close().unwrap();
-    let mut old = upgrade_to_format_6(&oldest);
-    crank(&old, &["deploy", OLD.app("probe").to_str().unwrap()]);
+    let mut old = upgrade_to(6, &oldest);
+    let sixth = OldRelease::of_format(6).unwrap();
+    crank(&old, &["deploy", sixth.app("probe").to_str().unwrap()]);
     crank(&old, &["vat", "pause", "puppet/gate"]);
     let script = |id| json!([{"Call": [id, [{"Book": 1}]]}, {"Call": ["gate", []]}, "Refuse"]);
     for (id, before, ..) in CASES {
@@ -46,9 +48,11 @@ fn an_old_undo_reaches_its_own_actor_and_no_successor() {
         old.wait_for("the booking", |old| (count(old, id) == "8").then_some(())).unwrap();
         play(&old, id, before);
     }
-    let mut rules = Command::new(OLD.crank());
+    let mut rules = Command::new(sixth.crank());
     let rules = passes(rules.args(["rules", "--json", "--url", &old.node(1).url]));
     assert!(rules["kernels"][0]["rules"].as_u64().unwrap() < 3, "{rules}");
+    old.close().unwrap();
+    let mut old = upgrade_to(7, &old);
     old.close().unwrap();
 
     let prepare = |folder: &Path| _ = passes(&mut upgrade(&old, old.folder(), folder));

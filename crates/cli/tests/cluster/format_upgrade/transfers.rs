@@ -6,7 +6,7 @@ use crank_client::Request;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use super::{kill_at, new_setup, old_setup, passes, upgrade};
+use super::{new_setup, old_setup, passes, upgrade};
 use crate::stage::crank;
 
 const DAY_MS: u64 = 86_400_000;
@@ -101,7 +101,7 @@ fn they_keep_their_places_and_deadlines_and_can_be_cancelled_and_undone() {
 }
 
 #[test]
-fn one_that_is_being_voted_on_stands_in_the_way_until_it_has_ended() {
+fn one_that_waits_for_a_paused_party_ends_after_the_upgrade() {
     let mut old = old_setup("bank", 1, 2).start().unwrap();
     fund(&old, "payer", 5);
     let ops = json!([{"Until": [1, DAY_MS]}, {"Transfer": ["payer", "payee", 5, null]}]);
@@ -109,17 +109,13 @@ fn one_that_is_being_voted_on_stands_in_the_way_until_it_has_ended() {
     old.send(&request.clone().until_saved()).unwrap();
     crank(&old, &["vat", "pause", "ledger/payee"]);
     old.send(&run("deal", "opens", json!([{"Field": [1, false]}]))).unwrap();
-    await_books(&mut old, "payer", (0, 5, 1));
     old.close().unwrap();
 
-    let prepare = |folder: &Path| {
-        kill_at(&mut upgrade(&old, old.folder(), folder), "a transfer is being voted on");
-        old.reopen().unwrap();
-        crank(&old, &["vat", "resume", "ledger/payee"]);
-        old.close().unwrap();
-        passes(&mut upgrade(&old, old.folder(), folder));
-    };
+    let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let new = &mut new_setup(1, 2).start_after(prepare).unwrap();
+    await_books(new, "payee", (0, 0, 0));
+    crank(new, &["vat", "resume", "ledger/payee"]);
     new.result::<Value>(&request).unwrap();
+    await_books(new, "payer", (0, 0, 0));
     await_books(new, "payee", (0, 5, 0));
 }

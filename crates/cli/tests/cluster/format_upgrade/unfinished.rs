@@ -7,26 +7,23 @@ use crank_harness::Cluster;
 use serde_json::{Value, json};
 
 use super::market::Market;
-use super::{kill_at, new_setup, old_setup, passes, upgrade};
+use super::{new_setup, old_setup, passes, upgrade};
 use crate::events::perform;
 use crate::stage::{body, crank, post};
 
 #[test]
-fn a_message_that_waits_for_a_branch_stands_in_the_way_until_it_has_arrived() {
+fn a_message_that_waits_for_a_branch_arrives_after_the_upgrade() {
     let mut old = old_setup("tidewater", 1, 2).start().unwrap();
     let market = Market::open(&old);
     crank(&old, &["vat", "pause", "firm/f1@branch-1"]);
     old.send(&Request::call("firm", "f1", "split")).unwrap();
     old.close().unwrap();
 
-    let prepare = |folder: &Path| {
-        kill_at(&mut upgrade(&old, old.folder(), folder), "the parts of firm/f1 have messages");
-        old.reopen().unwrap();
-        crank(&old, &["vat", "resume", "firm/f1@branch-1"]);
-        old.close().unwrap();
-        passes(&mut upgrade(&old, old.folder(), folder));
-    };
-    market.check(&new_setup(1, 2).start_after(prepare).unwrap());
+    let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
+    let mut new = new_setup(1, 2).start_after(prepare).unwrap();
+    crank(&new, &["vat", "resume", "firm/f1@branch-1"]);
+    market.trade_during(&mut new, |new| market.await_answers(new, 100));
+    market.check(&new);
 }
 
 #[test]
