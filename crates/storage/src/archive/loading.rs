@@ -18,7 +18,7 @@ use super::message::{Chunk, File, Message};
 use super::{Archive, ArchiveError, Phase, Remark, Result};
 use crate::Summary;
 use crate::checkpoint::{CheckpointError, Layer, Manifest, PieceId};
-use crate::segment::Span;
+use crate::segment::{Segment, Span};
 
 /// A donor whose checkpoint could not be had is ignored for this long, to give the others a turn.
 const SHUN_TICKS: u64 = 3;
