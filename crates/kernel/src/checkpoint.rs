@@ -52,6 +52,8 @@ pub(crate) enum Section {
     NextKeyRun = 101,
     KeyCharges = 102,
     Files = 103,
+    ExpiredKeyRuns = 104,
+    DatedKeyRuns = 105,
     Queues = 11,
     VatTurns = 12,
     LaneTurns = 13,

@@ -181,6 +181,7 @@ impl Kernel {
                 state.last_guard(principal, (actor.address(), last_state), fuel)?
             }
             Query::Roots(subject) => Answer::Roots(state.roots_of(subject)),
+            Query::PastUse(key, by) => Answer::PastUse(state.keys.past_use(*key, *by)?),
             Query::LastCommit(peer) => Answer::LastCommit(state.txns.decisions.last_for(*peer)),
             Query::Ping => Answer::Pong,
             Query::Stored => Answer::Stored(state.footprints.large()),

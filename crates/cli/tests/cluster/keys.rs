@@ -116,6 +116,7 @@ fn an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good()
     let feed =
         |after| cluster.get(1, &format!("/v1/feeds/firm/a?follow=false{after}")).unwrap().status;
     assert_eq!([feed("&after=0"), feed("")], [410, 200]);
+    assert_eq!(problem(&call(&cluster), 409, Refused).code, "key_expired");
     body(&post(&cluster, 1, "drill/d/nap", &[("idempotency-key", "new")], r#"{"ms": 1}"#), 200);
 }
 

@@ -2,11 +2,13 @@
 //!
 //! A kernel keeps millions of finished keys and reads almost none of them again. So they are packed
 //! into pages in the order in which they ended, and an index holds only 32 bits of each key and its page.
-//! Full pages are gathered into [runs], which go to the disk and are dropped whole once their [window] has passed.
+//! Full pages are gathered into [runs], which go to the disk and are dropped once their [window] has passed.
+//! A little [stays](expired) of those that have a key without a date.
 
 mod charges;
 mod claim;
 mod directory;
+mod expired;
 mod file;
 mod foresight;
 mod holdings;
@@ -26,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use self::charges::{Charge, Charges};
 pub(crate) use self::claim::{Claim, Owner, Owners};
+pub use self::expired::PastUse;
 use self::holdings::large_bytes;
 pub(crate) use self::home::KeyHome;
 use self::items::{Item, Items};
@@ -40,6 +43,7 @@ use crate::checkpoint::table::{HashedTable, Table};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::append;
 use crate::collections::index::{Index, Tag};
+use crate::import::format_7;
 use crate::{BatchIndex, Fault, Hash, KeyDigest, Outcome, Time};
 
 /// A page is closed at this size. A repeat reads a whole page.
@@ -90,6 +94,9 @@ struct Page {
     /// The time of its newest UUIDv7. One that was made later is not here, so its run need not be searched for it.
     newest_made: Option<Time>,
     items: Stored,
+    /// Whether all of its keys are known to be UUIDv7s.
+    #[serde(deserialize_with = "format_7::added")]
+    is_dated: bool,
 }
 
 /// The page that is being filled.
@@ -106,6 +113,9 @@ struct OpenPage {
     /// The keys' clock, and the batch time at which it last moved.
     clock: (Time, Time),
     floor: Floor,
+    /// As for a full page. It means nothing while this one is empty.
+    #[serde(deserialize_with = "format_7::added")]
+    is_dated: bool,
 }
 
 /// A page's number, high byte first. New pages then come last among a checkpoint's records, and storage
@@ -219,17 +229,34 @@ impl Keys {
         made: Option<Time>,
         now: Time,
     ) -> Result<Option<Known>, Fault> {
-        let known = |&Running { fingerprint, owner, admitted, .. }, ended| {
-            Ok(Some(Known { fingerprint, owner, admitted, ended, filed: None }))
-        };
         if let Some(running) = self.if_running(digest) {
-            return known(running, None);
+            return Ok(Some(running.known(None)));
         }
         // A key is admitted again only once it is past its window, so at most one page answers.
-        let is_kept = |from| !self.may_have_forgotten_since(from, now);
+        self.find_ended(digest, made, |from| !self.may_have_forgotten_since(from, now))
+    }
+
+    /// Whether a key without a date has ended by that batch, however long ago.
+    pub fn past_use(&self, digest: KeyDigest, by: BatchIndex) -> Result<PastUse, Fault> {
+        match self.find_ended(digest, None, |_| true)? {
+            Some(known) if known.admitted <= by => Ok(PastUse::Likely),
+            _ => self.runs.expired_use(digest, by),
+        }
+    }
+
+    fn find_ended(
+        &self,
+        digest: KeyDigest,
+        made: Option<Time>,
+        is_kept: impl Fn(Time) -> bool + Copy,
+    ) -> Result<Option<Known>, Fault> {
         for low in self.index.get_all(tag(&self.index, digest)) {
             if let Some(it) = self.ended.iter().rfind(|it| it.digest == digest) {
-                return known(&it.running, Some((it.batch, Hash::default(), it.outcome.clone())));
+                return Ok(Some(it.running.known(Some((
+                    it.batch,
+                    Hash::default(),
+                    it.outcome.clone(),
+                )))));
             }
             let age = (self.open.number as u32).wrapping_sub(low);
             let page = self.page(self.open.number - u64::from(age));
@@ -343,6 +370,7 @@ impl Keys {
         while let Some(&Ended { batch, .. }) = ended.peek() {
             let (open, mut piece) =
                 (&mut *self.open, Vec::with_capacity(PAGE_BYTES.min(256 + 32 * ended.len())));
+            open.is_dated |= open.pieces.is_empty();
             append(&mut piece, &Item::Batch(batch, clock, hash));
             for Ended { digest, running, outcome, page, .. } in ended.by_ref() {
                 if open.last_outcome.as_ref() != Some(&outcome) {
@@ -361,6 +389,7 @@ impl Keys {
                 append(&mut piece, &Item::Key { digest, fingerprint, home, batches_run, ahead_ms });
                 open.latest = open.latest.max(from);
                 open.newest_made = open.newest_made.max(running.made);
+                open.is_dated &= running.made.is_some();
                 if page != open.number as u32 {
                     let tag = tag(&self.index, digest);
                     self.index.remove(tag, page);
@@ -385,14 +414,14 @@ impl Keys {
         }
         let (number, clock) = (self.open.number + 1, self.open.clock);
         let next = OpenPage { number, clock, floor: self.open.floor, ..OpenPage::default() };
-        let OpenPage { number, latest, newest_made, pieces, bytes, .. } =
+        let OpenPage { number, latest, newest_made, pieces, bytes, is_dated, .. } =
             mem::replace(&mut *self.open, next);
         let mut items = Vec::with_capacity(bytes);
         pieces.iter().for_each(Stored::prefetch);
         for piece in pieces {
             items.extend_from_slice(piece.read()?);
         }
-        let page = Page { latest, newest_made, items: Stored::new(items) };
+        let page = Page { latest, newest_made, items: Stored::new(items), is_dated };
         for (owner, bytes) in page.items().weights()? {
             self.charges.add(clock.0, Charge::Keys(owner), bytes);
         }
@@ -431,6 +460,13 @@ impl Keys {
     /// Pages leave memory soon, and are checked as they do.
     pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
         self.runs.scrub(budget)
+    }
+}
+
+impl Running {
+    fn known(&self, ended: Option<(BatchIndex, Hash, Outcome)>) -> Known {
+        let &Self { fingerprint, owner, admitted, .. } = self;
+        Known { fingerprint, owner, admitted, ended, filed: None }
     }
 }
 

@@ -33,7 +33,6 @@ pub(super) fn reading<T>(work: impl FnOnce() -> T) -> T {
 /// Reads a field that format 7 lacks: `#[serde(deserialize_with = "format_7::added")]`.
 ///
 /// It reaches only what a restore decodes. Bytes that are kept encoded, such as letters and frames, are left as they are.
-#[allow(dead_code, reason = "no field has been added yet")]
 pub(crate) fn added<'de, T: Default + Deserialize<'de>, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<T, D::Error> {

@@ -132,6 +132,8 @@ pub enum Query {
     },
     /// Where do the events end that came before each recovery?
     EndedEras,
+    /// Was this key, which has no date, used by that batch? This is for when the history up to there is lost.
+    PastUse(crate::KeyDigest, crate::BatchIndex),
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -208,6 +210,8 @@ pub enum Answer {
     ViewOfWhole(Result<Bytes, Failure>, BTreeSet<KernelId>),
     /// One for each recovery, oldest first.
     EndedEras(Vec<crate::EndedEra>),
+    /// What the kernel still knows of that.
+    PastUse(crate::PastUse),
 }
 
 /// What has become of a request.

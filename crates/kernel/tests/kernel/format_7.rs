@@ -63,12 +63,12 @@ impl Scene {
             }
             _ => None,
         }));
-        assert_eq!(self.open.iter().find(|it| !ended.contains_key(*it)), None, "it never ends");
         for kernel in 0..self.kernels.len() {
             let filter = TaskFilter { principal: None, from: (Time(0), 0), most: 10 };
             let tasks = cluster.query(kernel, &Query::Tasks(filter));
             assert!(matches!(&tasks, Answer::Tasks(tasks) if tasks.is_empty()), "{tasks:?}");
         }
+        assert_eq!(self.open.iter().find(|it| !ended.contains_key(*it)), None, "it never ends");
         (cluster, ended)
     }
 }

@@ -1,14 +1,16 @@
 //! Looks for an earlier use of a call's key that its kernel would not notice.
 //!
 //! A kernel forgets a key after the window, and only a UUIDv7 shows that it is so old. The index keeps every key, so any
-//! other key is looked up there first. And a key that came in quotes may have been stored with them.
+//! other key is looked up there first. Where the index lacks batches for good, the kernel is asked what it has left
+//! of their keys. And a key that came in quotes may have been stored with them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crank_index::KeyState;
 use crank_kernel::{
-    Answer, BatchIndex, Code, KernelId, Key, Problem, Query, Request, RequestId, RequestState,
+    Answer, BatchIndex, Code, KernelId, Key, KeyDigest, PastUse, Problem, Query, Request,
+    RequestId, RequestState,
 };
 use crank_node::{Freshness, Operation, Reply};
 use parking_lot::RwLock;
@@ -107,8 +109,19 @@ impl EarlierUse {
                               call's answer, and a new call needs a new key";
                 Err(Problem::new(Code::KeyExpired, detail))
             }
-            // These batches will never be indexed, so to wait for them would end all calls with such keys.
-            Ok(_) | Err(Untold::EarlierFormat(_) | Untold::Lost(..)) => Ok(false),
+            Ok(_) => Ok(false),
+            Err(Untold::Lost(_, until)) => {
+                match self.use_by(api, (key, until.batch), deadline).await? {
+                    PastUse::No => Ok(false),
+                    PastUse::Likely => Err(expired_with_its_answer_lost()),
+                    PastUse::Unknown => {
+                        let detail = "nothing can tell whether this key was used, since history from \
+                                      before an upgrade is lost; use a UUIDv7 as the key";
+                        Err(Problem::new(Code::KeyExpired, detail))
+                    }
+                }
+            }
+            Err(Untold::EarlierFormat(_)) => Ok(false),
             Err(Untold::Late(why)) => {
                 let detail =
                     format!("no index of kernel {kernel} says whether this key was used: {why}");
@@ -116,6 +129,26 @@ impl EarlierUse {
             }
         }
     }
+
+    async fn use_by(
+        &self,
+        api: &ApiState,
+        (key, batch): (KeyDigest, BatchIndex),
+        deadline: Instant,
+    ) -> Result<PastUse, Problem> {
+        let read = Operation::Read(Query::PastUse(key, batch), Freshness::Linearizable);
+        match api.inbox.perform(self.kernel, read, deadline - Instant::now()).await {
+            Reply::Read(Answer::PastUse(word), _) => Ok(word),
+            Reply::Refused(problem) | Reply::Unknown(problem) => Err(problem),
+            other => unreachable!("a reply to another kind of operation: {other:?}"),
+        }
+    }
+}
+
+fn expired_with_its_answer_lost() -> Problem {
+    let detail = "this key seems to have been used longer ago than the key window, in batches that \
+                  the history has lost; a new call needs a new key";
+    Problem::new(Code::KeyExpired, detail)
 }
 
 fn take_room(argument_bytes: usize) -> Result<SemaphorePermit<'static>, Problem> {

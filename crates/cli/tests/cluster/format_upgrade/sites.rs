@@ -8,13 +8,13 @@ use serde_json::Value;
 use super::market::Market;
 use super::{audit, new_setup, old_setup, passes, upgrade, with_old};
 use crate::archive::path;
-use crate::lost_disks::recover;
+use crate::lost_disks::{recover, wait_until_shut};
 use crate::sites::wait_for_sites;
 use crate::stage::crank;
 
 #[test]
 fn sites_and_standbys_carry_over_and_the_standbys_can_take_over() {
-    let mut old = old_setup("tidewater", 6, 3).flags(["--sites", "2", "--secure"]).start().unwrap();
+    let mut old = old_setup("tidewater", 6, 2).flags(["--sites", "2", "--secure"]).start().unwrap();
     let market = Market::open(&old);
     crank(&old, &["policy", "--standby", "b"]);
     wait_for_sites(&mut old, 1, "a3:2 b3:0");
@@ -25,7 +25,7 @@ fn sites_and_standbys_carry_over_and_the_standbys_can_take_over() {
     old.close().unwrap();
 
     let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
-    let mut new = new_setup(6, 3).start_after(prepare).unwrap();
+    let mut new = new_setup(6, 2).start_after(prepare).unwrap();
     wait_for_sites(&mut new, 1, "a3:2 b3:0");
     new.wait_until_serving().unwrap();
     crank(&new, &["sites", "switch", "b"]);
@@ -40,7 +40,10 @@ fn a_cluster_that_was_recovered_keeps_its_history_and_its_closes_in_the_new_stor
     let flags = ["--local-batches", "1", "--archive"];
     let mut old = old_setup("tidewater", 3, 2).flags(flags).flags([&old_store]).start().unwrap();
     let market = Market::open(&old);
-    market.trade_during(&mut old, |old| market.await_answers(old, 200));
+    old.wait_until_serving().and_then(|_| old.kill(&[1, 3])).unwrap();
+    [1, 3].into_iter().for_each(|node| old.wipe(node).unwrap());
+    old.restart(&[1, 3]).unwrap();
+    wait_until_shut(&mut old, 2);
     recover(&mut old, &[]);
     market.trade_during(&mut old, |old| market.await_answers(old, 200));
     let close = crank(&old, &["snapshot", &path(&old, "close"), "--close"])["id"].clone();

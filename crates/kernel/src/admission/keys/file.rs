@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Fault, Files, Hash};
+use crate::checkpoint::Listing;
+use crate::{Fault, Files, Hash, file_key};
 
 /// Four letters that say what it holds, and its run's number, so that no two runs have a file in common.
 const HEADER_BYTES: usize = 12;
@@ -56,6 +57,11 @@ impl File {
     /// All of it, unchecked.
     pub fn whole(&self, files: Option<&dyn Files>) -> Option<Bytes> {
         self.bytes(0..self.start_of(self.blocks.len())?, files)
+    }
+
+    /// One that cannot be read is listed as empty, which no restore accepts.
+    pub fn list(&self, listing: &mut Listing, files: Option<&dyn Files>) {
+        listing.records.insert(file_key(self.name).into(), self.whole(files).unwrap_or_default());
     }
 
     /// Some blocks, end to end, if they are what was written.

@@ -56,6 +56,14 @@ impl Items<'_> {
         Ok(())
     }
 
+    /// The batch in which its first key ended.
+    pub fn first_batch(&self) -> Option<BatchIndex> {
+        match take(self.0.first()?.unchecked())?.0 {
+            Item::Batch(batch, ..) => Some(batch),
+            _ => None,
+        }
+    }
+
     pub fn each_key(&self, mut visit: impl FnMut(KeyDigest)) -> Result<(), Fault> {
         self.each_item(|item| {
             if let Item::Key { digest, .. } = item {

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::Page;
 use super::file::File;
 use crate::checkpoint::stored::Stored;
-use crate::{Fault, Files, KeyDigest, Time};
+use crate::import::format_7;
+use crate::{BatchIndex, Fault, Files, KeyDigest, Time};
 
 /// An entry of the index is a prefix and the place of its page.
 const ENTRY_BYTES: usize = 6;
@@ -46,8 +47,20 @@ pub(super) struct Packed {
     latest: Time,
     newest_made: Option<Time>,
     pages: File,
-    index: File,
-    /// The first prefix in each block of the index.
+    index: RunIndex,
+    /// The batch in which its first key ended, or 0.
+    #[serde(deserialize_with = "format_7::added")]
+    first_batch: BatchIndex,
+    /// Whether all of its keys are known to be UUIDv7s.
+    #[serde(deserialize_with = "format_7::added")]
+    is_dated: bool,
+}
+
+/// The prefixes of a run's keys, in order, each with the place of its page.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RunIndex {
+    pub file: File,
+    /// The first prefix in each block.
     fences: Vec<Prefix>,
 }
 
@@ -60,6 +73,14 @@ impl Run {
         match self {
             Self::Draft(draft) => draft.latest(),
             Self::Packed(packed) => packed.latest,
+        }
+    }
+
+    /// Whether all of its keys are known to be UUIDv7s.
+    pub fn is_dated(&self) -> bool {
+        match self {
+            Self::Draft(draft) => draft.is_dated(),
+            Self::Packed(packed) => packed.is_dated,
         }
     }
 
@@ -89,6 +110,10 @@ impl Draft {
         self.pages.iter().map(|page| page.latest).max().unwrap_or_default()
     }
 
+    fn is_dated(&self) -> bool {
+        self.pages.iter().all(|page| page.is_dated)
+    }
+
     fn pack(&self) -> Packed {
         let mut entries = Vec::with_capacity(128 * self.pages.len());
         let contents = self.pages.iter().map(|page| page.items.unchecked());
@@ -105,8 +130,20 @@ impl Draft {
             latest: self.latest(),
             newest_made: self.pages.iter().filter_map(|page| page.newest_made).max(),
             pages,
-            index: File::new(*b"CWKI", self.number, index.chunks(BLOCK_ENTRIES * ENTRY_BYTES)),
-            fences: entries.iter().step_by(BLOCK_ENTRIES).map(|it| (it >> 16) as Prefix).collect(),
+            index: RunIndex {
+                file: File::new(*b"CWKI", self.number, index.chunks(BLOCK_ENTRIES * ENTRY_BYTES)),
+                fences: entries
+                    .iter()
+                    .step_by(BLOCK_ENTRIES)
+                    .map(|it| (it >> 16) as Prefix)
+                    .collect(),
+            },
+            first_batch: self
+                .pages
+                .first()
+                .and_then(|it| it.items().first_batch())
+                .unwrap_or_default(),
+            is_dated: self.is_dated(),
         }
     }
 }
@@ -117,13 +154,28 @@ impl Packed {
     }
 
     pub fn files(&self) -> [&File; 2] {
-        [&self.pages, &self.index]
+        [&self.pages, &self.index.file]
     }
 
     pub fn files_mut(&mut self) -> [&mut File; 2] {
-        [&mut self.pages, &mut self.index]
+        [&mut self.pages, &mut self.index.file]
     }
 
+    pub fn first_batch(&self) -> BatchIndex {
+        self.first_batch
+    }
+
+    pub fn index(&self) -> &RunIndex {
+        &self.index
+    }
+
+    pub fn page(&self, place: u16, files: Option<&dyn Files>) -> Result<Stored, Fault> {
+        let place = usize::from(place);
+        self.pages.read(place..place + 1, files).map(|items| Stored::new(&items[..]))
+    }
+}
+
+impl RunIndex {
     /// Its keys' prefixes within a range, in order, each with the place of its page.
     pub fn entries(
         &self,
@@ -132,7 +184,7 @@ impl Packed {
     ) -> Result<Vec<(Prefix, u16)>, Fault> {
         let first = self.fences.partition_point(|fence| fence < wanted.start()).saturating_sub(1);
         let end = self.fences.partition_point(|fence| fence <= wanted.end());
-        let blocks = self.index.read(first..end, files)?;
+        let blocks = self.file.read(first..end, files)?;
         let decode = |&[a, b, c, d, high, low]: &[u8; ENTRY_BYTES]| {
             (Prefix::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low]))
         };
@@ -140,10 +192,5 @@ impl Packed {
         let entries = &entries[..entries.partition_point(|it| decode(it).0 <= *wanted.end())];
         let entries = &entries[entries.partition_point(|it| decode(it).0 < *wanted.start())..];
         Ok(entries.iter().map(decode).collect())
-    }
-
-    pub fn page(&self, place: u16, files: Option<&dyn Files>) -> Result<Stored, Fault> {
-        let place = usize::from(place);
-        self.pages.read(place..place + 1, files).map(|items| Stored::new(&items[..]))
     }
 }

@@ -11,13 +11,14 @@ use std::mem;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use super::directory::Directory;
+use super::expired::{ExpiredRuns, PastUse};
 use super::items::Items;
 use super::run::{Packed, Prefix, Run, prefix};
 use super::{Known, PAGE_BYTES, Page};
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::stored::Stored;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::{Fault, Files, KeyDigest, Time, file_key};
+use crate::{BatchIndex, Fault, Files, KeyDigest, Time};
 
 /// A restore holds the indexes of so many runs at once.
 const RUNS_LISTED_TOGETHER: usize = 32;
@@ -38,6 +39,7 @@ pub(super) struct Runs {
     unsaved_bytes: u64,
     /// Those of its runs that have expired since.
     expired: Vec<(u64, Run)>,
+    remnants: ExpiredRuns,
 
     files: Option<Arc<dyn Files>>,
     directory: Directory,
@@ -66,6 +68,7 @@ impl Runs {
                 .for_each(|file| file.hold(contents.remove(&file.name())));
             runs.insert(u64::from_be_bytes(key), Run::Packed(Arc::new(packed)));
         }
+        let remnants = ExpiredRuns::restore(saved, &mut contents)?;
         let next_number = saved.take::<(), u64>(Section::NextKeyRun)?.remove(&());
         let next_number = Register::new(Section::NextKeyRun, (), next_number);
         if !contents.is_empty() || runs.range(*next_number..).next().is_some() {
@@ -77,6 +80,7 @@ impl Runs {
             first_unsaved: *next_number,
             unsaved_bytes: 0,
             expired: Vec::new(),
+            remnants,
             files: saved.files(),
             directory: Directory::default(),
             first_read: 0,
@@ -148,8 +152,13 @@ impl Runs {
     pub fn expire(&mut self, has_expired: impl Fn(Time) -> bool) {
         while let Some(&(_, number)) = self.expiry.first().filter(|first| has_expired(first.0)) {
             self.expiry.pop_first();
-            self.expired
-                .extend(self.runs.remove_entry(&number).filter(|_| number < self.first_unsaved));
+            let run = self.runs.remove(&number).expect("it has not expired before");
+            let is_saved = number < self.first_unsaved;
+            match run.is_dated() {
+                true => self.remnants.count_dated(),
+                false => self.remnants.keep(number, run.packed(), is_saved),
+            }
+            self.expired.extend(is_saved.then_some((number, run)));
             if number == self.first_unlisted {
                 self.unlisted_keys = None;
             }
@@ -157,6 +166,16 @@ impl Runs {
                 self.directory = Directory::default();
             }
         }
+    }
+
+    /// Whether a key without a date has ended by that batch, in a run that has expired.
+    pub fn expired_use(&self, digest: KeyDigest, by: BatchIndex) -> Result<PastUse, Fault> {
+        let has_all = self.runs.len() as u64 + self.remnants.len() == *self.next_number;
+        Ok(match self.remnants.has(prefix(digest), by, self.files.as_deref())? {
+            true => PastUse::Likely,
+            false if has_all => PastUse::No,
+            false => PastUse::Unknown,
+        })
     }
 
     /// Looks among the listed runs. `made` is the key's own time, if it is known to be a UUIDv7.
@@ -173,7 +192,7 @@ impl Runs {
         for number in self.unread_runs(prefix, made)?.into_iter().chain(self.directory.runs(prefix))
         {
             let Some(run) = self.runs.get(&number).map(Run::packed) else { continue };
-            let mut entries = run.entries(prefix..=prefix, self.files.as_deref())?;
+            let mut entries = run.index().entries(prefix..=prefix, self.files.as_deref())?;
             entries.dedup();
             for (_, place) in entries {
                 let page = [self.page(number, run, place)?];
@@ -212,6 +231,7 @@ impl Runs {
             }
         }
         self.release_files();
+        self.files.iter().for_each(|files| self.remnants.release_file(&**files));
         let lent = self.lent.get_mut().unwrap_or_else(PoisonError::into_inner);
         lent.retain(|_, page| page.is_shared());
         Ok(())
@@ -274,7 +294,12 @@ fn keys_of(
     run: &Packed,
     files: Option<&dyn Files>,
 ) -> Result<Vec<(u64, Prefix)>, Fault> {
-    Ok(run.entries(0..=Prefix::MAX, files)?.iter().map(|&(prefix, _)| (number, prefix)).collect())
+    Ok(run
+        .index()
+        .entries(0..=Prefix::MAX, files)?
+        .iter()
+        .map(|&(prefix, _)| (number, prefix))
+        .collect())
 }
 
 fn shard_of(&(_, prefix): &(u64, Prefix)) -> usize {
@@ -284,15 +309,20 @@ fn shard_of(&(_, prefix): &(u64, Prefix)) -> usize {
 impl Part for Runs {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.next_number.checkpoint(delta);
+        self.remnants.checkpoint(delta);
         let first = mem::replace(&mut self.first_unsaved, *self.next_number);
         let added: Vec<_> = self.runs.range(first..).map(|(&it, run)| (it, run.clone())).collect();
         let expired = mem::take(&mut self.expired);
         self.unsaved_bytes = 0;
         delta.push_with(move |sealer| {
             for (number, run) in expired {
-                let run = &**run.packed();
+                let (is_dated, run) = (run.is_dated(), &**run.packed());
                 sealer.change(Section::KeyRuns, &number.to_be_bytes(), Some(run), None);
-                run.files().iter().for_each(|file| sealer.file(file.name(), None));
+                let [pages, index] = run.files();
+                sealer.file(pages.name(), None);
+                if is_dated {
+                    sealer.file(index.name(), None);
+                }
             }
             for (number, run) in added {
                 let run = &**run.packed();
@@ -311,6 +341,7 @@ impl Part for Runs {
             runs,
             next_number,
             expiry,
+            remnants,
             files,
             first_unsaved: _,
             unsaved_bytes: _,
@@ -327,12 +358,9 @@ impl Part for Runs {
         next_number.list(listing);
         for (number, run) in runs {
             listing.push(Section::KeyRuns, &number.to_be_bytes(), &**run.packed());
-            for file in run.packed().files() {
-                // One that cannot be read is listed as empty, which no restore accepts.
-                let content = file.whole(files.as_deref()).unwrap_or_default();
-                listing.records.insert(file_key(file.name()).into(), content);
-            }
+            run.packed().files().iter().for_each(|file| file.list(listing, files.as_deref()));
         }
+        remnants.list(listing, files.as_deref());
         listing.unsaved("Runs::expiry", || expiry);
     }
 }

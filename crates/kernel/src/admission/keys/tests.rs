@@ -305,3 +305,27 @@ fn repeats_share_a_large_result_from_the_disk_and_a_batch_takes_only_so_many_old
         run(&mut keys, now.0, 0..0, None);
     }
 }
+
+#[test]
+fn a_key_without_a_date_leaves_a_trace_for_good_and_a_dated_one_leaves_none() {
+    for save_every in [40, 4000] {
+        let disk = Arc::new(Disk::default());
+        let mut keys = disk.load(WINDOW_MS).unwrap();
+        let is_dated = |batch: u64| batch > 1000;
+        for batch in 1..=8000 {
+            run(&mut keys, batch, scattered(batch, 2), is_dated(batch).then_some(Time(batch)));
+            if batch % save_every == 0 {
+                disk.save(&mut keys);
+            }
+        }
+        assert!(disk.files.lock().unwrap().len() < 45, "dated runs must leave no file");
+        for keys in [keys, disk.load(WINDOW_MS).unwrap()] {
+            let past_use = |batch, by| {
+                let number = scattered(batch, 2).next().unwrap();
+                keys.past_use(digest(number), BatchIndex(by)).unwrap()
+            };
+            assert!((1..=1000).chain(7000..=8000).all(|it| past_use(it, it) == PastUse::Likely));
+            assert_eq!([past_use(9000, 8000), past_use(900, 500)], [PastUse::No; 2]);
+        }
+    }
+}

@@ -65,6 +65,7 @@ impl Sender {
             | Query::Stored
             | Query::Roots(_)
             | Query::LastCommit(_)
+            | Query::PastUse(..)
             | Query::Logs(_) => None,
         }
     }
