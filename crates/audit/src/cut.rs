@@ -29,6 +29,11 @@ pub(crate) trait Segments: Sync {
     /// The segment that holds a batch.
     fn segment(&self, batch: BatchIndex) -> Result<Segment, Self::Error>;
 
+    /// What a checkpoint says of the history up to a batch. That will do where the segment is lost.
+    fn summary_in_checkpoint(&self, _: BatchIndex) -> Option<Summary> {
+        None
+    }
+
     /// Says that a batch cannot be read.
     fn missing(&self, batch: BatchIndex) -> Self::Error;
 }
@@ -136,8 +141,10 @@ impl<'a, S: Segments> Edge<'a, S> {
         let (end, mut edge) =
             (source.end(), Self { source, summary: Summary::default(), segment: None });
         if end > BatchIndex(0) {
-            let segment = edge.segment.insert(source.segment(end)?);
-            edge.summary = segment.summary(end).map_err(|_| source.missing(end))?;
+            edge.summary = match source.segment(end) {
+                Ok(it) => edge.segment.insert(it).summary(end).map_err(|_| source.missing(end))?,
+                Err(error) => source.summary_in_checkpoint(end).ok_or(error)?,
+            };
         }
         Ok(edge)
     }
@@ -228,6 +235,10 @@ impl Segments for Prefix<'_> {
     fn segment(&self, batch: BatchIndex) -> Result<Segment, Finding> {
         let span = self.outline.span(batch).ok_or_else(|| self.missing(batch))?;
         self.history.segment(self.kernel, span)
+    }
+
+    fn summary_in_checkpoint(&self, batch: BatchIndex) -> Option<Summary> {
+        Some(self.history.manifest(self.kernel, batch).ok()?.summary)
     }
 
     fn missing(&self, batch: BatchIndex) -> Finding {

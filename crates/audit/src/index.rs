@@ -41,7 +41,7 @@ pub(crate) struct Listing {
     /// The last batch from before an upgrade, or 0.
     #[serde(default)]
     pub seam: BatchIndex,
-    /// Whether some batches are lost. A checkpoint then follows the last of those.
+    /// Whether some batches are lost. There is then a checkpoint at or after the last of those.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_gaps: bool,
     /// Who has signed that the export ends there.
@@ -163,7 +163,7 @@ impl Listing {
         }
     }
 
-    /// Its segments hold every batch once, unless it admits to gaps, and each of its checkpoints ends one.
+    /// Its segments hold every batch once, unless it admits to gaps, and each of its checkpoints ends a segment or a gap.
     fn check(&self, may_begin_late: bool) -> Result<(), Finding> {
         let first = self.spans().next().filter(|_| may_begin_late);
         let mut covered = BatchIndex(first.map_or(0, |span| span.first.0 - 1));
@@ -172,6 +172,7 @@ impl Listing {
             if span.first <= covered || (span.first > covered.next() && !self.has_gaps) {
                 return Err(self.finding(covered.next(), INDEX, "no segment begins at this batch"));
             }
+            checkpoints.next_if(|it| self.has_gaps && it.next() == span.first);
             covered = span.last;
             checkpoints.next_if_eq(&covered);
         }

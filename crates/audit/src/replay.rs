@@ -227,6 +227,6 @@ pub(crate) fn check_belongs(
     if belongs { Ok(()) } else { Err(foreign(kernel, summary.batch)) }
 }
 
-fn foreign(kernel: KernelId, batch: BatchIndex) -> Finding {
+pub(crate) fn foreign(kernel: KernelId, batch: BatchIndex) -> Finding {
     Finding::in_checkpoint(kernel, batch, "it does not belong to this history")
 }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use crank_kernel::{Batch, BatchIndex, Hash, Kernel, KernelId, Sandbox};
 use crank_node::archive::{Order, Recorded, Report};
-use crank_storage::checkpoint::MANIFEST;
+use crank_storage::checkpoint::{MANIFEST, Manifest};
 use crank_storage::segment::Segment;
 use crank_storage::{Archive, ArchiveError, Moment, Store, StoreError, Summary, first_checkpoint};
 
 use crate::index::INDEX;
-use crate::replay::check_belongs;
+use crate::replay::{check_belongs, foreign};
 use crate::{Export, Finding, Sequel};
 
 /// A kernel at the end of an export, and the archive that keeps it.
@@ -76,12 +76,8 @@ impl Export {
             if span.first > summary.batch.next() {
                 let last =
                     std::mem::replace(&mut summary, self.segment(id, span)?.before().clone());
-                // The batches count as lost by the store, so that no uploader waits for them.
-                if self.listing(id).has_gaps
-                    && archive.is_sharing()
-                    && deposits.through == last.batch
-                {
-                    deposits.through = summary.batch;
+                if self.listing(id).has_gaps {
+                    deposits.pass_gap(&archive, last.batch, summary.batch);
                 }
             }
             let segment = read(span, &mut summary)?;
@@ -109,13 +105,20 @@ impl Export {
             } else if span.last == from {
                 let manifest = self.manifest(id, from)?;
                 check_belongs(id, &manifest, &segment, &summary)?;
-                for piece in manifest.pieces() {
-                    let file = self.piece(id, piece)?.filter(|file| piece.names(file));
-                    let file = file.ok_or_else(|| Finding::in_piece(id, from, piece))?;
-                    store.put(&piece.name(), file)?;
-                }
-                store.put(MANIFEST, manifest.encode())?;
+                self.copy_checkpoint(id, &manifest, &**store)?;
             }
+        }
+        // The checkpoint ends a gap, so only the segment after it shows that it belongs here.
+        if let Some(&next) = run.first().filter(|_| summary.batch < from) {
+            let manifest = self.manifest(id, from)?;
+            deposits.pass_gap(&archive, summary.batch, from);
+            summary = self.segment(id, next)?.before().clone();
+            if manifest.summary != summary {
+                return Err(foreign(id, from).into());
+            }
+            let piece = |piece| self.piece(id, piece).ok()?;
+            archive.adopt_landmark(&manifest, piece, deposits.through == from)?;
+            self.copy_checkpoint(id, &manifest, &**store)?;
         }
 
         let reports = archive.handle(Order::Load { at_least: from })?.reports;
@@ -143,9 +146,28 @@ impl Export {
         }
         Ok(restored)
     }
+
+    fn copy_checkpoint(
+        &self,
+        id: KernelId,
+        manifest: &Manifest,
+        store: &dyn Store,
+    ) -> Result<(), RestoreError> {
+        for piece in manifest.pieces() {
+            let file = self.piece(id, piece)?.filter(|file| piece.names(file));
+            let absent = || Finding::in_piece(id, manifest.checkpoint.batch, piece);
+            store.put(&piece.name(), file.ok_or_else(absent)?)?;
+        }
+        Ok(store.put(MANIFEST, manifest.encode())?)
+    }
 }
 
 impl Restored {
+    /// The kernel's last batch, and its hash.
+    pub fn end(&self) -> (BatchIndex, Hash) {
+        (self.kernel.batch(), self.kernel.hash())
+    }
+
     /// Runs and keeps the new cluster's first batch. Says where the kernel then stands.
     pub fn begin(mut self, sequel: &Sequel) -> Result<Moment, RestoreError> {
         let (batch, index) = (sequel.batch_for(&self.kernel), self.kernel.batch().next());
@@ -176,6 +198,13 @@ impl Restored {
 }
 
 impl Deposits {
+    /// The batches between these count as lost by the store, so that no uploader waits for them.
+    fn pass_gap(&mut self, archive: &Archive, before: BatchIndex, last: BatchIndex) {
+        if archive.is_sharing() && self.through == before {
+            self.through = last;
+        }
+    }
+
     /// Says whether the store now has this segment, and all before it.
     fn add(&mut self, archive: &Archive, segment: &Segment) -> bool {
         let span = segment.span();

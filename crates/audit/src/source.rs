@@ -286,10 +286,15 @@ impl<'a> Source<'a> {
         if batch == BatchIndex(0) {
             return Ok(Summary::default().digest);
         }
-        if let Some(&digest) = self.digests().get(&batch) {
+        let noted = || self.digests().get(&batch).copied();
+        if let Some(digest) = noted() {
             return Ok(digest);
         }
-        Ok(self.segment(batch)?.summary(batch).map_err(|_| self.missing(batch))?.digest)
+        match self.segment(batch) {
+            Ok(segment) => Ok(segment.summary(batch).map_err(|_| self.missing(batch))?.digest),
+            // The search has passed the segment after it, which names its digest.
+            Err(error) => noted().ok_or(error),
+        }
     }
 
     /// The signatures of the replicas that agree with an end.
@@ -348,7 +353,8 @@ fn end_before_gap(
     let tail =
         inventory.tail.as_ref().and_then(|file| Some(Segment::decode(kernel, file).ok()?.span()));
     let spans: BTreeSet<_> = inventory.spans.iter().copied().chain(tail).collect();
-    let is_restorable = |span: &&Span| inventory.landmarks.binary_search(&span.last).is_ok();
+    let is_landmark = |batch| inventory.landmarks.binary_search(&BatchIndex(batch)).is_ok();
+    let is_restorable = |span: &&Span| is_landmark(span.first.0 - 1) || is_landmark(span.last.0);
     let restorable = spans.iter().rfind(is_restorable).map(|span| span.first);
     let mut end = BatchIndex(0);
     for span in spans {

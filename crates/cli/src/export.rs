@@ -109,13 +109,18 @@ impl Options {
 
 /// The shared store or the export at a [`location`].
 pub fn copy_at(location: &str) -> Result<Box<dyn Origin>> {
-    let store = Arc::new(ObjectStore::open(location)?);
+    let store = latest_store(location)?;
     Ok(match Export::open(store.clone()) {
-        Err(IndexError::Absent) => {
-            Box::new(SharedStore::open(latest_generation(location).unwrap_or(store))?)
-        }
+        Err(IndexError::Absent) => Box::new(SharedStore::open(store)?),
         export => Box::new(export?),
     })
+}
+
+/// The files of an export, or those of a shared store's last generation.
+pub fn latest_store(location: &str) -> Result<Arc<ObjectStore>> {
+    let store = Arc::new(ObjectStore::open(location)?);
+    let is_export = !matches!(Export::open(store.clone()), Err(IndexError::Absent));
+    Ok(if is_export { store } else { latest_generation(location).unwrap_or(store) })
 }
 
 /// The store of the last generation that has archived under the first one's, if there is any.

@@ -15,6 +15,7 @@
 //!
 //! This crate does no I/O. The same survivors always give the same result.
 
+mod answers;
 mod by_request;
 mod cut;
 mod events;

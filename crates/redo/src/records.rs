@@ -72,6 +72,7 @@ impl ClientRecord {
         let redo = Redo { request, admitted, first, outcome: None, is_on_trial: true };
         let mut retry = Retry::new(self.id, redo, false);
         retry.first = Some(Outcome::Returned(self.result.clone()));
+        retry.is_added = true;
         retry
     }
 }

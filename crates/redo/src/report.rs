@@ -9,10 +9,11 @@ use crank_kernel::{
 };
 use rayon::prelude::*;
 
+use crate::answers::{is_revoked, is_same};
 use crate::by_request::ByRequest;
 use crate::cut::Cut;
 use crate::first_run::FirstRun;
-use crate::script::{Finder, Retry, Script, is_revoked, is_same};
+use crate::script::{Finder, Retry, Script};
 use crate::stage::Pass;
 use crate::{Error, Survivors};
 
@@ -152,7 +153,10 @@ fn changed(script: &Script, pass: &Pass) -> Vec<Changed> {
         (Some(before), after) => after.is_some_and(|after| is_same(before, after)),
         (None, after) => !after.is_some_and(is_revoked),
     };
-    let scripted = script.par_requests().filter(|it| !is_kept(it.first.as_ref(), it.id));
+    let scripted = script.par_requests().filter(|it| {
+        !is_kept(it.first.as_ref(), it.id)
+            && !pass.outcome(it.id).is_some_and(|now| it.is_answered_by(now))
+    });
     let mut changed: BTreeMap<_, _> = scripted.map(|it| (it.id, Changed::of(it, pass))).collect();
     for (&request, before) in script.under_way.iter().filter(|it| !is_kept(Some(it.1), *it.0)) {
         let (before, after) = (Some(before.clone()), pass.outcome(request).cloned());

@@ -5,7 +5,6 @@ mod reader;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
     Command, FetchKey, Fetched, Input, KernelId, Key, Moment, Outcome, Redo, RequestId, RequestTag,
@@ -16,6 +15,7 @@ use rayon::prelude::*;
 pub use self::order::{Milestone, Milestones, Place};
 pub use self::reader::Finder;
 use self::reader::{Evidence, Reader};
+use crate::answers::{is_recorded_as, is_revoked, is_same};
 use crate::cut::Cut;
 use crate::footprints::Footprints;
 use crate::records::lost_steps;
@@ -75,6 +75,8 @@ pub struct Retry {
     pub first: Option<Outcome>,
     /// Whether it was admitted before the cut. If it is a transaction, it is withdrawn and redone. Any other goes on by itself.
     pub is_under_way: bool,
+    /// Whether it comes from a client's record.
+    pub is_added: bool,
     /// How often it has answered otherwise.
     tries: u32,
 }
@@ -332,7 +334,13 @@ impl Step {
 impl Retry {
     pub fn new(id: RequestId, redo: Redo, is_under_way: bool) -> Self {
         let tag = redo.request.tag();
-        Self { id, tag, redo, first: None, is_under_way, tries: 0 }
+        Self { id, tag, redo, first: None, is_under_way, is_added: false, tries: 0 }
+    }
+
+    /// Whether that is its first answer.
+    pub fn is_answered_by(&self, now: &Outcome) -> bool {
+        let is_first = if self.is_added { is_recorded_as } else { is_same };
+        self.first.as_ref().is_some_and(|first| is_first(now, first))
     }
 
     /// Its tag, if it is to run.
@@ -363,7 +371,7 @@ impl Retry {
         // One that had no answer yet may have any, but it was confirmed as saved, so it must not be refused.
         // One that still waits, as at a paused vat, could be refused or answer otherwise once the cluster serves.
         match (&self.first, pass.outcome(self.id)) {
-            (Some(first), Some(now)) => !is_same(first, now),
+            (Some(_), Some(now)) => !self.is_answered_by(now),
             (None, Some(now)) => is_revoked(now),
             (first, None) => first.is_some() || !pass.is_running(self.id),
         }
@@ -391,30 +399,4 @@ impl Retry {
         };
         Some((request.address().actor_type, request.method(), result))
     }
-}
-
-pub fn is_revoked(outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Failed(why) if why.kind == FailureKind::Revoked)
-}
-
-/// Whether two answers tell a client the same. The words of a failure may name times and places.
-pub fn is_same(one: &Outcome, other: &Outcome) -> bool {
-    match (one, other) {
-        (
-            Outcome::Failed(one) | Outcome::Compensated(one),
-            Outcome::Failed(other) | Outcome::Compensated(other),
-        )
-        | (Outcome::Stalled(one), Outcome::Stalled(other)) => one.kind == other.kind,
-        (Outcome::Returned(one), Outcome::Returned(other)) => {
-            one == other || as_told(one).is_some_and(|it| Some(it) == as_told(other))
-        }
-        _ => one == other,
-    }
-}
-
-/// A client's record has a result only as JSON, in which members have no order.
-fn as_told(result: &[u8]) -> Option<Bytes> {
-    let mut json = Vec::new();
-    crank_json::write_json(&mut json, result).ok()?;
-    Some(crank_json::Argument::parse(&json).ok()?.0)
 }

@@ -78,7 +78,7 @@ impl Part<'_> {
         let has_pieces = pieces.iter().all(|name| self.intact.contains(name.as_str()));
         let known = self.earlier.iter().flat_map(|earlier| earlier.checkpoints());
         let known: BTreeSet<_> = known.chain(self.source.checkpoints()).collect();
-        let ends: Vec<_> = listing.spans().map(|span| span.last).collect();
+        let ends = BTreeSet::from_iter(listing.spans().chain(listing.gaps()).map(|span| span.last));
         let mut incomplete = Vec::new();
         for batch in ends.into_iter().filter(|batch| known.contains(batch)) {
             match self.reuse(&landmark::name(batch)).filter(|_| has_pieces) {

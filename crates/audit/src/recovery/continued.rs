@@ -41,10 +41,12 @@ impl<'a, 'o> Continued<'a, 'o> {
             let (mut summary, mut start) = (Summary::default(), BatchIndex(0));
             if let Some(&span) = spans.last() {
                 let damaged = |damage| Finding::in_file(kernel, span.last, &span.name(), damage);
-                (summary, start) = (
-                    history.segment(kernel, span)?.summary(span.last).map_err(damaged)?,
-                    span.last,
-                );
+                summary = match history.segment(kernel, span) {
+                    Ok(segment) => segment.summary(span.last).map_err(damaged)?,
+                    // A replica that has caught up from a checkpoint may lack all before it.
+                    Err(lost) => history.manifest(kernel, span.last).map_err(|_| lost)?.summary,
+                };
+                start = span.last;
             }
             let mut batches = read(history, kernel, start, floor)?;
             batches.extend(numbered(floor, &redone[place]).filter(|it| it.index > start));

@@ -3,8 +3,10 @@
 mod continued;
 mod folder;
 mod sources;
+mod trial;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
 use crank_node::archive::Recorded;
@@ -16,6 +18,7 @@ use rayon::prelude::*;
 use self::continued::Continued;
 pub use self::folder::OfflineFolder;
 pub use self::sources::Sources;
+use crate::index::INDEX;
 use crate::{Auditor, ExportError, Exported, Finding, History, Live, Progress};
 
 /// The history that a cluster can go on from.
@@ -33,6 +36,16 @@ pub enum RecoveryError {
     /// The history is damaged in all sources.
     #[error(transparent)]
     History(#[from] Finding),
+    /// A kernel would have to go back to batches that this build cannot run.
+    #[error(
+        "kernel {0} would have to go back to before the upgrade at its batch {1}, since it has heard \
+         from batches that no source holds; give a data folder, a store or an export from after the \
+         upgrade with --from"
+    )]
+    BeforeUpgrade(KernelId, BatchIndex),
+    /// The nodes could not go on from what was written.
+    #[error("the new history of kernel {0} cannot be installed: {1}")]
+    Unusable(KernelId, String),
     /// It cannot be run.
     #[error(transparent)]
     Redo(#[from] crank_redo::Error),
@@ -69,6 +82,12 @@ impl<'a> Recovery<'a> {
         let history = Live::open(sources)?;
         sources.check_against(&history)?;
         let floors = Auditor::new(&history, sandbox, progress).latest_cut()?;
+        for (kernel, &floor) in (0..).map(KernelId).zip(&floors) {
+            let seam = history.outline(kernel)?.seam;
+            if floor < seam {
+                return Err(RecoveryError::BeforeUpgrade(kernel, seam));
+            }
+        }
         let tail = |(id, &floor)| {
             let kernel = KernelId(id as u32);
             let tail = Tail::of(&history, (kernel, floor), sources.logs(kernel))?;
@@ -98,10 +117,21 @@ impl<'a> Recovery<'a> {
         self.report().kernels.iter().all(|it| snapshot.batch(it.kernel) <= it.cut)
     }
 
-    /// Writes the new history as an export.
-    pub fn write(&self, store: &dyn Store) -> Result<Exported, RecoveryError> {
+    /// Writes the new history as an export, and loads that as a node would. Fails, and leaves no export, unless every kernel
+    /// then stands at the end of its redo.
+    pub fn write(&self, store: Arc<dyn Store>) -> Result<Exported, RecoveryError> {
         let continued = Continued::of(&self.remains, &self.recovered)?;
-        Ok(crate::export(&continued, store, self.remains.progress)?)
+        let exported = crate::export(&continued, &*store, self.remains.progress)?;
+        let ends =
+            self.remains.floors.iter().zip(&self.recovered.batches).map(|(floor, batches)| {
+                let (_, hash) = batches.last().expect("every kernel is told of the recovery");
+                (BatchIndex(floor.0 + batches.len() as u64), *hash)
+            });
+        let loaded = trial::load(Arc::clone(&store), &Vec::from_iter(ends), self.remains.sandbox);
+        if loaded.is_err() {
+            store.delete(INDEX).map_err(ExportError::from)?;
+        }
+        loaded.map(|()| exported)
     }
 }
 
@@ -113,8 +143,12 @@ impl Tail {
         logs: impl Iterator<Item = &'l Remnant>,
     ) -> Result<Self, Finding> {
         let end = history.outline(kernel)?.end();
-        let recorded =
-            read(history, kernel, BatchIndex(floor.0.min(end.0.saturating_sub(1))), end)?;
+        let mut recorded = read(history, kernel, floor, end)?;
+        if recorded.is_empty() {
+            // Only to compare logs with. After a gap there may be nothing but a checkpoint.
+            let before = BatchIndex(end.0.saturating_sub(1));
+            recorded = read(history, kernel, before, end).unwrap_or_default();
+        }
         // A log that contradicts the history is a deposed leader's, and none of its later batches was committed.
         let agrees = |Remnant { entries, .. }: &&Remnant| {
             let first = entries[0].position.index.0;

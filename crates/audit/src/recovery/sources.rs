@@ -59,11 +59,6 @@ impl Sources {
         Ok(Self { origins, copies })
     }
 
-    /// Fails if they do not belong together. It runs no batch.
-    pub fn check(&self) -> Result<(), RecoveryError> {
-        self.check_against(&Live::open(self)?)
-    }
-
     pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &Remnant> {
         self.copies[kernel.0 as usize].iter().map(|copy| &copy.log)
     }

@@ -15,9 +15,12 @@ impl SnapshotCut {
         format!("{FOLDER}/{id}.json")
     }
 
-    /// The snapshots that a store describes.
+    /// The snapshots that a store describes. Files that other programs have left there are passed over.
     pub fn ids_in(store: &dyn Store) -> Result<BTreeSet<String>, StoreError> {
-        let id = |name: &String| Some(name.rsplit('/').next()?.strip_suffix(".json")?.to_owned());
+        let id = |name: &String| {
+            let id = name.strip_prefix(FOLDER)?.strip_prefix('/')?.strip_suffix(".json")?;
+            id.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-').then(|| id.to_owned())
+        };
         Ok(store.list(FOLDER)?.iter().filter_map(id).collect())
     }
 

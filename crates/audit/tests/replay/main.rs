@@ -1,6 +1,7 @@
 //! Exports from real archives to a real folder, and replays it, whole and tampered with.
 
 mod gaps;
+mod recoveries;
 #[path = "../../../storage/tests/archive/script.rs"]
 mod script;
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use crank_audit::{
     ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
 };
@@ -25,7 +25,7 @@ use tokio::runtime::Runtime;
 use self::dead::Dead;
 use self::members::Members;
 use self::proposal::Proposal;
-use crate::export::{copy_at, create_privately, location};
+use crate::export::{copy_at, create_privately, latest_store, location};
 use crate::remote::Remote;
 use crate::report::Report;
 
@@ -68,6 +68,8 @@ struct Found {
     snapshots: Vec<SnapshotCut>,
     records: Vec<ClientRecord>,
     warnings: Vec<String>,
+    /// What each line of progress begins with.
+    phase: &'static str,
 }
 
 /// A recovery, with all that installing it takes.
@@ -76,6 +78,13 @@ struct Planned<'a> {
     proposal: &'a Proposal,
     /// The snapshots that still hold, and those that do not.
     snapshots: (Vec<&'a SnapshotCut>, Vec<&'a SnapshotCut>),
+    phase: &'static str,
+}
+
+/// A new history that is known to load, in a folder that lasts as long as this.
+struct Written {
+    export: Arc<ObjectStore>,
+    _folder: tempfile::TempDir,
 }
 
 impl Options {
@@ -97,14 +106,15 @@ impl Options {
     fn restore(&self, destination: &str, report: Report) -> Result<()> {
         let found = self.find(None)?;
         let whereabouts = found.whereabouts()?;
-        self.with_recovery(found, |Planned { recovery, proposal, snapshots }| {
-            if !self.is_accepted(proposal, report)? {
-                return Ok(());
+        self.with_recovery(found, |planned| {
+            let Planned { recovery, proposal, snapshots, .. } = &planned;
+            if self.accept.is_none() {
+                return planned.write().map(|_| self.show(proposal, report));
             }
-            let export = create_privately(destination)?;
-            whereabouts.iter().try_for_each(|it| it.write(&export))?;
-            warn_of_gaps(recovery.write(&export)?.short);
-            snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&export))?;
+            let export = Arc::new(create_privately(destination)?);
+            whereabouts.iter().try_for_each(|it| it.write(&*export))?;
+            warn_of_gaps(recovery.write(export.clone())?.short);
+            snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&*export))?;
             proposal.show(
                 report,
                 true,
@@ -125,7 +135,7 @@ impl Options {
                 members.check_store(&dead)?;
             }
             let Err(error) =
-                self.seal(&members, report).and_then(|()| self.install(&members, &dead, report))
+                self.seal(&members).and_then(|()| self.install(&members, &dead, report))
             else {
                 return Ok(());
             };
@@ -143,7 +153,7 @@ impl Options {
     }
 
     /// Seals the nodes, unless they are sealed or this is only a plan.
-    fn seal(&self, members: &Members<'_>, report: Report) -> Result<()> {
+    fn seal(&self, members: &Members<'_>) -> Result<()> {
         if self.plan || members.are_sealed() {
             return Ok(());
         }
@@ -152,15 +162,9 @@ impl Options {
                 !members.comes_to_serve(self.dead.is_empty())?,
                 "every kernel serves, so there is nothing to recover; see `crank status`"
             );
-            // A source that cannot be used, or a hash that is wrong, must not stop the kernels that serve.
-            let found = self.find(Some(members))?;
-            match self.accept {
-                Some(_) => {
-                    self.with_recovery(found, |it| self.is_accepted(it.proposal, report).map(drop))?
-                }
-                None if self.from.is_empty() => {}
-                None => Sources::gather(found.origins)?.check()?,
-            }
+            // A seal cannot be taken back, so whatever can fail must do so while the other kernels serve.
+            let found = Found { phase: "before the seal: ", ..self.find(Some(members))? };
+            self.with_recovery(found, |it| it.write().map(drop))?;
         }
         eprintln!("sealing every node: the cluster serves nothing until a recovery is accepted");
         members.seal()
@@ -185,13 +189,17 @@ impl Options {
         let sent_report = |hash| members.report_of(generation_of(hash));
         if self.accept.map(sent_report).transpose()?.flatten().is_none() {
             self.with_recovery(found, |planned| {
-                let (hash, is_accepted) =
-                    (planned.proposal.hash(), self.is_accepted(planned.proposal, report)?);
+                let (hash, is_accepted) = (planned.proposal.hash(), self.accept.is_some());
+                let written = planned.write()?;
+                if !is_accepted {
+                    self.show(planned.proposal, report);
+                }
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
                 let facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
-                match planned.send(members, &old.succeeded_by(generation_of(hash), dead, facts)) {
+                let map = old.succeeded_by(generation_of(hash), dead, facts);
+                match members.send(&written.export, &map) {
                     Err(error) if !is_accepted => {
                         eprintln!("warning: --accept will have to send the files: {error:#}")
                     }
@@ -211,26 +219,14 @@ impl Options {
         Ok(())
     }
 
-    /// Shows the report if no hash was given, and fails if another was.
-    fn is_accepted(&self, proposal: &Proposal, report: Report) -> Result<bool> {
-        let hash = proposal.hash();
-        match self.accept {
-            Some(accepted) if accepted == hash => return Ok(true),
-            Some(_) => bail!(
-                "that is not the hash of this recovery's report; run it without --accept, and read the report"
-            ),
-            None if self.plan => proposal.show(
-                report,
-                false,
-                "Nothing was changed. To go ahead, run this without --plan.",
-            ),
-            None => proposal.show(
-                report,
-                false,
-                &format!("To go on from there, run this again with --accept {hash}"),
-            ),
-        }
-        Ok(false)
+    fn show(&self, proposal: &Proposal, report: Report) {
+        let next = match self.plan {
+            true => "Nothing was changed. To go ahead, run this without --plan.".to_owned(),
+            false => {
+                format!("To go on from there, run this again with --accept {}", proposal.hash())
+            }
+        };
+        proposal.show(report, false, &next);
     }
 
     fn find(&self, members: Option<&Members<'_>>) -> Result<Found> {
@@ -261,36 +257,42 @@ impl Options {
         Ok(found)
     }
 
+    /// Works out the recovery. Fails if the hash of another was accepted.
     fn with_recovery(
         &self,
         found: Found,
         then: impl FnOnce(Planned<'_>) -> Result<()>,
     ) -> Result<()> {
-        let Found { origins, maps, snapshots, records, warnings } = found;
+        let Found { origins, maps, snapshots, records, warnings, phase } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let redo = crank_redo::Progress::default();
-        eprintln!("{redo}");
+        eprintln!("{phase}{redo}");
         let sources = Sources::gather(origins)?;
-        let recovery =
-            &showing(&redo, || Recovery::plan((&sources, &records), (&sandbox, &progress), &redo))?;
+        let recovery = &showing((phase, &redo), || {
+            Recovery::plan((&sources, &records), (&sandbox, &progress), &redo)
+        })?;
         let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
         let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
         let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));
         let proposal = &Proposal::of(recovery, (&self.dead_nodes, &snapshots.1), &warnings);
-        then(Planned { recovery, proposal, snapshots })
+        ensure!(
+            self.accept.is_none_or(|it| it == proposal.hash()),
+            "that is not the hash of this recovery's report; run it without --accept, and read the report"
+        );
+        then(Planned { recovery, proposal, snapshots, phase })
     }
 }
 
 impl Planned<'_> {
-    /// Gives the nodes all that they need to go on with this map.
-    fn send(&self, members: &Members<'_>, map: &Map) -> Result<()> {
-        let work = tempfile::tempdir().context("cannot make a folder for the new history")?;
-        let export = ObjectStore::create(work.path())?;
-        eprintln!("writing the new history");
-        warn_of_gaps(self.recovery.write(&export)?.short);
+    /// Writes all that the nodes need, and tries whether they can load it.
+    fn write(&self) -> Result<Written> {
+        let folder = tempfile::tempdir().context("cannot make a folder for the new history")?;
+        let export = Arc::new(ObjectStore::create(folder.path())?);
+        eprintln!("{}writing the new history, and loading it as a node would", self.phase);
+        warn_of_gaps(self.recovery.write(export.clone())?.short);
         export.put(crank_server::REPORT, self.proposal.json(true).to_string().into())?;
-        members.send(&export, map)
+        Ok(Written { export, _folder: folder })
     }
 }
 
@@ -310,9 +312,9 @@ impl Found {
             let origin = copy_at(place)?;
             // The nodes' maps list all that count for them.
             if own.is_none() {
-                let store = ObjectStore::open(place)?;
-                for id in SnapshotCut::ids_in(&store)? {
-                    self.snapshots.extend(SnapshotCut::load(&store, &id)?);
+                let store = latest_store(place)?;
+                for id in SnapshotCut::ids_in(&*store)? {
+                    self.snapshots.extend(SnapshotCut::load(&*store, &id)?);
                 }
             }
             return Ok(origin);
@@ -331,7 +333,7 @@ impl Found {
 }
 
 /// Does some work, and says how far it has come now and then, and at its end.
-fn showing<T>(progress: &crank_redo::Progress, work: impl FnOnce() -> T) -> T {
+fn showing<T>((phase, progress): (&str, &crank_redo::Progress), work: impl FnOnce() -> T) -> T {
     std::thread::scope(|scope| {
         let (_working, ended) = mpsc::channel::<()>();
         scope.spawn(move || {
@@ -339,7 +341,7 @@ fn showing<T>(progress: &crank_redo::Progress, work: impl FnOnce() -> T) -> T {
             while goes_on {
                 goes_on = ended.recv_timeout(PROGRESS_PAUSE) == Err(RecvTimeoutError::Timeout);
                 if std::mem::replace(&mut said, progress.to_string()) != said {
-                    eprintln!("{said}");
+                    eprintln!("{phase}{said}");
                 }
             }
         });

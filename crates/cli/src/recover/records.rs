@@ -7,9 +7,12 @@ use crank_json::Argument;
 use crank_kernel::{ActorId, BatchIndex, Request, RequestId};
 use crank_redo::ClientRecord;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
+/// A member that neither a call nor an answer has may be a misspelt one, so it is refused.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Line<'a> {
     #[serde(default)]
     principal: String,
@@ -24,6 +27,19 @@ struct Line<'a> {
     batch: u64,
     #[serde(borrow)]
     result: &'a RawValue,
+    result_cbor: Option<String>,
+    status: Option<u16>,
+    kernel: Option<u32>,
+    #[serde(rename = "index")]
+    _index: Option<IgnoredAny>,
+    #[serde(rename = "hash")]
+    _hash: Option<IgnoredAny>,
+    #[serde(rename = "async")]
+    _async: Option<IgnoredAny>,
+    #[serde(rename = "wait_ms")]
+    _wait_ms: Option<IgnoredAny>,
+    #[serde(rename = "traceparent")]
+    _traceparent: Option<IgnoredAny>,
 }
 
 /// Fails at the first line that cannot be used, since a request that is left out in silence would be lost.
@@ -34,7 +50,9 @@ pub fn read(path: &Path) -> Result<Vec<ClientRecord>> {
     let parse = |(number, line)| {
         parse(line).with_context(|| format!("line {number} of {}", path.display()))
     };
-    lines.map(parse).collect()
+    let records: Vec<_> = lines.map(parse).collect::<Result<_>>()?;
+    ensure!(!records.is_empty(), "{} has no record", path.display());
+    Ok(records)
 }
 
 fn parse(line: &str) -> Result<ClientRecord> {
@@ -52,6 +70,37 @@ fn parse(line: &str) -> Result<ClientRecord> {
         "request {id} cannot have been answered in batch {}",
         line.batch
     );
-    let result = Argument::parse(line.result.get().as_bytes())?.0;
+    ensure!(
+        line.status.is_none_or(|it| it == 200),
+        "only a call that was answered with 200 can be added"
+    );
+    ensure!(line.kernel.is_none_or(|it| it == id.kernel.0), "request {id} was another `kernel`'s");
+    let result = match &line.result_cbor {
+        Some(hex) => from_hex(hex).context("`result_cbor` is not hex")?.into(),
+        None => Argument::parse(line.result.get().as_bytes())?.0,
+    };
     Ok(ClientRecord { request, id, batch: BatchIndex(line.batch), result })
+}
+
+fn from_hex(text: &str) -> Option<Vec<u8>> {
+    let byte = |at| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
+    (0..text.len()).step_by(2).map(byte).collect()
+}
+
+#[test]
+fn a_line_has_only_the_members_of_a_call_and_of_its_answer() {
+    let actor = ActorId::new("till", "t");
+    let key = Request::new("", &"k".into(), actor.address(), "pay", &[]).digest();
+    let id = RequestId { kernel: crank_kernel::KernelId(1), batch: BatchIndex(7), key };
+    let call =
+        format!(r#""type":"till","id":"t","method":"pay","key":"k","request":"{id}","batch":7"#);
+    let with = |members: &str| parse(&format!(r#"{{{call},"result":null,{members}}}"#));
+    with(r#""args":100,"index":0,"status":200,"kernel":1,"hash":"b0c0","async":true"#).unwrap();
+    assert_eq!(with(r#""result_cbor":"8201""#).unwrap().result[..], [0x82, 1]);
+    assert!(
+        with(r#""argument":100"#).unwrap_err().to_string().contains("unknown field `argument`")
+    );
+    for wrong in [r#""status":202"#, r#""kernel":2"#, r#""result_cbor":"820""#] {
+        assert!(with(wrong).is_err(), "{wrong}");
+    }
 }

@@ -16,7 +16,7 @@ use super::Stage;
 use crate::Error;
 use crate::footprints::Footprints;
 use crate::rejections::{Left, Rejections};
-use crate::script::{Script, Step, is_same};
+use crate::script::{Script, Step};
 
 /// How often one workflow is sent again. Most that need more rest on a lost request.
 const TRIES_MAX: u32 = 64;
@@ -79,7 +79,7 @@ impl Rehearsal {
             for (Try { place, count }, retry) in tries {
                 let Some(tag) = retry.running() else { continue };
                 let now = stage.member(retry.id.kernel).results.outcomes.get(&retry.id);
-                let is_first = retry.first.as_ref().zip(now).is_some_and(|it| is_same(it.0, it.1));
+                let is_first = now.is_some_and(|it| retry.is_answered_by(it));
                 let left = rejections.left_by(retry.redo.request.tag());
                 let next = (count < TRIES_MAX).then_some(Try { place, count: count + 1 });
                 match (left == Some(Left::Rejected), self.doubtful.contains(&place)) {

@@ -1,0 +1,83 @@
+//! A recovery needs only a checkpoint and what follows it, and writes nothing that the nodes could not load.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crank_audit::{Exported, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources};
+use crank_storage::{MemoryStore, Store, StoreError};
+
+use crate::script::SANDBOX;
+use crate::{Cluster, SCRIPTS, restore};
+
+/// One node, whose kernel 0 has caught up from a checkpoint, and has yet to fetch its history.
+fn caught_up(reached: usize) -> Cluster {
+    let cluster = Cluster::new(&SCRIPTS, &[reached; 3]);
+    for node in &cluster.0 {
+        node[0].0.files().retain(|name, _| !name.starts_with("history/"));
+    }
+    cluster
+}
+
+fn recover(cluster: Cluster, store: Arc<dyn Store>) -> Result<Exported, RecoveryError> {
+    let origin: Box<dyn Origin> = Box::new(cluster);
+    let (sources, progress) =
+        (Sources::gather(vec![("nodes".into(), origin)])?, Progress::default());
+    Recovery::plan((&sources, &[]), (&SANDBOX, &progress), &Default::default())?.write(store)
+}
+
+#[test]
+fn a_checkpoint_with_no_history_before_it_is_enough_to_recover() {
+    // With batches after that checkpoint, and with none.
+    for reached in [30, 28] {
+        let store = MemoryStore::default();
+        let written = recover(caught_up(reached), Arc::new(store.clone())).unwrap();
+        assert!(written.short.concat().contains("batches 1 to 28 of kernel 0"), "{written:?}");
+        restore(&store, 0, Some(&MemoryStore::default())).unwrap();
+    }
+}
+
+#[test]
+fn such_a_checkpoint_is_exported_and_restored() {
+    let store = MemoryStore::default();
+    assert!(caught_up(30).export(&store).unwrap().short[0].starts_with("batches 1 to 28"));
+    restore(&store, 0, None).unwrap();
+}
+
+/// It loses the pieces of checkpoints as they are written.
+struct Forgetful(MemoryStore);
+
+impl Store for Forgetful {
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        if name.contains("pieces/") { Ok(()) } else { self.0.put(name, bytes) }
+    }
+
+    fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.0.get(name)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.0.list(folder)
+    }
+
+    fn delete(&self, name: &str) -> Result<(), StoreError> {
+        self.0.delete(name)
+    }
+}
+
+#[test]
+fn a_new_history_that_does_not_load_is_an_error_and_no_export() {
+    let store = MemoryStore::default();
+    let written = recover(Cluster::new(&SCRIPTS, &[30; 3]), Arc::new(Forgetful(store.clone())));
+    assert!(matches!(written, Err(RecoveryError::Unusable(..))), "{written:?}");
+    assert_eq!(store.get("index.json").unwrap(), None);
+}
+
+#[test]
+fn files_that_other_programs_leave_are_no_snapshots() {
+    let store = MemoryStore::default();
+    let id = "20270110T120000Z-4b98";
+    for name in [id.to_owned(), format!("._{id}"), format!("{id} (1)"), format!("old/{id}x")] {
+        store.put(&SnapshotCut::file_name(&name), Bytes::new()).unwrap();
+    }
+    assert!(SnapshotCut::ids_in(&store).unwrap().iter().eq([id]));
+}
