@@ -2,7 +2,7 @@
 //!
 //! `tests/format-7` has their records, which that build wrote. They are never recorded again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use crank_kernel::{
@@ -36,8 +36,8 @@ fn recorded<T: serde::de::DeserializeOwned>(file: &[u8]) -> T {
 }
 
 impl Scene {
-    /// Converts it and runs it until all is done. Gives the requests that have ended since.
-    fn play(&self, weather: Weather) -> (Cluster, BTreeMap<String, Outcome>) {
+    /// Converts it, deploys these modules, and runs it until all is done. Gives the requests that have ended since.
+    fn play(&self, weather: Weather, deploys: &[Bytes]) -> (Cluster, BTreeMap<String, Outcome>) {
         let settings = Settings::new(self.kernels.len() as u32);
         let convert = |(id, records): (u32, &Vec<(Bytes, Bytes)>)| {
             let mut converter = Converter::default();
@@ -48,6 +48,7 @@ impl Scene {
         let mut cluster = Cluster::of_kernels(kernels, Time(self.time_ms));
         cluster.members.iter_mut().for_each(|it| it.seam = it.kernel.batch().0);
         cluster.weather = weather;
+        deploys.iter().for_each(|module| cluster.deploy(module).unwrap());
         for _ in 0..200 {
             cluster.drain();
             let due = cluster.members.iter().filter_map(|it| it.kernel.pressure().next_due).min();
@@ -79,7 +80,7 @@ fn trades_that_were_open_at_the_upgrade_settle_whole_or_not_at_all() {
     assert!(scenes.iter().filter(|it| it.open.len() > 3).count() > 20);
     for (scene, weather) in scenes.iter().zip([Weather::Calm, Weather::Stormy].into_iter().cycle())
     {
-        let (cluster, ended) = scene.play(weather);
+        let (cluster, ended) = scene.play(weather, &[]);
         let is_settled = |outcome: &&Outcome| match outcome {
             Outcome::Returned(result) => decode::<Value>(result)["status"] == "settled",
             other => panic!("a trade has ended as {other:?}"),
@@ -103,14 +104,15 @@ fn trades_that_were_open_at_the_upgrade_settle_whole_or_not_at_all() {
 
 #[test]
 fn the_oracles_programs_that_were_open_at_the_upgrade_end() {
-    let (module, tokens, scenes): (Bytes, BTreeSet<Bytes>, Vec<Scene>) =
+    let (module, tokens, scenes): (Bytes, Vec<Bytes>, Vec<Scene>) =
         recorded(include_bytes!("../format-7/oracle.zst"));
     let module = SANDBOX.load(&module).unwrap();
     tokens.iter().for_each(|token| SANDBOX.alias(token, &module));
     assert!(scenes.iter().filter(|it| it.open.len() > 1).count() > 100);
     for (number, scene) in scenes.iter().enumerate() {
         println!("scene {number}");
-        for (request, outcome) in scene.play(Weather::Calm).1 {
+        // A deploy may have reached only some kernels, and calls to the others wait for the next.
+        for (request, outcome) in scene.play(Weather::Calm, &tokens).1 {
             // Only an undo that an escrow refuses may stall one of these programs.
             if let Outcome::Stalled(failure) = outcome {
                 let is_refusal =

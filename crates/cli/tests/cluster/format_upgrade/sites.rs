@@ -39,11 +39,13 @@ fn a_cluster_that_was_recovered_keeps_its_history_and_its_closes_in_the_new_stor
     let [old_store, store] = ["old", "new"].map(|it| root.path().join(it));
     let flags = ["--local-batches", "1", "--archive"];
     let mut old = old_setup("tidewater", 3, 2).flags(flags).flags([&old_store]).start().unwrap();
+    // Whatever is committed from now on is on node 2.
+    old.wait_until_serving().and_then(|_| old.kill(&[1])).unwrap();
     let market = Market::open(&old);
-    old.wait_until_serving().and_then(|_| old.kill(&[1, 3])).unwrap();
+    old.kill(&[3]).unwrap();
     [1, 3].into_iter().for_each(|node| old.wipe(node).unwrap());
     old.restart(&[1, 3]).unwrap();
-    wait_until_shut(&mut old, 2);
+    wait_until_shut(&mut old, 1);
     recover(&mut old, &[]);
     market.trade_during(&mut old, |old| market.await_answers(old, 200));
     let close = crank(&old, &["snapshot", &path(&old, "close"), "--close"])["id"].clone();
