@@ -62,12 +62,21 @@ pub struct Feed {
 }
 
 impl Selection {
-    pub fn open(&self, client: &Client, follow: bool) -> Events {
+    fn open(&self, client: &Client, follow: bool) -> Events {
+        select(self.whole(client), &None, &self.after, follow)
+    }
+
+    pub fn after(&self) -> Option<&str> {
+        self.after.as_deref()
+    }
+
+    /// All of its events, with no beginning and no end.
+    pub fn whole(&self, client: &Client) -> Events {
         let mut feed = client.feed(&self.actor.actor_type, &self.actor.id);
         if let Some(app) = &self.app {
             feed = feed.of_app(app);
         }
-        select(feed, &self.topic, &self.after, follow)
+        select(feed, &self.topic, &None, true)
     }
 }
 

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use crank_sink::{Copied, Destination, Error, Kafka, Notice, Postgres};
+use crank_client::{Client, Events};
+use crank_sink::{Copied, Destination, Error, Kafka, Notice, Postgres, Source, Span};
 use tokio::runtime::Builder;
 
 use crate::events::Selection;
@@ -38,16 +39,16 @@ pub struct Options {
 
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
-        let (url, feed) = (&self.to, self.selection.to_string());
+        let url = &self.to;
         let copied = match (url.split_once("://").map(|it| it.0), &self.dir) {
             (Some("postgres" | "postgresql"), None) if self.kafka_config.is_none() => {
-                self.copy(Postgres::new(url, self.table.as_deref().unwrap_or(TABLE), feed))
+                self.copy(Postgres::new(url, self.table.as_deref().unwrap_or(TABLE)))
             }
             (Some("postgres" | "postgresql"), _) => {
                 bail!(Usage("--dir and --kafka-config are only for Kafka".into()))
             }
             (Some("kafka"), Some(folder)) => {
-                self.copy(Kafka::new(url, self.kafka_config.as_deref(), folder, feed))
+                self.copy(Kafka::new(url, self.kafka_config.as_deref(), folder))
             }
             (Some("kafka"), None) => bail!(Usage("Kafka needs --dir, for the cursor".into())),
             _ => bail!(Usage("--to must begin with postgres:// or kafka://".into())),
@@ -60,17 +61,32 @@ impl Options {
         let mut destination = destination.map_err(with_status)?;
         let notify = |notice: Notice<'_>| match notice {
             Notice::Resumed(Some(cursor)) => eprintln!("copying, after {}", printable(cursor)),
-            Notice::Resumed(None) => eprintln!("copying, for the first time"),
+            Notice::Resumed(None) => eprintln!("copying, from the oldest event that is kept"),
             Notice::Failed(error) => eprintln!("{}; trying again", printable(error)),
         };
         // One thread reads, one drives the sockets, and this one writes.
-        Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
-            let client = self.remote.client().await?;
-            let open = || self.selection.open(&client, !self.once);
-            // A destination keeps to its first feed, so a mistyped one must not get that far.
-            self.selection.open(&client, false).after("now").next().await?;
-            crank_sink::copy(open, &mut destination, notify).await.map_err(with_status)
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let span = Span { after: self.selection.after(), follows: !self.once };
+        runtime
+            .block_on(crank_sink::copy(self, span, &mut destination, notify))
+            .map_err(with_status)
+    }
+}
+
+impl Source for Options {
+    async fn connect(&self) -> Result<Client, Error> {
+        self.remote.client().await.map_err(|error| match error.downcast::<crank_client::Error>() {
+            Ok(error) => error.into(),
+            Err(error) => Error::Usage(error.to_string()),
         })
+    }
+
+    fn open(&self, client: &Client) -> Events {
+        self.selection.whole(client)
+    }
+
+    fn name(&self) -> String {
+        self.selection.to_string()
     }
 }
 

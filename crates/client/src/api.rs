@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub enum Outcome {
     /// It has had no effect and never will.
     Refused,
-    /// It was saved and run. It left no effect, or all were undone.
+    /// It was saved and run. It left only what its code chose to keep. See [`Problem::compensated`].
     Failed,
     /// It was saved, failed midway, and waits for an operator.
     Stalled,

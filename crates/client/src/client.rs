@@ -341,7 +341,7 @@ impl Client {
     ) -> Result<Response, Error> {
         let (method, body, key) = (&method, &body.into(), &fresh_key());
         let attempt = |_, deadline| async move {
-            match self.exchange(method, path, (key, body), deadline).await {
+            match self.exchange(method, path, (key, body), deadline, Ok).await {
                 Err(problem) if problem.outcome == Outcome::Refused => Err(problem),
                 sent => Ok(sent),
             }
@@ -352,6 +352,10 @@ impl Client {
     pub(crate) fn any_node(&self) -> Result<Endpoint, Problem> {
         self.routes.check_cluster()?;
         Ok(self.routes.any().endpoint().clone())
+    }
+
+    pub(crate) fn blame(&self, node: &Endpoint, problem: &Problem) {
+        self.routes.blame(node, problem);
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -367,23 +371,27 @@ impl Client {
     ) -> Result<T, Error> {
         let (method, body, key) = (&method, &body, &fresh_key());
         let attempt = |_, deadline| async move {
-            self.exchange(method, path, (key, body), deadline).await?.json()
+            self.exchange(method, path, (key, body), deadline, |it| it.json()).await
         };
         Ok(self.retry(limit, attempt).await?.0)
     }
 
-    async fn exchange(
+    /// `read` finds the problem in a response, if it has one.
+    async fn exchange<T>(
         &self,
         method: &Method,
         path: &str,
         (key, body): (&str, &Bytes),
         deadline: Instant,
-    ) -> Result<Response, Problem> {
+        read: impl FnOnce(Response) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
         self.routes.check_cluster()?;
         let link = self.routes.any();
         let node = link.endpoint();
         let headers = [("idempotency-key", key)];
-        watched(node, deadline, node.exchange(method.clone(), path, &headers, body.clone())).await
+        let exchange = node.exchange(method.clone(), path, &headers, body.clone());
+        let told = watched(node, deadline, exchange).await;
+        told.and_then(read).inspect_err(|problem| self.blame(node, problem))
     }
 
     /// Repeats `attempt`, which is told when it must end, and how many before it failed for another reason than overload.

@@ -187,6 +187,7 @@ impl Events {
                 && !problem.is_of_the_address()
                 && !problem.detail.starts_with(STOPPING);
             let (node, token) = &stream.opened;
+            self.client.blame(node, &problem);
             let has_new_token = problem.status == 401 && node.authorization() != *token;
             self.stream = None;
             if has_new_token {
@@ -211,8 +212,11 @@ impl Events {
                     sleep(IN_VAIN_PAUSE).await;
                 }
                 let (client, path) = (&client, &path);
-                let open =
-                    |_, end| async move { Stream::open(client.any_node()?, path, end).await };
+                let open = |_, end| async move {
+                    let node = client.any_node()?;
+                    let opened = Stream::open(node.clone(), path, end).await;
+                    opened.inspect_err(|problem| client.blame(&node, problem))
+                };
                 Ok(client.retry(OPENING_LIMIT, open).await?.0)
             });
         }

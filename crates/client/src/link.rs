@@ -63,6 +63,8 @@ const RETURN_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// While a link is down, each probe has twice as long as one that ran out of time, so that a slow node is
 /// reached in the end. At this limit they start over, since a lost packet is soon worth sending again.
 const PROBE_LIMIT_MAX: Duration = Duration::from_secs(10);
+/// How long other nodes are preferred to one at which a request outside the stream has failed.
+const AVOIDED_FOR: Duration = Duration::from_secs(60);
 /// Lines that may wait for a node that has stopped reading. Further requests back off instead.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
 
@@ -75,6 +77,8 @@ pub(crate) struct Link {
     trial: OnceLock<JoinHandle<()>>,
     task: OnceLock<JoinHandle<()>>,
     attempts: AtomicU64,
+    /// When a request outside its stream last failed in a way that another node might not have.
+    failed: Mutex<Option<Instant>>,
 }
 
 /// What the link's task shares with those who send.
@@ -137,8 +141,8 @@ impl Link {
             stranded,
             shared,
         };
-        let (trial, task, attempts) = Default::default();
-        Self { line: Arc::new(line), trial, task, attempts }
+        let (trial, task, attempts, failed) = Default::default();
+        Self { line: Arc::new(line), trial, task, attempts, failed }
     }
 
     /// Brings a new link up, since its address has answered.
@@ -174,6 +178,15 @@ impl Link {
 
     pub fn is_silent(&self) -> bool {
         self.line.silent.load(Relaxed)
+    }
+
+    pub fn note_failure(&self) {
+        *self.failed.lock() = Some(Instant::now());
+    }
+
+    /// When a request outside its stream last failed, if that was lately.
+    pub fn recent_failure(&self) -> Option<Instant> {
+        self.failed.lock().filter(|it| it.elapsed() < AVOIDED_FOR)
     }
 
     pub fn set_stranded(&self, stranded: bool) {

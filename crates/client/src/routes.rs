@@ -4,8 +4,8 @@
 //! without harm. They are refreshed in the background, and no request ever waits for that. A node that has had to
 //! forward a request also [names the leader](crate::referrals).
 //!
-//! A client's own site is that of the first address that it was given. Where any node would do, it asks one there. That also
-//! takes it round a cut between its site and a leader's.
+//! A client's own site is that of the first address that it was given. Where any node would do, it asks one there, unless one there
+//! has lately failed. That also takes it round a cut between its site and a leader's.
 //!
 //! An address is used only once it has answered for this cluster. From behind a tunnel or a proxy, the
 //! advertised ones may lead nowhere, or to another cluster.
@@ -134,6 +134,18 @@ impl Routes {
         self.table.read().any()
     }
 
+    /// Has other nodes preferred for a while, if a problem may be the fault of the node that was asked or of its site.
+    pub fn blame(&self, node: &Endpoint, problem: &Problem) {
+        if problem.is_transient() && !matches!(problem.status, 202 | 429) {
+            self.table
+                .read()
+                .links
+                .iter()
+                .filter(|it| it.endpoint() == node)
+                .for_each(|it| it.note_failure());
+        }
+    }
+
     /// Has the routes refreshed soon.
     pub fn doubt(&self) {
         self.shared.doubted.notify_one();
@@ -239,8 +251,13 @@ impl Table {
     }
 
     fn any(&self) -> Arc<Link> {
-        let near = any_of(&self.near, Link::is_responsive);
-        let best = near.or_else(|| any_of(&self.links, Link::is_responsive));
+        // A site dies or is cut off as a whole, and each of its nodes may take long to say so.
+        let doubts_site = self.near.iter().any(|link| link.recent_failure().is_some());
+        let rank = |link: &&Arc<Link>| {
+            let is_near = self.near.iter().any(|near| Arc::ptr_eq(near, link));
+            (link.recent_failure(), is_near == doubts_site, rand::random::<u32>())
+        };
+        let best = self.links.iter().filter(|link| link.is_responsive()).min_by_key(rank).cloned();
         best.or_else(|| any_of(&self.links, Link::is_up)).unwrap_or_else(|| self.links[0].clone())
     }
 

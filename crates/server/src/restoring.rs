@@ -85,6 +85,11 @@ pub fn predecessors(map: &Map) -> Vec<Whereabouts> {
     origin_of(map).map(|it| it.predecessors).unwrap_or_default()
 }
 
+/// The first cluster that had this one's history, if that is another. A drill has a history of its own.
+pub fn ancestor(map: &Map) -> Option<String> {
+    predecessors(map).into_iter().next().map(|it| it.ancestor.unwrap_or(it.cluster))
+}
+
 fn origin_of(map: &Map) -> Option<Origin> {
     serde_json::from_slice(map.note(NOTE)?).ok()
 }

@@ -27,6 +27,7 @@ const SUCCESSORS_MAX: usize = 64;
 pub fn whereabouts(map: &Map, store: Option<String>) -> Whereabouts {
     Whereabouts {
         cluster: map.charter().to_string(),
+        ancestor: restoring::ancestor(map),
         generation: map.generation().number,
         store,
         peers: map.nodes().map(|(_, member)| member.profile.peer.clone()).collect(),

@@ -6,35 +6,54 @@
 //!          └── after any failure ───┘
 //! ```
 //!
-//! The sink itself remembers nothing. Whatever fails, it asks the [`Destination`] how far that has come, and reads on from there.
+//! The sink itself keeps no cursor. Whatever fails, it asks the [`Destination`] how far that has come, and reads on from there.
 
 mod batch;
 mod error;
 mod kafka;
 mod postgres;
 mod retraction;
+mod source;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crank_client::Events;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 pub use self::batch::Batch;
+use self::batch::BatchLimit;
 pub use self::error::Error;
 pub use self::kafka::Kafka;
 pub use self::postgres::Postgres;
+pub use self::source::{Feed, Origin, Source};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Where events are copied to.
 #[allow(async_fn_in_trait, reason = "it is used on one thread")]
 pub trait Destination {
-    /// Connects anew, and returns the cursor of the last batch that it has saved, if any.
-    async fn resume(&mut self) -> Result<Option<String>, Error>;
+    /// Connects anew, and says what it has saved. Fails if that is of another origin.
+    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error>;
+
+    /// Saves a feed's origin and first cursor, after [`resume`](Self::resume) has found nothing.
+    async fn begin(
+        &mut self,
+        feed: &Feed<'_, impl Source>,
+        cursor: Option<&str>,
+    ) -> Result<(), Error>;
 
     /// Saves the next batch. After a failure, only [`resume`](Self::resume) knows whether it has.
     async fn write(&mut self, batch: &Batch) -> Result<(), Error>;
+}
+
+/// What a destination has of a sink.
+pub enum Saved {
+    /// No sink has begun there.
+    Nothing,
+    /// Some of it, as in the middle of a restore. The words say what is wrong.
+    Part(String),
+    /// All events up to this cursor. With none, the oldest that is kept comes next.
+    Cursor(Option<String>),
 }
 
 /// What a sink has to say while it runs.
@@ -54,45 +73,102 @@ pub struct Copied {
     pub cursor: Option<String>,
 }
 
-/// Copies the events that `open` gives, until they end or a failure will not pass.
+/// Where a sink begins and ends.
+#[derive(Clone, Copy)]
+pub struct Span<'a> {
+    /// Where a destination begins that has nothing yet.
+    pub after: Option<&'a str>,
+    /// Whether it waits for more once it has caught up.
+    pub follows: bool,
+}
+
+/// Copies events until they end, or a failure will not pass.
 ///
-/// A destination that cannot be reached at first is such a failure, since its address is probably wrong.
+/// A side that cannot be reached at first is such a failure, since its address is probably wrong.
 pub async fn copy(
-    open: impl Fn() -> Events,
+    source: &impl Source,
+    span: Span<'_>,
     destination: &mut impl Destination,
     notify: impl Fn(Notice<'_>),
 ) -> Result<Copied, Error> {
-    let (mut copied, mut resumed) = (Copied::default(), Ok(destination.resume().await?));
+    let mut feed = Feed::connect(source).await?;
+    let (limit, copied) = Default::default();
+    let mut sink = Sink { destination, span, start: None, has_resumed: false, limit, copied };
     loop {
-        let attempt = async {
-            copied.cursor = resumed?;
-            notify(Notice::Resumed(copied.cursor.as_deref()));
-            let events = copied.cursor.iter().fold(open(), Events::after);
-            copy_until_failure(events, destination, &mut copied).await
-        };
-        match attempt.await {
-            Ok(()) => return Ok(copied),
-            Err(error @ Error::Passing(_)) => notify(Notice::Failed(&error)),
-            Err(error) => return Err(error),
+        let Err(error) = sink.attempt(&feed, &notify).await else { return Ok(sink.copied) };
+        match error {
+            Error::Absent(_) if sink.has_resumed => {}
+            Error::Passing(_) | Error::Interrupted(_) => {}
+            _ => return Err(error),
         }
+        notify(Notice::Failed(&error));
         tokio::time::sleep(RETRY_PAUSE).await;
-        resumed = destination.resume().await;
+        // A restore puts another cluster at the addresses. If none answers there, the old client may know of more nodes.
+        if matches!(error, Error::Interrupted(_)) {
+            match Feed::connect(source).await {
+                Ok(new) => feed = new,
+                Err(Error::Interrupted(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 }
 
-/// The next batch is read while one is written.
-async fn copy_until_failure(
-    events: Events,
-    destination: &mut impl Destination,
-    copied: &mut Copied,
-) -> Result<(), Error> {
-    let (sender, mut batches) = mpsc::channel(1);
-    let mut reader = JoinSet::new();
-    reader.spawn(batch::gather(events, sender));
-    while let Some(batch) = batches.recv().await {
-        destination.write(&batch).await?;
-        copied.events += batch.events.len() as u64;
-        copied.cursor = Some(batch.cursor);
+/// What lasts from one attempt to the next.
+struct Sink<'a, D> {
+    destination: &'a mut D,
+    span: Span<'a>,
+    /// The cursor that the span's `after` has stood for, once that was needed.
+    start: Option<Option<String>>,
+    /// Whether the destination has had a cursor. It then never begins again, or it would spoil its own restore.
+    has_resumed: bool,
+    limit: BatchLimit,
+    copied: Copied,
+}
+
+impl<D: Destination> Sink<'_, D> {
+    /// The next batch is read while one is written.
+    async fn attempt(
+        &mut self,
+        feed: &Feed<'_, impl Source>,
+        notify: impl Fn(Notice<'_>),
+    ) -> Result<(), Error> {
+        self.copied.cursor = self.resume(feed).await?;
+        self.has_resumed = true;
+        notify(Notice::Resumed(self.copied.cursor.as_deref()));
+        let events = feed.after(self.copied.cursor.as_deref());
+        let events = if self.span.follows { events } else { events.so_far() };
+        let ((sender, mut batches), mut reader) = (mpsc::channel(1), JoinSet::new());
+        reader.spawn(batch::gather(events, self.limit.clone(), sender));
+        while let Some(batch) = batches.recv().await {
+            let began = Instant::now();
+            let written = self.destination.write(&batch).await;
+            self.limit.adapt(&batch, began.elapsed(), written.is_ok());
+            written?;
+            self.copied.events += batch.events.len() as u64;
+            self.copied.cursor = Some(batch.cursor);
+        }
+        Ok(reader.join_all().await.remove(0)?)
     }
-    Ok(reader.join_all().await.remove(0)?)
+
+    async fn resume(&mut self, feed: &Feed<'_, impl Source>) -> Result<Option<String>, Error> {
+        loop {
+            match self.destination.resume(&feed.origin).await? {
+                Saved::Cursor(cursor) => return Ok(cursor),
+                _ if self.has_resumed => {
+                    let words = "what the sink had saved is not all there, so it waits for a \
+                                 restore. To begin anew instead, start it again";
+                    return Err(Error::Passing(words.into()));
+                }
+                Saved::Part(words) => return Err(Error::Lasting(words)),
+                Saved::Nothing => {
+                    let start = match self.start.take() {
+                        Some(start) => start,
+                        None => feed.fix(self.span.after).await?,
+                    };
+                    self.destination.begin(feed, self.start.insert(start).as_deref()).await?;
+                }
+            }
+        }
+    }
 }

@@ -160,7 +160,13 @@ mod tests {
     }
 
     fn cluster(name: &str) -> Whereabouts {
-        Whereabouts { cluster: name.into(), generation: 0, store: None, peers: Vec::new() }
+        Whereabouts {
+            cluster: name.into(),
+            ancestor: None,
+            generation: 0,
+            store: None,
+            peers: Vec::new(),
+        }
     }
 
     #[test]

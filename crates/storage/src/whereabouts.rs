@@ -9,6 +9,9 @@ use crate::{Store, StoreError, envelope};
 pub struct Whereabouts {
     /// Its name and id, as its store has them.
     pub cluster: String,
+    /// The same of the first cluster that had its history, if it was restored from another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ancestor: Option<String>,
     /// How many recoveries it has had.
     pub generation: u32,
     /// The place of that generation's shared store, if it has one.

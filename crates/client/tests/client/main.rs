@@ -2,6 +2,7 @@
 
 mod connecting;
 mod retrying;
+mod sites;
 mod stand_in;
 
 use std::time::Duration;

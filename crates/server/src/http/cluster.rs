@@ -39,7 +39,7 @@ pub fn schema() -> Value {
         "wanted": nodes, "joining": nodes, "leaving": nodes, "former": nodes, "standbys": nodes, "pinned": switch,
     }));
     object(json!({
-        "id": text(), "name": text(), "version": number(), "outage": switch,
+        "id": text(), "name": text(), "lineage": text(), "version": number(), "outage": switch,
         "rules": number(), "latest_rules": number(),
         "sites": list_of(super::sites::schema()), "round_trip_ms": number(), "max_lag_ms": {"type": ["integer", "null"]},
         "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
@@ -88,6 +88,7 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
     json!({
         "id": ClusterId::text(map.charter().id),
         "name": map.charter().name,
+        "lineage": crate::restoring::ancestor(map).unwrap_or_else(|| map.charter().to_string()),
         "version": map.version(),
         "outage": is_outage(map, |node| survey.is_up(node)),
         "rules": map.policy().rules,

@@ -2,8 +2,10 @@
 //!
 //! Each partition gets its events in the feed's order, apart from repeats, and a repeat has the key of its original.
 
+mod library;
 mod producer;
 mod spool;
+mod tail;
 
 use std::path::Path;
 
@@ -11,10 +13,11 @@ use crank_client::Event;
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::library::Settings;
 use self::producer::Producer;
 use self::spool::{Header, Spool};
 use crate::retraction::Retraction;
-use crate::{Batch, Destination, Error};
+use crate::{Batch, Destination, Error, Feed, Origin, Saved, Source};
 
 /// An event's JSON can be several times the 1 MiB of its value. Batches stay below what a broker takes by default.
 const DEFAULTS: [(&str, &str); 5] = [
@@ -38,20 +41,18 @@ const REQUIRED: [(&str, &str); 7] = [
 
 /// A topic that gets every event, retractions included.
 pub struct Kafka {
+    /// The user's, with the brokers.
+    settings: Settings,
     producer: Producer,
+    /// Whether a delivery has failed, after which the library's producer may refuse all others.
+    is_spent: bool,
     spool: Spool,
     header: Header,
 }
 
 impl Kafka {
-    /// `url` is `kafka://BROKER,BROKER/TOPIC`, and `settings` a file of librdkafka's. `feed` describes the events, so that
-    /// a folder is never given two different feeds.
-    pub fn new(
-        url: &str,
-        settings: Option<&Path>,
-        folder: &Path,
-        feed: String,
-    ) -> Result<Self, Error> {
+    /// `url` is `kafka://BROKER,BROKER/TOPIC`, and `settings` a file of librdkafka's.
+    pub fn new(url: &str, settings: Option<&Path>, folder: &Path) -> Result<Self, Error> {
         let (brokers, topic) = parse_url(url)?;
         let read = |path: &Path| {
             let unreadable = |why| Error::Usage(format!("cannot read {}: {why}", path.display()));
@@ -59,12 +60,14 @@ impl Kafka {
         };
         let own = settings.map(read).transpose()?.unwrap_or_default();
         let brokers = [("bootstrap.servers", brokers)];
-        let settings = [&DEFAULTS[..], &parse_settings(&own)?, &brokers, &REQUIRED].concat();
-        let header = Header { feed, topic: topic.into(), partitions: 0, cursor: None };
-        Ok(Self { producer: Producer::new(&settings, topic)?, spool: Spool::open(folder)?, header })
+        let settings =
+            Settings::default().and(&DEFAULTS)?.and(&parse_settings(&own)?)?.and(&brokers)?;
+        let producer = Producer::new(&settings.and(&REQUIRED)?, topic)?;
+        let header = Header { topic: topic.into(), ..Header::default() };
+        Ok(Self { settings, producer, is_spent: false, spool: Spool::open(folder)?, header })
     }
 
-    fn deliver(&self, events: &[Event]) -> Result<(), Error> {
+    fn deliver(&mut self, events: &[Event]) -> Result<(), Error> {
         let (mut lines, mut ends) = (Vec::new(), Vec::with_capacity(events.len()));
         for event in events {
             serde_json::to_writer(&mut lines, event).expect("it is plain data");
@@ -74,49 +77,106 @@ impl Kafka {
         if !events.is_empty() {
             self.spool.save(&self.header, &lines)?;
         }
+        self.is_spent = true;
         let starts = [0].into_iter().chain(ends.iter().map(|end| end + 1));
         for (event, (start, &end)) in events.iter().zip(starts.zip(&ends)) {
             self.send(event, &lines[start..end])?;
         }
         self.producer.flush()?;
+        self.is_spent = false;
         self.spool.save(&self.header, &[])
     }
 
     fn send(&self, event: &Event, value: &[u8]) -> Result<(), Error> {
-        let (Event { cursor, kernel, actor_type, id, .. }, count) = (event, self.header.partitions);
-        // Any partition may have the events that it takes back. Those of several kernels share a cursor.
+        let (Event { cursor, actor_type, id, .. }, count) = (event, self.header.partitions);
+        // Any partition may have the events that it takes back.
         if let Some(Retraction::After { .. }) = Retraction::of(event) {
-            let key = |partition| format!("{cursor}/{kernel}/{partition}");
-            return (0..count).try_for_each(|it| self.producer.send(it, &key(it), value));
+            return (0..count).try_for_each(|it| self.producer.send(it, &key_in(it, event), value));
         }
         let emitter = xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes()));
         self.producer.send((emitter % u64::from(count)) as u32, cursor, value)
     }
 }
 
+/// The key of a retraction that goes to every partition. Those of several kernels share a cursor.
+fn key_in(partition: u32, Event { cursor, kernel, .. }: &Event) -> String {
+    format!("{cursor}/{kernel}/{partition}")
+}
+
 impl Destination for Kafka {
-    async fn resume(&mut self) -> Result<Option<String>, Error> {
+    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error> {
         block_in_place(|| {
+            if self.is_spent {
+                self.producer = Producer::new(&self.settings.and(&REQUIRED)?, &self.header.topic)?;
+                self.is_spent = false;
+            }
             let partitions = self.producer.partitions()?;
             let Some((saved, unconfirmed)) = self.spool.load()? else {
                 self.header.partitions = partitions;
-                return Ok(None);
+                return Ok(Saved::Nothing);
             };
-            let whole = |it: &Header| format!("{} into {}", it.feed, it.topic);
-            if whole(&saved) != whole(&self.header) {
-                return Err(Error::other_feed("its folder", &whole(&saved), &whole(&self.header)));
+            if saved.topic != self.header.topic {
+                let into = |feed: &str, topic: &str| format!("{feed} into {topic}");
+                let given = into(&origin.feed, &self.header.topic);
+                return Err(Error::other_feed(
+                    "its folder",
+                    &into(&saved.feed, &saved.topic),
+                    &given,
+                ));
             }
+            let forget = "delete the member `cluster` from the folder's file `cursor`";
+            origin.check("its folder", (&saved.feed, saved.cluster.as_deref()), forget)?;
             if !(1..=partitions).contains(&saved.partitions) {
                 let words =
                     format!("the topic had {} partitions, so this is another", saved.partitions);
                 return Err(Error::Lasting(words));
             }
             self.header = saved;
-            self.deliver(&unconfirmed).map(|()| self.header.cursor.clone())
+            self.deliver(&unconfirmed)?;
+            self.header.cluster = Some(origin.cluster.clone());
+            Ok(Saved::Cursor(self.header.cursor.clone()))
         })
     }
 
-    async fn write(&mut self, Batch { events, cursor }: &Batch) -> Result<(), Error> {
+    /// The topic may have events from a sink whose folder is lost. A feed retracts lost batches only to a cursor that has passed them,
+    /// so it is first shown each partition's last.
+    async fn begin(
+        &mut self,
+        feed: &Feed<'_, impl Source>,
+        cursor: Option<&str>,
+    ) -> Result<(), Error> {
+        let Header { topic, partitions, .. } = &self.header;
+        self.is_spent = true;
+        for (partition, key) in
+            block_in_place(|| tail::last_keys(&self.settings, topic, *partitions))?
+        {
+            let mut events = feed.after(key.split('/').next()).so_far();
+            loop {
+                match events.next().await {
+                    Ok(Some(event))
+                        if matches!(Retraction::of(&event), Some(Retraction::After { .. })) =>
+                    {
+                        let value = serde_json::to_vec(&event).expect("it is plain data");
+                        self.producer.send(partition, &key_in(partition, &event), &value)?;
+                    }
+                    // The record is another program's, or older than all that the feed keeps.
+                    Err(error)
+                        if matches!(&*error.problem.code, "bad_cursor" | "cursor_expired") =>
+                    {
+                        break;
+                    }
+                    Err(error) => return Err(error.into()),
+                    Ok(_) => break,
+                }
+            }
+        }
+        let Origin { feed, cluster } = feed.origin.clone();
+        (self.header.feed, self.header.cluster) = (feed, Some(cluster));
+        self.header.cursor = cursor.map(str::to_owned);
+        block_in_place(|| self.deliver(&[]))
+    }
+
+    async fn write(&mut self, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
         self.header.cursor = Some(cursor.clone());
         block_in_place(|| self.deliver(events))
     }

@@ -18,9 +18,10 @@ pub struct Spool {
     _lock: File,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Header {
     pub feed: String,
+    pub cluster: Option<String>,
     pub topic: String,
     /// As many as the topic had at first. With more, a repeat or a retraction would miss its event.
     pub partitions: u32,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crank_client::Credentials;
 use percent_encoding::percent_decode_str;
 use tokio::task::JoinSet;
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -15,6 +15,8 @@ use super::explain;
 use crate::Error;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
+/// The library knows only some of their values.
+const OWN_PARAMETERS: [&str; 3] = ["sslmode=", "sslrootcert=", "target_session_attrs="];
 
 /// It has no `Debug`, since it holds a password.
 pub struct Address {
@@ -42,8 +44,7 @@ impl Address {
             let value = query.split('&').find_map(|pair| pair.strip_prefix(name))?;
             Some(percent_decode_str(value).decode_utf8_lossy())
         };
-        let is_ours =
-            |pair: &&str| pair.starts_with("sslmode=") || pair.starts_with("sslrootcert=");
+        let is_ours = |pair: &&str| OWN_PARAMETERS.iter().any(|name| pair.starts_with(name));
         let rest = Vec::from_iter(query.split('&').filter(|pair| !is_ours(pair)));
         let parsed = format!("{base}?{}", rest.join("&")).parse::<Config>();
         let mut config = parsed.map_err(|error| Error::Usage(explain(&error)))?;
@@ -57,6 +58,12 @@ impl Address {
             None | Some("require" | "verify-ca" | "verify-full") => SslMode::Require,
             Some(_) => return Err(unfit("may have sslmode=verify-full or sslmode=disable")),
         });
+        match value("target_session_attrs=").as_deref() {
+            None | Some("any" | "primary" | "read-write") => {
+                config.target_session_attrs(TargetSessionAttrs::ReadWrite)
+            }
+            Some(_) => return Err(unfit("asks for a server to which the sink could not write")),
+        };
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
@@ -72,7 +79,11 @@ impl Address {
     }
 
     pub async fn connect(&self) -> Result<Connection, Error> {
-        let (client, connection) = self.config.connect(self.tls.clone()).await?;
+        let connected = self.config.connect(self.tls.clone()).await;
+        let (client, connection) = connected.map_err(|error| match error.into() {
+            Error::Passing(words) => Error::Absent(words),
+            error => error,
+        })?;
         let mut driver = JoinSet::new();
         driver.spawn(connection);
         Ok(Connection { client, _driver: driver })
@@ -101,6 +112,15 @@ mod tests {
         assert_eq!(mode("postgres://u@localhost,db.example/d"), Some(SslMode::Require));
         assert_eq!(mode("postgres://u@db.example/d?sslmode=disable"), Some(SslMode::Disable));
         assert_eq!(mode("postgres://u@db.example/d?sslmode=prefer"), None);
+    }
+
+    #[test]
+    fn of_several_servers_it_takes_one_that_can_write() {
+        for query in ["", "?target_session_attrs=primary", "?target_session_attrs=any"] {
+            let address = Address::parse(&format!("postgres://u@a,b/d{query}")).unwrap();
+            assert_eq!(address.config.get_target_session_attrs(), TargetSessionAttrs::ReadWrite);
+        }
+        assert!(Address::parse("postgres://u@a,b/d?target_session_attrs=standby").is_err());
     }
 
     #[test]

@@ -1,11 +1,12 @@
 //! A real Postgres, with a password and a certificate.
 
 use std::fs;
-use std::net::TcpListener;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 
 use crank_forge::run;
 use crank_harness::Cluster;
@@ -45,7 +46,10 @@ impl Database {
     pub fn restart(&mut self) {
         let settings = "-D data -k . -l -c synchronous_commit=off -c wal_writer_delay=2s -p";
         let mut server = self.command(&program("postgres"));
-        server.args(settings.split(' ')).arg(self.port.to_string()).stderr(Stdio::null());
+        server
+            .args(settings.split(' '))
+            .arg(self.port.to_string())
+            .stderr(fs::File::create(self.folder.path().join("log")).unwrap());
         let mut server = server.spawn().unwrap();
         while self.ask_in("postgres", "select").is_err() {
             assert_eq!(server.try_wait().unwrap(), None);
@@ -70,6 +74,47 @@ impl Database {
         self.ask_in("books", query).unwrap()
     }
 
+    pub fn try_to_ask(&self, query: &str) -> Option<String> {
+        self.ask_in("books", query).ok()
+    }
+
+    /// It has no password.
+    pub fn url(&self) -> String {
+        format!("postgres://crank@127.0.0.1:{}/books", self.port)
+    }
+
+    /// Another URL for one connection, which loses all that its client sends from these bytes on.
+    pub fn relay_until(&self, last: &'static [u8]) -> String {
+        let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.port);
+        let url = format!("postgres://crank@{}/books", listener.local_addr().unwrap());
+        std::thread::spawn(move || -> io::Result<u64> {
+            let (mut near, mut far) =
+                (listener.accept()?.0, TcpStream::connect(("127.0.0.1", port))?);
+            let mut back = (far.try_clone()?, near.try_clone()?);
+            std::thread::spawn(move || io::copy(&mut back.0, &mut back.1));
+            let mut buffer = [0; 8192];
+            loop {
+                let count = near.read(&mut buffer)?;
+                if count == 0 || buffer[..count].windows(last.len()).any(|it| it == last) {
+                    return io::copy(&mut near, &mut io::sink());
+                }
+                far.write_all(&buffer[..count])?;
+            }
+        });
+        url
+    }
+
+    /// Runs one of Postgres's programs on the database.
+    pub fn run(&self, name: &str, arguments: &[&str]) {
+        let mut tool = Command::new(program(name));
+        run(tool.args(["-d", &self.url()]).args(arguments).env("PGPASSWORD", PASSWORD)).unwrap();
+    }
+
+    /// What the server has said since its last start.
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.folder.path().join("log")).unwrap()
+    }
+
     /// Waits until the sink has written more.
     pub fn grows(&self, cluster: &mut Cluster) {
         let count =
@@ -78,7 +123,7 @@ impl Database {
         cluster.wait_for("more rows", |_| count().filter(|&now| now > before)).unwrap();
     }
 
-    fn ask_in(&self, database: &str, query: &str) -> Result<String, crank_forge::Error> {
+    pub fn ask_in(&self, database: &str, query: &str) -> Result<String, crank_forge::Error> {
         let url = format!("postgres://crank:{PASSWORD}@127.0.0.1:{}/{database}", self.port);
         run(Command::new(program("psql")).args(["-XAt", &url, "-c", query]))
     }

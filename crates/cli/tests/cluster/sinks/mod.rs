@@ -2,6 +2,7 @@
 
 mod brokers;
 mod database;
+mod setbacks;
 
 use std::fs;
 use std::process::{Child, Command};
@@ -127,6 +128,21 @@ fn a_slow_database_gets_large_and_odd_events() {
     let has_all = |_: &Cluster| (database.ask(topics) == "a\u{fffd}b|1\nshout|30").then_some(());
     cluster.wait_for("every event", has_all).unwrap();
     sink.kill();
+}
+
+#[test]
+fn a_nul_in_an_events_data_spoils_no_query() {
+    let (cluster, database) = (setup(1, 1).shape(1, 1, 1).start().unwrap(), Database::start());
+    let calls = [
+        ("firm/ada", "open", r#"{"cash": 9, "holdings": {"A\u0000": 1}}"#),
+        ("contract/c", "open", r#"{"buyer": "ada", "seller": "ada", "symbol": "A\u0000"}"#),
+        ("contract/c", "settle", r#"{"qty": 1, "price": 1}"#),
+    ];
+    for (actor, method, argument) in calls {
+        crate::stage::crank(&cluster, &["call", actor, method, argument]);
+    }
+    catch_up(to_postgres(&cluster, &database));
+    assert_eq!(database.ask("select data ->> 'symbol', data ->> 'qty' from trades"), "A\u{fffd}|1");
 }
 
 #[test]

@@ -1,0 +1,220 @@
+//! What befalls a sink besides kills: mistakes, restores, pools and pauses.
+
+use std::fs;
+use std::process::Command;
+
+use crank_harness::Cluster;
+use serde_json::json;
+
+use super::brokers::Brokers;
+use super::database::{Database, PASSWORD};
+use super::{Running, catch_up, to_kafka};
+use crate::archive::{passes, path};
+use crate::events::{emit, perform, puppets};
+use crate::lost_disks::recover;
+use crate::recoveries::{Loss, booked};
+
+fn start() -> Cluster {
+    puppets(1, 1).shape(1, 1, 1).start().unwrap()
+}
+
+fn sink(cluster: &Cluster, to: &[&str]) -> Command {
+    let mut crank = cluster.crank();
+    crank.args(["sink", "*/*", "--to"]).args(to).env("PGPASSWORD", PASSWORD);
+    crank
+}
+
+fn topics(database: &Database) -> String {
+    database
+        .try_to_ask("select string_agg(topic, ' ' order by number) from events")
+        .unwrap_or_default()
+}
+
+fn await_topics(cluster: &mut Cluster, database: &Database, all: &str) {
+    cluster.wait_for(all, |_| (topics(database) == all).then_some(())).unwrap();
+}
+
+/// A sink, and the file into which it says what it does.
+struct Logged(Running, std::path::PathBuf);
+
+impl Logged {
+    fn new(cluster: &Cluster, mut sink: Command) -> Self {
+        let log = cluster.folder().join("sink.log");
+        sink.stderr(fs::File::create(&log).unwrap());
+        Self(Running::new(sink), log)
+    }
+
+    fn says(&mut self, cluster: &mut Cluster, words: &str) {
+        let said = |_: &Cluster| {
+            let log = fs::read_to_string(&self.1).unwrap();
+            assert_eq!(self.0.0.try_wait().unwrap(), None, "{log}");
+            log.contains(words).then_some(())
+        };
+        cluster.wait_for(words, said).unwrap();
+    }
+}
+
+#[test]
+fn a_destination_takes_no_other_cluster() {
+    let (real, staging, database, brokers) =
+        (start(), start(), Database::start(), Brokers::start());
+    let (url, kafka) = (database.url(), format!("kafka://{}/trades", brokers.addresses));
+    emit(&real, "p", "real");
+    emit(&staging, "p", "staged");
+    for to in [&[&*url][..], &[&kafka, "--dir", &path(&real, "spool")]] {
+        catch_up(sink(&real, to));
+        let astray = sink(&staging, to).arg("--once").output().unwrap();
+        let said = String::from_utf8(astray.stderr).unwrap();
+        assert!(astray.status.code() == Some(1) && said.contains("is for the cluster"), "{said}");
+    }
+    assert_eq!((topics(&database), brokers.partitions().0.concat().len()), ("real".into(), 1));
+
+    // The tables of an earlier release keep to the next cluster that they hear from.
+    database.ask("alter table events_cursor drop cluster");
+    emit(&real, "p", "later");
+    catch_up(sink(&real, &[&url]));
+    assert!(!sink(&staging, &[&url]).arg("--once").status().unwrap().success());
+    assert_eq!(topics(&database), "real later");
+}
+
+#[test]
+fn a_running_sink_follows_its_cluster_through_two_restores() {
+    let (mut cluster, database) = (start(), Database::start());
+    let running = Running::new(sink(&cluster, &[&database.url()]));
+    cluster.wait_for("the tables", |_| database.try_to_ask("select from events_cursor")).unwrap();
+    let mut restore = |name: &str| {
+        let (export, last) = (path(&cluster, "export") + name, path(&cluster, "last") + name);
+        passes(&cluster, &["history", "export", &export]);
+        cluster.kill(&[1]).and_then(|()| cluster.wipe(1)).unwrap();
+        let recovery = ["recover", "--from", &export, "--to", &last];
+        let report = passes(&cluster, &recovery);
+        passes(
+            &cluster,
+            &[&recovery[..], &["--accept", report["hash"].as_str().unwrap()]].concat(),
+        );
+        cluster.set_flag(1, "--restore", &last).and_then(|()| cluster.restart(&[1])).unwrap();
+        let call = |it: &Cluster| {
+            let script = json!([{"Emit": name}]).to_string();
+            crank_forge::run(
+                it.crank().args(["call", "puppet/p", "perform", &script, "--key", name]),
+            )
+            .ok()
+        };
+        cluster.wait_for("the restore", call).unwrap();
+        cluster.wait_for(name, |_| topics(&database).ends_with(name).then_some(())).unwrap();
+    };
+    restore("a");
+    restore("b");
+    assert_eq!(topics(&database), "a b");
+    running.kill();
+}
+
+#[test]
+fn after_counts_only_at_the_first_start() {
+    let (mut cluster, database) = (start(), Database::start());
+    let url = database.url();
+    let now = [&*url, "--after", "now"];
+    // No batch can be saved, as if the sink were killed before its first.
+    database.ask(
+        "create function refuse() returns trigger language plpgsql as 'begin raise deadlock_detected; end';
+         create function guard() returns event_trigger language plpgsql as $$ begin
+           if to_regclass('events_cursor') is not null then
+             create or replace trigger refusal before update on events_cursor execute function refuse();
+           end if;
+         end $$;
+         create event trigger guard on ddl_command_end when tag in ('create table') execute function guard()",
+    );
+    emit(&cluster, "p", "before");
+    let mut first = Logged::new(&cluster, sink(&cluster, &now));
+    first.says(&mut cluster, "copying");
+    emit(&cluster, "p", "meanwhile");
+    first.0.kill();
+    database.ask("drop trigger refusal on events_cursor");
+    catch_up(sink(&cluster, &now));
+    assert_eq!(topics(&database), "meanwhile");
+}
+
+#[test]
+fn a_running_sink_waits_while_its_database_is_restored() {
+    let (mut cluster, database) = (start(), Database::start());
+    let mut running = Logged::new(&cluster, sink(&cluster, &[&database.url(), "--after", "now"]));
+    running.says(&mut cluster, "copying");
+    emit(&cluster, "p", "a");
+    await_topics(&mut cluster, &database, "a");
+    let dump = path(&cluster, "dump");
+    database.run("pg_dump", &["-Fc", "-f", &dump]);
+    database.ask_in("postgres", "drop database books with (force)").unwrap();
+    emit(&cluster, "p", "b");
+    running.says(&mut cluster, "does not exist");
+    database.ask_in("postgres", "create database books").unwrap();
+    running.says(&mut cluster, "waits for a restore");
+    for section in ["pre-data", "data", "post-data"] {
+        database.run("pg_restore", &["--section", section, &dump]);
+    }
+    await_topics(&mut cluster, &database, "a b");
+}
+
+/// A pool hands the session to another program between transactions.
+#[test]
+fn no_setting_outlasts_a_transaction() {
+    let (cluster, database) = (start(), Database::start());
+    database.ask("alter database books set log_statement = 'all'");
+    emit(&cluster, "p", "a");
+    catch_up(sink(&cluster, &[&database.url()]));
+    let log = database.log();
+    let settings =
+        Vec::from_iter(log.split([':', ';']).map(str::trim).filter(|it| it.starts_with("set ")));
+    assert!(
+        !settings.is_empty() && settings.iter().all(|it| it.starts_with("set local ")),
+        "{log}"
+    );
+}
+
+#[test]
+fn a_sink_that_was_cut_off_in_a_copy_is_replaced() {
+    let (mut cluster, database) = (start(), Database::start());
+    let url = database.url();
+    catch_up(sink(&cluster, &[&url]));
+    emit(&cluster, "p", "a");
+    let _cut_off = Running::new(sink(&cluster, &[&database.relay_until(b"PGCOPY")]));
+    let copying =
+        "select count(*) from pg_stat_activity where state = 'active' and query like 'copy%'";
+    cluster.wait_for("a COPY", |_| (database.ask(copying) == "1").then_some(())).unwrap();
+    catch_up(sink(&cluster, &[&url]));
+    assert_eq!(topics(&database), "a");
+}
+
+#[test]
+fn a_sink_to_kafka_outlasts_an_outage_of_both_sides_and_a_spent_producer() {
+    let (mut cluster, mut brokers) = (start(), Brokers::start());
+    let to = [&format!("kafka://{}/trades", brokers.addresses), "--dir", &path(&cluster, "spool")];
+    let mut command = sink(&cluster, &to);
+    command.args(["--timeout-ms", "3000"]);
+    let mut running = Logged::new(&cluster, command);
+    let arrives = |cluster: &mut Cluster, brokers: &Brokers, count| {
+        cluster.send(&perform("p", json!([{"Emit": "a"}]))).unwrap();
+        let has_all = |_: &Cluster| (brokers.partitions().0.concat().len() == count).then_some(());
+        cluster.wait_for("the event", has_all).unwrap();
+    };
+    arrives(&mut cluster, &brokers, 1);
+    brokers.order("disorder");
+    arrives(&mut cluster, &brokers, 2);
+    brokers.order("down");
+    cluster.kill(&[1]).unwrap();
+    running.says(&mut cluster, "Kafka: Local");
+    brokers.order("up");
+    cluster.restart(&[1]).and_then(|()| cluster.wait_until_serving()).unwrap();
+    arrives(&mut cluster, &brokers, 3);
+}
+
+#[test]
+fn kafka_gets_a_recoverys_retractions_though_the_folder_is_lost() {
+    let brokers = Brokers::start();
+    let Loss { mut cluster, .. } = Loss::seen_by(|cluster| catch_up(to_kafka(cluster, &brokers)));
+    fs::remove_dir_all(cluster.folder().join("trades-sink")).unwrap();
+    recover(&mut cluster, &[]);
+    catch_up(to_kafka(&cluster, &brokers));
+    let mut stand = Vec::from_iter(brokers.partitions().0.iter().flat_map(|it| booked(it)));
+    stand.sort_unstable();
+    assert_eq!(stand, [1, 2]);
+}

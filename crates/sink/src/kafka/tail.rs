@@ -1,0 +1,65 @@
+//! Reads how far an earlier sink has come in a topic.
+
+#![allow(unsafe_code, reason = "it calls a C library")]
+
+use std::ffi::c_int;
+
+use super::library::{ANSWER_LIMIT_MS, Client, FORBIDDEN, Role, Settings, TIMED_OUT};
+use crate::Error;
+
+/// `RD_KAFKA_OFFSET_TAIL(1)`, and `RD_KAFKA_RESP_ERR__PARTITION_EOF`.
+const LAST: i64 = -2001;
+const END: c_int = -191;
+const SETTINGS: [(&str, &str); 3] = [
+    ("enable.partition.eof", "true"),
+    ("enable.auto.commit", "false"),
+    ("fetch.wait.max.ms", "10"),
+];
+
+/// The key of the last record of each partition that has one. There are none for a sink that may only write.
+pub fn last_keys(
+    settings: &Settings,
+    topic: &str,
+    partitions: u32,
+) -> Result<Vec<(u32, String)>, Error> {
+    let client = Client::new(Role::Consumer, &settings.and(&SETTINGS)?, topic, |_, _| {})?;
+    let (Client { functions, topic, .. }, mut keys) = (&client, Vec::new());
+    let mut started = 0..0;
+    let mut read = || {
+        for partition in 0..partitions.cast_signed() {
+            // SAFETY: the topic is live.
+            client
+                .check_call(unsafe { (functions.consume_start)(*topic, partition, LAST) } != 0)?;
+            started.end += 1;
+        }
+        for partition in started.clone() {
+            match next_key(&client, partition) {
+                Ok(key) => keys.extend(key.map(|key| (partition.cast_unsigned(), key))),
+                Err(code) if code == END || FORBIDDEN.contains(&code) => {}
+                Err(code) => client.check(code)?,
+            }
+        }
+        Ok(())
+    };
+    let read = read();
+    // SAFETY: the topic is live, and each of these was started.
+    started.for_each(|partition| _ = unsafe { (functions.consume_stop)(*topic, partition) });
+    read.map(|()| keys)
+}
+
+fn next_key(
+    Client { functions, topic, .. }: &Client,
+    partition: i32,
+) -> Result<Option<String>, c_int> {
+    // SAFETY: the topic is live, and the message is read only before its destruction.
+    unsafe {
+        let found = (functions.consume)(*topic, partition, ANSWER_LIMIT_MS);
+        let message = found.as_ref().ok_or(TIMED_OUT)?;
+        let has_key = message.error == 0 && !message.key.is_null();
+        let key =
+            has_key.then(|| std::slice::from_raw_parts(message.key, message.key_bytes).to_vec());
+        let error = message.error;
+        (functions.message_destroy)(found);
+        if error == 0 { Ok(key.and_then(|it| String::from_utf8(it).ok())) } else { Err(error) }
+    }
+}
