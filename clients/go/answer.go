@@ -1,10 +1,6 @@
 package crankworks
 
-import (
-	"bytes"
-	"encoding/json"
-	"fmt"
-)
+import "encoding/json"
 
 // A Receipt is a place in a kernel's history. A call's also names the request and the batch's hash.
 type Receipt struct {
@@ -25,20 +21,9 @@ type Answer struct {
 	Batches []Receipt `json:"batches,omitempty"`
 }
 
-// Decode stores the result in the value that into points to. A number that does not fit is an
-// error, and one that is stored in an interface is a json.Number.
-func (a Answer) Decode(into any) error {
-	if a.ResultCBOR != "" {
-		return fmt.Errorf("JSON cannot hold this result; it is in ResultCBOR")
-	}
-	return decodeExactly(a.Result, into)
-}
-
-func decodeExactly(text []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	return decoder.Decode(into)
-}
+// Decode stores the result in the value that into points to. It is an error if that would alter it,
+// as with a number that does not fit. One that is stored in an interface is a json.Number.
+func (a Answer) Decode(into any) error { return decodeValue(a.Result, a.ResultCBOR, into) }
 
 // decodeReply reads what a node has said. Anything else leaves the attempt unanswered.
 func decodeReply(text []byte, into any) *Problem {

@@ -30,10 +30,12 @@ type Event struct {
 	// Delivery emitted it, and answered Request if that is not empty.
 	Delivery string `json:"delivery,omitempty"`
 	Request  string `json:"request,omitempty"`
+	// Recipients is only in a feed of many actors: those that it is addressed to, as type/id.
+	Recipients []string `json:"recipients,omitempty"`
 }
 
 // Decode stores the event's data as Answer.Decode stores a result.
-func (e Event) Decode(into any) error { return decodeExactly(e.Data, into) }
+func (e Event) Decode(into any) error { return decodeValue(e.Data, e.CBORHex, into) }
 
 // A Feed names the events for one actor, from all kernels.
 type Feed struct {

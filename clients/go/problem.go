@@ -10,7 +10,7 @@ type Outcome string
 
 const (
 	Refused Outcome = "refused" // It had no effect, and never will.
-	Failed  Outcome = "failed"  // It ran, and left no effect.
+	Failed  Outcome = "failed"  // It ran, and left only what its code chose to keep. See Problem.Compensated.
 	Stalled Outcome = "stalled" // It failed midway, and waits for an operator.
 	Revoked Outcome = "revoked" // It was confirmed once, and a forced recovery took it back.
 	Unknown Outcome = "unknown" // It may have been saved. Send it again with the same key.
@@ -42,7 +42,7 @@ type Problem struct {
 	Code    string  `json:"code"`
 	Outcome Outcome `json:"outcome"`
 	Detail  string  `json:"detail"`
-	// Compensated goes with Failed: a workflow's own undos took its effects back.
+	// Compensated goes with Failed: a workflow's own undos took its effects back, which no node can check.
 	Compensated bool `json:"compensated"`
 }
 

@@ -78,7 +78,7 @@ final class Obey {
         try (Feed feed = client.feed(type, id).after(text(order, "after")).onTopic(text(order, "topic"))) {
           Feed events = until == null ? feed.soFar() : feed;
           for (Event event; (event = events.next()) != null && !event.topic().equals(until); ) {
-            ends.add(event);
+            ends.add(JSON.<ObjectNode>valueToTree(event).put("cbor_hex", event.cborHex()));
           }
         }
         return ends;

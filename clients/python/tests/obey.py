@@ -39,7 +39,9 @@ def carry_out(client: Client, order: dict[str, Any]) -> Any:
 
 
 def report(end: Any) -> Any:
-    return {"outcome": end.outcome, "code": end.code} if isinstance(end, Error) else asdict(end)
+    if isinstance(end, Error):
+        return {"outcome": end.outcome, "code": end.code, "compensated": end.problem.compensated}
+    return asdict(end)
 
 
 def obey(client: Client, order: dict[str, Any]) -> None:

@@ -7,7 +7,8 @@ const OUTCOMES = ["refused", "failed", "stalled", "revoked", "unknown"] as const
 const REFUSED_NOW = ["wrong_cluster", "token_expired", "token_revoked"];
 
 /**
- * What became of a request. `refused` and `failed` left no effect. `stalled` waits for an operator.
+ * What became of a request. `refused` had no effect. `failed` left only what its code chose to keep, and if the problem is
+ * `compensated`, whatever its own undos forgot. `stalled` waits for an operator. `revoked` was confirmed once, and a forced recovery took it back.
  * `unknown` may have taken effect: send it again with the same key to find out.
  */
 export type Outcome = (typeof OUTCOMES)[number];

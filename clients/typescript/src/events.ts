@@ -29,6 +29,8 @@ export interface Event<T = unknown> {
   delivery?: string;
   /** In a feed: the request that this delivery answered, if any. */
   request?: string;
+  /** In a feed of many actors: those that it is addressed to, as `type/id`. */
+  recipients?: string[];
 }
 
 /** Which events, and for how long. */

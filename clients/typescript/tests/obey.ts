@@ -34,7 +34,7 @@ function parse(line: string): Order {
 }
 
 function report(_: string, value: unknown) {
-  if (value instanceof CrankError) return { outcome: value.outcome, code: value.code };
+  if (value instanceof CrankError) return { outcome: value.outcome, code: value.code, compensated: value.problem.compensated ?? false };
   return typeof value === "bigint" ? `${value}n` : value;
 }
 

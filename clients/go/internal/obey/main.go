@@ -112,7 +112,7 @@ func reportAnswer(answer crankworks.Answer, err error) any {
 func report(value any, err error) any {
 	var ended *crankworks.Error
 	if errors.As(err, &ended) {
-		return map[string]any{"outcome": ended.Outcome, "code": ended.Problem.Code, "request": ended.Problem.Request}
+		return map[string]any{"outcome": ended.Outcome, "code": ended.Problem.Code, "request": ended.Problem.Request, "compensated": ended.Problem.Compensated}
 	}
 	return value
 }

@@ -66,8 +66,10 @@ class Problem:
 class Error(Exception):
     """A request that ended without a result. Decide by `outcome`, which counts all its attempts.
 
-    `refused` and `failed` left no effect. `stalled` waits for an operator. `unknown` may have taken
-    effect: send it again with `key` to find out. `problem` is what the last attempt was told.
+    `refused` had no effect. `failed` left only what its code chose to keep, and if it is
+    `problem.compensated`, whatever its own undos forgot. `stalled` waits for an operator. `revoked`
+    was confirmed once, and a forced recovery took it back. `unknown` may have taken effect: send it
+    again with `key` to find out. `problem` is what the last attempt was told.
     `request` names a call that is known to be saved.
     """
 

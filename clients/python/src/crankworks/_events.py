@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from ._answer import Setback, build, parse, problem_in, unanswered
@@ -36,6 +36,8 @@ class Event:
     """In a feed: the delivery that emitted it, for a trace."""
     request: str | None = None
     """In a feed: the request that this delivery answered, if any."""
+    recipients: list[str] = field(default_factory=list, hash=False)
+    """In a feed of many actors: those that it is addressed to, as `type/id`."""
 
 
 class Events:

@@ -3,9 +3,10 @@
 //! A client has a *driver*, which takes orders as lines of JSON and carries them out side by side. It
 //! answers each with `[number, end]`. `clients/cases.json` lists orders with the ends that they must have.
 //! An expected object names only the members that matter, and `"$/name/member"` stands for a part of the
-//! end that an earlier step kept `as` that name.
+//! end that an earlier step kept `as` that name. A case with a `stand_in` runs against that, and not against the cluster.
 
 mod rust;
+mod stand_in;
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
@@ -64,6 +65,9 @@ pub fn check(cluster: &mut Cluster, driver: Driver<'_>) {
             for (name, other) in case["environment"].as_object().into_iter().flatten() {
                 let value = usual.get(other.as_str().unwrap()).cloned();
                 environment.insert(name.clone(), value.unwrap_or_default());
+            }
+            if let Some(said) = case.get("stand_in") {
+                environment.insert("CRANK_URL".into(), stand_in::serve(said));
             }
             scope.spawn(move || check_case(case, Session::start(driver, environment)));
         }

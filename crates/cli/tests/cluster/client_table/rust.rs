@@ -92,5 +92,5 @@ fn request(order: &Value) -> Request {
 }
 
 fn report(end: Result<Value, Error>) -> Value {
-    end.unwrap_or_else(|it| json!({"outcome": it.outcome().to_string(), "code": it.problem.code}))
+    end.unwrap_or_else(|it| json!({"outcome": it.outcome().to_string(), "code": it.problem.code, "compensated": it.problem.compensated}))
 }

@@ -24,9 +24,6 @@ public record Answer(JsonNode result, String resultCbor, Receipt receipt, List<R
    * @throws IllegalArgumentException if it does not fit, as with a number that is too large
    */
   public <T> T as(Class<T> type) {
-    if (resultCbor != null) {
-      throw new IllegalArgumentException("JSON cannot hold this result; it is in resultCbor");
-    }
-    return Json.convert(result, type);
+    return Json.convert(result, resultCbor, type);
   }
 }

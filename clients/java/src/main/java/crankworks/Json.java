@@ -1,14 +1,20 @@
 package crankworks;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
@@ -20,8 +26,18 @@ final class Json {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           // Or a misspelled amount would be read as zero.
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .addModule(new SimpleModule().addSerializer(byte[].class, new BytesAsNumbers()))
+          .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(byte[].class, new BytesAsNumbers())
+                  .addDeserializer(byte[].class, new NumbersAsBytes()))
           .build();
+
+  static {
+    MAPPER
+        .coercionConfigFor(LogicalType.Boolean)
+        .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail);
+  }
 
   private Json() {}
 
@@ -39,11 +55,33 @@ final class Json {
     throw new Setback(Problem.unanswered("this is no answer of a node's: " + start));
   }
 
-  static <T> T convert(JsonNode value, Class<T> type) {
+  /** An actor's value, unless JSON could not hold it or the type would alter it. */
+  static <T> T convert(JsonNode value, String cborHex, Class<T> type) {
+    if (cborHex != null) {
+      throw new IllegalArgumentException("JSON cannot hold this value; it is in resultCbor or cborHex");
+    }
     try {
-      return MAPPER.treeToValue(value, type);
+      return MAPPER.readValue(new ExactParser(MAPPER.treeAsTokens(value)), type);
     } catch (JsonProcessingException error) {
       throw new IllegalArgumentException(error.getOriginalMessage(), error);
+    } catch (IOException never) {
+      throw new IllegalStateException(never);
+    }
+  }
+
+  /** In an array of bytes, one above 127 keeps its bits, as is usual in Java. */
+  private static final class NumbersAsBytes extends JsonDeserializer<byte[]> {
+    @Override
+    public byte[] deserialize(JsonParser in, DeserializationContext context) throws IOException {
+      int[] numbers = context.readValue(in, int[].class);
+      byte[] bytes = new byte[numbers.length];
+      for (int at = 0; at < bytes.length; at++) {
+        if (numbers[at] < Byte.MIN_VALUE || numbers[at] > 0xff) {
+          return context.reportInputMismatch(this, "%d does not fit a byte", numbers[at]);
+        }
+        bytes[at] = (byte) numbers[at];
+      }
+      return bytes;
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum Outcome {
   /** It had no effect, and never will. */
   REFUSED,
-  /** It ran, and left no effect. */
+  /** It ran, and left only what its code chose to keep. See {@link Problem#compensated}. */
   FAILED,
   /** It failed midway, and waits for an operator. */
   STALLED,

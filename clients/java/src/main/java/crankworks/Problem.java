@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param status 0 if no node said anything
  * @param request names a call that is known to be saved, or is null
- * @param compensated goes with {@code FAILED}: a workflow's own undos took its effects back
+ * @param compensated goes with {@code FAILED}: a workflow's own undos took its effects back, which
+ *     no node can check
  */
 public record Problem(
     int status, String code, Outcome outcome, String detail, String request, boolean compensated)
