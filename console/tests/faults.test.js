@@ -35,6 +35,9 @@ test("a leader is killed, another takes over, and a lost majority is an alarm", 
     await shows(page.getByRole("alert"), /No majority.*Kernels 0, 1, 2, 3 and control/);
     await shows(figure(page, "Health"), "4 kernels stopped");
     await shows(figure(page, "Throughput"), /^0 /);
+    await page.getByRole("link", { name: "Incidents" }).click();
+    await shows(page.locator("main"), /did not answer.*None can be shown/);
+    await page.getByRole("link", { name: "Overview" }).click();
 
     [1, 2].forEach((node) => cluster.restart(node));
     await shows(figure(page, "Health"), "All is well");

@@ -43,14 +43,17 @@ export function largeOverview(second, { down = [], halted = [], behind = [], stu
     const replicas = members.map(replica);
     const serving = replicas.filter((it) => it.answers);
     const leader = serving.length > 2 ? serving[id % serving.length].node : null;
-    return { id, leader, replicas, joining: [], leaving: [], standbys: [] };
+    const hasHalted = members.some((node) => halted.includes(node));
+    const serves = serving.length === members.length ? "well" : "weak";
+    const condition = leader === null ? "lost" : hasHalted ? "halted" : serves;
+    return { id, leader, replicas, joining: [], leaving: [], standbys: [], condition };
   };
   const five = (id) => [1, 2, 3, 4, 5].map((place) => 5 * id + place);
   return {
     name: "tidewater",
     node: 1,
     time_ms: Date.UTC(2027, 0, 4, 14, 30) + 1000 * second,
-    outage: false,
+    concerns: halted.map(() => ({ grave: true, title: "1 replica halted", details: [] })),
     sites: [],
     shared_store: true,
     rates: rates(135_000 + 4000 * wobble(0), 0),
@@ -66,6 +69,7 @@ export async function pretend(page, troubles = {}) {
   await page.route("**/v1/overview", (it) =>
     it.fulfill({ json: largeOverview(++second, troubles) }),
   );
+  await page.route(/\/standing$/, (it) => it.fulfill({ json: { paused: [] } }));
   await page.route(/\/(stalled|dead-letters)$/, (it) =>
     it.fulfill({ json: { stalled: [], dead_letters: [] } }),
   );

@@ -191,9 +191,63 @@ test("a call whose answer and node are lost is applied once through another node
       assert.equal(page.url(), `${cluster.url(2)}/#/actors/puppet/moved`);
       await (await prepareCall(page)).click();
       assert.match(await page.locator("output").innerText(), /\["7"\]/);
+
+      // The first node's storage still has the key.
+      await page.unrouteAll();
+      await page.goto(`${cluster.url(1)}/#/actors/puppet/moved`);
+      const call = await prepareCall(page);
+      await shows(panel(page, "Call"), /not heard the outcome of a call with \[\{"Add": 7/);
+      await call.click();
+      await shows(panel(page, "Call"), /No new call was made.*The earlier call/);
+      await page.getByRole("button", { name: "New call" }).click();
+      await call.click();
+      await shows(page.locator("output"), /^\["14"\]/);
     },
     { alsoAsks: cluster.url(2) },
   );
+});
+
+test("once a lost answer is found by its key, the same values make a new call", async () => {
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/found`, async (page) => {
+    const lose = async (route) => (await route.fetch({ timeout: 0 }), route.abort());
+    await page.route("**/perform", lose, { times: 1 });
+    await (await prepareCall(page)).click();
+    await shows(panel(page, "Call"), "it may have been saved");
+    await page.locator(".sent").getByRole("link").click();
+    await shows(page.locator(".strip"), `["7"]`);
+    await page.goBack();
+    await (await prepareCall(page)).click();
+    assert.match(await page.locator("output").innerText(), /^\["14"\]/);
+  });
+});
+
+test("an answer stands beside what was sent, though the form has changed since", async () => {
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/slow`, async (page) => {
+    const change = async (route) => {
+      await page.getByLabel("argument").fill(`[{"Add": 100}]`);
+      await route.continue();
+    };
+    await page.route("**/perform", change);
+    await (await prepareCall(page)).click();
+    await shows(page.locator("output"), `["7"]`);
+    assert.match(await panel(page, "Call").innerText(), /Sent \[\{"Add": 7\}, "Count"\]/);
+  });
+});
+
+test("a refresh renews a map's second page", async () => {
+  const put = (key, value) => ({ Put: [key, value] });
+  await cluster.call(
+    "puppet/paged",
+    "perform",
+    Array.from({ length: 12 }, (_, key) => put(key, "old")),
+  );
+  await visit(browser, `${cluster.url(1)}/#/actors/puppet/paged`, async (page) => {
+    await page.getByRole("button", { name: "Next rows" }).click();
+    await shows(panel(page, "State").locator("tr"), /^11"old"/);
+    await cluster.call("puppet/paged", "perform", [put(11, "new")]);
+    await page.getByRole("button", { name: "Refresh" }).click();
+    await shows(panel(page, "State").locator("tr"), /^11"new"/);
+  });
 });
 
 test("a call's key is shown, can be given, and finds the call", async () => {

@@ -4,7 +4,7 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { existsSync, mkdirSync, mkdtempSync, openSync, readFileSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -81,6 +81,22 @@ export class Cluster {
 
   restart(node) {
     this.nodes[node - 1].pid = this.spawn(`node${node}`, this.nodes[node - 1].command).pid;
+  }
+
+  /** Replaces a cluster of one node with one that is restored from an export. */
+  async restore(folder) {
+    const [node] = this.nodes;
+    const answers = (path) =>
+      fetch(node.url + path).then(
+        (it) => it.ok,
+        () => false,
+      );
+    this.kill(1);
+    await until("its end", async () => !(await answers("/healthz")));
+    rmSync(node.data_dir, { recursive: true });
+    node.command.push("--restore", folder, "--auto-init");
+    this.restart(1);
+    await until("the restore", () => answers("/readyz"));
   }
 
   /** What a command reports. Unless `mayFail`, it must succeed. */

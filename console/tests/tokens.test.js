@@ -44,3 +44,11 @@ test("it asks for a token, keeps to its role, and lets go when it is revoked", a
     assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
   });
 });
+
+test("a list of tasks that a token narrows says so", async () => {
+  await visit(browser, `${cluster.url(1)}/#/tasks`, async (page) => {
+    await signIn(page, (await grant("monitor")).token);
+    await shows(page.locator("main"), "only the handlers of your own requests");
+    assert.doesNotMatch(await page.locator("main").innerText(), /No handler waits/);
+  });
+});

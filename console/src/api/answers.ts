@@ -39,6 +39,7 @@ export interface Site {
   lost: boolean;
   standby: boolean;
   needed: string | null;
+  verdict: string;
 }
 
 export interface Replica {
@@ -47,6 +48,7 @@ export interface Replica {
   batch: number | null;
   hash: string | null;
   reason?: string | null;
+  obstacle?: "sealed" | "shut" | "cut_off" | null;
   answers?: boolean;
   diverged_at?: number | null;
   term?: number;
@@ -63,13 +65,21 @@ export interface Kernel {
   joining: number[];
   leaving: number[];
   standbys: number[];
+  condition: "sealed" | "shut" | "lost" | "waiting" | "halted" | "leaderless" | "weak" | "well";
+}
+
+export interface Concern {
+  grave: boolean;
+  title: string;
+  details: string[];
 }
 
 export interface Overview {
   name: string;
   node: number;
   time_ms: number;
-  outage: boolean;
+  /** The gravest first. */
+  concerns: Concern[];
   shared_store: boolean;
   rates: Rates;
   sites: Site[];
@@ -135,6 +145,8 @@ export interface Incident {
   failed_undos: Invocation[];
   unsent_undos: Invocation[];
   holds: Json[];
+  /** Whether it is about one withheld call, or about all that its kernel withholds. */
+  withheld: "call" | "all" | null;
   repairs: {
     principal: string;
     invocation: Invocation;

@@ -3,7 +3,7 @@
 // Such a call's key is kept with the tab, so that it outlasts the form, the page and a reload.
 // A browser keeps each node's storage apart, so a link to another node carries these keys along.
 
-import { freshKey, post, Problem } from "./client";
+import { post, Problem } from "./client";
 
 /** Besides 429 and 503, the refusals that a copy of a request can get just after another was admitted. */
 const REFUSED_NOW = ["wrong_cluster", "token_expired", "token_revoked"];
@@ -13,9 +13,21 @@ const CARRIED = "?unsure=";
 
 const nameOf = (to: string, body: string) => `${UNSURE}${to} ${body}`;
 
-/** The key of this very call if its outcome is unknown, and otherwise a new one. */
-export const keyFor = (to: string, body: string) =>
-  sessionStorage.getItem(nameOf(to, body)) ?? freshKey();
+/** The key of this very call, if its outcome is unknown. */
+export const unsureKey = (to: string, body: string) => sessionStorage.getItem(nameOf(to, body));
+
+/** The calls of a method whose outcome is unknown. */
+export const unsureCalls = (to: string) =>
+  Object.entries(sessionStorage)
+    .filter(([name]) => name.startsWith(nameOf(to, "")))
+    .map(([name, key]) => ({ body: name.slice(nameOf(to, "").length), key: key as string }));
+
+/** From now on the same values make a new call. `actor` is the start of its methods' paths. */
+export function forgetKey(actor: string, key: string) {
+  for (const [name, kept] of Object.entries(sessionStorage)) {
+    if (name.startsWith(UNSURE + actor) && kept === key) sessionStorage.removeItem(name);
+  }
+}
 
 /** The address of this page on another node, with the keys of calls whose outcome is unknown. */
 export function thisPageOn(nodeUrl: string): string {

@@ -15,6 +15,7 @@ export class Problem extends Error {
     detail: string,
     readonly outcome = "refused",
     readonly request?: string,
+    readonly compensated = false,
   ) {
     super(detail);
   }
@@ -68,11 +69,11 @@ async function exchange<T>(to: string, init: RequestInit, headers: Record<string
   }
   if (response.ok) return answer as T;
   // Only a node says what the outcome is. A proxy may answer after the request has gone through.
-  const { code = "no_answer", detail, outcome = "unknown", request } = answer ?? {};
+  const { code = "no_answer", detail, outcome = "unknown", request, compensated } = answer ?? {};
   if (code === "wrong_cluster") {
     throw new Problem(409, code, "this address now leads to another cluster; reload to see it");
   }
-  const problem = new Problem(response.status, code, detail, outcome, request);
+  const problem = new Problem(response.status, code, detail, outcome, request, compensated);
   if (response.status === 401) lapses.dispatchEvent(new CustomEvent("lapse", { detail: problem }));
   throw problem;
 }

@@ -1,4 +1,4 @@
-// What an overview means: which replicas and kernels are well, and which are not.
+// The server judges each overview. This adds what shows only from one to the next: pace, lag and standing still.
 
 import type { Kernel, Overview, Replica } from "../api/answers";
 
@@ -15,7 +15,10 @@ export const MARKS = {
   down: "unreachable",
   halted: "halted",
 };
-export type Mark = keyof typeof MARKS;
+/** These are too rare for the legend. */
+export const OBSTACLES = { sealed: "sealed", shut: "shut", cut_off: "cut off" };
+export type Mark = keyof typeof MARKS | keyof typeof OBSTACLES;
+export const WORDS: Record<Mark, string> = { ...MARKS, ...OBSTACLES };
 
 export const CONDITIONS = {
   well: "Serving",
@@ -23,7 +26,10 @@ export const CONDITIONS = {
   leaderless: "No leader",
   stuck: "Stuck",
   halted: "Replica halted",
+  waiting: "Awaits standbys",
   lost: "No majority",
+  shut: "Shut",
+  sealed: "Sealed",
 };
 export type Condition = keyof typeof CONDITIONS;
 
@@ -33,7 +39,7 @@ export interface JudgedReplica extends Replica {
   lag: number | null;
 }
 
-export interface JudgedKernel extends Kernel {
+export interface JudgedKernel extends Omit<Kernel, "condition"> {
   replicas: JudgedReplica[];
   isControl: boolean;
   /** Its number, or "control". */
@@ -70,7 +76,9 @@ export function judge(overview: Overview, before?: Cluster): Cluster {
     const name = isControl ? "the control kernel" : `kernel ${label}`;
     const owes = kernel.replicas.some((replica) => (replica.committed ?? 0) > (batch ?? 0));
     const movedMs = owes && pace === 0 ? before!.groups[place].movedMs : overview.time_ms;
-    const condition = conditionOf(kernel, overview.time_ms - movedMs > STUCK_MS);
+    const isStuck =
+      ["well", "weak"].includes(kernel.condition) && overview.time_ms - movedMs > STUCK_MS;
+    const condition: Condition = isStuck ? "stuck" : kernel.condition;
     return { ...kernel, replicas, isControl, label, name, batch, pace, movedMs, condition };
   });
   return { ...overview, nodes: overview.nodes.filter((it) => it.standing !== "removed"), groups };
@@ -79,24 +87,15 @@ export function judge(overview: Overview, before?: Cluster): Cluster {
 function markOf(replica: Replica, kernel: Kernel, isBehind: boolean): Mark {
   if (replica.state === "halted") return "halted";
   if (replica.state === "unreachable") return "down";
+  if (replica.obstacle) return replica.obstacle;
   if (replica.node === kernel.leader) return "leads";
   if (replica.state === "catching_up") return "catching";
   return isBehind ? "behind" : "follows";
 }
 
-function conditionOf(kernel: Kernel, isStuck: boolean): Condition {
-  const { replicas, joining, leaving, standbys, leader } = kernel;
-  const voters = replicas.filter((it) => !standbys.includes(it.node) || leaving.includes(it.node));
-  // Midway through a move, either the old group or the new may be the one that counts.
-  const groups = [joining, leaving].map((apart) => voters.filter((it) => !apart.includes(it.node)));
-  const hasMajority = (group: Replica[]) =>
-    2 * group.filter((it) => it.answers).length > group.length;
-  if (!groups.some(hasMajority)) return "lost";
-  if (replicas.some((it) => it.state === "halted")) return "halted";
-  if (leader === null) return "leaderless";
-  if (isStuck) return "stuck";
-  return groups.some((group) => group.every((it) => it.state === "serving")) ? "well" : "weak";
-}
+/** Whether nothing inside it can be read. */
+export const isAway = ({ condition }: JudgedKernel) =>
+  ["sealed", "shut", "lost", "waiting"].includes(condition);
 
 export const haltedIn = ({ groups }: Cluster) =>
   groups.flatMap((kernel) =>

@@ -31,7 +31,7 @@ export function newsBetween(before: Cluster, now: Cluster): News[] {
     const labels = some.map((kernel) => kernel.label);
     if (some.length) tell(tone, `${some[1] ? named("kernel", labels) : some[0].name} ${what}`);
   };
-  const isLost = (kernel: JudgedKernel) => kernel.condition === "lost";
+  const isLost = (kernel: JudgedKernel) => ["lost", "shut", "sealed"].includes(kernel.condition);
   const lost = kernels((is, was) => isLost(is) && !isLost(was));
   const found = kernels((is, was) => !isLost(is) && isLost(was));
   const led = kernels((is, was) => is.leader !== null && is.leader !== was.leader);

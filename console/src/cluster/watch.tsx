@@ -6,7 +6,7 @@ import type { Incident, Overview, Rates, Standing } from "../api/answers";
 import { get } from "../api/client";
 import { askEach, type Query, useQuery } from "../api/query";
 import { useMay } from "../session";
-import { type Cluster, judge } from "./health";
+import { type Cluster, isAway, judge } from "./health";
 import { type News, newsBetween } from "./news";
 
 const PAUSE_MS = 1000;
@@ -72,7 +72,7 @@ function advance(last: Watched | undefined, overview: Overview): Watched {
 /** Like `askEach`, but it does not wait for kernels that are known to have no answer. */
 export async function askKernels<T>(cluster: Cluster, ask: (kernel: number) => Promise<T>) {
   const kernels = cluster.groups.filter((it) => !it.isControl);
-  const away = kernels.filter((it) => it.condition === "lost").map((it) => it.id);
+  const away = kernels.filter(isAway).map((it) => it.id);
   const present = kernels.map((it) => it.id).filter((id) => !away.includes(id));
   const { answers, silent } = await askEach(present, ask);
   return { answers, silent: [...away, ...silent].sort((a, b) => a - b) };

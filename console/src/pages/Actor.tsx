@@ -2,8 +2,8 @@
 
 import { useState } from "preact/hooks";
 import type { Portrait, Snapshot, Standing } from "../api/answers";
-import { path } from "../api/client";
-import { useGet } from "../api/query";
+import { get, path } from "../api/client";
+import { useGet, useQuery } from "../api/query";
 import { Branches } from "../parts/Branches";
 import { Empty, Heading, Loaded, Needs, Panel, Table } from "../parts/Panel";
 import { Line, Value } from "../parts/Value";
@@ -128,15 +128,25 @@ function Stored({ of, from }: { of: Portrait; from: string }) {
         </div>
       )}
       {of.maps.map((map) => (
-        <Rows key={map.name} first={map} from={from} />
+        <Rows key={map.name} first={map} from={from} batch={of.batch} />
       ))}
     </>
   );
 }
 
-function Rows({ first, from }: { first: Portrait["maps"][number]; from: string }) {
+function Rows({
+  first,
+  from,
+  batch,
+}: {
+  first: Portrait["maps"][number];
+  from: string;
+  batch: number;
+}) {
   const [start, setStart] = useState<string | null>(null);
-  const later = useGet<Portrait>(start && from + path`&map=${first.name}&from=${start}`);
+  const page = start && from + path`&map=${first.name}&from=${start}`;
+  // A later page must not be older than the batch that the panel names.
+  const later = useQuery(page && `${page} ${batch}`, (signal) => get<Portrait>(page!, signal));
   const show = ({ rows, next }: typeof first) => (
     <>
       <Table

@@ -2,8 +2,8 @@
 
 import { useState } from "preact/hooks";
 import type { Apps, Json, Method } from "../api/answers";
-import { call, keyFor } from "../api/call";
-import { get, path, Problem } from "../api/client";
+import { call, forgetKey, unsureCalls, unsureKey } from "../api/call";
+import { freshKey, get, path, Problem } from "../api/client";
 import { useGet } from "../api/query";
 import { fieldsOf } from "../parts/Order";
 import { Empty, Loaded, Needs, Panel, Trouble } from "../parts/Panel";
@@ -16,6 +16,8 @@ import { formOf, type Input, jsonOf } from "./form";
 
 type Props = Address & { done: () => void };
 type Answer = { result: Json; result_cbor?: string; request?: string; batch: number };
+/** A repeat has the key of an earlier call whose outcome was unknown. */
+type Sent = { json: string; key?: string; isRepeat?: boolean };
 
 export function CallForm(props: Props) {
   const [apps, mayCall] = [useGet<Apps>("/v1/apps"), useMay("call")];
@@ -60,24 +62,31 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
   const form = formOf(method.argument_schema);
   const [state, setState] = useState<"sending" | Answer | Problem | null>(null);
   const [givenKey, giveKey] = useState("");
-  const [sentKey, setSentKey] = useState("");
+  const [sent, setSent] = useState<Sent | null>(null);
+  const [, redraw] = useState({});
+  const actor = path`/v1/actors/${type}/${id}/`;
+  const target = actor + path`${method.name}`;
   const isView = method.kind === "View";
   const ended = state === "sending" ? null : state;
   // A second click, or a held Enter key, may come after the answer. It must not be a second call.
   const hasRun = !isView && ended !== null && isOutcome(ended);
   const beginAnew = () => {
     setState(null);
-    setSentKey("");
+    setSent(null);
   };
   const submit = async (event: Event) => {
     event.preventDefault();
     setState("sending");
-    const target = path`/v1/actors/${type}/${id}/${method.name}`;
+    setSent(null);
     try {
       const json = jsonOf(form, fieldsOf(event))!;
-      if (isView) return setState(await get<Answer>(target + path`?args=${json}`));
-      const key = givenKey.trim() || keyFor(target, json);
-      setSentKey(key);
+      if (isView) {
+        setSent({ json });
+        return setState(await get<Answer>(target + path`?args=${json}`));
+      }
+      const earlier = unsureKey(target, json);
+      const key = givenKey.trim() || earlier || freshKey();
+      setSent({ json, key, isRepeat: key === earlier });
       setState(await call<Answer>(target, json, key));
       done();
     } catch (problem) {
@@ -87,6 +96,20 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
   return (
     <form class="form" onSubmit={submit} onInput={() => hasRun && beginAnew()}>
       {method.docs && <p class="quiet docs">{method.docs}</p>}
+      {unsureCalls(target)
+        .filter(({ key }) => key !== sent?.key)
+        .map(({ body, key }) => (
+          <div class="trouble" key={key}>
+            <p>
+              This tab has not heard the outcome of a call with <code>{plain(body)}</code>. The same
+              values repeat that call, and make no new one.{" "}
+              <a href={to.key(type, id, key)}>Look it up</a>
+            </p>
+            <button type="button" onClick={() => (forgetKey(actor, key), redraw({}))}>
+              Forget it
+            </button>
+          </div>
+        ))}
       {(form.members ?? [form]).map((input) => (
         <Entry of={input} />
       ))}
@@ -115,6 +138,12 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
         )}
         {ended?.request && <a href={to.request(ended.request)}>Trace this request →</a>}
       </div>
+      {hasRun && sent?.isRepeat && (
+        <p class="trouble" role="status">
+          No new call was made. This is the answer to the earlier one with the same values, which is
+          applied once. For another, press “New call”.
+        </p>
+      )}
       {ended instanceof Problem && (
         <>
           <Trouble problem={ended} />
@@ -123,13 +152,20 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
       )}
       {ended && !(ended instanceof Problem) && (
         <output>
+          {sent?.isRepeat && <span class="quiet">The earlier call: </span>}
           {ended.result_cbor ? <code>cbor {ended.result_cbor}</code> : <Value of={ended.result} />}
           <span class="quiet">as of batch {count(ended.batch)}</span>
         </output>
       )}
-      {sentKey && (
-        <p class="quiet">
-          Sent with the key <a href={to.key(type, id, sentKey)}>{plain(sentKey)}</a>
+      {sent && (
+        <p class="quiet sent">
+          {state === "sending" ? "Sending" : "Sent"} <code>{plain(sent.json)}</code>
+          {sent.key && (
+            <>
+              {" "}
+              with the key <a href={to.key(type, id, sent.key)}>{plain(sent.key)}</a>
+            </>
+          )}
         </p>
       )}
     </form>
@@ -140,7 +176,9 @@ function Arguments({ type, id, method, done }: Props & { method: Method }) {
 const isOutcome = (ended: Answer | Problem) =>
   !(ended instanceof Problem) || !["refused", "unknown"].includes(ended.outcome);
 
-function meaningOf({ outcome, code }: Problem) {
+function meaningOf({ outcome, code, compensated }: Problem) {
+  if (compensated)
+    return "Failed: it ran, and its own undos took its effects back. No node can check that they took all.";
   if (code === "running") return "Running: send it again from here unchanged, to wait for its end.";
   if (outcome !== "unknown" || code !== "key_expired") return MEANINGS[outcome];
   return "Unknown: an earlier attempt may have been saved, too long ago to tell. Sent again, it is a new call.";
@@ -148,7 +186,8 @@ function meaningOf({ outcome, code }: Problem) {
 
 const MEANINGS: Record<string, string> = {
   refused: "Refused: it had no effect.",
-  failed: "Failed: it ran, and left no effect.",
+  failed: "Failed: it ran, and left no effect but what its code chose to keep.",
+  revoked: "Revoked: it was confirmed once, and a forced recovery took it back.",
   stalled: "Stalled: it failed midway, and waits for an operator under Incidents.",
   unknown: "Unknown: it may have been saved. Sent again from here unchanged, it is applied once.",
 };

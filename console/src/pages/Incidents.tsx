@@ -13,6 +13,8 @@ import { count, moment, named, plain, sentence } from "../words";
 import { checked } from "./form";
 
 const SHOWN = 25;
+const UNKNOWN = "None can be shown.";
+const CLOSED = "It is closed for good. No other change is made.";
 const REPEAT = {
   code: "may_repeat",
   name: "accept_repeat",
@@ -45,13 +47,20 @@ export function IncidentsPage() {
               title="Stalled tasks"
               aside="They failed midway: the books may not balance until you act"
             >
-              <List incidents={stalled} isStalled empty="No task has stalled." />
+              <List
+                incidents={stalled}
+                isStalled
+                empty={silent.length > 0 ? UNKNOWN : "No task has stalled."}
+              />
             </Panel>
             <Panel
               title="Dead letters"
               aside="Messages and timers that failed with no caller to tell. They left no effect"
             >
-              <List incidents={letters} empty="There are no dead letters." />
+              <List
+                incidents={letters}
+                empty={silent.length > 0 ? UNKNOWN : "There are no dead letters."}
+              />
             </Panel>
           </>
         )}
@@ -116,55 +125,82 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
     const json = checked(args || "null", "the argument");
     return `{"call":{"type":${type},"id":${id},"method":${name},"args":${json}}}`;
   };
+  const [retry, discard] = [() => '"retry"', () => '"discard"'];
+  const succeed = ({ result }: Record<string, string>) =>
+    `{"succeed":${checked(result, "the result")}}`;
+  const fail = ({ reason }: Record<string, string>) => JSON.stringify({ fail: reason });
+  const unsent =
+    "The call is not sent, and its task goes on, having heard that it may have been carried out.";
+  const remedies = {
+    all: () => [
+      remedy(
+        "Retry",
+        retry,
+        "All calls that this kernel withholds are sent, and it withholds no more.",
+      ),
+      remedy("Discard", discard, "The calls stay withheld, and this notice returns with the next."),
+    ],
+    call: () => [
+      remedy("Retry", retry, "The call is sent. Make sure first that the server has not had it."),
+      remedy(
+        "Succeed",
+        succeed,
+        "The call is not sent, and its task goes on with this as the server’s response.",
+        <Field
+          name="result"
+          label="Response"
+          hint='{"status": 200, "headers": [], "body": "text"}'
+          required
+        />,
+      ),
+      remedy("Fail", fail, unsent, <Field name="reason" label="Reason" required />),
+      remedy("Discard", discard, unsent),
+    ],
+    letter: () => [
+      remedy("Retry", retry, "It is delivered again, after whatever its sender has sent since."),
+      of.holds.length === 0 && remedy("Discard", discard, CLOSED),
+    ],
+    stalled: () => [
+      of.failed_undos[0] &&
+        remedy("Retry undos", retry, "The undo calls that failed are made again."),
+      remedy(
+        "Make a call",
+        owed,
+        "A call that the task still owes is made in its actor’s name, with its rights.",
+        [
+          <Field name="actor" label="Actor" hint="type/id" required />,
+          <Field name="method" label="Method" required />,
+          <Field name="args" label="Argument" hint="JSON" />,
+        ],
+        "administer",
+      ),
+      remedy(
+        "Succeed",
+        succeed,
+        "It is closed, and its client is given this result. Balance the books first." +
+          ofHolds("committed"),
+        <Field name="result" label="Result" hint="JSON" required />,
+      ),
+      remedy(
+        "Fail",
+        fail,
+        "It is closed, and its client is told that it left no effect. Make that true first." +
+          released,
+        <Field name="reason" label="Reason" required />,
+      ),
+      of.holds.length === 0 && remedy("Discard", discard, CLOSED),
+    ],
+  }[of.withheld ?? (isStalled ? "stalled" : "letter")];
   return (
     <article class="incident" aria-label={`Incident ${nameOf(of)}`}>
       <div class="top">
-        <span class={`badge ${isStalled ? "bad" : "warn"}`}>{of.code}</span>
+        <span class={`badge ${isStalled ? "bad" : "warn"}`}>
+          {of.withheld ? "withheld" : of.code}
+        </span>
         <b class="name">{nameOf(of)}</b>
         <span class="quiet">{moment(of.time_ms)} UTC</span>
         <a href={to.request(of.request ?? `${kernel}.${batch}.${position}`)}>Trace →</a>
-        <div class="buttons">
-          {!isStalled &&
-            remedy(
-              "Retry",
-              () => '"retry"',
-              "It is delivered again, after whatever its sender has sent since.",
-            )}
-          {isStalled &&
-            of.failed_undos[0] &&
-            remedy("Retry undos", () => '"retry"', "The undo calls that failed are made again.")}
-          {isStalled && (
-            <>
-              {remedy(
-                "Make a call",
-                owed,
-                "A call that the task still owes is made in its actor’s name, with its rights.",
-                [
-                  <Field name="actor" label="Actor" hint="type/id" required />,
-                  <Field name="method" label="Method" required />,
-                  <Field name="args" label="Argument" hint="JSON" />,
-                ],
-                "administer",
-              )}
-              {remedy(
-                "Succeed",
-                ({ result }) => `{"succeed":${checked(result, "the result")}}`,
-                "It is closed, and its client is given this result. Balance the books first." +
-                  ofHolds("committed"),
-                <Field name="result" label="Result" hint="JSON" required />,
-              )}
-              {remedy(
-                "Fail",
-                ({ reason }) => JSON.stringify({ fail: reason }),
-                "It is closed, and its client is told that it left no effect. Make that true first." +
-                  released,
-                <Field name="reason" label="Reason" required />,
-              )}
-            </>
-          )}
-          {of.holds.length === 0 &&
-            remedy("Discard", () => '"discard"', "It is closed for good. No other change is made.")}
-        </div>
+        <div class="buttons">{remedies()}</div>
       </div>
       <Facts
         of={{

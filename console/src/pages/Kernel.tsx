@@ -1,5 +1,6 @@
 // A kernel: its replicas, what it is busy with, and what operators have done to it.
 
+import { isAway } from "../cluster/health";
 import { useState } from "preact/hooks";
 import type { LogbookEntry, Page, Standing, Traffic } from "../api/answers";
 import { post } from "../api/client";
@@ -71,10 +72,10 @@ function Running({ cluster, id }: { cluster: Cluster; id: number }) {
           name={({ replica }) => <a href={to.node(replica.node)}>Node {replica.node}</a>}
         />
       </Panel>
-      {kernel.condition === "lost" && (
-        <Empty>Without a majority, nothing inside the kernel can be read.</Empty>
+      {isAway(kernel) && (
+        <Empty>While the kernel does not serve, nothing inside it can be read.</Empty>
       )}
-      {kernel.condition !== "lost" && !kernel.isControl && (
+      {!isAway(kernel) && !kernel.isControl && (
         <>
           <Busy kernel={id} />
           <Levers kernel={id} />

@@ -1,6 +1,7 @@
 // A call, found by the idempotency key that its client gave it.
 
 import type { Json } from "../api/answers";
+import { forgetKey } from "../api/call";
 import { get, path, type Problem } from "../api/client";
 import { useQuery } from "../api/query";
 import { Empty, Facts, Heading, Loaded } from "../parts/Panel";
@@ -15,8 +16,10 @@ export function KeyPage({ place: [type, id, key, principal] }: { place: string[]
   const keys = path`/v1/keys/${type}/${id}/`;
   const where = keys + path`${key}` + (principal ? path`?principal=${principal}` : "");
   const lookUp = async (key: string, where: string, signal: AbortSignal) => {
+    const resolve = () => !principal && forgetKey(path`/v1/actors/${type}/${id}/`, key);
     try {
       const call = await get<{ request: string; result?: Json }>(where, signal);
+      if ("result" in call) resolve();
       return {
         key,
         request: call.request,
@@ -25,6 +28,7 @@ export function KeyPage({ place: [type, id, key, principal] }: { place: string[]
     } catch (error) {
       const { request, outcome, message } = error as Problem;
       if (!request) throw error;
+      if (!["refused", "unknown"].includes(outcome)) resolve();
       return { key, request, outcome: `${outcome}: ${plain(message)}` };
     }
   };

@@ -1,11 +1,12 @@
 // The front page: is all well, how fast does it go, and where does everything run?
 
-import type { Cluster } from "../cluster/health";
+import type { Concern } from "../api/answers";
+import { type Cluster, isAway } from "../cluster/health";
 import { useIncidents, useWatched, type Watched } from "../cluster/watch";
 import { Chart } from "../parts/Chart";
 import { Empty, Loaded, Needs, Panel } from "../parts/Panel";
 import { to } from "../places";
-import { clock, count, plain, plural, wait } from "../words";
+import { clock, count, plain, plural, sentence, wait } from "../words";
 import { Cards, fitsMatrix, Legend, Matrix, NodeGrid } from "./Placement";
 import { Sites } from "./Sites";
 
@@ -59,7 +60,7 @@ function Wall({ cluster, samples, news }: Watched) {
           {isSmall ? <Matrix cluster={cluster} /> : <Cards cluster={cluster} />}
         </Panel>
         <div class="stack">
-          {cluster.sites.length > 1 && <Sites sites={cluster.sites} />}
+          {cluster.sites[0] && <Sites sites={cluster.sites} />}
           {!isSmall && <NodeGrid cluster={cluster} />}
           <Panel title="What has changed" aside="since this page opened">
             {news.length === 0 && <Empty>Nothing. Elections, outages and halts appear here.</Empty>}
@@ -78,30 +79,27 @@ function Wall({ cluster, samples, news }: Watched) {
 }
 
 function Verdict({ cluster }: { cluster: Cluster }) {
-  const { groups, nodes } = cluster;
-  const { stalled = [], paused = [] } = useIncidents().data ?? {};
-  const having = (...conditions: string[]) =>
-    groups.filter((kernel) => conditions.includes(kernel.condition));
+  const { groups, nodes, concerns } = cluster;
+  const incidents = useIncidents().data;
+  const { stalled = [], paused = [], silent = [] } = incidents ?? {};
   const replicas = groups.flatMap((kernel) => kernel.replicas);
   const marked = (mark: string) => replicas.filter((it) => it.mark === mark).length;
   const down = nodes.filter((node) => !node.up).length;
-  const lost = having("lost");
-  const verdicts: [number, string, (number: number) => string][] = [
-    [lost.filter((it) => !it.isControl).length, "bad", (it) => `${plural(it, "kernel")} stopped`],
-    [lost.length, "bad", () => "Control stopped"],
-    [marked("halted"), "bad", (it) => `${plural(it, "replica")} halted`],
-    [having("stuck").length, "bad", (it) => `${plural(it, "kernel")} stuck`],
-    [having("leaderless").length, "warn", (it) => `${plural(it, "kernel")} electing`],
-    [down, "warn", (it) => `${plural(it, "node")} down`],
-    [stalled.length, "warn", (it) => `${plural(it, "task")} stalled`],
-    [paused.length, "warn", (it) => `${plural(it, "vat")} paused`],
-    [having("weak").length, "warn", () => "Catching up"],
-    [marked("behind"), "warn", (it) => `${plural(it, "replica")} behind`],
-    [1, "good", () => "All is well"],
+  const counted = (grave: boolean, number: number, noun: string, state: string): Concern[] =>
+    number > 0 ? [{ grave, title: `${plural(number, noun)} ${state}`, details: [] }] : [];
+  const stuck = groups.filter((it) => it.condition === "stuck");
+  const [worst] = [
+    ...concerns.filter((it) => it.grave),
+    ...counted(true, stuck.length, "kernel", "stuck"),
+    ...concerns.filter((it) => !it.grave),
+    ...counted(false, stalled.length, "task", "stalled"),
+    ...counted(false, paused.length, "vat", "paused"),
+    ...counted(false, marked("behind"), "replica", "behind"),
+    ...counted(false, silent.length, "kernel", "not heard"),
   ];
-  const [number, tone, say] = verdicts.find(([number]) => number > 0)!;
+  const tone = worst ? (worst.grave ? "bad" : "warn") : incidents ? "good" : "plain";
   const serving = groups.filter(
-    (it) => !it.isControl && !["lost", "stuck"].includes(it.condition) && it.leader !== null,
+    (it) => !it.isControl && !isAway(it) && !stuck.includes(it) && it.leader !== null,
   );
   const shares: [string, number, number][] = [
     ["kernels serve", serving.length, cluster.kernels.length],
@@ -111,9 +109,9 @@ function Verdict({ cluster }: { cluster: Cluster }) {
   return (
     <section class={`panel tile verdict tone-${tone}`} aria-label="Health">
       <h2>Health</h2>
-      <p class="figure">{say(number)}</p>
+      <p class="figure">{worst?.title ?? (incidents ? "All is well" : "Asking every kernel")}</p>
       <p class="quiet">
-        {cluster.outage && "Too many nodes are down for replicas to be moved. "}
+        {worst?.details[0] && `${sentence(plain(worst.details[0].replace("\n ", ";")))}. `}
         {paused[0] && "Paused: "}
         {paused.slice(0, PAUSES_NAMED).map(({ kernel, vat }) => (
           <>

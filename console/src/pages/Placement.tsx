@@ -4,7 +4,7 @@
 // What is well is grey and blue, so that any other colour means something. No mark relies on colour alone.
 
 import type { Node } from "../api/answers";
-import { type Cluster, CONDITIONS, haltedIn, MARKS } from "../cluster/health";
+import { type Cluster, CONDITIONS, haltedIn, MARKS, WORDS } from "../cluster/health";
 import type { JudgedKernel, JudgedReplica } from "../cluster/health";
 import { Panel } from "../parts/Panel";
 import { to } from "../places";
@@ -24,7 +24,7 @@ export const Legend = () => (
 );
 
 export const Marked = ({ of }: { of: JudgedReplica }) => (
-  <span class={`mark pill ${of.mark}`}>{MARKS[of.mark]}</span>
+  <span class={`mark pill ${of.mark}`}>{WORDS[of.mark]}</span>
 );
 
 export const Condition = ({ of }: { of: JudgedKernel }) => (
@@ -34,7 +34,7 @@ export const Condition = ({ of }: { of: JudgedKernel }) => (
 const paceOf = ({ pace }: JudgedKernel) => (pace === null ? "–" : pace ? count(pace) : "idle");
 
 const describe = ({ node, mark, lag }: JudgedReplica) =>
-  `node ${node} ${MARKS[mark]}${lag ? `, ${count(lag)} batches behind` : ""}`;
+  `node ${node} ${WORDS[mark]}${lag ? `, ${count(lag)} batches behind` : ""}`;
 
 export function Matrix({ cluster }: { cluster: Cluster }) {
   const cell = (kernel: JudgedKernel, node: Node) => {
@@ -42,7 +42,7 @@ export function Matrix({ cluster }: { cluster: Cluster }) {
     return (
       replica && (
         <span class={`mark cell ${replica.mark}`} title={describe(replica)}>
-          {MARKS[replica.mark]} {!!replica.lag && <small>−{count(replica.lag)}</small>}
+          {WORDS[replica.mark]} {!!replica.lag && <small>−{count(replica.lag)}</small>}
         </span>
       )
     );

@@ -2,7 +2,7 @@
 
 import type { Site } from "../api/answers";
 import { Panel, Table } from "../parts/Panel";
-import { plain } from "../words";
+import { plain, sentence } from "../words";
 
 export function Sites({ sites }: { sites: Site[] }) {
   return (
@@ -16,16 +16,9 @@ export function Sites({ sites }: { sites: Site[] }) {
           plain(site.name),
           `${site.up} of ${site.nodes}`,
           site.standby ? "Standby" : site.leads,
-          verdict(site, sites),
+          sentence(plain(site.verdict)),
         ]}
       </Table>
     </Panel>
   );
-}
-
-function verdict({ lost, up, standby, needed }: Site, sites: Site[]) {
-  if (lost) return "It is lost";
-  if (up === 0) return "It is down";
-  if (needed) return `No: ${plain(needed)}`;
-  return !standby && sites.some((it) => it.standby && !it.lost) ? "Yes, by a promotion" : "Yes";
 }

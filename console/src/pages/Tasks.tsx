@@ -42,7 +42,7 @@ interface Task {
   wait_count: number;
 }
 
-type Page = { tasks: Task[]; next: string | null; silent_kernels: number[] };
+type Page = { tasks: Task[]; next: string | null; silent_kernels: number[]; only_own: boolean };
 
 export function TasksPage() {
   const { after, buttons } = usePages();
@@ -54,15 +54,24 @@ export function TasksPage() {
       </div>
       <Panel title="Waiting handlers, oldest first" aside={buttons(page.data?.next)}>
         <Loaded query={page} doing="Asking every kernel">
-          {({ tasks, silent_kernels }) => (
+          {({ tasks, silent_kernels, only_own }) => (
             <>
               {silent_kernels.length > 0 && (
-                <p class="trouble">{sentence(named("kernel", silent_kernels))} did not answer.</p>
+                <p class="trouble">
+                  {sentence(named("kernel", silent_kernels))} did not answer, so there may be more.
+                </p>
+              )}
+              {only_own && (
+                <p class="trouble">
+                  Your token shows only the handlers of your own requests, within its scopes.
+                </p>
               )}
               <Table
                 columns={["Actor", "Method", "Began (UTC)", "Waits since", "For", ""]}
                 rows={tasks}
-                empty="No handler waits."
+                empty={
+                  only_own || silent_kernels.length > 0 ? "None can be shown." : "No handler waits."
+                }
               >
                 {(task) => [
                   <a href={to.actor(task.actor)}>{plain(task.actor)}</a>,

@@ -16,7 +16,16 @@ export function Alarms() {
   const cluster = data?.cluster;
   const halted = cluster ? haltedIn(cluster) : [];
   const lost = cluster?.groups.filter((kernel) => kernel.condition === "lost") ?? [];
-  const words = [problem && "NO CONTACT", halted[0] && "HALTED", lost[0] && "NO MAJORITY"];
+  const stuck = cluster?.groups.filter((kernel) => kernel.condition === "stuck") ?? [];
+  // Halts and lost majorities have no details, since they are told kernel by kernel.
+  const grave = cluster?.concerns.filter((it) => it.grave && it.details[0]) ?? [];
+  const words = [
+    problem && "NO CONTACT",
+    halted[0] && "HALTED",
+    lost[0] && "NO MAJORITY",
+    stuck[0] && "STUCK",
+    ...grave.map((it) => it.title.toUpperCase()),
+  ];
   const title = [...words.filter(Boolean), "Crankworks"].join(" · ");
   useEffect(() => void (document.title = title), [title]);
   if (!cluster) return null;
@@ -45,6 +54,31 @@ export function Alarms() {
               Use node {node.id}
             </a>
           ))}
+        </div>
+      )}
+      {grave.map(({ title, details }) => (
+        <div class="alarm" role="alert" key={title}>
+          <strong>{title}</strong>
+          <p>{sentence(plain(details[0]))}</p>
+        </div>
+      ))}
+      {stuck[0] && (
+        <div class="alarm" role="alert">
+          <strong>Stuck</strong>
+          <p>
+            <b>
+              {sentence(
+                stuck[1]
+                  ? named(
+                      "kernel",
+                      stuck.map((it) => it.label),
+                    )
+                  : stuck[0].name,
+              )}
+            </b>{" "}
+            released nothing for ten seconds.
+          </p>
+          <a href={to.kernel(stuck[0].id)}>Inspect</a>
         </div>
       )}
       {halted.slice(0, SHOWN_MAX).map(({ kernel, replica }, place) => (

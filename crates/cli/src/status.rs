@@ -3,15 +3,13 @@
 //! A small cluster is shown whole. In a large one what is well is only counted, so that what is not
 //! still fits on a screen.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::io::IsTerminal;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use crank_client::Method;
-use crank_client::api::{Cluster, Kernel, Node, Replica, ReplicaState, StuckStream};
-use crank_node::rejoin::REMEDY;
+use crank_client::api::{Cluster, Kernel, Node, Replica, ReplicaState};
 use serde_json::{Value, json};
 
 use crate::operate::sites;
@@ -71,7 +69,7 @@ impl Options {
 
 impl fmt::Display for Tables<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Cluster { nodes, kernels, control, outage, rules, latest_rules, .. } = self.cluster;
+        let Cluster { nodes, kernels, control, concerns, .. } = self.cluster;
         let rows =
             self.worth_showing(nodes, |node| u8::from(state(node) != "up") + u8::from(!node.up));
         let rows = rows.into_iter().map(|node| self.node_row(node));
@@ -92,9 +90,9 @@ impl fmt::Display for Tables<'_> {
         let troubled = replicas(ReplicaState::Halted).chain(replicas(ReplicaState::CatchingUp));
         let troubles = troubled.filter_map(|(kernel, replica)| trouble(kernel, replica));
         self.list(out, "", troubles.chain(self.cluster.all_kernels().filter_map(unrest)))?;
-        self.list(out, "", self.cluster.all_kernels().flat_map(stuck_streams))?;
-        self.list(out, "", self.cluster.all_kernels().flat_map(overloads))?;
-        self.list(out, "", nodes.iter().filter_map(unrenewed))?;
+        for concern in concerns {
+            self.list(out, "", concern.details.iter().cloned())?;
+        }
 
         let all = self.cluster.all_kernels().map(|kernel| kernel.replicas.len()).sum::<usize>();
         writeln!(
@@ -115,25 +113,6 @@ impl fmt::Display for Tables<'_> {
                      nothing heals, joins or moves"
                 ),
             }?;
-        }
-        let awaited = BTreeSet::from_iter(self.cluster.all_kernels().flat_map(awaited_nodes));
-        if !awaited.is_empty() {
-            let nodes = Vec::from_iter(awaited.iter().map(u64::to_string)).join(" ");
-            writeln!(
-                out,
-                "some kernels wait for nodes that are down, though a majority is up\n  start \
-                 those, or give up their disks with: crank nodes lost {nodes}"
-            )?;
-        }
-        if *outage {
-            writeln!(out, "so many nodes are down that none is healed around; bring them back")?;
-        }
-        if rules < latest_rules {
-            writeln!(
-                out,
-                "the upgrade is not finished: the kernels run under rules {rules}, which have known \
-                 bugs\n  once every node is upgraded, switch with: crank rules {latest_rules}"
-            )?;
         }
         Ok(())
     }
@@ -179,25 +158,6 @@ fn state(node: &Node) -> &'static str {
     }
 }
 
-fn unrenewed(node: &Node) -> Option<String> {
-    let left = humantime::format_duration(Duration::from_secs(node.certificate_left_s?));
-    Some(format!(
-        "the certificate of node {} expires in {left}, and no seed with the authority's key has renewed it, or else the authority itself expires then",
-        node.id
-    ))
-}
-
-/// The nodes that are down, if a kernel waits for them although most of its replicas are there.
-fn awaited_nodes(Kernel { leader, replicas, standbys, .. }: &Kernel) -> Vec<u64> {
-    let replicas = Vec::from_iter(replicas.iter().filter(|it| !standbys.contains(&it.node)));
-    let down = replicas.iter().filter(|it| it.state == ReplicaState::Unreachable);
-    let down = Vec::from_iter(down.map(|it| it.node));
-    let says_so = |it: &Replica| it.reason.as_ref().is_some_and(|it| it.contains(REMEDY));
-    let waits =
-        leader.is_none() && 2 * down.len() < replicas.len() && replicas.into_iter().any(says_so);
-    if waits { down } else { Vec::new() }
-}
-
 /// How much attention a kernel needs: most without a leader, and then by its replicas that do not serve.
 fn gravity(kernel: &Kernel) -> u8 {
     let lacking = kernel.replicas.iter().filter(|it| it.state != ReplicaState::Serving).count();
@@ -229,19 +189,6 @@ fn unrest(kernel: &Kernel) -> Option<String> {
     } else {
         (wanted.len() != *size).then(|| format!("kernel {id} waits to have {size} replicas"))
     }
-}
-
-fn stuck_streams(Kernel { id, replicas, .. }: &Kernel) -> impl Iterator<Item = String> {
-    replicas.iter().flat_map(|replica| &replica.stuck_streams).map(
-        move |StuckStream { to, reason }| {
-            format!("messages from kernel {id} to kernel {to} are stuck: {reason}")
-        },
-    )
-}
-
-fn overloads(Kernel { id, replicas, .. }: &Kernel) -> impl Iterator<Item = String> {
-    let reasons = replicas.iter().filter_map(|replica| replica.overload.as_ref());
-    reasons.map(move |reason| format!("kernel {id} is overloaded: {reason}"))
 }
 
 /// Why a replica that can be reached does not serve.
@@ -314,19 +261,11 @@ mod tests {
     }
 
     #[test]
-    fn a_stuck_stream_is_shown_though_every_replica_serves() {
-        let mut cluster = cluster(64, 0);
-        let stuck = StuckStream { to: 9, reason: "no leader answers".into() };
-        cluster.kernels[40].replicas[2].stuck_streams.push(stuck);
-        let line = "messages from kernel 40 to kernel 9 are stuck: no leader answers";
+    fn a_concern_is_shown_though_every_replica_serves() {
+        let (mut cluster, line) = (cluster(64, 0), "kernel 40 is overloaded: it refuses 9");
+        let (title, details) = (String::new(), vec![line.to_owned()]);
+        cluster.concerns.push(crank_client::api::Concern { grave: false, title, details });
         assert!(shown(&cluster, ROWS_MAX).contains(line));
-    }
-
-    #[test]
-    fn an_overload_is_shown_though_every_replica_serves() {
-        let mut cluster = cluster(64, 0);
-        cluster.kernels[40].replicas[2].overload = Some("it refuses 9 requests a second".into());
-        assert!(shown(&cluster, ROWS_MAX).contains("kernel 40 is overloaded: it refuses 9"));
     }
 
     #[test]

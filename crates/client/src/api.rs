@@ -95,6 +95,20 @@ pub struct Cluster {
     /// The latest version that the answering node knows.
     #[serde(default)]
     pub latest_rules: u8,
+    /// All that is not well, the gravest first.
+    #[serde(default)]
+    pub concerns: Vec<Concern>,
+}
+
+/// Something that is not well in a [`Cluster`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Concern {
+    /// Whether something has stopped.
+    pub grave: bool,
+    /// A few words, such as "2 nodes down".
+    pub title: String,
+    /// What the lists of nodes, sites and kernels do not show, and what mends it.
+    pub details: Vec<String>,
 }
 
 /// One site of a [`Cluster`].
@@ -119,6 +133,8 @@ pub struct Site {
     pub standby: bool,
     /// Why the cluster cannot do without it just now, if it cannot.
     pub needed: Option<String>,
+    /// Whether it may be lost now and what that would cost, in words.
+    pub verdict: String,
 }
 
 /// One node of a [`Cluster`].

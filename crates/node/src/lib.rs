@@ -64,6 +64,6 @@ pub use replica::Outbound;
 pub use run::{Ran, Run};
 pub use shard::{Shard, Shards};
 pub use speed::Usage;
-pub use status::{ReplicaState, ReplicaStatus, StuckStream};
+pub use status::{Obstacle, ReplicaState, ReplicaStatus, StuckStream};
 pub use tally::Tally;
 pub use timing::{LONGEST_HOLD, Timing, longest_hold};

@@ -231,7 +231,7 @@ impl Node {
                 *reason += " (this node's disk is short of room)";
             }
             if self.is_sealed && status.state != crate::ReplicaState::Halted {
-                let reason = "sealed, until `crank recover` is run again with --accept".to_owned();
+                let reason = crate::status::SEALED.to_owned();
                 (status.state, status.leader, status.reason) =
                     (crate::ReplicaState::CatchingUp, None, Some(reason));
                 (status.answers, status.shut) = (false, true);

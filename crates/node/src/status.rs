@@ -53,6 +53,34 @@ pub struct ReplicaStatus {
     pub overload: Option<String>,
 }
 
+/// Why a replica that is said to be catching up will not do so by itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// `crank recover` has sealed its node.
+    Sealed,
+    /// See [`ReplicaStatus::shut`].
+    Shut,
+    /// It does not hear its group, or is not heard.
+    CutOff,
+}
+
+/// The reason that a sealed replica gives.
+pub(crate) const SEALED: &str = "sealed, until `crank recover` is run again with --accept";
+/// The advice in the reason of one that is cut off.
+pub(crate) const MEND: &str = "mend the link";
+
+impl ReplicaStatus {
+    /// What keeps it from serving, if that takes an operator.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        match self.reason.as_deref().filter(|_| self.state == ReplicaState::CatchingUp)? {
+            SEALED => Some(Obstacle::Sealed),
+            _ if self.shut => Some(Obstacle::Shut),
+            reason => reason.contains(MEND).then_some(Obstacle::CutOff),
+        }
+    }
+}
+
 /// Messages that wait for another kernel.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StuckStream {

@@ -107,48 +107,15 @@ async fn list(remote: &Remote, report: Report) -> Result<()> {
 }
 
 /// One line for each, below a heading.
-pub fn table(cluster @ Cluster { sites, .. }: &Cluster) -> String {
+pub fn table(Cluster { sites, .. }: &Cluster) -> String {
     let width = sites.iter().map(|site| site.name.len()).fold(4, usize::max);
     let row = |site: &Site| {
-        let Site { name, nodes, up, seats, leads, .. } = site;
+        let Site { name, nodes, up, seats, leads, verdict, .. } = site;
         let seats = if site.standby { format!("{seats} standby") } else { seats.to_string() };
         let up = format!("{up} of {nodes}");
-        format!("{name:<width$}  {up:<10}  {seats:<9}  {leads:<5}  {}\n", verdict(cluster, site))
+        format!("{name:<width$}  {up:<10}  {seats:<9}  {leads:<5}  {verdict}\n")
     };
     let heading =
         format!("{:<width$}  nodes up    replicas   leads  may it be lost now?\n", "site");
     [heading].into_iter().chain(sites.iter().map(row)).chain(["\n".to_owned()]).collect()
-}
-
-fn verdict(cluster: &Cluster, Site { name, up, lost, standby, needed, .. }: &Site) -> String {
-    let needs_promotion = !standby && cluster.sites.iter().any(|it| it.standby && !it.lost);
-    let voters = cluster.control.iter().flat_map(|kernel| &kernel.wanted);
-    let is_up = |id: &&u64| cluster.nodes.iter().any(|node| node.id == **id && node.up);
-    let sees_most = 2 * voters.clone().filter(is_up).count() > voters.count();
-    match needed {
-        _ if *lost && *up > 0 => {
-            format!("it is LOST, but answers; take it back with: crank sites back {name}")
-        }
-        _ if *lost => "it is LOST".to_owned(),
-        _ if *up == 0 && needs_promotion => {
-            format!(
-                "it is DOWN, or cut off; if it is gone for good: crank recover --dead site:{name}"
-            )
-        }
-        _ if *up == 0 && !sees_most => {
-            "it does not answer, but the node that was asked may be the one that is cut off"
-                .to_owned()
-        }
-        _ if *up == 0 => format!("it is DOWN; to go on without it: crank sites lost {name}"),
-        Some(why) => format!("NO: {why}"),
-        None if needs_promotion => match cluster.max_lag_ms {
-            Some(0) => "yes, by a promotion that loses nothing".to_owned(),
-            Some(ms) => format!("yes, by a promotion that loses {ms} ms at most"),
-            None => "yes, by a promotion that loses whatever the standbys lack".to_owned(),
-        },
-        None if *standby && cluster.max_lag_ms.is_some() => {
-            format!("yes, but requests then wait for: crank sites lost {name}")
-        }
-        None => "yes".to_owned(),
-    }
 }

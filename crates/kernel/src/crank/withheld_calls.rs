@@ -24,6 +24,19 @@ use crate::{Code, Fault, Fetch, Incident, Outcome, Problem, Remedy};
 
 /// How much of a URL or a body an incident shows.
 const SHOWN_CHARACTERS_MAX: usize = 400;
+/// How the words of the notice begin, and those of a withheld call's incident.
+const NOTICE: &str = "this kernel withholds each call to the outside";
+const CALL: &str = "this waits for a call to the outside that was not sent";
+
+impl Incident {
+    /// `all` for the notice, and `call` for a withheld call. Their remedies differ from those of a task that has stalled.
+    pub fn withheld(&self) -> Option<&'static str> {
+        let is_so = |words| {
+            self.failure.kind == FailureKind::Stalled && self.failure.message.starts_with(words)
+        };
+        [(NOTICE, "all"), (CALL, "call")].into_iter().find(|it| is_so(it.0)).map(|it| it.1)
+    }
+}
 
 impl Crank<'_> {
     /// The request of a call, if that must be withheld. One that only reads, or that has a key of its own, is safe to repeat.
@@ -60,9 +73,11 @@ impl Crank<'_> {
         let has_notice = matches!(self.state.restores.withholding, Withholding::Noticed(number)
             if self.state.incidents.find(number).is_some());
         if !has_notice {
-            let words = "this kernel withholds each call to the outside that the cluster may have made in batches that are \
+            let words = format!(
+                "{NOTICE} that the cluster may have made in batches that are \
                  lost; once you know that no further call can repeat one of those, retry this with \
-                 --accept-repeat, which sends all that are withheld and withholds no more".to_owned();
+                 --accept-repeat, which sends all that are withheld and withholds no more"
+            );
             let notice = self.incident_for_attention(task, words)?;
             self.state.restores.withholding = Withholding::Noticed(notice.number);
             let (invocation, sender, origin) = (None, None, Origin::default());
@@ -70,7 +85,7 @@ impl Crank<'_> {
         }
         let (key, line) = (fetch.key, format!("{method} {url}"));
         let words = format!(
-            "this waits for a call to the outside that was not sent, since the cluster may have made it under \
+            "{CALL}, since the cluster may have made it under \
              another key than {key}; if the server has not had it, retry this with --accept-repeat, and \
              otherwise have this succeed with the server's response: \
              {line:.SHOWN_CHARACTERS_MAX$} {body:.SHOWN_CHARACTERS_MAX$}"

@@ -10,6 +10,7 @@ use crate::NodeId;
 use crate::context::Context;
 use crate::message::{ReleaseNotice, Speech, StatusReport};
 use crate::routes::Leader;
+use crate::status::MEND;
 use crate::way::Way;
 
 /// The most hashes in one report: far more than a leader has batches in flight.
@@ -151,7 +152,7 @@ impl Replica {
     /// Why its group cannot count on this replica, and what mends that. Whatever it was last told is then out of date.
     pub(super) fn out_of_touch(&self, cx: &Context) -> Option<String> {
         if self.has_long_heard_no_leader(cx) {
-            let remedy = "; start the replicas that are down, or mend the links to them";
+            let remedy = &format!("; start the replicas that are down, or {MEND}s to them");
             Some(self.why_leaderless() + if self.members.demoted.is_none() { remedy } else { "" })
         } else if self.attendance.has_just_woken(cx)
             && !self.members.is_quorum(|it| it == cx.config.me)
@@ -161,7 +162,7 @@ impl Replica {
             self.role
                 .following()
                 .is_some_and(|following| following.is_unheard)
-                .then(|| "its leader does not hear it; mend the link between the two".into())
+                .then(|| format!("its leader does not hear it; {MEND} between the two"))
         }
     }
 

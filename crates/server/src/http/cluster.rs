@@ -18,10 +18,10 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::error::ApiError;
+use super::health::{Health, JudgedKernel};
 use super::identity::ClusterId;
 use super::route::{Route, list_of, number, object, shared, text};
 use super::{ApiState, Author, Shared};
-use crate::cluster::control::sightings;
 use crate::cluster::desk::{Permit, Question, Response};
 use crate::cluster::survey::Survey;
 use crate::timeouts::http_cluster::SURVEY_LIMIT_MIN;
@@ -37,10 +37,12 @@ pub fn schema() -> Value {
     let kernel = object(json!({
         "id": number(), "leader": leader, "replicas": list_of(shared("Replica")), "size": number(),
         "wanted": nodes, "joining": nodes, "leaving": nodes, "former": nodes, "standbys": nodes, "pinned": switch,
+        "condition": {"enum": ["sealed", "shut", "lost", "waiting", "halted", "leaderless", "weak", "well"]},
     }));
     object(json!({
         "id": text(), "name": text(), "lineage": text(), "version": number(), "outage": switch,
         "rules": number(), "latest_rules": number(),
+        "concerns": list_of(object(json!({"grave": switch, "title": text(), "details": list_of(text())}))),
         "sites": list_of(super::sites::schema()), "round_trip_ms": number(), "max_lag_ms": {"type": ["integer", "null"]},
         "nodes": list_of(node), "kernels": list_of(kernel.clone()), "control": kernel,
     }))
@@ -81,8 +83,8 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
         }
         node
     };
-    let mut kernels: Vec<_> =
-        map.groups().map(|(kernel, group)| describe_kernel(survey, map, kernel, group)).collect();
+    let health = Health::of(survey, map);
+    let mut kernels = Vec::from_iter(health.kernels.iter().map(|it| describe_kernel(survey, it)));
     let control = kernels.pop();
     let round_trips = survey.nodes().flat_map(|(_, replicas)| replicas).map(|it| it.round_trip_ms);
     json!({
@@ -93,7 +95,8 @@ pub fn describe_surveyed(survey: &Survey, map: &Map) -> Value {
         "outage": is_outage(map, |node| survey.is_up(node)),
         "rules": map.policy().rules,
         "latest_rules": crank_kernel::RULES,
-        "sites": map.site_reports(&sightings(survey)),
+        "sites": health.sites(),
+        "concerns": health.concerns(),
         "max_lag_ms": map.site_policy().max_lag_ms,
         "round_trip_ms": round_trips.max().unwrap_or(0),
         "nodes": map.nodes().map(node).collect::<Value>(),
@@ -180,27 +183,14 @@ pub fn no_replica(node: NodeId, kernel: KernelId) -> ApiError {
     ApiError::refused(StatusCode::NOT_FOUND, "no_replica", detail)
 }
 
-fn describe_kernel(survey: &Survey, map: &Map, kernel: KernelId, group: &Group) -> Value {
+fn describe_kernel(survey: &Survey, judged: &JudgedKernel<'_>) -> Value {
+    let JudgedKernel { id: kernel, group, leader, standbys, replicas } = judged;
     let Group { wanted, joining, leaving, former, size, pinned, .. } = group;
-    let has_left = |node| {
-        leaving.contains(&node) && survey.is_up(node) && survey.replica(node, kernel).is_none()
-    };
-    let mut holders: Vec<_> = group.holders().filter(|&node| !has_left(node)).collect();
-    let standbys = map.standbys(kernel).nodes;
-    holders.extend(&standbys);
-    let leader = survey.leader(kernel, &holders);
-    // The furthest log that is left may be a former member's, or need the votes of some.
-    let nodes = survey.nodes().map(|(node, _)| node).filter(|_| leader.is_none());
-    for (node, replica) in nodes.filter_map(|it| Some((it, survey.replica(it, kernel)?))) {
-        holders.extend(replica.voters.iter().chain([&node]));
-    }
-    holders.sort();
-    holders.dedup();
-    let replicas = holders.iter().map(|&node| describe_replica(survey, node, kernel));
+    let replicas = replicas.iter().map(|&(node, _)| describe_replica(survey, node, *kernel));
     json!({
         "id": kernel, "leader": leader, "replicas": replicas.collect::<Value>(),
         "size": size, "wanted": wanted, "joining": joining, "leaving": leaving, "former": former,
-        "standbys": standbys, "pinned": pinned,
+        "standbys": standbys, "pinned": pinned, "condition": judged.condition(),
     })
 }
 
@@ -219,6 +209,7 @@ fn describe_replica(survey: &Survey, node: NodeId, kernel: KernelId) -> Value {
         "batch": replica.batch,
         "hash": replica.hash.to_string(),
         "reason": replica.reason,
+        "obstacle": replica.obstacle(),
         "answers": replica.answers,
         "diverged_at": replica.diverged_at,
         "term": replica.term,

@@ -201,6 +201,7 @@ fn describe_incident(incident: &Incident) -> Members {
         ("unsent_undos", all(if incident.has_unsent_undos { &incident.undos } else { &[] })),
         ("holds", raw(Vec::from_iter(incident.holds.iter().map(changes)))),
         ("repairs", raw(Vec::from_iter(incident.repairs.iter().map(repair)))),
+        ("withheld", raw(incident.withheld())),
         ("dropped", raw(incident.dropped)),
     ])
 }

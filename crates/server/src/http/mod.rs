@@ -19,6 +19,7 @@ mod first_receipt;
 mod full_kernels;
 mod gathering;
 mod guard;
+mod health;
 mod history;
 mod identity;
 mod incidents;

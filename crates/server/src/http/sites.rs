@@ -10,6 +10,7 @@ use crank_trust::Need;
 use serde_json::{Value, json};
 
 use super::directives::Answered;
+use super::health::sees_most;
 use super::nodes::give_up_disks;
 use super::route::{Route, number, object, text};
 use super::{ApiState, Author, Shared};
@@ -24,7 +25,7 @@ pub fn schema() -> Value {
     object(json!({
         "name": text(), "nodes": number(), "up": number(), "seats": number(), "leads": number(),
         "moves": number(), "lost": {"type": "boolean"}, "standby": {"type": "boolean"},
-        "needed": {"type": ["string", "null"]},
+        "verdict": text(), "needed": {"type": ["string", "null"]},
     }))
 }
 
@@ -60,6 +61,7 @@ async fn lose(State(api): Shared, by: Author, name: Name) -> Answered {
     map.set_site_policy(declare)?;
     let nodes = nodes_of(&map, &name)?;
     match nodes.iter().find(|&&node| survey.is_up(node)) {
+        // The order could not be saved, and would only bar nodes that may be serving.
         None if !sees_most(&map, &survey) => {
             let detail = "most of the control kernel's nodes do not answer this node, which may itself be \
                           cut off; ask one in another site, or bring more nodes back";
@@ -108,12 +110,6 @@ async fn amend(
 
 async fn survey(api: &ApiState) -> Survey {
     api.surveyor.ask_all(&api.peers, SURVEY_PATIENCE).await
-}
-
-/// Otherwise the order could not be saved, and would only bar nodes that may be serving.
-fn sees_most(map: &Map, survey: &Survey) -> bool {
-    let voters = map.group(map.control()).map_or(&[][..], |group| &group.wanted);
-    2 * voters.iter().filter(|&&node| survey.is_up(node)).count() > voters.len()
 }
 
 fn nodes_of(map: &Map, name: &str) -> Result<Vec<NodeId>, Problem> {

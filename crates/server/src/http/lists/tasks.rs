@@ -38,7 +38,7 @@ pub fn route() -> Route {
         "waiting_since_ms": number(), "failing": {"type": "boolean"}, "waits": list_of(wait),
         "wait_count": number(), "cancelling": {"type": "boolean"},
     }));
-    let page = json!({"tasks": list_of(task), "next": any, "silent_kernels": list_of(number())});
+    let page = json!({"tasks": list_of(task), "next": any, "silent_kernels": list_of(number()), "only_own": {"type": "boolean"}});
     Route::get("/v1/tasks", Need::Token, list)
         .named("tasks", "List the handlers that wait. A client sees those of its own requests")
         .query("after", text())
@@ -81,7 +81,9 @@ async fn list(State(api): Shared, pass: Pass, given: Given<Parameters>) -> Answe
     page.retain(|(_, task)| may_see(&pass, &task.handler));
     let callees = find_callees((&api, &pass), &page).await?;
     let tasks = page.iter().map(|([_, kernel, _], task)| describe(&pass, *kernel, task, &callees));
-    Ok(Json(json!({"tasks": tasks.collect::<Value>(), "next": next, "silent_kernels": silent})))
+    Ok(Json(
+        json!({"tasks": tasks.collect::<Value>(), "next": next, "silent_kernels": silent, "only_own": principal.is_some()}),
+    ))
 }
 
 fn may_see(pass: &Pass, (actor, method): &(ActorId, String)) -> bool {
