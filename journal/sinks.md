@@ -18,7 +18,16 @@ Runs on disk are sorted by recipient, so each page of a wide feed unpacks a whol
 ## Postgres
 
 A batch and its cursor are one transaction, and the cursor moves by compare-and-set. That one rule covers a crash of either side, a commit whose answer is lost, a database that goes back in time, and two sinks at once.
-A retracted row moves to a second table. A flag would have made the plainest `sum` wrong. `data` is `json`, since `jsonb` refuses `\u0000`, and one such event would stop the sink for good.
+A retracted row moves to a second table. A flag would have made the plainest `sum` wrong. `data` is `json`, since `jsonb` refuses `\u0000`. **That was a wrong guess:** `json` stores it, and then refuses to read any member. So it is replaced.
+
+| Problem | Chosen | Not chosen |
+|---|---|---|
+| Which cluster a destination is for | The first cluster that had the history, which restores pass on | The cluster's id changes at a restore. The list of ended predecessors forgets a grandparent. An id in every cursor would change what all readers store |
+| A writer that is silent in a COPY | The next sink ends its session | Taking the lock last does not help, since the next COPY waits on the primary key. An `insert` from arrays needs no such step, but gives up COPY |
+| Many retractions | One prepared statement, pipelined | One statement for all must pair equal events with equal retractions, preferring the same request |
+| The size of a batch | Begin small, and shrink only after a failure | Aiming at a time would shrink batches to one event under a slow trigger for each statement |
+
+None of the alternatives was measured.
 
 ## Kafka
 

@@ -23,6 +23,9 @@ import (
 // A node lets each principal have at least 4,096 requests unanswered.
 const batchWindow = 4000
 
+// So many polls for calls that were sent are under way at most.
+const pollsMax = 16
+
 // Config says where a cluster is, and how to use it. Its zero value takes all from the environment.
 type Config struct {
 	// URLs are nodes of one cluster, or proxies before them. The default is CRANK_URL, with commas between them.
@@ -42,6 +45,7 @@ type Client struct {
 	transport *transport
 	gatherer  *gatherer
 	patience  time.Duration
+	polls     chan struct{}
 }
 
 // New checks the configuration. The first request connects.
@@ -65,7 +69,7 @@ func New(config Config) (*Client, error) {
 		config.Patience = 30 * time.Second
 	}
 	transport := newTransport(urls, config.Token, security)
-	return &Client{transport, &gatherer{transport: transport}, config.Patience}, nil
+	return &Client{transport, &gatherer{transport: transport}, config.Patience, make(chan struct{}, pollsMax)}, nil
 }
 
 func (c Config) urls() (urls []string, _ error) {
@@ -125,10 +129,19 @@ func (c *Client) send(ctx context.Context, request Request, untilSaved bool) (An
 		return Answer{}, effort.end(problem, nil)
 	}
 	effort.begin(ctx, c.patience)
-	for {
-		end := c.gatherer.attempt(ctx, text, effort.limit(attemptLimit, c.hasOtherNodes()))
+	for saved := ""; ; {
+		var end reply
+		if limit := effort.limit(attemptLimit, c.hasOtherNodes()); saved == "" {
+			end = c.gatherer.attempt(ctx, text, effort.hasEffect && !untilSaved, limit)
+		} else if end = c.poll(ctx, saved, limit); end.problem != nil && end.problem.Code == "unknown_request" {
+			// A recovery has lost it, and its key has it run once.
+			saved = ""
+			continue
+		}
 		if end.Status == 202 && !untilSaved {
-			end.problem = running(end.Request)
+			if end.problem = running(end.Request); end.wasHurried {
+				saved = end.Request
+			}
 		}
 		if end.problem == nil {
 			return end.Answer, nil
@@ -137,6 +150,19 @@ func (c *Client) send(ctx context.Context, request Request, untilSaved bool) (An
 			return Answer{}, err
 		}
 	}
+}
+
+func (c *Client) poll(ctx context.Context, request string, limit time.Duration) (end reply) {
+	limited, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	select {
+	case c.polls <- struct{}{}:
+		defer func() { <-c.polls }()
+		end.problem = c.attempt(limited, message{target: path("requests", request)}, limit, &end.Answer)
+	case <-limited.Done():
+		end.problem = unsent("all connections for polls are in use")
+	}
+	return end
 }
 
 // An End is how one request of a batch ended: with its Answer, unless Err is set.

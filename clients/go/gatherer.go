@@ -20,6 +20,10 @@ const (
 	// A node stops reading while its answers go unread. So a body is no more than sockets hold,
 	// unless it is a single line.
 	bodyBytesMax = 64 << 10
+	// Few larger calls share a body, so they could keep every connection for as long as they run. One
+	// that has had to wait this long for a connection asks only to be saved, and is then polled for.
+	smallLineBytes = 1 << 10
+	queueLimit     = 500 * time.Millisecond
 )
 
 // A gatherer sends calls and reads as lines of /v1/batch. Those that come together share an
@@ -38,11 +42,17 @@ type line struct {
 	// text is a JSON object.
 	text     []byte
 	deadline time.Time
+	// hurriedFrom is when it would no longer await its result, or zero.
+	hurriedFrom time.Time
 	// end has room for the one reply.
 	end chan reply
 	// The gatherer's mutex guards these. url is empty until the line is sent.
 	url         string
 	isAbandoned bool
+}
+
+func (l *line) isHurried(now time.Time) bool {
+	return !l.hurriedFrom.IsZero() && now.After(l.hurriedFrom)
 }
 
 // A reply is a line of the response, or the reason for none.
@@ -51,16 +61,21 @@ type reply struct {
 	Index   *int `json:"index"`
 	Status  int  `json:"status"`
 	problem *Problem
+	// wasHurried is set if the line asked only to be saved, since connections were short.
+	wasHurried bool
 }
 
 // attempt sends a line once. Its reply has the status 200 or 202, or else a problem.
-func (g *gatherer) attempt(ctx context.Context, text []byte, limit time.Duration) reply {
+func (g *gatherer) attempt(ctx context.Context, text []byte, awaitsResult bool, limit time.Duration) reply {
 	if ctx.Err() != nil {
 		return reply{problem: unsent("%v", ctx.Err())}
 	}
 	l := &line{text: text, deadline: time.Now().Add(limit), end: make(chan reply, 1)}
 	if problem := g.transport.nodes.await(ctx, limit); problem != nil {
 		return reply{problem: problem}
+	}
+	if awaitsResult && len(text) > smallLineBytes {
+		l.hurriedFrom = time.Now().Add(queueLimit)
 	}
 	g.mutex.Lock()
 	g.queue = append(g.queue, l)
@@ -144,8 +159,11 @@ func (g *gatherer) exchange(url, cluster string, lines []*line, isCrowded bool) 
 		if left > longest {
 			longest = left
 		}
+		if body = append(body, l.text[:len(l.text)-1]...); l.isHurried(now) {
+			body = append(body, `,"async":true`...)
+		}
 		// So a call that outlasts this attempt is still named.
-		body = append(append(body, l.text[:len(l.text)-1]...), `,"wait_ms":`...)
+		body = append(body, `,"wait_ms":`...)
 		body = append(strconv.AppendUint(body, 1+uint64(left.Abs().Milliseconds())*4/5, 10), "}\n"...)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), longest)
@@ -173,6 +191,7 @@ func (g *gatherer) exchange(url, cluster string, lines []*line, isCrowded bool) 
 		if end.Status != 200 && end.Status != 202 {
 			end.problem = problemIn(text, isProxied(response))
 		}
+		end.wasHurried = lines[*end.Index].isHurried(now)
 		g.finish(lines[*end.Index], url, end)
 		lines[*end.Index] = nil
 	}

@@ -19,21 +19,22 @@ async function start(context, flags) {
 }
 
 test("without their standbys idle kernels are an alarm, and a promotion is a warning", async (context) => {
-  const cluster = await start(context, "--sites 2 --nodes 2 --replicas 1");
+  const cluster = await start(context, "--sites 2 --nodes 6 --replicas 3");
+  await cluster.crank(["policy", "--standby", "b"]);
   await visit(browser, cluster.url(1), async (page) => {
     await shows(health(page), "All is well");
     await shows(site(page, "a"), "by a promotion that loses nothing");
     await shows(site(page, "b"), "requests then wait for: crank sites lost b");
 
-    cluster.kill(2);
+    [2, 4, 6].forEach(cluster.kill);
     await shows(page.getByRole("alert"), /waiting for standbys.*crank sites lost b/);
     await shows(panel(page, "Health"), /0 of 1kernels serve/);
-    cluster.restart(2);
+    [2, 4, 6].forEach((node) => cluster.restart(node));
     await shows(health(page), "All is well");
     await shows(site(page, "a"), "by a promotion that loses nothing");
   });
 
-  cluster.kill(1);
+  [1, 3, 5].forEach(cluster.kill);
   const recover = (...more) => cluster.crank(["recover", "--dead", "site:a", ...more]);
   const { hash } = await recover();
   await visit(browser, cluster.url(2), async (page) => {

@@ -15,6 +15,8 @@ import { Throttle } from "./throttle.js";
 const TIMEOUT_MS = 30_000;
 /** By default nginx takes a request line of 8 KiB. A longer read goes as a line of a batch. */
 const TARGET_BYTES_MAX = 7000;
+/** Few larger calls share a body, so they could keep every connection. When those are short, such a call asks only to be saved, and is then polled for. */
+const SMALL_CALL_BYTES = 1 << 10;
 
 /** How to reach a cluster. */
 export interface ClientOptions {
@@ -95,14 +97,25 @@ export class Client {
     // Written once and now, so that every attempt is the same even if the caller changes the argument.
     const args = stringify(settled.args);
     effort.carries(args);
+    const isLargeCall = "method" in settled && args.length > SMALL_CALL_BYTES;
+    let wasHurried = false;
     const attempt = async (isFirst: boolean) => {
+      if (wasHurried && effort.request !== undefined) {
+        try {
+          return await this.#attemptResult(get("requests", effort.request), effort);
+        } catch (thrown) {
+          // If a recovery has lost it, its key has it run once.
+          if (problemOf(thrown).code !== "unknown_request") throw thrown;
+        }
+      }
       // First attempts share a request, since they all have about as much time. So do running calls, or they would keep every connection.
       const isCrowded = effort.wasRunning ? this.#sending > CONNECTIONS_MAX / 2 : isFirst && this.#sending > CONNECTIONS_MAX;
       const share = (gatherer: Gatherer) => gatherer.attempt(asLine(settled, args), effort.attemptLimitMs(), effort.wasRunning);
       let answer = isFirst && this.#sending > this.#nodes.room ? await share(this.#gatherer) : undefined;
-      if (isCrowded) answer ??= await share(this.#runningGatherer);
+      if (isCrowded && !isLargeCall) answer ??= await share(this.#runningGatherer);
       if (answer !== undefined) return answer;
-      const message = asMessage(settled, args);
+      wasHurried = isLargeCall && this.#sending > CONNECTIONS_MAX / 2;
+      const message = asMessage(settled, args, wasHurried ? { prefer: "respond-async" } : {});
       return message.target.length > TARGET_BYTES_MAX ? this.#attemptLine(asLine(settled, args), effort) : this.#attemptResult(message, effort);
     };
     this.#sending++;

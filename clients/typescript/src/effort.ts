@@ -46,6 +46,11 @@ export class Effort {
     return this.#running !== undefined;
   }
 
+  /** The call's name, once a node has said so. */
+  get request(): string | undefined {
+    return this.#running?.request;
+  }
+
   /** With a large body, an attempt that has used all its time doubles that of the next. */
   carries(body: string | undefined): void {
     this.#isLarge ||= (body?.length ?? 0) > SMALL_BODY_BYTES;

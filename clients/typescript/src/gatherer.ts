@@ -6,7 +6,7 @@ import { type Answer, Setback, unanswered } from "./answer.js";
 import { exchange, LINES_MAX, takeBody } from "./batch.js";
 import type { Nodes } from "./nodes.js";
 
-/** Each holds 65 places of its principal's allowance, and each line one. There are at least 4,096. */
+/** Each holds up to 65 places of its principal's allowance, and each line one. There are at least 4,096. */
 const BATCHES_MAX = 16;
 const LINES_OUT_MAX = 2 * LINES_MAX;
 /** If no batch has ended for this long, they all wait for slow calls, and others must not wait behind those. */

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
@@ -63,7 +63,7 @@ const UNANSWERED_MAX: usize = 32 << 10;
 /// Answers that the client may leave unread. This is also how much a client that reads nothing until
 /// it has sent everything can get back.
 const UNREAD_BYTES_MAX: usize = 32 << 20;
-/// The same for a principal with an allowance, which holds places for that much.
+/// The same for a principal with an allowance, which holds places for as much of that as its lines can fill.
 const LIMITED_UNREAD_BYTES_MAX: usize = JSON_BYTES_MAX;
 /// Lines handled at a go, so that the first of a large chunk do not wait for the last.
 const STRIDE: usize = 512;
@@ -112,6 +112,9 @@ struct Stream {
     unanswered: usize,
     /// What the stream and its unanswered lines hold.
     places: Places,
+    /// The places that the stream itself holds, as room for its body and its unread answers.
+    paid_room: u32,
+    unread_max: usize,
     /// The places of those lines that hold more than one, by index.
     heavy: BTreeMap<u64, u32>,
     /// The lines whose replies will come a second time, with their first receipts.
@@ -147,7 +150,11 @@ async fn open(
     body: Body,
 ) -> Result<Response, ApiError> {
     let mut places = Places::default();
-    pass.allowance().charge(0, weight(LIMITED_UNREAD_BYTES_MAX), &mut places)?;
+    let length = body.size_hint().exact().map(|bytes| bytes as usize);
+    let paid_room = weight(length.unwrap_or(LIMITED_UNREAD_BYTES_MAX));
+    pass.allowance().charge(0, paid_room, &mut places)?;
+    let unread_max =
+        if pass.allowance().is_limited() { LIMITED_UNREAD_BYTES_MAX } else { UNREAD_BYTES_MAX };
     let (outlet, replies) = Outlet::new();
     let (chunks, mut written) = mpsc::channel(1);
     let stream = Stream {
@@ -162,6 +169,8 @@ async fn open(
         next_index: 0,
         unanswered: 0,
         places,
+        paid_room,
+        unread_max,
         heavy: BTreeMap::new(),
         restoring: BTreeSet::new(),
         outlet,
@@ -199,10 +208,9 @@ impl Stream {
             }
         }));
         let is_limited = pass.allowance().is_limited();
-        let unread_max = if is_limited { LIMITED_UNREAD_BYTES_MAX } else { UNREAD_BYTES_MAX };
         let (mut reading, mut ready, mut unread_since) = (true, Vec::new(), None);
         while reading || !self.lines.is_hungry() || self.unanswered > 0 || !self.unread.is_empty() {
-            let has_room = self.unanswered < UNANSWERED_MAX && self.unread.len() < unread_max;
+            let has_room = self.unanswered < UNANSWERED_MAX && self.unread.len() < self.unread_max;
             let wants_more = has_room && self.lines.is_hungry();
             hold.take_if(|_| !reading || !has_room);
             if !wants_more {
@@ -299,11 +307,22 @@ impl Stream {
         self.places.give_back(weights.sum());
     }
 
+    /// Holds places for the answers to so many more lines. Without them, it takes no further lines while any answer is unread.
+    fn pay_for_room(&mut self, lines: usize) {
+        let needed = weight((self.next_index as usize + lines) * SMALL_ANSWER_BYTES);
+        if needed > self.paid_room && self.pass.allowance().is_limited() {
+            let paid = self.pass.allowance().charge(0, needed - self.paid_room, &mut self.places);
+            (self.paid_room, self.unread_max) =
+                paid.map_or((self.paid_room, 1), |()| (needed, LIMITED_UNREAD_BYTES_MAX));
+        }
+    }
+
     /// Starts the next lines.
     async fn submit(&mut self) {
         self.api.guard.ready().await;
-        let (known, mut errands) =
-            (self.api.catalog.known(), Vec::with_capacity(self.lines.count_hint(STRIDE)));
+        let lines = self.lines.count_hint(STRIDE);
+        self.pay_for_room(lines);
+        let (known, mut errands) = (self.api.catalog.known(), Vec::with_capacity(lines));
         let (has_lapsed, mut is_penalised) = (self.pass.check().is_err(), false);
         let now = Instant::now();
         for _ in 0..STRIDE {

@@ -74,6 +74,7 @@ pub fn check(cluster: &mut Cluster, driver: Driver<'_>) {
     });
     let mut session = Session::start(driver, usual);
     large_requests_are_answered_in_order(&mut session);
+    large_slow_calls_each_get_their_answer(&mut session);
     each_call_and_event_happens_once_while_nodes_are_killed(cluster, &mut session);
 }
 
@@ -131,6 +132,21 @@ fn large_requests_are_answered_in_order(session: &mut Session) {
     let reads: Value = rows().map(|it| peek("rows", json!([{"Get": it}]))).collect();
     let ends = session.ask(json!({"do": "batch", "requests": reads}));
     assert!(fits(&ends, &rows().map(|it| json!({"result": [row(it)]})).collect()));
+}
+
+/// There are more than a client has connections for, so it must poll for some.
+fn large_slow_calls_each_get_their_answer(session: &mut Session) {
+    let call = |number: u64| {
+        let script =
+            json!([{"Put": [0, "x".repeat(70_000)]}, {"Add": number}, {"Sleep": 3000}, "Count"]);
+        (session.order(perform(&format!("large-{number}"), script)), json!([number.to_string()]))
+    };
+    let expected = BTreeMap::from_iter((0..150).map(call));
+    let ends = expected.iter().map(|_| session.next_end());
+    assert_eq!(
+        BTreeMap::from_iter(ends.map(|(order, end)| (order, end["result"].clone()))),
+        expected
+    );
 }
 
 /// Each node dies once, so whichever the client uses does.

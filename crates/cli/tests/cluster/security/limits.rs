@@ -56,6 +56,24 @@ fn a_principal_has_only_so_many_requests_unanswered_and_so_many_streams() {
 }
 
 #[test]
+fn a_batch_of_one_call_holds_about_as_much_as_the_call() {
+    let cluster = start(3, &["--request-timeout-ms", "600000"]);
+    let token = Token::new(&cluster, "--principal exchange --scope */*/* --rate 8000");
+    let nap =
+        json!({"type": "drill", "id": "d", "method": "nap", "args": {"ms": 900_000}}).to_string();
+    let open = |_| {
+        let (mut socket, mut status) = (connect(&cluster, 1), [0; 12]);
+        let head =
+            format!("POST /v1/batch HTTP/1.1\r\nhost: node\r\ncontent-length: {}", nap.len());
+        write!(socket, "{head}\r\nauthorization: Bearer {}\r\n\r\n{nap}", token.text).unwrap();
+        socket.read_exact(&mut status).unwrap();
+        assert_eq!(&status, b"HTTP/1.1 200");
+        socket
+    };
+    drop(Vec::from_iter((0..150).map(open)));
+}
+
+#[test]
 fn strangers_who_say_nothing_or_dawdle_keep_nobody_out_and_are_shown_the_door() {
     let cluster = start(3, &["--connections", "100"]);
     open_market(&cluster);

@@ -23,17 +23,20 @@ public final class Client {
   /** A node lets each principal have at least 4,096 requests unanswered. */
   private static final int BATCH_WINDOW = 4_000;
 
+  /** So many polls for calls that were sent are under way at most. */
+  private static final int POLLS_MAX = 16;
+
   private final Transport transport;
   private final Gatherer gatherer;
+  private final ScheduledThreadPoolExecutor polls;
   private final Duration timeout;
 
   /** The first request connects. */
   public Client(Config config) {
     Executor threads = Executors.newCachedThreadPool(Client::daemon);
-    var timers = new ScheduledThreadPoolExecutor(1, Client::daemon);
+    var timers = pool(1);
     timers.setRemoveOnCancelPolicy(true);
-    timers.setKeepAliveTime(1, TimeUnit.MINUTES);
-    timers.allowCoreThreadTimeOut(true);
+    polls = pool(POLLS_MAX);
     transport = new Transport(config.urls(), config.token(), config.tls(), threads);
     gatherer = new Gatherer(transport, threads, timers);
     timeout = null;
@@ -42,7 +45,15 @@ public final class Client {
   private Client(Client shared, Duration timeout) {
     transport = shared.transport;
     gatherer = shared.gatherer;
+    polls = shared.polls;
     this.timeout = timeout;
+  }
+
+  private static ScheduledThreadPoolExecutor pool(int threads) {
+    var pool = new ScheduledThreadPoolExecutor(threads, Client::daemon);
+    pool.setKeepAliveTime(1, TimeUnit.MINUTES);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   private static Thread daemon(Runnable work) {
@@ -140,7 +151,21 @@ public final class Client {
   }
 
   private CompletableFuture<End> start(Sending sending) {
-    return sending.start(gatherer, timeout, transport.nodes.areSeveral());
+    return sending.start(gatherer, this::pollOnce, timeout, transport.nodes.areSeveral());
+  }
+
+  private CompletableFuture<Gatherer.Reply> pollOnce(String request, long limitMs) {
+    long deadlineMs = Effort.nowMs() + limitMs;
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            var message = new Message(Transport.path("requests", request));
+            return new Gatherer.Reply(attempt(message, Math.max(1, deadlineMs - Effort.nowMs())), null);
+          } catch (Setback setback) {
+            return new Gatherer.Reply(null, setback.problem);
+          }
+        },
+        polls);
   }
 
   private Answer sendAndAwait(Sending sending) throws CrankException {

@@ -26,23 +26,37 @@ final class Gatherer {
   private static final long CROWDED_WAIT_MS = 2_000;
   /** A node stops reading while its answers go unread, so a body is no more than sockets hold. */
   private static final int BODY_BYTES_MAX = 64 << 10;
+  /**
+   * Few larger calls share a body, so they could keep every connection for as long as they run. One
+   * that has had to wait long for a connection asks only to be saved, and is then polled for.
+   */
+  private static final int SMALL_LINE_BYTES = 1 << 10;
+  private static final long QUEUE_LIMIT_MS = 500;
   private static final Map<String, String> NDJSON = Map.of("Content-Type", "application/x-ndjson");
 
   /** A line of the response with the status 200 or 202, or else a problem. */
-  record Reply(JsonNode members, Problem problem) {}
+  record Reply(JsonNode members, Problem problem, boolean wasHurried) {
+    Reply(JsonNode members, Problem problem) {
+      this(members, problem, false);
+    }
+  }
 
   /** One attempt of a call or read. */
   private static final class Line {
     final byte[] text;
     final long deadlineMs;
+    /** When it would no longer await its result. */
+    final long hurriedFromMs;
     final CompletableFuture<Reply> end = new CompletableFuture<>();
     // The gatherer's lock guards these two. The URL is null until the line is sent.
     String url;
     boolean isAbandoned;
 
-    Line(byte[] text, long deadlineMs) {
+    Line(byte[] text, boolean awaitsResult, long deadlineMs) {
       this.text = text;
       this.deadlineMs = deadlineMs;
+      boolean mayHurry = awaitsResult && text.length > SMALL_LINE_BYTES;
+      hurriedFromMs = mayHurry ? Effort.nowMs() + QUEUE_LIMIT_MS : Long.MAX_VALUE;
     }
   }
 
@@ -60,8 +74,8 @@ final class Gatherer {
   }
 
   /** Sends a JSON object once. */
-  CompletableFuture<Reply> attempt(byte[] text, long limitMs) {
-    var line = new Line(text, Effort.nowMs() + limitMs);
+  CompletableFuture<Reply> attempt(byte[] text, boolean awaitsResult, long limitMs) {
+    var line = new Line(text, awaitsResult, Effort.nowMs() + limitMs);
     var timer = timers.schedule(() -> abandon(line), limitMs, TimeUnit.MILLISECONDS);
     line.end.thenRun(() -> timer.cancel(false));
     synchronized (this) {
@@ -153,6 +167,9 @@ final class Gatherer {
       long leftMs = Math.max(0, line.deadlineMs - nowMs);
       longestMs = Math.max(longestMs, leftMs);
       text.write(line.text, 0, line.text.length - 1);
+      if (nowMs > line.hurriedFromMs) {
+        text.writeBytes(",\"async\":true".getBytes(StandardCharsets.US_ASCII));
+      }
       // So a call that outlasts this attempt is still named.
       String wait = ",\"wait_ms\":" + (1 + leftMs * 4 / 5) + "}\n";
       text.writeBytes(wait.getBytes(StandardCharsets.US_ASCII));
@@ -171,7 +188,8 @@ final class Gatherer {
         int status = members.path("status").asInt();
         boolean isGood = status == 200 || status == 202;
         Problem problem = isGood ? null : Problem.of(members, response.isProxied());
-        finish(lines.get(index), node.url(), new Reply(members, problem));
+        Line line = lines.get(index);
+        finish(line, node.url(), new Reply(members, problem, nowMs > line.hurriedFromMs));
       }
     }
     throw new Setback(Problem.unanswered(node.url() + " ended the stream before it answered"));

@@ -10,11 +10,18 @@ import java.util.concurrent.TimeUnit;
 
 /** One call or read, from its first attempt to its end. It keeps no thread while it waits. */
 final class Sending {
+  /** Asks once what became of a saved call. */
+  interface Poller {
+    CompletableFuture<Gatherer.Reply> poll(String request, long limitMs);
+  }
+
   private final String key;
   private final Effort.Kind kind;
   private final boolean untilSaved;
   private final byte[] text;
   private final CompletableFuture<End> end = new CompletableFuture<>();
+  /** The call's name, once it is polled for instead of sent again. */
+  private volatile String saved;
 
   /** Throws IllegalArgumentException if the argument cannot be written as JSON. */
   Sending(Request request, boolean untilSaved) {
@@ -24,7 +31,10 @@ final class Sending {
       key = call.key() == null ? Call.newKey() : call.key();
       kind = call.key() == null ? Effort.Kind.NEW : Effort.Kind.GIVEN_KEY;
       members.putAll(Map.of("type", call.type(), "id", call.id(), "method", call.method()));
-      members.putAll(Map.of("key", key, "async", untilSaved));
+      members.put("key", key);
+      if (untilSaved) {
+        members.put("async", true);
+      }
       members.put("args", call.args());
       if (call.traceparent() != null) {
         members.put("traceparent", call.traceparent());
@@ -46,8 +56,8 @@ final class Sending {
     }
   }
 
-  CompletableFuture<End> start(Gatherer gatherer, Duration timeout, boolean hasOtherNodes) {
-    attempt(gatherer, new Effort(kind, key, timeout), hasOtherNodes);
+  CompletableFuture<End> start(Gatherer gatherer, Poller poller, Duration timeout, boolean hasOtherNodes) {
+    attempt(gatherer, poller, new Effort(kind, key, timeout), hasOtherNodes);
     return end;
   }
 
@@ -66,18 +76,27 @@ final class Sending {
     }
   }
 
-  private void attempt(Gatherer gatherer, Effort effort, boolean hasOtherNodes) {
+  private void attempt(Gatherer gatherer, Poller poller, Effort effort, boolean hasOtherNodes) {
     if (!end.isDone()) {
       long limitMs = effort.limitMs(Effort.ATTEMPT_LIMIT_MS, hasOtherNodes);
-      Runnable again = () -> attempt(gatherer, effort, hasOtherNodes);
-      gatherer.attempt(text, limitMs).thenAccept(reply -> take(reply, effort, again));
+      Runnable again = () -> attempt(gatherer, poller, effort, hasOtherNodes);
+      boolean awaitsResult = key != null && !untilSaved;
+      var told = saved == null ? gatherer.attempt(text, awaitsResult, limitMs) : poller.poll(saved, limitMs);
+      told.thenAccept(reply -> take(reply, effort, again));
     }
   }
 
   private void take(Gatherer.Reply reply, Effort effort, Runnable again) {
     Problem problem = reply.problem();
+    if (saved != null && problem != null && problem.code().equals("unknown_request")) {
+      // A recovery has lost it, and its key has it run once.
+      saved = null;
+      again.run();
+      return;
+    }
     if (problem == null && !untilSaved && reply.members().path("status").asInt() == 202) {
       problem = Problem.running(reply.members());
+      saved = reply.wasHurried() ? problem.request() : null;
     }
     if (problem == null) {
       end.complete(new End(Answer.of(reply.members()), null));

@@ -29,6 +29,12 @@ final class Transport {
   private static final boolean MAY_REPEAT =
       System.getProperty("jdk.httpclient.enableAllMethodRetry") != null;
 
+  static {
+    // A firewall may forget a connection that is idle for long, and tell neither end. The JDK has
+    // only this setting, in seconds, which it reads once for the whole process.
+    System.getProperties().putIfAbsent("jdk.httpclient.keepalive.timeout", "5");
+  }
+
   /** An HTTP request, for whichever node. It is a POST unless its body is null. */
   record Message(String target, byte[] body, Map<String, String> headers) {
     Message(String target) {
