@@ -94,7 +94,7 @@ export class Cluster {
     this.kill(1);
     await until("its end", async () => !(await answers("/healthz")));
     rmSync(node.data_dir, { recursive: true });
-    node.command.push("--restore", folder, "--auto-init");
+    node.command.push("--restore", folder);
     this.restart(1);
     await until("the restore", () => answers("/readyz"));
   }
