@@ -28,8 +28,8 @@ pub fn last_keys(
     let mut read = || {
         for partition in 0..partitions.cast_signed() {
             // SAFETY: the topic is live.
-            client
-                .check_call(unsafe { (functions.consume_start)(*topic, partition, LAST) } != 0)?;
+            let status = unsafe { (functions.consume_start)(*topic, partition, LAST) };
+            client.check_call(status != 0)?;
             started.end += 1;
         }
         for partition in started.clone() {
