@@ -40,6 +40,14 @@ impl Map {
         Some(newest)
     }
 
+    /// The voters' site, if these are all of its nodes and there is a standby site to promote.
+    pub fn site_given_up_by(&self, dead: &BTreeSet<NodeId>) -> Option<String> {
+        let sites = Sites::of(self);
+        let [voting, standby] = Vec::from_iter(sites.iter())[..] else { return None };
+        let is_promotion = standby.is_standby && voting.nodes.iter().all(|it| dead.contains(it));
+        is_promotion.then(|| voting.name.clone())
+    }
+
     /// The first map of the next generation. The dead nodes are removed, others take their seats, and every group is founded anew.
     pub fn succeeded_by(
         &self,
@@ -48,24 +56,22 @@ impl Map {
         mut facts: Vec<Fact>,
     ) -> Self {
         let is_alive = |node: &NodeId| !dead.contains(node) && self.nodes().any(|it| it.0 == *node);
+        let promoted = self.site_given_up_by(dead);
         for (node, member) in self.nodes().filter(|(node, _)| dead.contains(node)) {
             facts.push(Fact::Node(node, Member { standing: Standing::Removed, ..member.clone() }));
         }
         for (kernel, &Group { ref wanted, size, pinned, .. }) in self.groups() {
             let wanted = wanted.iter().copied().filter(is_alive).collect();
             facts.push(Fact::Group(kernel, Group { wanted, size, pinned, ..Group::default() }));
-            if self.standbys(kernel) != StandbyGroup::default() {
-                facts.push(StandbyGroup::default().into_fact(kernel));
-            }
+            // The standbys are founders too, so that no request is confirmed without them.
+            let StandbyGroup { mut nodes, max_lag_ms, .. } = self.standbys(kernel);
+            nodes.retain(|node| is_alive(node) && promoted.is_none());
+            let max_lag_ms = max_lag_ms.filter(|_| !nodes.is_empty());
+            facts.push(StandbyGroup { nodes, joining: Vec::new(), max_lag_ms }.into_fact(kernel));
         }
-        // This promotes the standby site, so whatever nodes the other gets from now on are to have the standbys.
-        let sites = Sites::of(self);
-        if let [voting, standby] = Vec::from_iter(sites.iter())[..]
-            && standby.is_standby
-            && !voting.nodes.iter().any(is_alive)
-        {
-            let mut policy =
-                SitePolicy { standby: Some(voting.name.clone()), ..self.site_policy() };
+        // Whatever nodes the other site gets from now on are to have the standbys.
+        if let Some(lost) = promoted {
+            let mut policy = SitePolicy { standby: Some(lost), ..self.site_policy() };
             policy.lost.clear();
             facts.push(policy.into_fact());
         }

@@ -4,7 +4,7 @@ use crank_kernel::KernelId;
 use crank_node::{Members, NodeId};
 use serde::Serialize;
 
-use crate::{Map, Site, Sites, StandbyGroup, Survey};
+use crate::{Map, Sighting, Site, Sites, StandbyGroup, Survey};
 
 /// How one site stands, as of one survey.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -86,7 +86,12 @@ impl Map {
         let bound = self.site_policy().max_lag_ms;
         let are_ready = |kernel: KernelId| {
             survey.members.get(&kernel).is_some_and(|Members { standbys, voters, .. }| {
-                let ready = standbys.nodes.iter().filter(|&&node| survey.votes(node, kernel));
+                let has_history =
+                    |&node: &NodeId| survey.of(node, kernel).is_some_and(|it| it.has_history);
+                let voters_have_history = voters.iter().any(has_history);
+                let is_ready = |it: &Sighting| it.votes && (it.has_history || !voters_have_history);
+                let sightings = standbys.nodes.iter().filter_map(|&node| survey.of(node, kernel));
+                let ready = sightings.filter(|it| is_ready(it));
                 standbys.max_lag_ms == bound && 2 * ready.count() > voters.len()
             })
         };

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crank_audit::{Auditor, Export, ObjectStore, Progress};
-use crank_control::{Fact, Map};
-use crank_kernel::{Hash, KernelId, Sandbox};
+use crank_control::{Fact, Map, StandbyGroup};
+use crank_kernel::{Hash, KernelId, Members, Sandbox, Standbys};
 use crank_node::SavedLog;
 use crank_storage::{ArchiveConfig, Folder, Store, Whereabouts};
 use rayon::prelude::*;
@@ -33,6 +33,8 @@ struct Origin {
     /// The clusters that this one has ended. A drill has ended none.
     #[serde(default)]
     predecessors: Vec<Whereabouts>,
+    #[serde(default)]
+    time_ms: u64,
 }
 
 /// Notes in a new map the export that the cluster is to go on from, if there is one.
@@ -47,7 +49,7 @@ pub async fn note_origin(
     let store = ObjectStore::open(&location).map_err(StartError::storage)?;
     let snapshots = snapshot_notes::restored(&export, &store);
     let predecessors = end_predecessors(settings, &map, (&store, &location)).await?;
-    let origin = Origin { location, fingerprint, predecessors };
+    let origin = Origin { location, fingerprint, predecessors, time_ms: now_ms };
     let note = serde_json::to_vec(&origin).expect("it is plain data");
     // No export says which of the old cluster's tokens were revoked, least of all after it was made.
     let old_tokens = Revoked::everything(now_ms);
@@ -85,6 +87,11 @@ pub fn predecessors(map: &Map) -> Vec<Whereabouts> {
     origin_of(map).map(|it| it.predecessors).unwrap_or_default()
 }
 
+/// When it did so, or 0.
+pub fn restored_at_ms(map: &Map) -> u64 {
+    origin_of(map).map_or(0, |it| it.time_ms)
+}
+
 /// The first cluster that had this one's history, if that is another. A drill has a history of its own.
 pub fn ancestor(map: &Map) -> Option<String> {
     predecessors(map).into_iter().next().map(|it| it.ancestor.unwrap_or(it.cluster))
@@ -118,9 +125,13 @@ pub fn restore(
     sandbox: &Sandbox,
     saved: &mut BTreeMap<KernelId, SavedLog>,
 ) -> Result<(), StartError> {
-    let founders = |kernel| map.group(kernel).map_or(&[][..], |group| &group.wanted);
+    let founders = |kernel| {
+        let StandbyGroup { nodes, max_lag_ms, .. } = map.standbys(kernel);
+        let voters = map.group(kernel).map_or(&[][..], |group| &group.wanted);
+        Members { standbys: Standbys { nodes, max_lag_ms }, ..Members::founders(voters) }
+    };
     let is_due = |&(&kernel, ref log): &(&KernelId, &mut SavedLog)| {
-        let is_founder = map.epoch(kernel) == 0 && founders(kernel).contains(&custody.node);
+        let is_founder = map.epoch(kernel) == 0 && founders(kernel).contains(custody.node);
         is_founder && kernel != map.control() && log.label.is_none() && !log.damaged
     };
     let mut due: Vec<_> = saved.iter_mut().filter(is_due).collect();

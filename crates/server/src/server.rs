@@ -17,6 +17,7 @@ use crate::catalog::Catalog;
 use crate::cluster::control::{self, Control, Incarnation, Incarnations, Rounds};
 use crate::cluster::desk::Desk;
 use crate::cluster::inquiry::{Inquirer, Proofs};
+use crate::cluster::join::clearance::await_clearance;
 use crate::cluster::join::{Membership, dismissal, profile};
 use crate::cluster::survey::Surveyor;
 use crate::cluster::trust::{Trust, Vigil};
@@ -136,11 +137,11 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
             Membership::establish(&mut settings, profile, claim, port, &mut http_socket).await?;
         let number = membership.map.generation().number;
         settings.archiving.store = first_store.as_ref().map(|it| crate::store_of(it, number));
-        succession::look_before_start(&settings, &membership.map).await?;
         if let Some(trust) = &trust {
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
         membership.take_place(&settings, port).await?;
+        await_clearance(&settings, &membership, port).await?;
         Ok::<_, StartError>((membership, folder))
     };
     let (membership, folder) = tokio::select! {
@@ -165,6 +166,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     tracing::info!("node {} of {charter} serves clients at {}", api.me, rounds.profile.url);
     let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&api)));
     tokio::spawn(succession::announce(api.control.map(), first_store));
+    tokio::spawn(succession::call_on_predecessors(Arc::clone(&api), rounds.profile.peer.clone()));
 
     let ended = tokio::select! {
         () = stop => Ok(()),

@@ -2,7 +2,8 @@
 //!
 //! A restore, and a recovery that names dead nodes, first make sure that those neither listen at their addresses nor
 //! answer through [their store](Succession). The successor then says in that store that the old generation has ended.
-//! A node that comes back seals itself once it reads that, or hears it from a seed. A drill does none of this.
+//! A restored cluster also keeps calling the old addresses. A node that comes back [waits for that news](crate::cluster::join::clearance),
+//! and seals itself. A drill does none of this.
 
 use std::sync::Arc;
 
@@ -10,18 +11,29 @@ use crank_control::Map;
 use crank_node::NodeId;
 use crank_storage::{Liveness, ObjectStore, SharedStore, StoreError, Succession, Whereabouts};
 use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::control::Control;
+use crate::cluster::trust;
 use crate::http::ApiState;
+use crate::peer::handshake::{self, Greeting};
+use crate::peer::{HANDSHAKE_LIMIT, connect, within};
 use crate::timeouts::custody::ROUND;
-use crate::timeouts::succession::{ANNOUNCE_PAUSE, ANSWER_LIMIT, FIRST_LOOK_LIMIT};
-use crate::{Settings, StartError, custody, generations, restoring};
+use crate::timeouts::succession::{ANNOUNCE_PAUSE, ANSWER_LIMIT, CALLING_PAUSE, CALLING_TIME};
+use crate::{Settings, restoring};
 
 /// The most successors that a restore follows from its export's cluster.
 const SUCCESSORS_MAX: usize = 64;
+
+/// The word that one cluster has taken another's place. Each is named as its store has it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Notice {
+    pub old: String,
+    pub new: String,
+}
 
 /// Where the generation of this map runs.
 pub fn whereabouts(map: &Map, store: Option<String>) -> Whereabouts {
@@ -144,14 +156,35 @@ pub async fn announce(map: Arc<Map>, first_store: Option<String>) {
     }
 }
 
-/// Seals a folder before its replicas start, if the store says that their generation has ended.
-pub async fn look_before_start(settings: &Settings, map: &Map) -> Result<(), StartError> {
-    let Some(shared) = custody::shared_store(settings, map)? else { return Ok(()) };
-    let look = spawn_blocking(move || Succession::at(shared).successor());
-    // A node must start while its store is down.
-    let Ok(Ok(Ok(Some(successor)))) = timeout(FIRST_LOOK_LIMIT, look).await else { return Ok(()) };
-    generations::seal_folder(&settings.data_dir).map_err(StartError::storage)?;
-    dismissal(map, &successor.cluster).map_or(Ok(()), |why| Err(StartError::Dismissed(why)))
+/// Tells whatever node comes back at an address of the clusters that this one has followed. Only seeds do, and in a secure
+/// cluster only those that have the authority's key are believed.
+pub async fn call_on_predecessors(api: Arc<ApiState>, own_address: String) {
+    let (map, trust) = (api.control.map(), api.trust.as_deref());
+    if !api.settings.seeds.contains(&own_address) || trust.is_some_and(|it| !it.is_issuer()) {
+        return;
+    }
+    let tell = async |address: &str, notice: &Greeting| {
+        let tcp = within(CALLING_PAUSE, connect(api.settings.dial(address))).await?;
+        let said = async { handshake::say(&mut trust::apply(trust, tcp).await?, notice).await };
+        within(HANDSHAKE_LIMIT, said).await
+    };
+    let call_on = async |address: String, notice: Greeting| {
+        while crank_trust::now_ms()
+            < restoring::restored_at_ms(&map) + CALLING_TIME.as_millis() as u64
+        {
+            let is_ours = api.control.map().nodes().any(|(_, it)| it.profile.peer == address);
+            // Nobody is there, as a rule.
+            let call = async { is_ours || tell(&address, &notice).await.is_ok() };
+            tokio::join!(call, sleep(CALLING_PAUSE));
+        }
+    };
+    let calls = restoring::predecessors(&map).into_iter().flat_map(
+        |Whereabouts { cluster, peers, .. }| {
+            let notice = Notice { old: cluster, new: map.charter().to_string() };
+            peers.into_iter().map(move |address| (address, Greeting::Succeeds(notice.clone())))
+        },
+    );
+    join_all(calls.map(|(address, notice)| call_on(address, notice))).await;
 }
 
 /// Answers questions in the store, and keeps the cluster's whereabouts there. Returns only if this node must exit, and says why.
@@ -193,7 +226,7 @@ pub async fn give_way(control: &Arc<Control>, successor: &str) -> Option<String>
 }
 
 /// After a recovery the cluster is the same, and the node waits to hear from one of its peers.
-fn dismissal(map: &Map, successor: &str) -> Option<String> {
+pub fn dismissal(map: &Map, successor: &str) -> Option<String> {
     (map.charter().to_string() != successor).then(|| {
         format!(
             "this cluster was restored as {successor}, and must not serve beside that. This \

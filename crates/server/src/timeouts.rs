@@ -241,8 +241,14 @@ pub mod succession {
 
     /// For a node that is said to be dead to take a connection, or to answer through the store. It looks there every second.
     pub const ANSWER_LIMIT: Duration = Duration::from_secs(5);
-    /// How long a node that starts waits to hear from its store whether its generation has ended.
-    pub const FIRST_LOOK_LIMIT: Duration = Duration::from_secs(2);
+    /// Between the questions of a node that starts, to its store and to its peers.
+    pub const ASKING_PAUSE: Duration = Duration::from_millis(200);
+    /// Between a restored cluster's calls to an old address, and for a connection there.
+    pub const CALLING_PAUSE: Duration = Duration::from_millis(400);
+    /// For how long after the restore it makes those calls. The addresses may be given to others in time.
+    pub const CALLING_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
+    /// How long a node that has no store and finds no running peer waits for such a call.
+    pub const SUCCESSORS_TURN: Duration = Duration::from_secs(1);
     /// Between tries to tell an earlier generation's store that it has ended.
     pub const ANNOUNCE_PAUSE: Duration = Duration::from_secs(5);
 }

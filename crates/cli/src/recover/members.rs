@@ -154,6 +154,24 @@ impl<'a> Members<'a> {
         self.states.iter().filter_map(|state| state.store.as_deref()).collect()
     }
 
+    /// The id of the operator's token, unless the cluster has no tokens.
+    pub fn token_id(&self) -> Result<Option<String>> {
+        let node = self.endpoints.values().next().expect("a node has answered");
+        let ask = async {
+            timeout(UPLOAD_LIMIT, exchange(node, Method::GET, "/v1/token", Bytes::new())).await?
+        };
+        let token: serde_json::Value = serde_json::from_slice(&self.runtime.block_on(ask)?)?;
+        Ok(token["id"].as_str().map(str::to_owned))
+    }
+
+    /// Whether they hold every batch that a kernel has committed.
+    pub fn have_all_of(&self, kernel: KernelId) -> Result<bool> {
+        let origin = self.origin();
+        let log = |&node: &NodeId| Ok((node, origin.holding(node, kernel)?.1));
+        let logs = self.endpoints.keys().map(log).collect::<Result<Vec<_>>>()?;
+        Ok(Remnant::are_whole(logs.iter().map(|(node, log)| (*node, log))))
+    }
+
     pub fn are_sealed(&self) -> bool {
         self.states.iter().all(|state| state.is_sealed)
     }

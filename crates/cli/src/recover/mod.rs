@@ -4,6 +4,7 @@ mod dead;
 mod members;
 mod proposal;
 mod records;
+mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ use tokio::runtime::Runtime;
 use self::dead::Dead;
 use self::members::Members;
 use self::proposal::Proposal;
+use self::tokens::Tokens;
 use crate::export::{copy_at, create_privately, latest_store, location};
 use crate::remote::Remote;
 use crate::report::Report;
@@ -67,6 +69,8 @@ struct Found {
     /// The snapshots that stores and exports describe.
     snapshots: Vec<SnapshotCut>,
     records: Vec<ClientRecord>,
+    /// The cluster's own shared stores, as far as they could be read.
+    stores: Vec<SharedStore>,
     warnings: Vec<String>,
     /// What each line of progress begins with.
     phase: &'static str,
@@ -178,10 +182,19 @@ impl Options {
         dead: &BTreeSet<NodeId>,
         report: Report,
     ) -> Result<()> {
-        let found = self.find(Some(members))?;
+        let mut found = self.find(Some(members))?;
         let old = Map::union(found.maps.iter()).expect("a node has answered");
+        let lost_site = old.site_given_up_by(dead);
+        let tokens = Tokens::of(members, (&found.stores, &old), lost_site.is_some())?;
+        found.warnings.extend(tokens.warning());
+        found.warnings.extend(lost_site.map(|site| {
+            format!(
+                "if `crank sites lost` had given the standbys up, they cannot know that. All that \
+                 site {site} confirmed after the times above is then LOST, whatever the bound"
+            )
+        }));
         // Two runs that would install other maps, or have read other sources, must not be taken for one.
-        let given = postcard::to_allocvec(&(&old, dead, &self.from, &self.add))?;
+        let given = postcard::to_allocvec(&(&old, dead, &self.from, &self.add, &tokens))?;
         let generation_of = |hash: Hash| Generation {
             number: old.generation().number + 1,
             id: Hash::of(&[&hash.0[..], &given].concat()).short(),
@@ -197,7 +210,9 @@ impl Options {
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
-                let facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
+                let mut facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
+                let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
+                facts.extend(tokens.facts(times.fold(crank_trust::now_ms(), u64::max)));
                 let map = old.succeeded_by(generation_of(hash), dead, facts);
                 match members.send(&written.export, &map) {
                     Err(error) if !is_accepted => {
@@ -237,6 +252,7 @@ impl Options {
             for place in members.stores() {
                 match open_store(place) {
                     Ok(store) if store.cluster() == members.map().charter().to_string() => {
+                        found.stores.push(store.clone());
                         found.origins.push((place.to_owned(), Box::new(store)));
                     }
                     Ok(_) => found.warnings.push(format!("{place} is another cluster's store here, and was not read")),
@@ -263,7 +279,7 @@ impl Options {
         found: Found,
         then: impl FnOnce(Planned<'_>) -> Result<()>,
     ) -> Result<()> {
-        let Found { origins, maps, snapshots, records, warnings, phase } = found;
+        let Found { origins, maps, snapshots, records, warnings, phase, .. } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let redo = crank_redo::Progress::default();

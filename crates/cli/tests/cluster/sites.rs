@@ -1,5 +1,7 @@
 //! The drills of `docs/operations/sites.md`, under load.
 
+use std::process::Stdio;
+
 use crank_client::Method;
 use crank_client::api::{Cluster as Described, Site};
 use crank_harness::Cluster;
@@ -121,6 +123,30 @@ fn four_nodes_are_enough_to_heal_kernels_of_three_though_the_control_kernel_had_
     cluster.kill(&[1, 4]).unwrap();
     crank(&cluster, &["sites", "lost", "a"]);
     wait_for_sites(&mut cluster, 2, "b1:2 c2:0! a0:0");
+}
+
+#[test]
+fn a_recovery_in_the_voters_site_leaves_the_standbys_with_all_that_is_confirmed() {
+    let mut cluster = start_in_sites(6, 3, &["--sites", "2"]);
+    crank(&cluster, &["policy", "--standby", "b"]);
+    wait_for_sites(&mut cluster, 1, "a3:2 b3:0");
+    cluster.wait_until_serving().unwrap();
+    let before = open_firm_on(&cluster, 0);
+    cluster.kill(&[1, 3]).unwrap();
+    // The link is cut at once, so that the standbys have only what the recovery has sent them.
+    let report = crank(&cluster, &["recover", "--dead", "1,3"]);
+    cut(&cluster, "a b");
+    let mut accept = cluster.crank();
+    accept.args(["recover", "--dead", "1,3", "--accept", report["hash"].as_str().unwrap()]);
+    let mut accept = accept.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let waits = |it: &Cluster| {
+        let kernel = described_by(it, 5)?.kernels.swap_remove(0);
+        kernel.replicas.into_iter().find_map(|it| it.reason.filter(|it| it.contains("standbys")))
+    };
+    cluster.wait_for("the kernel to wait for its standbys", waits).unwrap();
+    cut(&cluster, "");
+    assert!(accept.wait().unwrap().success());
+    assert!(is_open(&cluster, &before));
 }
 
 #[test]

@@ -103,6 +103,38 @@ fn an_old_cluster_stops_once_a_store_that_was_away_during_the_restore_is_back() 
 }
 
 #[test]
+fn an_old_cluster_without_a_store_is_stopped_by_its_successors_call() {
+    let mut old = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    let export = path(&old, "export");
+    passes(&old, &["history", "export", &export]);
+    old.kill(&[1]).unwrap();
+    let _new = begin_restore(&export, false);
+    old.restart(&[1]).and_then(|()| old.wait_until_ended(1)).unwrap();
+    assert!(old.log(1).unwrap().contains("this cluster was restored as"));
+}
+
+#[test]
+fn a_node_that_starts_serves_only_on_the_word_of_its_store_or_of_a_peer() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let flags = ["--archive", store.path().to_str().unwrap()];
+    let mut cluster = setup(3, 1).flags(flags).start().unwrap();
+    until_in_store(&mut cluster, store.path(), Whereabouts::FILE, "peers");
+    let away = cluster.folder().join("away");
+    fs::rename(store.path(), &away).unwrap();
+    cluster.kill(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
+    cluster.wait_until_serving().unwrap();
+
+    cluster.kill(&[1, 2, 3]).and_then(|()| cluster.restart(&[1, 2, 3])).unwrap();
+    for node in [2, 3] {
+        let waits = |it: &Cluster| it.log(node).ok()?.find("waiting for the shared store");
+        cluster.wait_for("the node to say what it waits for", waits).unwrap();
+        assert!(cluster.get(node, "/healthz").is_err());
+    }
+    fs::rename(&away, store.path()).unwrap();
+    cluster.wait_until_serving().unwrap();
+}
+
+#[test]
 fn an_old_node_without_a_store_stops_when_it_calls_on_a_seed_of_the_restored_cluster() {
     let mut cluster = setup(3, 1).start().unwrap();
     let (export, aside) = (path(&cluster, "export"), cluster.folder().join("old-3"));

@@ -218,6 +218,35 @@ fn voters_and_standbys_change_places_at_a_switch_and_only_while_all_are_ready() 
 }
 
 #[test]
+fn the_voters_site_is_needed_while_the_standbys_lack_its_history() {
+    let mut world = World::with_standbys("ababab");
+    let mut survey = world.survey();
+    for node in [2, 4] {
+        let replicas = survey.nodes.get_mut(&NodeId(node)).unwrap();
+        replicas.get_mut(&KernelId(0)).unwrap().has_history = false;
+    }
+    let needed = world.map.site_reports(&survey).swap_remove(0).needed;
+    assert_eq!(needed.unwrap(), "the standbys of kernel 0 are not ready");
+
+    world.gaps.insert(KernelId(0));
+    assert_eq!(world.may_lose(), "ab", "a gap that all have is no reason to wait");
+}
+
+#[test]
+fn a_recovery_keeps_the_standbys_and_their_bound_unless_it_promotes_them() {
+    let World { map, .. } = World::with_standbys("ababab");
+    let after = |dead: &[u64]| {
+        let generation = crank_kernel::Generation { number: 1, id: 1 };
+        let next =
+            map.succeeded_by(generation, &dead.iter().copied().map(NodeId).collect(), Vec::new());
+        let standbys = next.standbys(KernelId(0));
+        (standbys.nodes.len(), standbys.max_lag_ms, next.epoch(KernelId(0)))
+    };
+    assert_eq!([after(&[1, 3]), after(&[1, 3, 4])], [(3, Some(0), 0), (2, Some(0), 0)]);
+    assert_eq!([after(&[1, 3, 5]), after(&[2, 4, 6])], [(0, None, 0); 2]);
+}
+
+#[test]
 fn only_an_operator_lifts_the_bound_and_it_returns_once_the_standbys_have_caught_up() {
     let mut world = World::with_standbys("ababab");
     let bound = |world: &World| world.map.standbys(KernelId(0)).max_lag_ms;

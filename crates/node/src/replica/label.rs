@@ -11,7 +11,7 @@ use crate::archive::Halt;
 use crate::consensus::Memory;
 use crate::id::first_term_of;
 use crate::rejoin::Disk;
-use crate::{Build, Members, NodeId, Position, Remnant, SavedLog, Write, WriteId};
+use crate::{Build, Members, Position, Remnant, SavedLog, Write, WriteId};
 
 /// Most labels are encoded in less.
 const ENCODING_BYTES_USUAL: usize = 256;
@@ -33,8 +33,8 @@ pub struct Label {
 
 impl SavedLog {
     /// The log of a founder whose archive has been restored up to a batch, as have the other founders'.
-    pub fn beginning_after(era: Era, batch: BatchIndex, founders: &[NodeId]) -> Self {
-        let label = Label::after((era, batch), Members::founders(founders));
+    pub fn beginning_after(era: Era, batch: BatchIndex, founders: Members) -> Self {
+        let label = Label::after((era, batch), founders);
         Self { label: Some(label.encode()), ..Self::default() }
     }
 

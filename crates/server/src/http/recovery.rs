@@ -64,7 +64,8 @@ async fn holding(
     State(api): Shared,
     kernel: Result<Path<u32>, PathRejection>,
 ) -> Result<Bytes, ApiError> {
-    let kernel = api.kernel_numbered(kernel?.0)?;
+    let (number, control) = (kernel?.0, api.settings.kernel.control());
+    let kernel = if number == control.0 { control } else { api.kernel_numbered(number)? };
     // The log comes first: batches move from it to the files, never back.
     let (log, tail) = api
         .inbox

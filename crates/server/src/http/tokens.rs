@@ -7,14 +7,19 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use crank_control::Map;
+use crank_kernel::{Code, Problem};
+use crank_storage::SharedStore;
 use crank_trust::{Grant, Need};
 use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::error::ApiError;
 use super::guard::bearer;
 use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Pass, Shared};
 use crate::cluster::trust::{Revoked, Trust};
+use crate::stored_revocations;
 
 pub fn routes() -> Vec<Route> {
     let role = json!({"enum": Need::Token.roles()});
@@ -84,7 +89,18 @@ async fn revoke(State(api): Shared, by: Author, body: Body) -> Result<Json<Value
     let map = api.control.amend_for(Some((&by, &format!("Revoke({revoked:?})"))), decide).await?;
     api.control.until_kept().await;
     tracing::info!("{} revoked {revoked:?}", by.pass.principal());
-    Ok(Json(describe_revocation(&revoked, revoked.time(&map).unwrap_or(now_ms))))
+    let at_ms = revoked.time(&map).unwrap_or(now_ms);
+    let answer = describe_revocation(&revoked, at_ms);
+    if let Some(store) = api.custody.store().map(SharedStore::root) {
+        let saving = spawn_blocking(move || stored_revocations::save(&store, &revoked, at_ms));
+        let saved = timeout(api.settings.request_timeout, saving).await;
+        if !matches!(saved, Ok(Ok(Ok(())))) {
+            let detail = "it is revoked, but the shared store has not saved that, so a recovery \
+                          could bring it back; revoke it again once the store works";
+            return Err(ApiError::unknown(Problem::new(Code::Unavailable, detail)));
+        }
+    }
+    Ok(Json(answer))
 }
 
 fn trust_of(api: &ApiState) -> Result<&Trust, ApiError> {

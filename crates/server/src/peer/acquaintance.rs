@@ -1,5 +1,6 @@
 //! How a node makes itself known, and decides whether a peer is the process that it should hear.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use crank_control::Profile;
@@ -17,8 +18,8 @@ use crate::timeouts::peer_acquaintance::{CALL_LIMIT, CALL_PAUSE, RUMOUR_PAUSE};
 
 impl Peers {
     /// Keeps calling on the seeds that this node has no connection to, so that wiped ones join this cluster
-    /// and found no other. Returns only if one belongs to this cluster's successor, and says why this node must exit.
-    pub async fn call_on_seeds(&self, profile: &Profile) -> String {
+    /// and found no other. If one belongs to this cluster's successor, this node is dismissed.
+    pub async fn call_on_seeds(&self, profile: &Profile) -> Infallible {
         let (control, me) = (&self.desk.control, self.hello.node);
         let member = Member { cluster: self.hello.charter.id, node: me };
         let shape = self.settings.shape();
@@ -30,7 +31,6 @@ impl Peers {
             purpose: Purpose::Visit,
             clock_ms: 0,
         };
-        let (dismiss, mut dismissals) = tokio::sync::mpsc::channel(1);
         let call = async |seed: &str| {
             let knocked =
                 knock::at(self.settings.dial(seed), self.trust.as_deref(), &ours, |_| false);
@@ -40,7 +40,7 @@ impl Peers {
                 }
                 Ok(Reception::Succeeded(successor)) => {
                     if let Some(why) = crate::succession::give_way(control, &successor).await {
-                        let _ = dismiss.try_send(why);
+                        self.dismiss(why);
                     }
                 }
                 _ => {}
@@ -64,14 +64,8 @@ impl Peers {
         };
         let others = self.settings.seeds.iter().filter(|seed| **seed != profile.peer);
         let calls: Vec<_> = others.map(String::as_str).map(call_on).collect();
-        let keep_calling = async {
-            futures_util::future::join_all(calls).await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            never = keep_calling => never,
-            Some(why) = dismissals.recv() => why,
-        }
+        futures_util::future::join_all(calls).await;
+        std::future::pending().await
     }
 
     /// What this node says of itself to a peer.

@@ -32,6 +32,7 @@ use crate::cluster::join::check_newcomer;
 use crate::cluster::join::identify::Process;
 use crate::cluster::join::knock::{Knock, Reception};
 use crate::cluster::trust::{self, Inquiry, Trust};
+use crate::succession::Notice;
 
 const MAGIC: [u8; 6] = *b"crank\0";
 const CONFIRM: u8 = b'!';
@@ -45,6 +46,10 @@ pub enum Greeting {
     Inquiry(Inquiry),
     /// Which process is this? The caller names itself.
     Identify(Process),
+    /// In which generation does this node run, unless it is sealed? The caller is starting.
+    Runs(Process),
+    /// The caller's cluster has taken the place of one that had this address. It needs no answer.
+    Succeeds(Notice),
 }
 
 /// What a node says of itself.
@@ -97,10 +102,14 @@ pub async fn open(
         (
             Greeting::Peer(Hello { node, .. })
             | Greeting::Inquiry(Inquiry { node, .. })
-            | Greeting::Identify(Process { node, .. }),
+            | Greeting::Identify(Process { node, .. })
+            | Greeting::Runs(Process { node, .. }),
             _,
         ) if !caller.may_be(node) => {
             Err(PeerError::Stranger(format!("its certificate is not that of node {node}")))
+        }
+        (Greeting::Succeeds(_), _) if trust.is_some() && !stream.is_issuers() => {
+            Err(PeerError::Stranger("only the authority's key can end a cluster".to_owned()))
         }
         // A member may call on a seed, which admits nobody.
         (Greeting::Knock(Knock { member, .. }), Some(why))

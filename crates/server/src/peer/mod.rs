@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use self::connection::{Connection, apart};
@@ -90,7 +90,7 @@ pub struct Peers {
     trust: Option<Arc<Trust>>,
     desk: Desk,
     /// Rung when a peer says that this node has been removed.
-    dismissed: Notify,
+    dismissed: watch::Sender<Option<String>>,
     metrics: Arc<Metrics>,
     runtime: Handle,
     /// Our own questions that are still open. Bounded by the HTTP requests that wait for them.
@@ -136,7 +136,7 @@ impl Peers {
             settings: settings.clone(),
             trust,
             desk,
-            dismissed: Notify::new(),
+            dismissed: watch::Sender::new(None),
             metrics,
             runtime: Handle::current(),
             asked: Mutex::default(),
@@ -186,10 +186,15 @@ impl Peers {
         timeout(patience, response).await.ok()?.ok()
     }
 
-    /// Returns once a peer has said that this node no longer belongs.
+    /// Returns once a peer has said that this node no longer belongs, and says why.
     pub async fn dismissal(&self) -> String {
-        self.dismissed.notified().await;
-        format!("node {} was removed from the cluster", self.hello.node)
+        let mut reasons = self.dismissed.subscribe();
+        let why = reasons.wait_for(Option::is_some).await.expect("we hold the sender");
+        why.clone().unwrap_or_default()
+    }
+
+    fn dismiss(&self, why: String) {
+        self.dismissed.send_replace(Some(why));
     }
 
     /// Whether to take a peer's news of the map.
@@ -244,7 +249,9 @@ impl Peers {
         };
         match call.await {
             Ok((stream, theirs)) => self.serve(stream, theirs, self.hello.node < peer).await,
-            Err(PeerError::Dismissed) => self.dismissed.notify_one(),
+            Err(PeerError::Dismissed) => {
+                self.dismiss(format!("node {} was removed from the cluster", self.hello.node))
+            }
             Err(error) if link.abandon_dial() => {
                 if link.note_failure(&error.to_string(), DIAL_GRACE) {
                     tracing::warn!(

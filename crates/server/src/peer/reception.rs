@@ -19,6 +19,7 @@ use crate::cluster::join::identify::Process;
 use crate::cluster::join::knock;
 use crate::listen::{accept, open_files_max};
 use crate::porch::Porch;
+use crate::succession::{Notice, give_way};
 use crate::timeouts::peer::{COMPLAINT_PAUSE, HANDSHAKE_LIMIT};
 
 /// Callers at one entrance that have yet to say who they are, or to be told.
@@ -93,6 +94,21 @@ impl Peers {
             }
             Greeting::Identify(_) => {
                 within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &self.process())).await?;
+                Ok(None)
+            }
+            Greeting::Runs(caller) => {
+                let generations = self.desk.control.generations();
+                let runs = caller.cluster == self.hello.charter.id && !generations.is_sealed();
+                let answer = runs.then_some(self.hello.generation);
+                within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &answer)).await?;
+                Ok(None)
+            }
+            Greeting::Succeeds(Notice { old, new }) => {
+                if old == self.hello.charter.to_string()
+                    && let Some(why) = give_way(&self.desk.control, &new).await
+                {
+                    self.dismiss(why);
+                }
                 Ok(None)
             }
             Greeting::Peer(theirs) if theirs.node > NODE_MAX => {

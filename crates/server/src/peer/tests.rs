@@ -433,7 +433,7 @@ async fn a_connection_at_rest_pings_seldom_and_lasts() {
 #[tokio::test]
 async fn a_frame_that_arrives_slowly_is_reported_before_it_is_whole() {
     let (mut near, far) = sockets().await;
-    let ((far, reading), reported) = (connection(far), Notify::new());
+    let ((far, reading), reported) = (connection(far), tokio::sync::Notify::new());
     let mut bytes = bytes::BytesMut::new();
     frame::append(&mut bytes, &vec![0_u8; 10_000]).unwrap();
     let trickle = async {
@@ -463,7 +463,7 @@ async fn a_full_queue_drops_frames_and_what_it_took_arrives_in_order() {
     let frame = |id| Frame::Question(id, Question::Status(Version(1)));
     let taken = (0..u64::MAX).find(|&id| !near.push(&frame(id))).unwrap();
 
-    let (next, all_arrived) = (AtomicU64::new(0), tokio::sync::Notify::new());
+    let (next, all_arrived) = (AtomicU64::new(0), tokio::sync::tokio::sync::Notify::new());
     let receive = |frames: Vec<Frame>, _| {
         for frame in frames {
             if let Frame::Question(id, _) = frame {

@@ -52,10 +52,14 @@ impl World {
         {
             for &node in placement.group(kernel) {
                 let (era, batch) = self.restore(&self.machines[&node], kernel, &history);
-                self.machine(node)
-                    .log
-                    .synced
-                    .insert(kernel, SavedLog::beginning_after(era, batch, placement.group(kernel)));
+                self.machine(node).log.synced.insert(
+                    kernel,
+                    SavedLog::beginning_after(
+                        era,
+                        batch,
+                        crank_kernel::Members::founders(placement.group(kernel)),
+                    ),
+                );
             }
             self.judge.inherit(kernel, times.into_iter().zip(history));
         }

@@ -1,8 +1,9 @@
-//! What a cluster that goes on from an export makes of the old cluster's tokens.
+//! What a cluster that goes on from an export, or after a recovery, makes of the old cluster's tokens.
 
 use std::fs;
 
 use super::{Token, open_market, refusal, start};
+use crate::lost_disks::{recover, wait_until_shut};
 use crate::stage::crank;
 
 #[test]
@@ -31,4 +32,26 @@ fn a_restore_revives_no_token_even_if_it_was_revoked_after_the_export() {
 
     // `crank dev` makes its own admin's token late enough.
     assert_eq!(start(3, &["--restore", &export]).get(1, "/v1/token").unwrap().status, 200);
+}
+
+#[test]
+fn a_recovery_revives_no_token_that_was_revoked_while_its_survivor_was_away() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    for (flags, others_status) in
+        [(&["--archive", store.path().to_str().unwrap()][..], 200), (&[], 401)]
+    {
+        let mut cluster = start(3, flags);
+        let [stolen, other] = ["a", "b"].map(|firm| Token::of_firm(&cluster, firm, ""));
+        cluster.wait_until_serving().and_then(|_| cluster.terminate(&[3])).unwrap();
+        crank(&cluster, &["token", "revoke", &stolen.id]);
+        cluster.kill(&[1, 2]).unwrap();
+        [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
+        cluster.restart(&[1, 2, 3]).unwrap();
+        wait_until_shut(&mut cluster, 3);
+
+        let report = recover(&mut cluster, &[]);
+        assert_eq!(refusal(&stolen.get(&cluster, 3, "/v1/token"), 401), "token_revoked");
+        assert_eq!(other.get(&cluster, 3, "/v1/token").status, others_status);
+        assert_eq!(report["warnings"].to_string().contains("revoked"), others_status == 401);
+    }
 }

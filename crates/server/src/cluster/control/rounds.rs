@@ -43,7 +43,7 @@ impl Rounds {
         tokio::select! {
             why = self.keep_profile() => why,
             why = self.peers.dismissal() => why,
-            why = self.peers.call_on_seeds(&self.profile) => why,
+            never = self.peers.call_on_seeds(&self.profile) => match never {},
             never = self.keep_informed(&was_away) => never,
             never = self.keep_comparing(&was_away) => never,
             never = self.keep_house() => never,

@@ -246,6 +246,7 @@ impl Lobby {
                 }
             }
             Greeting::Peer(_) | Greeting::Inquiry(_) | Greeting::Identify(_) => {}
+            Greeting::Runs(_) | Greeting::Succeeds(_) => {}
         }
     }
 

@@ -42,6 +42,8 @@ pub struct Membership {
     pub latest: Latest,
     /// Another disk has been the node since this one last ran.
     was_replaced: bool,
+    /// Its folder had no map, so it has this one from a member or as a founder.
+    pub has_just_joined: bool,
     /// Holds all that.
     pub memo: Memo,
 }
@@ -83,6 +85,7 @@ impl Membership {
         let (path, memo, is_blank) = (&settings.data_dir, claim.memo(), claim.is_blank());
         let failed = |error| StartError::storage(FolderError::Io(path.clone(), error));
         let remembered = memo.read().map_err(failed)?;
+        let has_just_joined = Option::is_none(&remembered);
         let (me, map, last, latest): (NodeId, Map, Incarnation, Latest) = match remembered {
             Some(remembered) => remembered,
             None => {
@@ -109,8 +112,16 @@ impl Membership {
             tracing::warn!("{kept}");
         }
         let mut known = latest.get(&me).unwrap_or(&last).clone();
-        let mut membership =
-            Self { me, profile, map, own: last.clone(), latest, was_replaced: false, memo };
+        let mut membership = Self {
+            me,
+            profile,
+            map,
+            own: last.clone(),
+            latest,
+            was_replaced: false,
+            has_just_joined,
+            memo,
+        };
         if known.address != membership.profile.peer {
             known = known.max(membership.ask_for_move(settings, port.1).await);
         }

@@ -9,6 +9,7 @@
 //! while any seed has its disk, or is merely down, or while a member of the first can reach a seed.
 
 mod address;
+pub mod clearance;
 pub mod identify;
 pub mod knock;
 mod lobby;

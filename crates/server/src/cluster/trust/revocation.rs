@@ -24,6 +24,8 @@ pub struct Triggers {
 const PREFIX: &str = Map::REVOKED;
 /// The note that revokes the tokens of every principal.
 const EVERYONE: &str = "revoked/everyone";
+/// The note with the id of the one token that it leaves out.
+const SPARED: &str = "spared-token";
 
 impl Revoked {
     /// What revokes it as of now, unless the map says so already, or names a later time.
@@ -46,6 +48,11 @@ impl Revoked {
     /// What revokes every token that was made until now.
     pub fn everything(now_ms: u64) -> Fact {
         Fact::Note(EVERYONE.to_owned(), Some(now_ms.to_be_bytes().to_vec().into()))
+    }
+
+    /// What leaves the token with this id out of [that](Self::everything).
+    pub fn sparing(id: &str) -> Fact {
+        Fact::Note(SPARED.to_owned(), Some(id.as_bytes().to_vec().into()))
     }
 
     /// All that a map has, each with its time.
@@ -75,7 +82,11 @@ impl Triggers {
 
     pub fn are_in(&self, map: &Map) -> bool {
         let is_later = |name| map.note(name).is_some_and(|note| self.issued_ms <= time_in(note));
-        map.note(&self.by_id).is_some() || is_later(&self.by_principal) || is_later(EVERYONE)
+        let id = self.by_id.rsplit('/').next().unwrap_or_default().as_bytes();
+        let is_spared = || map.note(SPARED).is_some_and(|it| it == id);
+        map.note(&self.by_id).is_some()
+            || is_later(&self.by_principal)
+            || (is_later(EVERYONE) && !is_spared())
     }
 }
 

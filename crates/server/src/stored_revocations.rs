@@ -1,0 +1,38 @@
+//! Revocations outlast the control kernel's disks.
+//!
+//! Each is confirmed only once the shared store has it too. A recovery that has neither that store nor most of those disks
+//! cannot know what was revoked, and so revokes every token.
+
+use crank_control::{Fact, Map};
+use crank_kernel::Hash;
+use crank_storage::{Store, StoreError, envelope};
+
+use crate::cluster::trust::Revoked;
+
+const FOLDER: &str = "revocations";
+
+/// Saves one, with its time.
+pub fn save(store: &dyn Store, revoked: &Revoked, at_ms: u64) -> Result<(), StoreError> {
+    let file = envelope::wrap_json(&(revoked, at_ms));
+    store.put(&format!("{FOLDER}/{}", Hash::of(&file)), file)
+}
+
+/// What adds the store's revocations to a map that may lack some.
+pub fn stored_revocations(store: &dyn Store, map: &Map) -> Result<Vec<Fact>, StoreError> {
+    let mut all = Vec::new();
+    let is_ours =
+        |name: &String| name.rsplit('/').next().is_some_and(|it| it.parse::<Hash>().is_ok());
+    for name in store.list(FOLDER)?.into_iter().filter(is_ours) {
+        let damaged = |damage| StoreError::Failed(format!("{name} is damaged: {damage}"));
+        let file = store.get(&name)?.unwrap_or_default();
+        all.push(envelope::unwrap_json::<(Revoked, u64)>(&file).map_err(damaged)?);
+    }
+    // Of two for one principal, the later must prevail.
+    all.sort_by_key(|(_, at_ms)| *at_ms);
+    Ok(all.iter().filter_map(|(revoked, at_ms)| revoked.fact(map, *at_ms)).collect())
+}
+
+/// What revokes every token that was made until now, but for the one with this id.
+pub fn revocation_of_all_but(id: &str, now_ms: u64) -> Vec<Fact> {
+    vec![Revoked::everything(now_ms), Revoked::sparing(id)]
+}
