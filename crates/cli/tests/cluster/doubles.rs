@@ -62,7 +62,7 @@ fn so_does_one_that_has_restarted() {
     wait_until_stored(&mut cluster, store.path(), batch);
 }
 
-/// The two have one address, so they run in turn. The store is away as the original starts again, as if that had run all along.
+/// The two have one address, so they run in turn. The store's histories are away as the original starts again, as if that had run all along.
 #[test]
 fn a_clone_that_reaches_the_store_first_stops_nothing_and_overwrites_nothing() {
     let (mut cluster, store) = with_store(1);
@@ -78,11 +78,11 @@ fn a_clone_that_reaches_the_store_first_stops_nothing_and_overwrites_nothing() {
     wait_until_stored(&mut cluster, store.path(), last);
     cluster.kill(&[1]).unwrap();
 
-    let away = cluster.folder().join("away");
-    rename(store.path(), &away).unwrap();
+    let (histories, away) = (store.path().join("kernels"), cluster.folder().join("away"));
+    rename(&histories, &away).unwrap();
     start_on(&mut cluster, &original);
     open(&mut cluster, "live");
-    rename(&away, store.path()).unwrap();
+    rename(&away, &histories).unwrap();
     let is_beside = |cluster: &Cluster| {
         let has_file = store.path().join("kernels/0/beside").read_dir().ok()?.count() > 0;
         (has_file && cluster.log(1).ok()?.contains("another history")).then_some(())

@@ -6,7 +6,7 @@ use crank_client::Method;
 use crank_client::api::{Cluster as Described, Site};
 use crank_harness::Cluster;
 
-use crate::stage::{Trading, crank, is_open, open_firm_on, setup};
+use crate::stage::{Trading, crank, fresh_id, is_open, open_firm_on, setup, try_to_open};
 
 const SITE_A: [u64; 3] = [1, 4, 7];
 
@@ -131,7 +131,7 @@ fn a_recovery_in_the_voters_site_leaves_the_standbys_with_all_that_is_confirmed(
     crank(&cluster, &["policy", "--standby", "b"]);
     wait_for_sites(&mut cluster, 1, "a3:2 b3:0");
     cluster.wait_until_serving().unwrap();
-    let before = open_firm_on(&cluster, 0);
+    let (before, after) = (open_firm_on(&cluster, 0), fresh_id(&cluster, 0, "firm"));
     cluster.kill(&[1, 3]).unwrap();
     // The link is cut at once, so that the standbys have only what the recovery has sent them.
     let report = crank(&cluster, &["recover", "--dead", "1,3"]);
@@ -139,13 +139,18 @@ fn a_recovery_in_the_voters_site_leaves_the_standbys_with_all_that_is_confirmed(
     let mut accept = cluster.crank();
     accept.args(["recover", "--dead", "1,3", "--accept", report["hash"].as_str().unwrap()]);
     let mut accept = accept.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    let waits = |it: &Cluster| {
-        let kernel = described_by(it, 5)?.kernels.swap_remove(0);
-        kernel.replicas.into_iter().find_map(|it| it.reason.filter(|it| it.contains("standbys")))
+    let is_restored = |it: &Cluster| {
+        let has_loaded = |node| it.log(node).is_ok_and(|it| it.contains("kernel 0: restored"));
+        let is_led = described_by(it, 5)?.kernels[0].leader == Some(5);
+        (is_led && [2, 4, 5, 6].into_iter().all(has_loaded)).then_some(())
     };
-    cluster.wait_for("the kernel to wait for its standbys", waits).unwrap();
+    cluster.wait_for("the next generation", is_restored).unwrap();
+    accept.kill().and_then(|()| accept.wait()).unwrap();
+    assert_ne!(try_to_open(&cluster, 5, &after).unwrap().status, 200);
+
+    cluster.kill(&[5]).unwrap();
     cut(&cluster, "");
-    assert!(accept.wait().unwrap().success());
+    crate::lost_disks::recover(&mut cluster, &["--dead", "site:a"]);
     assert!(is_open(&cluster, &before));
 }
 
