@@ -8,6 +8,7 @@ use crate::api::id::TaskId;
 
 use crate::crank::Crank;
 use crate::crank::commit::Run;
+use crate::crank::work::Work;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::messages::lineage::Lineage;
@@ -203,7 +204,8 @@ impl Writer<'_, '_> {
     #[inline]
     pub fn objection_to_escrow(&self) -> Result<Option<Failure>, Fault> {
         let (state, Address { actor_type, id }) = (&*self.crank.state, self.actor);
-        let objects = self.crank.work.effects.undos.has_effects()
+        let Work { effects, scope, .. } = &*self.crank.work;
+        let objects = (effects.undos.has_effects() || scope.run.frame.undos.has_effects())
             && self.program.splitting(actor_type).is_some_and(|it| it.has_constructor)
             && home_id(id) == id
             && state.actors.root(self.name)?.is_none()

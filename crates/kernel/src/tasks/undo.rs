@@ -14,6 +14,8 @@
 
 mod call;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::call::{Status, Undo};
@@ -42,6 +44,15 @@ pub(crate) struct Undos {
     is_final: bool,
     is_list_only: bool,
     by_app: ByApp,
+}
+
+/// How a list of undos stood, in a transaction.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Savepoint {
+    count: usize,
+    has_effects: bool,
+    has_changed_escrow: bool,
+    is_marked: bool,
 }
 
 /// The app's own part in taking a task back. Format 6 had a `bool` here, which has the bytes of the first two.
@@ -192,6 +203,42 @@ impl Undos {
         if self.is_final {
             self.list.retain(Undo::is_unheard);
         }
+    }
+
+    /// Takes the undos that a crank has registered so far, and leaves its step open.
+    pub fn take_list(&mut self, crank: &mut CrankUndos) {
+        self.list.append(&mut crank.list);
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        let Self { has_effects, has_changed_escrow, is_marked, .. } = *self;
+        Savepoint { count: self.list.len(), has_effects, has_changed_escrow, is_marked }
+    }
+
+    pub fn roll_back_to(&mut self, savepoint: Savepoint) {
+        let Savepoint { count, has_effects, has_changed_escrow, is_marked } = savepoint;
+        self.list.truncate(count);
+        (self.has_effects, self.has_changed_escrow, self.is_marked) =
+            (has_effects, has_changed_escrow, is_marked);
+    }
+
+    /// Has all of a transaction's undos on one kernel name the same crank, the last that registered any there.
+    ///
+    /// They are in program order, but come from several runs. Whatever conflicts with the transaction has run before that crank, or after its commit.
+    pub fn date_together(&mut self) -> Result<(), Fault> {
+        let mut last = BTreeMap::new();
+        for undo in &self.list {
+            if let Some(crank) = undo.registered_in()? {
+                let own = last.entry(crank.kernel).or_insert(crank);
+                *own = crank.max(*own);
+            }
+        }
+        for undo in &mut self.list {
+            if let Some(crank) = undo.registered_in()?.filter(|it| *it != last[&it.kernel]) {
+                undo.set_registered_in(last[&crank.kernel])?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes over from a call that has ended.

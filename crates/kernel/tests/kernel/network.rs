@@ -29,6 +29,8 @@ pub struct Network {
     in_flight: Vec<(u64, Packet)>,
     /// A kernel that nothing reaches.
     pub cut_off: Option<KernelId>,
+    /// The packets from the first of these kernels to the second stay on their way.
+    pub stalled: Option<(KernelId, KernelId)>,
     pub mishaps: Mishaps,
 }
 
@@ -58,7 +60,9 @@ impl Network {
         weather: Weather,
         random: &mut StdRng,
     ) -> Vec<Packet> {
-        let due = |(at, packet): &mut (u64, Packet)| packet.to == to && *at <= step;
+        let due = |(at, packet): &mut (u64, Packet)| {
+            packet.to == to && *at <= step && self.stalled != Some((packet.from, to))
+        };
         let mut arrived: Vec<_> =
             self.in_flight.extract_if(.., due).map(|(_, packet)| packet).collect();
         if weather == Weather::Stormy {

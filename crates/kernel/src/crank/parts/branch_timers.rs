@@ -36,11 +36,16 @@ impl Crank<'_> {
         head.branch_timers.next(branch)
     }
 
-    /// Whether a task that waits could go on to cancel a timer on another kernel.
+    /// Whether a task that waits could go on to cancel another part's timer, which is a call and may have to wait.
     pub fn may_call_other_part(&self, task: &Task) -> bool {
         let Phase::Waiting { actor, image: None, .. } = &task.phase else { return false };
-        self.state.mail.slots.kernels > 1
-            && actor.address().is_some_and(|it| self.state.has_escrow(it))
+        actor.address().is_some_and(|it| self.may_have_other_parts(it))
+    }
+
+    /// False only if no other part of this actor can have a timer.
+    pub fn may_have_other_parts(&self, part: Address<'_>) -> bool {
+        let has_branch = || branch_of(part).is_some() || self.state.actors.may_have_branch(part);
+        (self.state.mail.slots.kernels > 1 || has_branch()) && self.state.has_escrow(part)
     }
 
     /// The last split that the running actor was a branch of, or 0 if it is no branch.

@@ -139,6 +139,8 @@ impl Part<'_, '_, '_> {
                     Fault::Damaged("a branch merges into a home that has none".into()).into()
                 );
             }
+            // A transaction's split comes after its commit, and so perhaps after a `destroy`.
+            (Message::Split, None) if !self.exists()? => {}
             (message, None) => self.home().receive(message),
         }
         Ok(Some(Ruling::Done))

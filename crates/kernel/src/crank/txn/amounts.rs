@@ -201,7 +201,7 @@ impl Writer<'_, '_> {
         Ok(self.ask_homes(&[(to, change)])?.remove(0))
     }
 
-    /// Makes calls with no guest. Their undos count only if all are done.
+    /// Makes calls with no guest.
     pub(super) fn ask_homes(
         &mut self,
         asks: &[(Address<'_>, HomeChange<'_>)],
@@ -218,8 +218,8 @@ impl Writer<'_, '_> {
             outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::Failure)?;
         let rulings: Option<Vec<Ruling>> = successes.iter().map(|it| decode(&it.result)).collect();
         let rulings = rulings.ok_or_else(|| Halt::violation("a home's ruling is malformed"))?;
+        successes.iter().for_each(|success| self.take_undos(success));
         if rulings.iter().all(Ruling::is_done) {
-            successes.iter().for_each(|success| self.take_undos(success));
             self.crank.work.effects.undos.note_escrow_change(true, None);
         }
         Ok(rulings)
@@ -258,6 +258,11 @@ impl Writer<'_, '_> {
             Asker::Part { split: Some(number), .. }
             | Asker::Workflow { known_by: Some(number), .. }
                 if is_predecessors(*number, status.ended()) =>
+            {
+                return Ok(Ruling::Absent);
+            }
+            Asker::Part { split: Some(_), .. }
+                if !Part::new(self).expect("its program has an escrow").exists()? =>
             {
                 return Ok(Ruling::Absent);
             }
@@ -326,6 +331,12 @@ impl Writer<'_, '_> {
         scope.holds_amounts() && !scope.record.holds.is_locked(self.name)
     }
 
+    /// Whether the running home has anything stored, and needs no constructor to run.
+    fn is_established(&mut self) -> Result<bool, Fault> {
+        let exists = Part::new(self).expect("its program has an escrow").exists()?;
+        Ok(exists && self.crank.state.actors.exists(self.name))
+    }
+
     /// Tries changes at the running part.
     fn try_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
         let ask = self.crank.work.scope.run.next_ask();
@@ -341,8 +352,8 @@ impl Writer<'_, '_> {
             }
             _ => {}
         }
-        if self.holds_amounts() && !is_branch && !self.crank.state.actors.exists(self.name) {
-            // A hold would leave a trace of an actor that may never come to be.
+        if self.holds_amounts() && !is_branch && !self.is_established()? {
+            // A hold would leave a trace of an actor that may never come to be, and the handler's end would not see the change.
             self.lock_escrow()?;
         }
         let tried = match self.holds_amounts() {

@@ -203,7 +203,7 @@ impl<'a> Writer<'a, '_> {
 
     pub(super) fn take_undos(&mut self, callee: &Success) {
         if self.crank.work.scope.record.terms.keeps_undos {
-            self.crank.work.scope.run.frame.undos.receive(callee.handover(), Status::Received);
+            self.crank.undos_so_far().receive(callee.handover(), Status::Received);
         }
     }
 
@@ -282,7 +282,6 @@ impl Crank<'_> {
         self.drop_since(beginning);
         let run = &mut self.work.scope.run;
         let result = run.frame.rolled_back.take().ok_or(failure)?;
-        run.frame.undos = Default::default();
         run.has_rolled_back = run.frame.depth == 0;
         self.work.effects.clear_own();
         self.answer_instead(&result);

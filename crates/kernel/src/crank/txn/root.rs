@@ -435,6 +435,7 @@ impl Crank<'_> {
         if self.work.scope.record.terms.keeps_undos {
             let (mut undos, mut buffer) =
                 (mem::take(&mut self.work.scope.run.frame.undos), Vec::new());
+            undos.date_together()?;
             task.undos.receive(undos.hand_over(Some(&mut buffer)), Status::Received);
         }
         let effects = &self.work.effects;

@@ -17,7 +17,7 @@ impl Writer<'_, '_> {
     pub fn cancel_at_its_part(&mut self, timer: TimerId) -> Result<bool, Halt> {
         let branch = self.crank.state.head.branch_timers.branch_of(timer);
         let is_own = branch == parse_branch_id(self.actor.id).map(|it| it.1);
-        if is_own || !self.crank.state.has_escrow(self.actor) {
+        if is_own || !self.crank.may_have_other_parts(self.actor) {
             return Ok(self.cancel_timer(timer)?);
         }
         let id = match branch {

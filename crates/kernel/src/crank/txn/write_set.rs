@@ -11,18 +11,21 @@ use crate::api::origin::Origin;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
+use crate::crank::work::Work;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::messages::txn::Deadline;
 use crate::tasks::conditions::Topic;
 use crate::tasks::task::Task;
+use crate::tasks::undo;
 use crate::txn::prepared::{Prepared, Savepoint};
 use crate::{Attempt, Fault, Source};
 
-/// Where a handler began, in its kernel's write set and in the whole transaction.
+/// Where a handler or one of its transfers began: in its kernel's write set, in its undos, and in the whole transaction.
 #[derive(Default)]
 pub(super) struct Beginning {
     savepoint: Savepoint,
+    undos: undo::Savepoint,
     calls: u32,
     deadline: Option<Box<Deadline>>,
 }
@@ -52,18 +55,31 @@ impl Crank<'_> {
         run.served.truncate(savepoint.served);
     }
 
-    pub(super) fn beginning(&self) -> Beginning {
+    /// The running handler's undos, in program order. Those that it has registered itself join them only here, or as its step ends.
+    pub(super) fn undos_so_far(&mut self) -> &mut undo::Undos {
+        let Work { effects, scope, .. } = self.work;
+        if scope.record.terms.keeps_undos {
+            scope.run.frame.undos.take_list(&mut effects.undos);
+        }
+        &mut scope.run.frame.undos
+    }
+
+    pub(super) fn beginning(&mut self) -> Beginning {
+        let undos = self.undos_so_far().savepoint();
         let thread = &self.work.scope.run.thread;
         Beginning {
             savepoint: self.savepoint(),
+            undos,
             calls: thread.path.calls,
             deadline: thread.deadline.clone(),
         }
     }
 
     /// Drops all that has been done since, on any kernel. Locks and holds stay, since what was read may have decided this.
-    pub(super) fn drop_since(&mut self, Beginning { savepoint, calls, deadline }: Beginning) {
+    pub(super) fn drop_since(&mut self, beginning: Beginning) {
+        let Beginning { savepoint, undos, calls, deadline } = beginning;
         self.roll_back_to(savepoint);
+        self.undos_so_far().roll_back_to(undos);
         let thread = &mut self.work.scope.run.thread;
         thread.path.dropped.add(calls, thread.path.calls);
         thread.deadline = deadline;

@@ -7,7 +7,7 @@ use crate::api::fault::decode_own;
 use crate::api::id::ModuleTag;
 
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::take;
+use crate::collections::encoding::{encode, take};
 use crate::messages::lineage::Lineage;
 use crate::messages::message::Premise;
 use crate::parts::{ESCROW, wire};
@@ -54,6 +54,14 @@ impl Undo {
 
     pub fn registered_in(&self) -> Result<Option<DeliveryId>, Fault> {
         Ok(self.trailer()?.map(|it| it.1))
+    }
+
+    pub fn set_registered_in(&mut self, crank: DeliveryId) -> Result<(), Fault> {
+        if let Some((premise, _)) = self.trailer()? {
+            self.message =
+                Stored::new(encode(&mut Vec::new(), &(self.envelope()?, premise, crank)));
+        }
+        Ok(())
     }
 
     pub fn is_due(&self) -> bool {
