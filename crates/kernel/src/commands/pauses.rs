@@ -4,6 +4,9 @@
 //! has or that is about to open. Its kernel tells theirs in a frame of its own, which waits behind no vat's messages.
 //! Streams lose nothing and keep their order, so every branch ends as the last command left the home, even if its kernel
 //! was down meanwhile. The pause has taken effect once those kernels have received all that was sent them by then.
+//!
+//! A part of a transaction that has voted at the vat cannot refuse its `Commit`. So its root is told to start again, and then waits
+//! for the vat like any other caller. The pause is confirmed only once all such parts have ended, one way or the other.
 
 use crank_abi::{Address, VatId, branch_id, home_id};
 
@@ -22,15 +25,21 @@ impl State {
                 let vat = self.branch_vat(&actor, kernel);
                 let pause = Pause { vat, branches: 0, is_inherited: true, ..pause.clone() };
                 match kernel == self.id {
-                    true => self.mail.pause(pause),
+                    true => self.pause_here(pause),
                     false => self.mail.streams.send(kernel, Frame::Pause(Box::new(pause))),
                 }
             }
             pause.branches = pause.branches.max(status.branches());
         }
         self.announce_pause(&pause)?;
-        self.mail.pause(pause);
+        self.pause_here(pause);
         Ok(())
+    }
+
+    fn pause_here(&mut self, pause: Pause) {
+        let vat = pause.vat.id;
+        self.mail.pause(pause);
+        self.call_off_parts(vat);
     }
 
     /// Tells all kernels at once if the vat's type has an escrow, since trades with it would wait with their holds open.

@@ -62,6 +62,17 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// Locks what a premise is checked against. An undo can arrive before the `Commit` of the change that it takes back.
+    #[inline]
+    pub fn lock_for_premise(&mut self, start: &Start<'_>, name: &ActorName) -> Result<(), Halt> {
+        let Some(premise) = start.premise else { return Ok(()) };
+        self.lock(name, Item::Life, Mode::Shared)?;
+        match premise {
+            Premise::IsVacant | Premise::Revives(..) => self.lock(name, Item::State, Mode::Shared),
+            _ => Ok(()),
+        }
+    }
+
     /// How a new task stands before its first crank.
     #[inline]
     pub fn standing(

@@ -123,7 +123,11 @@ impl<'a, S: Store> Home<'a, S> {
     pub fn settle(&mut self, asset: &str, reserved: [i64; 2], change: i64) {
         let mut account = self.account(asset);
         account.settle(reserved, change);
-        self.save(asset, &mut account);
+        if change > 0 && account.has_line() {
+            self.store.date_funds(asset);
+        }
+        // What was only reserved has been there all along.
+        self.save_after(asset, &mut account, change > 0);
     }
 
     /// Adds to assets out of the home's own room, or names one for which that is too little. It never waits.
@@ -147,7 +151,7 @@ impl<'a, S: Store> Home<'a, S> {
             Message::Return { generation, asset, rights } => {
                 let mut account = self.account(&asset);
                 account.take_back(generation, rights);
-                self.save(&asset, &mut account);
+                self.save_after(&asset, &mut account, false);
             }
             Message::Absorb { accounts, holds } => {
                 let count = accounts.len();
@@ -157,7 +161,7 @@ impl<'a, S: Store> Home<'a, S> {
                     if holds.is_none() {
                         account.note_absorbed(&self.status);
                     }
-                    self.save(&asset, &mut account);
+                    self.save_after(&asset, &mut account, false);
                     self.store.add_moved(self.status.ended, &asset, theirs.owned);
                 }
                 self.lifecycle().absorbed(count, holds)

@@ -87,6 +87,8 @@ pub(crate) trait Store {
     fn wake_place(&mut self, asset: &str, birth: Birth);
     /// Notes that funds have just made a place due.
     fn note_funded(&mut self, _asset: &str, _birth: Birth, _need: u64) {}
+    /// Notes that funds come which were decided on earlier. They may have been enough for places that later ones have made due.
+    fn date_funds(&mut self, _asset: &str) {}
     /// When that was, if it is still due.
     fn funded_ms(&self, _asset: &str, _birth: Birth) -> Option<u64> {
         None

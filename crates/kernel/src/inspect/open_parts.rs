@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
 use crate::actors::ActorName;
@@ -21,10 +22,12 @@ pub enum Subject {
     Type(String),
     /// One actor, or one branch.
     Actor(ActorId),
+    /// A vat, and any branch that is paused with its home.
+    Vat(VatId),
 }
 
 impl Subject {
-    fn is_changed_by(&self, part: &Record) -> bool {
+    fn is_changed_by(&self, part: &Record, state: &State) -> bool {
         let written = part.prepared.writes.iter().map(|it| &it.0);
         let names = written.chain(part.holds.iter().map(|it| it.0));
         let mut actors = names.filter_map(ActorName::address);
@@ -32,6 +35,9 @@ impl Subject {
             Self::Events => !part.prepared.events.is_empty(),
             Self::Type(actor_type) => actors.any(|it| it.actor_type == actor_type),
             Self::Actor(actor) => actors.any(|it| it == actor.address()),
+            Self::Vat(vat) => {
+                part.prepared.vats.iter().any(|it| it == vat || state.mail.inherits_pause(*it))
+            }
         }
     }
 }
@@ -40,7 +46,7 @@ impl State {
     /// The roots of the parts here that have voted, and would change a subject. Any other transaction is certainly undecided.
     pub fn roots_of(&self, subject: &Subject) -> BTreeSet<KernelId> {
         let voters = self.txns.unordered().filter(|it| matches!(it.wait, Wait::Decision));
-        let voters = voters.filter(|it| subject.is_changed_by(it));
+        let voters = voters.filter(|it| subject.is_changed_by(it, self));
         voters.map(|it| self.mail.slots.owner(it.id().vat)).collect()
     }
 }

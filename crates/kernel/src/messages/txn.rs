@@ -246,6 +246,8 @@ pub(crate) struct Commit {
     pub is_leg: bool,
     /// Whether a part holds amounts at a branch. Otherwise only the reads of actors on its parts' kernels need to know of it.
     pub is_at_branch: bool,
+    /// The root's batch time, which is when the transaction has happened.
+    pub decided: Time,
 }
 
 /// The amounts that a party lacks, and for which a transaction stands in its lines.

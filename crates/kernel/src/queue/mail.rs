@@ -203,7 +203,10 @@ impl Mail {
             match frame {
                 Frame::Limits(limits) => news.limits = Some(*limits),
                 Frame::Release(app, release) => news.releases.push((app, release)),
-                Frame::Pause(pause) => self.pause(*pause),
+                Frame::Pause(pause) => {
+                    news.paused.push(pause.vat.id);
+                    self.pause(*pause)
+                }
                 Frame::Ping => {}
                 Frame::Flush(batch) => self.streams.send(peer, Frame::Flushed(batch)),
                 Frame::Flushed(batch) => news.flushed = Some(batch),

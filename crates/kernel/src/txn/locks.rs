@@ -31,7 +31,7 @@ pub(crate) enum Item<'a> {
     Row(&'a str, &'a [u8]),
     /// A range reads all of a map, and a write to a row changes part of it.
     Map(&'a str),
-    /// Its fields and rows together. A view that is not part of a transaction reads this.
+    /// Its fields and rows together. A view that is not part of a transaction reads this, and so does an isolated task that goes on.
     State,
     Timer(TimerId),
     /// What tells it from earlier actors of the same name.

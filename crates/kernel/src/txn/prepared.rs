@@ -1,5 +1,6 @@
 //! What a part will do when it is told to commit. No guest runs then.
 
+use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -24,7 +25,12 @@ pub(crate) struct Prepared {
     pub sums: Sums,
     /// The calls that it has served, each with where its changes begin.
     pub served: Served,
+    /// The vats in which it has run handlers.
+    #[serde(default)]
+    pub vats: Vats,
 }
+
+pub(crate) type Vats = SmallVec<[VatId; 2]>;
 
 pub(crate) type Served = SmallVec<[(u32, Savepoint); 1]>;
 

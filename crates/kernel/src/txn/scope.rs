@@ -2,6 +2,7 @@
 
 use crank_abi::TimerId;
 
+use crate::Time;
 use crate::actors::ActorName;
 use crate::messages::message::Message;
 use crate::messages::txn::{Setback, Thread};
@@ -9,7 +10,7 @@ use crate::tasks::lives::CrankLife;
 use crate::tasks::undo::Undos;
 use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
-use crate::txn::prepared::Served;
+use crate::txn::prepared::{Served, Vats};
 use crate::txn::record::{Kernels, Record, Wait};
 use crate::txn::spare::Spare;
 
@@ -32,6 +33,8 @@ pub(crate) struct RunState {
     pub interrupt: Option<Interrupt>,
     /// Once the root has committed: whether that may be one leg of a longer trade.
     pub committed_as_leg: Option<bool>,
+    /// As a part commits: when its root has decided so.
+    pub decided: Option<Time>,
     /// Whether the first handler has dropped its changes, and has answered all the same.
     pub has_rolled_back: bool,
     /// Whether a [candidate](crate::Candidate) plays its own actors, and all is taken back afterwards.
@@ -69,6 +72,8 @@ pub(crate) struct RunState {
     pub served: Served,
     /// The branches that have asked for rights to these assets. They must remember that, though the run is rolled back.
     pub asked: Vec<(ActorName, Vec<String>)>,
+    /// The vats in which a part has run handlers. One may come several times.
+    pub vats: Vats,
     /// The number for the timer that is about to be set.
     pub timer: Option<TimerId>,
 }
@@ -175,6 +180,7 @@ impl RunState {
             is_atomic,
             interrupt,
             committed_as_leg,
+            decided,
             has_rolled_back,
             is_rehearsal,
             has_tried_candidate,
@@ -194,11 +200,12 @@ impl RunState {
             lives,
             served,
             asked,
+            vats,
             timer,
         } = self;
         (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
-        (*cursor, *new_locks, *asks, *busiest, *timer) = Default::default();
+        (*cursor, *new_locks, *asks, *busiest, *timer, *decided) = Default::default();
         *interrupt = None;
         *awaited = None;
         *passed_lock = None;
@@ -210,5 +217,6 @@ impl RunState {
         lives.clear();
         served.clear();
         asked.clear();
+        vats.clear();
     }
 }

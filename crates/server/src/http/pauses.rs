@@ -1,8 +1,8 @@
 //! Waiting until a pause or a resume has reached the branches of a vat's actors.
 
 use crank_abi::VatId;
-use crank_kernel::{Answer, Code, KernelId, Problem, Query, StreamPosition};
-use futures_util::stream::{self, StreamExt};
+use crank_kernel::{Answer, Code, KernelId, Problem, Query, StreamPosition, Subject};
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::ApiState;
@@ -26,18 +26,40 @@ impl ApiState {
         Ok(pause.map_or(0, |(pause, _)| pause.branches))
     }
 
-    /// Waits until no branch of a vat that has just been paused can run.
+    /// Waits until no branch of a vat that has just been paused can run, and no open transaction can change any of it.
     pub(super) async fn confirm_pause(&self, home: KernelId, vat: VatId) -> Result<(), ApiError> {
-        let late = match self.paused_branches(home, vat).await {
-            Ok(branches) => self.unreached_branches(home, branches).await,
-            Err(_) => vec![home.0],
+        let (branches, late) = match self.paused_branches(home, vat).await {
+            Ok(branches) => (branches, self.unreached_branches(home, branches).await),
+            Err(_) => (0, vec![home.0]),
         };
         if late.is_empty() {
-            return Ok(());
+            let kernels = (0..branches).map(KernelId).filter(|it| *it != home).chain([home]);
+            let waits = stream::iter(kernels).map(|kernel| self.await_parts(kernel, vat));
+            return waits.buffer_unordered(KERNELS_AT_ONCE).try_collect().await;
         }
         let detail = format!(
             "the vat is paused, but the kernels {late:?} did not confirm that its branches are, so those \
              may still spend; each stops as soon as its kernel hears of the pause, so ask again to confirm it"
+        );
+        Err(ApiError::unknown(Problem::new(Code::Unavailable, detail)))
+    }
+
+    /// Waits until the transactions that had voted at a paused vat have been committed there, or dropped.
+    async fn await_parts(&self, kernel: KernelId, vat: VatId) -> Result<(), ApiError> {
+        let deadline = Instant::now() + self.settings.request_timeout;
+        let silent = loop {
+            match self.ask(kernel, Query::Roots(Subject::Vat(vat))).await {
+                Ok((Answer::Roots(roots), _)) if roots.is_empty() => return Ok(()),
+                Ok((Answer::Roots(roots), _)) if Instant::now() >= deadline => {
+                    break Vec::from_iter(roots.into_iter().map(|it| it.0));
+                }
+                Ok(_) => sleep(BETWEEN_LOOKS).await,
+                Err(_) => break vec![kernel.0],
+            }
+        };
+        let detail = format!(
+            "the vat is paused, but the kernels {silent:?} did not say how a transaction has ended that was open \
+             there, so that may still change it; ask again to confirm the pause"
         );
         Err(ApiError::unknown(Problem::new(Code::Unavailable, detail)))
     }

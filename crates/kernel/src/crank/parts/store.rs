@@ -38,6 +38,8 @@ const FOR_WHOLE: u8 = 0xff;
 /// A checksum takes one unit of fuel for so many bytes.
 const CHECKED_BYTES_PER_FUEL: usize = 2;
 const TICKET_BYTES: usize = 12;
+/// A credit looks at so many of the places that are due. They are the oldest, and so the first to get it.
+const REDATED_MAX: usize = 64;
 
 /// The row of a place in a line.
 #[derive(Serialize, Deserialize)]
@@ -96,6 +98,12 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         Vec::from_iter(places)
             .into_iter()
             .for_each(|(birth, place)| self.wake_sleeper(birth, place));
+    }
+
+    /// When this crank's changes have happened.
+    fn decided_ms(&self) -> u64 {
+        let decided = self.writer.crank.work.scope.run.decided;
+        decided.map_or(u64::MAX, |it| it.0).min(self.now_ms())
     }
 
     fn wake_sleeper(&mut self, birth: Birth, place: Place) {
@@ -338,8 +346,17 @@ impl Store for PartStore<'_, '_, '_> {
     }
 
     fn note_funded(&mut self, asset: &str, birth: Birth, need: u64) {
-        let place = Place { need, asleep_since: None, funded_ms: Some(self.now_ms()) };
+        let place = Place { need, asleep_since: None, funded_ms: Some(self.decided_ms()) };
         self.put_value(LINES, &place_key(asset, Turn::Due, birth), Some(&place));
+    }
+
+    fn date_funds(&mut self, asset: &str) {
+        let due = self.places(asset, Turn::Due, Birth::default()).take(REDATED_MAX);
+        for (birth, need) in Vec::from_iter(due) {
+            if self.funded_ms(asset, birth) > Some(self.decided_ms()) {
+                self.note_funded(asset, birth, need);
+            }
+        }
     }
 
     fn funded_ms(&self, asset: &str, birth: Birth) -> Option<u64> {

@@ -532,6 +532,7 @@ impl Part<'_, '_, '_> {
             && let Some(&(asset, ..0)) = changes.get(place)
             && self.store().funded_ms(asset, birth).is_some_and(|ms| ms >= deadline.0)
         {
+            self.store().note_refusal(asset);
             return Ok(Decision::Refused(Refusal::Short(asset)));
         }
         if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {

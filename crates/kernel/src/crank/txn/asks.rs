@@ -20,6 +20,10 @@ impl Writer<'_, '_> {
     #[inline]
     pub fn enter(&mut self) -> Result<(), Halt> {
         self.lock(Item::Existence, Mode::Shared)?;
+        if self.task.isolation.is_watching() {
+            // Any write that has been decided overtakes it.
+            self.lock(Item::State, Mode::Shared)?;
+        }
         match self.crank.work.scope.run.frame.role {
             Role::Atomic | Role::Escrow => Ok(()),
             Role::Alone | Role::Plain | Role::View => self.lock(Item::Fields, Mode::Shared),
@@ -59,7 +63,7 @@ impl Writer<'_, '_> {
                 EFFECT_FUEL
             }
             Ask::SetTimer { .. } => {
-                self.number_timer();
+                self.number_timer()?;
                 return Ok(None);
             }
             Ask::Random => {
@@ -92,8 +96,9 @@ impl Writer<'_, '_> {
         Ok(location)
     }
 
+    /// Whoever is told that number may cancel the timer before this part has its `Commit`, so it is locked.
     #[inline(never)]
-    fn number_timer(&mut self) {
+    fn number_timer(&mut self) -> Result<(), Halt> {
         let (ask, what) = self.next_pin(&());
         let timer = match self.crank.work.scope.record.tape.pinned(ask, what) {
             Some(&Pin::Timer(timer)) => timer,
@@ -101,6 +106,7 @@ impl Writer<'_, '_> {
         };
         self.crank.work.scope.record.tape.pin(ask, what, Pin::Timer(timer));
         self.crank.work.scope.run.timer = Some(timer);
+        self.lock(Item::Timer(timer), Mode::Exclusive)
     }
 
     #[inline(never)]

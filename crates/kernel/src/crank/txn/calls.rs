@@ -33,7 +33,7 @@ use crate::parts::ESCROW;
 use crate::tasks::undo::Status;
 use crate::txn::prepared::start_of_dropped;
 use crate::txn::record::{Kernels, Wait};
-use crate::txn::scope::{Frame, Interrupt, Role};
+use crate::txn::scope::{Frame, Interrupt, Role, Scope};
 use crate::txn::tape::Entry;
 use crate::{ActorId, Fault, KernelId};
 
@@ -388,6 +388,10 @@ impl Crank<'_> {
             Err(failure) => return Ok(Err(failure)),
         };
         self.work.effects.located.push(vat);
+        let Scope { record, run, .. } = &mut self.work.scope;
+        if record.takes_locks && run.vats.last() != Some(&vat) {
+            run.vats.push(vat);
+        }
         let is_suspended = self.state.mail.is_suspended(vat);
         if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));

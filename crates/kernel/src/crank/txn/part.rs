@@ -1,14 +1,27 @@
 //! A part of a transaction on another kernel than its root: its runs, and its commit.
 
-use crank_abi::{Failure, FailureKind};
+use crank_abi::{Failure, FailureKind, VatId};
 
 use crate::Fault;
 use crate::api::rules::PART_BYTES_MAX;
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::txn::{Commit, Setback, TxnMessage};
-use crate::txn::record::Wait;
+use crate::state::State;
+use crate::txn::record::{Record, Wait};
 use crate::txn::scope::Interrupt;
+
+impl State {
+    /// Has the attempts start again whose parts have voted at a vat, unless they have been decided.
+    pub fn call_off_parts(&mut self, vat: VatId) {
+        let has_voted =
+            |it: &&Record| matches!(it.wait, Wait::Decision) && it.prepared.vats.contains(&vat);
+        let parts = self.txns.sorted().filter(has_voted).map(|it| (it.terms.id, it.source()));
+        for (id, source) in Vec::from_iter(parts) {
+            self.signal_for(source, id.txn.vat, &TxnMessage::Report(id, Setback::Wounded));
+        }
+    }
+}
 
 impl Crank<'_> {
     /// Runs the part whose record is in the scope, through all of its tape, and leaves the scope blank.
@@ -90,7 +103,7 @@ impl Crank<'_> {
     /// Applies what the part in the scope has saved.
     pub(super) fn commit_part(
         &mut self,
-        Commit { dropped, is_leg, .. }: &Commit,
+        Commit { dropped, is_leg, decided, .. }: &Commit,
     ) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
         let (mut prepared, origin) = (std::mem::take(&mut record.prepared), record.terms.origin);
@@ -98,6 +111,7 @@ impl Crank<'_> {
         // They have their own commits.
         record.peers.clear();
         self.redo(prepared)?;
+        self.work.scope.run.decided = Some(*decided);
         let may_wake = self.settle_callees(None)?;
         if *is_leg || may_wake {
             self.add_to_imbalance()?;

@@ -219,7 +219,8 @@ impl Crank<'_> {
         if let Some(is_leg) = scope.run.committed_as_leg {
             let mut thread = mem::take(&mut scope.run.thread);
             let (id, dropped) = (scope.record.terms.id, thread.path.dropped);
-            let commit = Commit { id, dropped, is_leg, is_at_branch: thread.is_at_branch };
+            let (is_at_branch, decided) = (thread.is_at_branch, self.state.head.time);
+            let commit = Commit { id, dropped, is_leg, is_at_branch, decided };
             scope.record.peers.retain(|kernel| !thread.visited.contains(kernel));
             thread.visited.retain(|it| self.state.is_peer(*it));
             let clock = self.state.txns.clock();

@@ -139,12 +139,14 @@ impl Crank<'_> {
             lives: mem::take(&mut run.lives),
             sums: mem::take(&mut run.sums),
             served: mem::take(&mut run.served),
+            vats: mem::take(&mut run.vats),
         })
     }
 
     /// Makes such a copy the write set of this crank.
     pub(super) fn redo(&mut self, prepared: Prepared) -> Result<(), Fault> {
-        let Prepared { writes, messages, alarms, events, lives, sums, served: _ } = prepared;
+        let Prepared { writes, messages, alarms, events, lives, sums, served: _, vats: _ } =
+            prepared;
         for (actor, place, value) in writes {
             let value = value.as_ref().map(Stored::read).transpose()?;
             self.fuel += ASK_FUEL + BYTE_FUEL * value.map_or(0, |it| it.len()) as u64;

@@ -3,7 +3,7 @@
 //! ```text
 //! calls   = kind (1), attempt, terms, thread, number, side by side (1), count, call..
 //! replies = kind (1), attempt, thread, number, count, reply..
-//! commit  = kind (1), attempt, is leg (1), is at a branch (1), dropped
+//! commit  = kind (1), attempt, flags (1), is at a branch (1), dropped, decided
 //! attempt = vat (8), number, attempt
 //! terms   = began (8), now (8), seed (8), account (12), mark (4), fuel factor (1), flags (1), [rare]
 //! thread  = flags (1), calls, fuel, count, visited.., [branches (8)], [rare]
@@ -39,6 +39,8 @@ const IS_FREE: u8 = 16;
 const HAS_SENT: u8 = 2;
 const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
+/// What format 7 has left on its way lacks this.
+const HAS_TIME: u8 = 16;
 
 impl<'a> TxnMessage<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
@@ -51,9 +53,10 @@ impl<'a> TxnMessage<'a> {
                 write_thread(bytes, thread);
                 append(bytes, &(number, replies));
             }
-            Self::Commit(Commit { id, dropped, is_leg, is_at_branch }) => {
+            Self::Commit(Commit { id, dropped, is_leg, is_at_branch, decided }) => {
                 write_attempt(bytes, COMMIT, *id);
-                append(bytes, &(is_leg, is_at_branch, dropped));
+                let flags = u8::from(*is_leg) | HAS_TIME;
+                append(bytes, &(flags, is_at_branch, dropped, decided));
             }
             other => append(bytes, other),
         }
@@ -114,8 +117,16 @@ impl<'a> Replies<'a> {
 impl Commit {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let rest = &mut Reader(bytes.strip_prefix(&[COMMIT])?);
-        let (id, (is_leg, is_at_branch, dropped)) = (read_attempt(rest)?, decode(rest.0)?);
-        Some(Self { id, dropped, is_leg, is_at_branch })
+        let (id, (flags, is_at_branch, dropped)) =
+            (read_attempt(rest)?, rest.value::<(u8, _, _)>()?);
+        let decided = if flags & HAS_TIME != 0 { rest.value()? } else { Time(u64::MAX) };
+        rest.0.is_empty().then_some(Self {
+            id,
+            dropped,
+            is_leg: flags & 1 != 0,
+            is_at_branch,
+            decided,
+        })
     }
 }
 
@@ -350,7 +361,13 @@ mod tests {
             let replies =
                 [Ok(returned), Err(Failure::new(FailureKind::Error, "no"))].into_iter().collect();
             messages.extend([
-                TxnMessage::Commit(Commit { id, dropped, is_leg: true, is_at_branch: false }),
+                TxnMessage::Commit(Commit {
+                    id,
+                    dropped,
+                    is_leg: true,
+                    is_at_branch: false,
+                    decided: Time(9),
+                }),
                 TxnMessage::Replies(Replies { id, thread: thread.clone(), number: 1, replies }),
                 TxnMessage::Calls(Calls {
                     terms,

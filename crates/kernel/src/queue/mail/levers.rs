@@ -72,6 +72,11 @@ impl Mail {
         self.levers.is_paused(vat)
     }
 
+    /// Whether a vat is a branch's, and paused because its home is.
+    pub fn inherits_pause(&self, vat: VatId) -> bool {
+        self.levers.pauses.get(&vat).is_some_and(|it| it.is_inherited)
+    }
+
     pub fn resume_held_back(&mut self) {
         let held = self.levers.pauses.range(..).filter(|(_, pause)| pause.principal.is_none());
         held.map(|(vat, _)| *vat).collect::<Vec<_>>().into_iter().for_each(|vat| self.resume(vat));

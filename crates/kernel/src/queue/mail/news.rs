@@ -1,5 +1,7 @@
 //! What a packet says beside its messages.
 
+use crank_abi::VatId;
+
 use crate::admission::limits::{Culprits, Limits};
 use crate::{BatchIndex, Release};
 
@@ -10,4 +12,6 @@ pub(crate) struct News {
     pub ceiling: Option<Culprits>,
     pub flushed: Option<BatchIndex>,
     pub releases: Vec<(String, Release)>,
+    /// The vats of this kernel's branches that it has paused.
+    pub paused: Vec<VatId>,
 }
