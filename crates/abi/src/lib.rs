@@ -43,7 +43,7 @@ pub use manifest::{
     Access, ActorType, FUEL_FACTOR_MAX, Manifest, Map, Method, MethodKind, Migration,
 };
 pub use placement::{SLOTS, Slot, VatId, VatRule, Vats, prefix_of};
-pub use version::{VERSION, VERSION_MARK, split_version};
+pub use version::{REPORTS_TIME, VERSION, VERSION_MARK, split_version};
 
 /// The only module that a guest may import from.
 pub const IMPORT_MODULE: &str = "crank";

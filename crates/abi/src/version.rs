@@ -10,6 +10,9 @@ pub const VERSION: u8 = 4;
 /// What follows a module's manifest.
 pub const VERSION_MARK: [u8; 4] = [b'a', b'b', b'i', VERSION];
 
+/// Stands between those two if the module puts [`Ask::ReadTime`](crate::Ask).
+pub const REPORTS_TIME: u8 = 1;
+
 /// The version that a module's description names, and its manifest. The first version had no mark.
 pub fn split_version(description: &[u8]) -> (u8, &[u8]) {
     match description {

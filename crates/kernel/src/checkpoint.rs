@@ -105,6 +105,7 @@ pub(crate) enum Section {
     Transactions = 170,
     LogicalClock = 171,
     BlockedLanes = 172,
+    TimesAhead = 173,
     Paces = 177,
     Flushes = 178,
     Crowds = 179,

@@ -233,7 +233,7 @@ impl Answers for NoActor {
         _: &mut u64,
     ) -> Result<u64, Halt> {
         match ask {
-            Ask::Log { .. } => Ok(0),
+            Ask::Log { .. } | Ask::ReadTime => Ok(0),
             Ask::Fail(failure) => Err(Halt::of_guest(failure)),
             _ => Err(Halt::violation("a manifest or a migration has no actor to use")),
         }

@@ -24,6 +24,7 @@ pub mod record;
 pub mod scope;
 pub mod spare;
 pub mod tape;
+pub mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -36,6 +37,7 @@ use self::flushes::Flushes;
 use self::locks::{Age, Lock, Locks};
 use self::paces::Paces;
 use self::record::{Record, Wait};
+use self::time::TimesAhead;
 use crate::api::rules::WAITING_MAX;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::Register;
@@ -53,6 +55,7 @@ pub(crate) struct Transactions {
     pub crowds: Register<(), Crowds>,
     pub flushes: Register<(), Flushes>,
     paces: Register<(), Paces>,
+    pub times_ahead: Register<(), TimesAhead>,
     pub locks: Locks,
     pub decisions: Decisions,
     index: Index,
@@ -87,12 +90,14 @@ impl Transactions {
         let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
         let paces = saved.take::<(), _>(Section::Paces)?.remove(&());
+        let times_ahead = saved.take::<(), _>(Section::TimesAhead)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
             crowds: Register::new(Section::Crowds, (), crowds),
             flushes: Register::new(Section::Flushes, (), flushes),
             paces: Register::new(Section::Paces, (), paces),
+            times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
             index: Index::default(),
@@ -282,7 +287,12 @@ impl Index {
                 self.for_flushes.extend(kernels.last().map(|kernel| (*kernel, *batch, txn)))
             }
             &Wait::Rights { ticket, .. } => _ = self.for_rights.insert(ticket, txn),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
+            Wait::Replies { .. }
+            | Wait::Decision
+            | Wait::Wake
+            | Wait::Turn
+            | Wait::Moved(_)
+            | Wait::Time(_) => {}
         }
         if let Some(vat) = record.wait.vat() {
             let waiting = self.waiting_at.entry(vat).or_default();
@@ -303,7 +313,12 @@ impl Index {
                 _ = kernels.last().map(|it| self.for_flushes.remove(&(*it, *batch, txn)))
             }
             Wait::Rights { ticket, .. } => _ = self.for_rights.remove(ticket),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
+            Wait::Replies { .. }
+            | Wait::Decision
+            | Wait::Wake
+            | Wait::Turn
+            | Wait::Moved(_)
+            | Wait::Time(_) => {}
         }
         if let Some(vat) = record.wait.vat()
             && let Some(Waiting { all, keeping }) = self.waiting_at.remove(&vat)
@@ -323,15 +338,28 @@ impl Part for Transactions {
         self.clock.checkpoint(delta);
         self.crowds.checkpoint(delta);
         self.flushes.checkpoint(delta);
+        self.times_ahead.checkpoint(delta);
         self.paces.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { records, clock, crowds, flushes, paces, locks, decisions, index, freed } = self;
+        let Self {
+            records,
+            clock,
+            crowds,
+            flushes,
+            paces,
+            times_ahead,
+            locks,
+            decisions,
+            index,
+            freed,
+        } = self;
         records.list(listing);
         clock.list(listing);
         crowds.list(listing);
         flushes.list(listing);
+        times_ahead.list(listing);
         paces.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);

@@ -203,8 +203,9 @@ impl<A: Actor> Context<A> {
 
 /// # Time
 impl<A: Actor> Context<A> {
-    /// The batch's time, in milliseconds since the Unix epoch. It never goes back.
+    /// The time, in milliseconds since the Unix epoch. It stands still within a transaction, and never goes back for an actor.
     pub fn now_ms(self) -> u64 {
+        transaction::note_time_read();
         crank::with(|crank| crank.now_ms)
     }
 

@@ -51,6 +51,7 @@ pub enum Tag {
     CallNow = 35,
     CallAllNow = 36,
     RollBack = 37,
+    ReadTime = 38,
 }
 
 /// An ask as far as it is written. Its fields are added in the order in which `Ask` declares them.
@@ -274,6 +275,7 @@ mod tests {
                 (Question::new(Tag::NoReturn), Ask::NoReturn),
                 (Question::new(Tag::Step), Ask::Step),
                 (Question::new(Tag::Watch), Ask::Watch),
+                (Question::new(Tag::ReadTime), Ask::ReadTime),
                 (written(Tag::Waive, |it| it.flag(true)), Ask::Waive(true)),
                 (Question::new(Tag::Random), Ask::Random),
                 (

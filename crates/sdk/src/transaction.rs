@@ -21,6 +21,15 @@ const GROUP_BYTES: usize = 256 << 10;
 thread_local! {
     static IS_OPEN: Cell<bool> = const { Cell::new(false) };
     static IS_ROLLED_BACK: Cell<bool> = const { Cell::new(false) };
+    static HAS_READ_TIME: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Tells the host that the handler's result may depend on the time.
+#[inline]
+pub(crate) fn note_time_read() {
+    if !HAS_READ_TIME.replace(true) {
+        Question::new(Tag::ReadTime).tell();
+    }
 }
 
 /// Says that the handler is a transaction.

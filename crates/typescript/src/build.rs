@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use crank_abi::{Ask, Manifest, VERSION_MARK};
+use crank_abi::{Ask, Manifest, REPORTS_TIME, VERSION_MARK};
 use crank_forge::{At, lay, lock_folder};
 use include_dir::{Dir, include_dir};
 
@@ -60,7 +60,8 @@ pub fn build(project: &Path) -> Result<PathBuf, Error> {
     node(&compiler.join("compile.mjs"), project, &scratch)?;
     let manifest = serde_json::from_slice::<Manifest>(&read(scratch.join("manifest.json"))?)
         .map_err(|error| Error::Unexpected(format!("the manifest: {error}")))?;
-    let encoded = postcard::to_allocvec(&(&manifest, VERSION_MARK)).expect("a manifest encodes");
+    let encoded = postcard::to_allocvec(&(&manifest, REPORTS_TIME, VERSION_MARK))
+        .expect("a manifest encodes");
     let ask = postcard::to_allocvec(&Ask::Return(&encoded)).expect("an ask encodes");
     lay::file(&scratch.join("manifest.ask"), &ask)?;
 

@@ -392,6 +392,10 @@
 (func (export "clock_time_get") (param i32 i64) (param $nanoseconds i32) (result i32)
   (i64.store (local.get $nanoseconds) (i64.mul (i64.trunc_sat_f64_u (f64.load (global.get $WIRE))) (i64.const 1000000)))
   (i32.store8 offset=8 (global.get $WIRE) (i32.const 1))
+  ;; Puts `Ask::ReadTime` once, unless the module is still being built.
+  (if (i32.and (i32.ne (i32.load (global.get $FLOOR)) (i32.const 0)) (i32.eqz (i32.load8_u offset=9 (global.get $WIRE)))) (then
+    (i32.store8 offset=9 (global.get $WIRE) (i32.const 38))
+    (drop (call $ask (i32.add (global.get $WIRE) (i32.const 9)) (i32.const 1)))))
   (i32.const 0))
 
 ;; It is asked only as the app is built, for the stack's canary and the keys of the engine's hashes. A build must repeat, so

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use crank_abi::{Access, ActorType, Manifest, Method, Splitting, VERSION, split_version};
+use crank_abi::{
+    Access, ActorType, Manifest, Method, REPORTS_TIME, Splitting, VERSION, split_version,
+};
 use crank_format_5::guest::VERSION as OLD_VERSION;
 use crank_sandbox::{LoadError, Module, Sandbox};
 
@@ -11,7 +13,7 @@ use crate::actors::shape::Shape;
 use crate::api::rules::MANIFEST_LIST_MAX;
 use crate::apps::feed_guard::check_feed_guard;
 use crate::apps::old_manifest;
-use crate::collections::encoding::decode;
+use crate::collections::encoding::take;
 use crate::guest::describe;
 use crate::parts::rows;
 use crate::{Fault, Hash, NAME_BYTES_MAX};
@@ -23,6 +25,8 @@ pub(crate) struct Program {
     pub manifest_bytes: usize,
     /// Whether it was built for format 5, and so runs through the [adapter](crate::crank::adapter).
     pub is_old: bool,
+    /// Whether its handlers say when they [read the time](crank_abi::Ask::ReadTime).
+    pub reports_time: bool,
     has_migrations: bool,
 }
 
@@ -48,13 +52,12 @@ impl Program {
         let manifest = description
             .map_err(|failure| format!("the module failed to give its manifest: {failure}"))
             .and_then(|description| read_manifest(&description))
-            .map(add_escrow_maps)
-            .and_then(check_names);
-        Ok(manifest.map(|manifest| {
+            .and_then(|(it, reports_time)| Ok((check_names(add_escrow_maps(it))?, reports_time)));
+        Ok(manifest.map(|(manifest, reports_time)| {
             let has_migrations = manifest.types.iter().any(|it| !it.migrations.is_empty());
             let hash = Hash::of(wasm);
             let manifest = share(hash, manifest);
-            Self { hash, module, manifest, manifest_bytes, is_old, has_migrations }
+            Self { hash, module, manifest, manifest_bytes, is_old, reports_time, has_migrations }
         }))
     }
 
@@ -137,13 +140,16 @@ fn share(module: Hash, manifest: Manifest) -> Arc<Manifest> {
     })
 }
 
-fn read_manifest(description: &[u8]) -> Result<Manifest, String> {
+/// Gives also whether the module reports its reads of the time.
+fn read_manifest(description: &[u8]) -> Result<(Manifest, bool), String> {
     match split_version(description) {
-        (VERSION, manifest) => decode(manifest)
-            .ok_or("the module's manifest is malformed; rebuild it with the SDK".into()),
-        (OLD_VERSION, manifest) => {
-            old_manifest::read_manifest(manifest).ok_or_else(|| other_version(OLD_VERSION))
-        }
+        (VERSION, manifest) => match take(manifest) {
+            Some((manifest, rest @ ([] | [REPORTS_TIME]))) => Ok((manifest, !rest.is_empty())),
+            _ => Err("the module's manifest is malformed; rebuild it with the SDK".into()),
+        },
+        (OLD_VERSION, manifest) => old_manifest::read_manifest(manifest)
+            .map(|it| (it, false))
+            .ok_or_else(|| other_version(OLD_VERSION)),
         (other, _) => Err(other_version(other)),
     }
 }

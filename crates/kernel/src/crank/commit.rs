@@ -462,7 +462,7 @@ impl Writer<'_, '_> {
             return halt.into_failure().map(Err);
         }
         let Self { program, actor, name, .. } = self;
-        let now = self.crank.handlers_time(self.task, actor);
+        let now = self.crank.handlers_time(self.task, actor, name);
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(
             &mut self.crank.work.entry,

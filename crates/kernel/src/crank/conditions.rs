@@ -24,6 +24,7 @@ pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Ha
         Ask::Range { map, .. } => reads.add(Topic::of_map(map.as_bytes())),
         Ask::EndCondition { .. }
         | Ask::Log { .. }
+        | Ask::ReadTime
         | Ask::Fail(_)
         | Ask::Escrow(EscrowAsk::Standing) => {}
         _ => return Err(Halt::violation("a condition may only read its actor's fields and rows")),

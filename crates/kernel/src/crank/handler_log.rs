@@ -64,7 +64,7 @@ impl Crank<'_> {
         let Record { terms, tape, .. } = &mut *self.work.scope.record;
         if tape.len() == 0 {
             let now = self.state.head.time;
-            (terms.now, terms.seed) = recalled.unwrap_or((now, self.work.seed));
+            (terms.now, terms.seed) = recalled.unwrap_or((now.max(terms.now), self.work.seed));
             // At its first time, no attempt would ever see that a deadline has passed since.
             if terms.lessons.deadlines.iter().any(|it| (terms.now..=now).contains(&it.at)) {
                 terms.now = now;

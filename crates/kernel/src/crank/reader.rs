@@ -106,6 +106,7 @@ impl Reader<'_> {
                 }
                 Ok(0)
             }
+            (Ask::ReadTime, _) => Ok(0),
             (Ask::Fail(failure), _) => Err(Halt::of_guest(failure)),
             (_, Some(_)) => Err(Halt::violation(
                 "a view may only read: to write, send or draw randomness, make it a method",
@@ -213,7 +214,7 @@ impl Lens<'_> {
             entry,
             &cause,
             Isolation::Unwatched,
-            (self.state.head.time, overlay_of(branches)),
+            (self.state.time_for(self.name), overlay_of(branches)),
             &mut fuel,
         )? {
             return Ok((fuel, Err(failure)));

@@ -9,6 +9,7 @@
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
+//! | [`time`] | Keeping the time that handlers read in the serial order |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
 //! | [`reads`] | What a client's read shows of open parts |
@@ -22,6 +23,7 @@ pub mod moves;
 pub mod part;
 pub mod reads;
 pub mod root;
+pub mod time;
 pub mod timers;
 pub mod transfer;
 pub mod waits;

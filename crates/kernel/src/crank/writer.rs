@@ -220,7 +220,7 @@ impl Answers for Writer<'_, '_> {
                 return Ok(0);
             }
             Ask::Locate(actor) => return self.tell_location(actor, answer),
-            Ask::Watch | Ask::CheckConflict => return Ok(0),
+            Ask::Watch | Ask::CheckConflict | Ask::ReadTime => return Ok(0),
             Ask::BeginCondition => return self.begin_condition().map(|()| 0),
             Ask::EndCondition { until_ms } => append(answer, &self.end_condition(until_ms)?),
             Ask::UndoByHand => return Ok(self.promise_undo()),

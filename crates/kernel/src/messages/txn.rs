@@ -58,7 +58,7 @@ pub(crate) fn side_vat(vat: VatId) -> VatId {
     VatId(vat.0 ^ 1 << 63)
 }
 
-/// What stays the same through one attempt, on every kernel.
+/// What stays the same through one attempt, on every kernel. Only the time may move on.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Terms {
     pub id: AttemptId,
@@ -142,6 +142,18 @@ pub(crate) struct Thread {
     pub has_sent: bool,
     /// Whether a part other than the root holds amounts at a branch.
     pub is_at_branch: bool,
+    pub time_readers: TimeReaders,
+    /// When a part has last taken a lock.
+    pub locked_at: Time,
+}
+
+/// On which kernels handlers have read [the time](crate::crank::txn::time).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum TimeReaders {
+    #[default]
+    Nobody,
+    Root,
+    Parts,
 }
 
 impl Thread {
@@ -151,6 +163,8 @@ impl Thread {
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.has_sent |= other.has_sent;
         self.is_at_branch |= other.is_at_branch;
+        self.time_readers = self.time_readers.max(other.time_readers);
+        self.locked_at = self.locked_at.max(other.locked_at);
         for kernel in other.visited {
             if !self.visited.contains(&kernel) {
                 self.visited.push(kernel);

@@ -12,6 +12,7 @@ use crate::messages::message::Message;
 use crate::messages::txn::Dropped;
 use crate::tasks::lives::CrankLife;
 use crate::txn::holds::Sums;
+use crate::txn::locks::Lock;
 
 /// Each list is in the order in which its entries were made.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub(crate) struct Prepared {
     /// The vats in which it has run handlers.
     #[serde(default)]
     pub vats: Vats,
+    /// The actors that it has shown a time which had not come here.
+    #[serde(default)]
+    pub ahead: Vec<Lock>,
 }
 
 pub(crate) type Vats = SmallVec<[VatId; 2]>;

@@ -49,6 +49,9 @@ pub(crate) struct Record {
     pub has_served: bool,
     /// At the own kernel of a request that has moved.
     pub answer: Option<Answer>,
+    /// When it has last taken a lock.
+    #[serde(default)]
+    pub locked_at: Time,
 }
 
 /// What a request is answered with if its transaction commits.
@@ -99,6 +102,8 @@ pub(crate) enum Wait {
     /// It is in the queue.
     #[default]
     Turn,
+    /// At a root: until the time that its handlers were told has come.
+    Time(Time),
 }
 
 /// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
@@ -157,6 +162,7 @@ impl Record {
             strife,
             has_served,
             answer,
+            locked_at,
         } = self;
         tape.clear();
         *prepared = Prepared::default();
@@ -164,6 +170,7 @@ impl Record {
         flushed.clear();
         strife.blocked.clear();
         (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
+        *locked_at = Time::default();
     }
 
     pub fn id(&self) -> TxnId {
@@ -232,7 +239,7 @@ impl Root {
 impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
-        !matches!(self, Self::Replies { .. } | Self::Decision)
+        !matches!(self, Self::Replies { .. } | Self::Decision | Self::Time(_))
     }
 
     /// The vat whose backlog it counts towards.
@@ -242,9 +249,12 @@ impl Wait {
                 Some(vat)
             }
             Self::Messages(lane) => Some(lane.to),
-            Self::Replies { .. } | Self::Decision | Self::Wake | Self::Turn | Self::Moved(_) => {
-                None
-            }
+            Self::Replies { .. }
+            | Self::Decision
+            | Self::Wake
+            | Self::Turn
+            | Self::Moved(_)
+            | Self::Time(_) => None,
         }
     }
 }

@@ -10,6 +10,7 @@ use crate::tasks::lives::CrankLife;
 use crate::tasks::undo::Undos;
 use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
+use crate::txn::locks::Lock;
 use crate::txn::prepared::{Served, Vats};
 use crate::txn::record::{Kernels, Record, Wait};
 use crate::txn::spare::Spare;
@@ -74,6 +75,12 @@ pub(crate) struct RunState {
     pub asked: Vec<(ActorName, Vec<String>)>,
     /// The vats in which a part has run handlers. One may come several times.
     pub vats: Vats,
+    /// Whether a handler on this kernel has read the time.
+    pub has_read_time: bool,
+    /// The latest that any of their actors may have been shown before.
+    pub latest_time: Time,
+    /// Those of them that are shown a time which has not come here.
+    pub ahead: Vec<Lock>,
     /// The number for the timer that is about to be set.
     pub timer: Option<TimerId>,
 }
@@ -83,6 +90,8 @@ pub(crate) struct RunState {
 pub(crate) enum Interrupt {
     /// Its record has changed, and it is to run again at once.
     Again,
+    /// A root has read the time, which must be at least this.
+    Outdated(Time),
     Wait(Wait),
     Setback(Setback),
 }
@@ -201,6 +210,9 @@ impl RunState {
             served,
             asked,
             vats,
+            has_read_time,
+            latest_time,
+            ahead,
             timer,
         } = self;
         (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
@@ -218,5 +230,7 @@ impl RunState {
         served.clear();
         asked.clear();
         vats.clear();
+        (*has_read_time, *latest_time) = Default::default();
+        ahead.clear();
     }
 }

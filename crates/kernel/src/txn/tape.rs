@@ -11,6 +11,7 @@ use crate::checkpoint::stored::Stored;
 use crate::escrow::Refusal;
 use crate::messages::message::{Letter, Message};
 use crate::messages::txn::Calls;
+use crate::txn::time::Pass;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Tape {
@@ -26,6 +27,8 @@ pub(crate) enum Entry {
     Arrived(Message),
     /// The same went out. A rerun must come to these very bytes.
     Left(Stored),
+    /// Only at the start of a root's.
+    Pass(Box<Pass>),
 }
 
 /// An answer that no lock keeps from changing, and that a rerun must get again.
@@ -58,13 +61,19 @@ impl Tape {
     }
 
     pub fn push(&mut self, entry: Entry) {
-        self.bytes += (size_of::<Entry>() + entry.stored().len()) as u64;
+        self.bytes += (size_of::<Entry>() + entry.stored().map_or(0, Stored::len)) as u64;
         self.entries.push(entry);
     }
 
     /// The message with which control first came here.
     pub fn first_arrival(&self) -> Option<&Message> {
         if let Entry::Arrived(message) = self.entries.first()? { Some(message) } else { None }
+    }
+
+    /// What a root has left of its earlier passes, if it has made any.
+    #[inline]
+    pub fn pass(&self) -> Option<&Pass> {
+        if let Entry::Pass(pass) = self.entries.first()? { Some(pass) } else { None }
     }
 
     /// Whether control has last come here with calls.
@@ -98,13 +107,15 @@ impl Tape {
     }
 
     pub fn check(&self) -> Result<(), Fault> {
-        self.entries.iter().try_for_each(|entry| entry.stored().check())
+        self.entries.iter().filter_map(Entry::stored).try_for_each(Stored::check)
     }
 }
 
 impl Entry {
-    fn stored(&self) -> &Stored {
-        let (Self::Arrived(Message { letter: stored, .. }) | Self::Left(stored)) = self;
-        stored
+    fn stored(&self) -> Option<&Stored> {
+        match self {
+            Self::Arrived(Message { letter: stored, .. }) | Self::Left(stored) => Some(stored),
+            Self::Pass(_) => None,
+        }
     }
 }

@@ -67,6 +67,8 @@ pub struct Member {
     pub log: Vec<(Batch, Outputs)>,
     /// The last batch before those, if it was converted from an earlier format.
     pub seam: u64,
+    /// How far its clock is ahead.
+    pub skew_ms: u64,
     inbox: Vec<(Ticket, Input)>,
     /// For each peer, its last ack, and for how many batches it has owed another.
     silence: BTreeMap<KernelId, (u64, u64)>,
@@ -119,6 +121,7 @@ impl Cluster {
             kernel: Kernel::new(KernelId(id), settings.clone(), SANDBOX.clone()),
             log: Vec::new(),
             seam: 0,
+            skew_ms: 0,
             inbox: Vec::new(),
             silence: BTreeMap::new(),
             unchecked: 0,
@@ -338,8 +341,8 @@ impl Cluster {
         inputs.extend(packets.into_iter().map(Input::Packet));
 
         let (fuel, seed) = (self.fuel.unwrap_or(fuel), self.random.random());
-        let batch =
-            Batch { time: self.time, fuel, seed, memory: self.memory, inputs, ..Batch::default() };
+        let time = Time(self.time.0 + member.skew_ms);
+        let batch = Batch { time, fuel, seed, memory: self.memory, inputs, ..Batch::default() };
         let outputs = member.kernel.run(&batch).unwrap();
         assert_eq!((outputs.batch, outputs.hash), (member.kernel.batch(), member.kernel.hash()));
         if !batch.inputs.is_empty() || outputs.fuel_used > 0 {

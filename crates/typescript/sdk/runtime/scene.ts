@@ -1,12 +1,17 @@
 // What the host said about the crank that is running.
 
+import { askHost, bytes } from "./engine.ts";
 import type { ActorType } from "./registry.ts";
-import { outsideDelivery, view } from "./wire.ts";
+import { Ask, outsideDelivery, TIME_TOLD, view } from "./wire.ts";
 
 export const scene = {
   type: undefined as unknown as ActorType,
   id: "",
   get nowMs(): number {
+    if (bytes[TIME_TOLD] === 0) {
+      bytes[TIME_TOLD] = Ask.ReadTime;
+      askHost(TIME_TOLD, 1);
+    }
     return view.getFloat64(0, true);
   },
   /** The caller's type if it is an actor, and its id or its principal. */

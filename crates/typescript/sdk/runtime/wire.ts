@@ -1,6 +1,6 @@
 // The bytes that cross to the host, in postcard, as `crates/abi` defines them.
 //
-//     | time | `TIME_READ` | the entry | an ask, and then its answer in the same place |
+//     | time | `TIME_READ` | `TIME_TOLD` | the entry | an ask, and then its answer in the same place |
 //
 // One cursor serves for reading and writing. An ask begins where the cursor is and leaves it there again,
 // so a getter that asks while a value is being written does no harm.
@@ -48,10 +48,13 @@ export const enum Ask {
   CallNow,
   CallAllNow,
   RollBack,
+  ReadTime,
 }
 
 /** The glue sets this byte when the engine reads the time. */
 export const TIME_READ = 8;
+/** This byte is `Ask.ReadTime` once the host has been told that, by the glue or by `scene.nowMs`. */
+export const TIME_TOLD = 9;
 export const ENTRY = 16;
 export const VALUE_BYTES_MAX = 1 << 20;
 

@@ -24,6 +24,7 @@ impl Writer<'_, '_> {
             // Any write that has been decided overtakes it.
             self.lock(Item::State, Mode::Shared)?;
         }
+        self.show_time();
         match self.crank.work.scope.run.frame.role {
             Role::Atomic | Role::Escrow => Ok(()),
             Role::Alone | Role::Plain | Role::View => self.lock(Item::Fields, Mode::Shared),
@@ -70,6 +71,10 @@ impl Writer<'_, '_> {
                 answer.extend_from_slice(self.draw().as_bytes());
                 EFFECT_FUEL
             }
+            Ask::ReadTime => {
+                self.crank.work.scope.run.has_read_time = true;
+                0
+            }
             // It has no await in which another could overtake it.
             Ask::Watch => 0,
             Ask::Undo(_) | Ask::UndoIfChanged(_) | Ask::UndoInDoubt(_) if !keeps_undos => 0,
@@ -106,7 +111,11 @@ impl Writer<'_, '_> {
         };
         self.crank.work.scope.record.tape.pin(ask, what, Pin::Timer(timer));
         self.crank.work.scope.run.timer = Some(timer);
-        self.lock(Item::Timer(timer), Mode::Exclusive)
+        // Nobody has used it before, at any time.
+        let locked_at = self.crank.work.scope.record.locked_at;
+        let locked = self.lock(Item::Timer(timer), Mode::Exclusive);
+        self.crank.work.scope.record.locked_at = locked_at;
+        locked
     }
 
     #[inline(never)]
@@ -150,6 +159,7 @@ impl Writer<'_, '_> {
             | Ask::Get { .. }
             | Ask::Range { .. }
             | Ask::Log { .. }
+            | Ask::ReadTime
             | Ask::Fail(_)
             | Ask::Return(_) => return Ok(()),
             _ if role == Role::View => {

@@ -587,6 +587,7 @@ impl Crank<'_> {
 
     /// Notes on the tape that control leaves with what `write` encodes, and says whether that is news. Otherwise it has left just so before.
     fn leave(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<bool, Halt> {
+        self.report_time();
         let scope = &mut self.work.scope;
         encode(&mut self.work.scratch, &scope.run.thread.path);
         write(&mut self.work.scratch);
@@ -720,9 +721,13 @@ impl Crank<'_> {
     /// Has the root run again at once, as a part that takes locks.
     #[cold]
     pub(super) fn begin_locking(&mut self) -> Halt {
+        self.take_locks_from_now();
+        self.interrupt(Interrupt::Again)
+    }
+
+    pub(super) fn take_locks_from_now(&mut self) {
         self.name_transaction();
         self.work.scope.record.takes_locks = true;
-        self.interrupt(Interrupt::Again)
     }
 }
 

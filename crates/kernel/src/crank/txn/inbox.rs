@@ -112,6 +112,8 @@ impl Crank<'_> {
                 return self.abort_at(thread.visited.into_iter().chain([sender]), id);
             }
             (self.work.scope.record.terms, self.work.scope.record.takes_locks) = (terms, true);
+        } else {
+            self.follow_pass(terms.now, &thread);
         }
         self.note_arrival(message, &thread);
         self.run_loaded()
@@ -233,6 +235,13 @@ impl Crank<'_> {
             return Ok(());
         }
         let record = &mut self.work.scope.record;
+        if matches!(record.wait, Wait::Time(at) if at <= now) {
+            let mut record = self.work.scope.take_record();
+            record.wait = Wait::Turn;
+            self.keep_record(record, false);
+            self.state.wake(txn);
+            return Ok(());
+        }
         let missing = if let Wait::Replies { missing, .. } = &record.wait {
             missing.clone()
         } else {

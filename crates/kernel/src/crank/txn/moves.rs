@@ -113,6 +113,7 @@ impl Crank<'_> {
         let mut task = self.new_task(request, start, None);
         self.work.account = task.origin.account;
         self.begin_method(&mut task, start, MethodKind::Transaction { fuel_factor });
+        self.begin_pass();
         let Start { caller, envelope, written_for, .. } = *start;
         let (caller_vat, lineage) = (side_vat(self.vat), task.lineage);
         let call = Call { caller, caller_vat, envelope, written_for, lineage, depth: 0 };

@@ -50,6 +50,7 @@ impl Crank<'_> {
             let is_over = !matches!(interrupt, Interrupt::Again);
             match interrupt {
                 Interrupt::Again => {}
+                Interrupt::Outdated(_) => unreachable!("only a root looks at the time"),
                 Interrupt::Wait(wait) => self.suspend(wait)?,
                 Interrupt::Setback(why) => self.give_up_part(why)?,
             }

@@ -11,6 +11,7 @@ use crate::actors::ActorName;
 use crate::api::origin::Origin;
 use crate::api::rules::OPEN_BYTES_MAX;
 use crate::crank::Crank;
+use crate::crank::txn::time::Catching;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
@@ -163,9 +164,20 @@ impl Crank<'_> {
     /// Acts on how a run has ended, and leaves the scope blank.
     #[inline(never)]
     fn end_run(&mut self, message: &Message) -> Result<(), Fault> {
+        let mut tried = Catching::default();
         loop {
-            match self.work.scope.run.interrupt.take() {
-                Some(Interrupt::Again) => {
+            let interrupt = match (self.work.scope.run.interrupt.take(), tried) {
+                (Some(Interrupt::Setback(Setback::Diverged)), Catching::Shifted(earlier)) => {
+                    self.shift_back(earlier, &mut tried);
+                    Some(Interrupt::Again)
+                }
+                (interrupt, _) => interrupt,
+            };
+            match interrupt {
+                Some(Interrupt::Again | Interrupt::Outdated(_)) => {
+                    if let Some(Interrupt::Outdated(least)) = interrupt {
+                        self.catch_up(least, &mut tried);
+                    }
                     self.work.scope.run.clear();
                     self.run_root(message)?;
                     continue;
@@ -278,7 +290,7 @@ impl Crank<'_> {
         }
         let (txn, terms) = (record.id(), &mut record.terms);
         let (root, lessons) = (record.root.as_mut().expect("it is a root"), &mut terms.lessons);
-        terms.id.attempt = terms.id.attempt.saturating_add(1);
+        (terms.id.attempt, terms.now) = (terms.id.attempt.saturating_add(1), Time::default());
         // Whoever's turn it is, a root's messages leave from its side vat, whose lanes keep their order and are never blocked.
         let turn = mem::replace(&mut self.vat, txn.vat);
         let mut keep_deadline = |deadline: &Deadline| {
@@ -385,6 +397,7 @@ impl Writer<'_, '_> {
             return Ok(Err(Failure::clone(doom)));
         }
         if crank.work.scope.run.is_atomic {
+            crank.begin_pass();
             let end = Writer { crank, task, program, actor, name }.run_whole(cause)?;
             return Ok(crank.end_as_root(end).map(|()| None));
         }
@@ -422,6 +435,8 @@ impl Crank<'_> {
             scope.interrupt(Interrupt::Setback(Setback::Diverged));
         } else if let Some(deadline) = scope.run.thread.deadline.take_if(is_late) {
             scope.interrupt(Interrupt::Setback(Setback::Late(deadline)));
+        } else {
+            self.check_time();
         }
         end
     }
@@ -439,6 +454,8 @@ impl Crank<'_> {
             undos.date_together()?;
             task.undos.receive(undos.hand_over(Some(&mut buffer)), Status::Received);
         }
+        let ahead = self.take_actors_ahead();
+        self.keep_time(ahead);
         let effects = &self.work.effects;
         let goes_on = self.work.scope.run.thread.has_sent
             || effects.has_fallible_send
@@ -448,14 +465,14 @@ impl Crank<'_> {
         if is_leg { self.add_to_imbalance() } else { Ok(()) }
     }
 
-    /// The time that a handler is told. It stands still for the length of a transaction's attempt.
+    /// The time that a handler is told. It stands still for the length of a transaction's pass.
     #[inline]
-    pub fn handlers_time(&self, task: &Task, actor: Address<'_>) -> Time {
+    pub fn handlers_time(&self, task: &Task, actor: Address<'_>, name: &ActorName) -> Time {
         let scope = &self.work.scope;
         match scope.run.is_atomic {
             true => scope.record.terms.now,
             false if self.state.restores.is_redoing => self.values_of_run(task, actor).0,
-            false => self.state.head.time,
+            false => self.state.time_for(name),
         }
     }
 

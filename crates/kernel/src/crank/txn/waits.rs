@@ -72,6 +72,7 @@ impl Crank<'_> {
             Ok(Some(mode)) => {
                 record.locks.push((lock, mode));
                 self.work.scope.run.new_locks += 1;
+                self.note_new_lock(lock);
             }
             Err(mode) => {
                 self.give_back_if_new(lock);
@@ -232,6 +233,7 @@ impl Crank<'_> {
     /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
     pub(super) fn keep_record(&mut self, mut record: Box<Record>, checks_callees: bool) {
         let deadline = record.deadline.as_ref().map(|it| it.ends_at());
+        let deadline = if let Wait::Time(at) = record.wait { Some(at) } else { deadline };
         let soon = (checks_callees || record.told_root == Told::Due && record.root.is_none())
             .then(|| self.state.next_check());
         (record.check_at, record.last_crank) =

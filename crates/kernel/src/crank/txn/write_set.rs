@@ -121,6 +121,7 @@ impl Crank<'_> {
 
     /// A copy of all that the run has done.
     pub(super) fn prepare(&mut self) -> Result<Prepared, Fault> {
+        let ahead = self.take_actors_ahead();
         let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
         let mut writes = Vec::with_capacity(self.state.actors.writes());
         for written in self.state.actors.written() {
@@ -140,13 +141,15 @@ impl Crank<'_> {
             sums: mem::take(&mut run.sums),
             served: mem::take(&mut run.served),
             vats: mem::take(&mut run.vats),
+            ahead,
         })
     }
 
     /// Makes such a copy the write set of this crank.
     pub(super) fn redo(&mut self, prepared: Prepared) -> Result<(), Fault> {
-        let Prepared { writes, messages, alarms, events, lives, sums, served: _, vats: _ } =
+        let Prepared { writes, messages, alarms, events, lives, sums, served: _, vats: _, ahead } =
             prepared;
+        self.keep_time(ahead);
         for (actor, place, value) in writes {
             let value = value.as_ref().map(Stored::read).transpose()?;
             self.fuel += ASK_FUEL + BYTE_FUEL * value.map_or(0, |it| it.len()) as u64;

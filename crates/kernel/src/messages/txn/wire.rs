@@ -6,7 +6,7 @@
 //! commit  = kind (1), attempt, flags (1), is at a branch (1), dropped, decided
 //! attempt = vat (8), number, attempt
 //! terms   = began (8), now (8), seed (8), account (12), mark (4), fuel factor (1), flags (1), [rare]
-//! thread  = flags (1), calls, fuel, count, visited.., [branches (8)], [rare]
+//! thread  = flags (1), calls, fuel, count, visited.., [branches (8)], time readers (1), locked at, [rare]
 //! call    = caller's vat (8), written for (8), lineage (8), depth (1), is from a client (1), caller, envelope
 //! ```
 //!
@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 use super::{
     AttemptId, Call, Calls, Commit, Lessons, LogicalTime, Path, Placing, Replies, Terms, Thread,
-    TxnId, TxnMessage,
+    TimeReaders, TxnId, TxnMessage,
 };
 use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
@@ -285,17 +285,21 @@ fn write_thread(bytes: &mut Vec<u8>, thread: &Thread) {
         deadline,
         has_sent,
         is_at_branch,
+        time_readers,
+        locked_at,
     } = thread;
     let has_rare = !dropped.0.is_empty() || *waits > 0 || deadline.is_some();
     let flags = (HAS_RARE * u8::from(has_rare))
         | (HAS_SENT * u8::from(*has_sent))
         | (IS_AT_BRANCH * u8::from(*is_at_branch))
-        | (HAS_BRANCHES * u8::from(*branches != 0));
-    write_within(bytes, 9 + (3 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
+        | (HAS_BRANCHES * u8::from(*branches != 0))
+        | HAS_TIME;
+    write_within(bytes, 10 + (4 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
         let pen =
             pen.byte(flags).number((*calls).into()).number(*fuel).number(visited.len() as u64);
         let pen = visited.iter().fold(pen, |pen, kernel| pen.number(kernel.0.into()));
-        if *branches == 0 { pen } else { pen.raw(&branches.to_le_bytes()) }
+        let pen = if *branches == 0 { pen } else { pen.raw(&branches.to_le_bytes()) };
+        pen.byte(*time_readers as u8).number(locked_at.0)
     });
     if has_rare {
         append(bytes, &(dropped, waits, deadline));
@@ -310,6 +314,8 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
         visited.push(KernelId(rest.value()?));
     }
     let branches = if flags & HAS_BRANCHES != 0 { read_word(rest)? } else { 0 };
+    let (time_readers, locked_at) =
+        if flags & HAS_TIME != 0 { rest.value()? } else { (TimeReaders::Parts, Time::default()) };
     let (dropped, waits, deadline) =
         if flags & HAS_RARE != 0 { rest.value()? } else { Default::default() };
     let (path, has_sent) = (Path { calls, dropped, branches, waits }, flags & HAS_SENT != 0);
@@ -320,6 +326,8 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
         deadline,
         has_sent,
         is_at_branch: flags & IS_AT_BRANCH != 0,
+        time_readers,
+        locked_at,
     })
 }
 
@@ -354,6 +362,8 @@ mod tests {
                 deadline: None,
                 has_sent: true,
                 is_at_branch: true,
+                time_readers: TimeReaders::Root,
+                locked_at: Time(1 << 41),
             };
             let terms = Terms { id, seed: 77, keeps_undos: true, placing, ..Terms::default() };
             let calls = [Caller::Actor(to), Caller::Client("ada")].map(call)[..].into();

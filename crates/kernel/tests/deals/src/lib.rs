@@ -21,6 +21,8 @@ pub enum Op {
     NoteTime,
     /// Writes a row whose key is the time.
     BookTime,
+    /// The same, with an undo that removes it.
+    BookTimeUndoably,
     /// Has a firm note this one's time.
     PassTime(String),
     /// Changes the firm's cash.
@@ -169,6 +171,10 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         }
         Op::NoteTime => note(ctx.now_ms().to_string())?,
         Op::BookTime => ctx.with(|firm| firm.bookings.insert(&ctx.now_ms(), &()))?,
+        Op::BookTimeUndoably => ctx.with(|firm| {
+            firm.bookings.insert(&ctx.now_ms(), &());
+            ctx.undo_by(ctx.me().free(ctx.now_ms()));
+        })?,
         Op::PassTime(id) => ctx.actor::<Firm>(&id).note(ctx.now_ms().to_string()).await?,
         Op::Apply(change) => ctx.escrow().apply([("cash", change)]).await?,
         Op::ApplyUndoable(change) => ctx.escrow().apply_undoable([("cash", change)]).await?,

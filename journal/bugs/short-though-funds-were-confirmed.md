@@ -1,0 +1,25 @@
+# A payment was refused though its funds were confirmed in time
+
+Reproduction: `short-though-funds-were-confirmed`
+
+Found by an independent check of clients' records.
+
+## How it showed
+
+A deposit was confirmed 11 s before a payment's deadline, and its `Commit` came after that. The payment was refused as `Short`.
+
+## Cause
+
+A place in a line noted when the home had applied its funds. Freed holds and rights that came back from a branch counted as new funds too.
+
+## Fix
+
+`Commit` carries the root's time, and funds are dated by that. A credit also moves back the date of the 64 oldest places that later funds have made due, since it may have been enough alone. What was only held or lent has no date. A refusal for funds that came too late first flushes the open parts' roots, like any other.
+
+## Test
+
+`kernel/decided::its_funds_have_come_in_time`
+
+## Cost
+
+Six bytes in each `Commit`. A change may be made with funds of which a part came after its deadline, if another part was decided before and arrived later.
