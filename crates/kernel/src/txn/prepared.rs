@@ -8,6 +8,7 @@ use crate::Fault;
 use crate::actors::{ActorName, Place};
 use crate::api::id::{Due, InVat};
 use crate::checkpoint::stored::Stored;
+use crate::import::format_7;
 use crate::messages::message::Message;
 use crate::messages::txn::Dropped;
 use crate::tasks::lives::CrankLife;
@@ -27,10 +28,10 @@ pub(crate) struct Prepared {
     /// The calls that it has served, each with where its changes begin.
     pub served: Served,
     /// The vats in which it has run handlers.
-    #[serde(default)]
+    #[serde(deserialize_with = "format_7::added")]
     pub vats: Vats,
     /// The actors that it has shown a time which had not come here.
-    #[serde(default)]
+    #[serde(deserialize_with = "format_7::added")]
     pub ahead: Vec<Lock>,
 }
 

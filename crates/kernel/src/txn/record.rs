@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use crate::api::rules::WAITS_BEFORE_LOCKING;
 use crate::checkpoint::stored::Stored;
+use crate::import::format_7;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
@@ -50,7 +51,7 @@ pub(crate) struct Record {
     /// At the own kernel of a request that has moved.
     pub answer: Option<Answer>,
     /// When it has last taken a lock.
-    #[serde(default)]
+    #[serde(deserialize_with = "format_7::added")]
     pub locked_at: Time,
 }
 
