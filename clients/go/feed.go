@@ -60,7 +60,7 @@ func (c *Client) Follow(ctx context.Context, feed Feed, handle func(Event) error
 	target := path("feeds", feed.Type, feed.ID) + "?" + strings.ReplaceAll(query.Encode(), "+", "%20")
 	var attempts *effort
 	for cursor, streamsInVain := feed.After, 0; ; {
-		stream := stream{cursor: cursor, handle: handle}
+		stream, token := stream{cursor: cursor, handle: handle}, c.transport.token()
 		problem := stream.read(ctx, c.transport, target)
 		if problem == nil {
 			return stream.err
@@ -75,6 +75,10 @@ func (c *Client) Follow(ctx context.Context, feed Feed, handle func(Event) error
 			if streamsInVain <= 1 {
 				attempts = nil
 			}
+		}
+		// A stream ends with its token, and the program may have a later one.
+		if stream.hasOpened && problem.Status == 401 && c.transport.token() != token {
+			continue
 		}
 		if attempts == nil {
 			attempts = (&effort{}).begin(context.Background(), c.patience)

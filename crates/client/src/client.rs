@@ -331,6 +331,23 @@ impl Client {
         self.json(Method::GET, path, Bytes::new(), GET_LIMIT).await
     }
 
+    /// The same for a list that may lack some kernels. The first node's word is not taken for that, since it may be cut off.
+    pub(crate) async fn get_whole<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        is_whole: fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        let (body, key) = (&Bytes::new(), &fresh_key());
+        let attempt = |failures, deadline| {
+            let read = move |response: Response| match response.json()? {
+                list if failures > 0 || is_whole(&list) => Ok(list),
+                _ => Err(Problem::unanswered("some kernels did not answer that node")),
+            };
+            self.exchange(&Method::GET, path, (key, body), deadline, read)
+        };
+        Ok(self.retry(GET_LIMIT, attempt).await?.0)
+    }
+
     /// Sends anything to any node, and returns the response whatever its status. It is sent again
     /// only if it cannot have arrived, so it need not be idempotent.
     pub async fn request(

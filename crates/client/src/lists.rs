@@ -116,7 +116,8 @@ impl Client {
     /// Up to `limit` handlers that wait. A client's token shows only those of its own requests.
     pub async fn tasks(&self, after: Option<&str>, limit: u16) -> Result<TaskPage, Error> {
         let wanted = query([("after", after), ("limit", Some(&limit.to_string()))]);
-        self.get(&format!("/v1/tasks{wanted}")).await
+        self.get_whole(&format!("/v1/tasks{wanted}"), |it: &TaskPage| it.silent_kernels.is_empty())
+            .await
     }
 
     /// Every delivery that a request caused, as `crank trace --json` gives it. For auditors.
@@ -133,6 +134,7 @@ impl Client {
         after: Option<&str>,
     ) -> Result<LogPage, Error> {
         let wanted = query([("type", actor_type), ("id", id), ("after", after)]);
-        self.get(&format!("/v1/logs{wanted}")).await
+        self.get_whole(&format!("/v1/logs{wanted}"), |it: &LogPage| it.silent_kernels.is_empty())
+            .await
     }
 }

@@ -22,6 +22,8 @@ public final class Feed implements AutoCloseable {
   private boolean isEndless = true;
   private String cursor;
   private String url;
+  /** The one with which the stream was opened. */
+  private String token;
   private Body body;
   /** Even a stream that is stuck begins with a frame. An event counts as two. */
   private long frames;
@@ -70,7 +72,12 @@ public final class Feed implements AutoCloseable {
           // A single one may have been quiet and well, until just before its end.
           effort = streamsInVain > 1 ? effort : null;
         }
+        // A stream ends with its token, and the program may have a later one.
+        boolean isRenewed = frames > 0 && problem.status() == 401 && transport.hasOtherTokenThan(token);
         close();
+        if (isRenewed) {
+          continue;
+        }
         effort = effort == null ? new Effort(Effort.Kind.READ, null, timeout) : effort;
         effort.pause(problem);
       }
@@ -106,6 +113,7 @@ public final class Feed implements AutoCloseable {
     Map<String, String> headers = cursor == null ? Map.of() : Map.of("Last-Event-ID", cursor);
     Nodes.Choice node = transport.nodes.choose(SILENCE_LIMIT_MS);
     url = node.url();
+    token = url.startsWith("https://") ? transport.bearer() : "";
     var message = new Transport.Message(path + query, null, headers);
     body = transport.exchange(node, message, Effort.nowMs() + SILENCE_LIMIT_MS, 0).body();
   }

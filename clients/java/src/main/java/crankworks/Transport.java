@@ -122,13 +122,24 @@ final class Transport {
     }
   }
 
-  private void authorize(HttpRequest.Builder request) throws Setback {
-    String bearer;
+  String bearer() throws Setback {
     try {
-      bearer = token.get().replace("\ufeff", "").strip();
+      return token.get().replace("\ufeff", "").strip();
     } catch (RuntimeException error) {
       throw new Setback(Problem.unsent("there is no token: " + error));
     }
+  }
+
+  boolean hasOtherTokenThan(String used) {
+    try {
+      return !bearer().equals(used);
+    } catch (Setback none) {
+      return false;
+    }
+  }
+
+  private void authorize(HttpRequest.Builder request) throws Setback {
+    String bearer = bearer();
     // The JDK's own complaint would quote it.
     if (!bearer.chars().allMatch(it -> it > ' ' && it <= '~')) {
       throw new Setback(Problem.refused(401, "bad_token", "a token is one word of ASCII"));
