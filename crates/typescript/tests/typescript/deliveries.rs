@@ -237,7 +237,8 @@ fn a_timer_in_a_first_value_is_set_once() {
 #[test]
 fn a_sleep_until_a_moment_that_has_passed_takes_no_time() {
     let run = Delivery::start("clock.nap", NONE, &json!(-200)).run(&load(&probe(), Optimize::None));
-    let first = postcard::from_bytes(&run.asks[0]);
+    let mut asks = run.asks.iter().map(|it| postcard::from_bytes(it));
+    let first = asks.find(|it| *it != Ok(Ask::ReadTime)).unwrap();
     assert!(matches!(first, Ok(Ask::Sleep { duration_ms: 0 })), "{first:?}");
 }
 
