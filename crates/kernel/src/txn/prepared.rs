@@ -1,5 +1,6 @@
 //! What a part will do when it is told to commit. No guest runs then.
 
+use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -7,10 +8,12 @@ use crate::Fault;
 use crate::actors::{ActorName, Place};
 use crate::api::id::{Due, InVat};
 use crate::checkpoint::stored::Stored;
+use crate::import::format_7;
 use crate::messages::message::Message;
 use crate::messages::txn::Dropped;
 use crate::tasks::lives::CrankLife;
 use crate::txn::holds::Sums;
+use crate::txn::locks::Lock;
 
 /// Each list is in the order in which its entries were made.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -24,7 +27,15 @@ pub(crate) struct Prepared {
     pub sums: Sums,
     /// The calls that it has served, each with where its changes begin.
     pub served: Served,
+    /// The vats in which it has run handlers.
+    #[serde(deserialize_with = "format_7::added")]
+    pub vats: Vats,
+    /// The actors that it has shown a time which had not come here.
+    #[serde(deserialize_with = "format_7::added")]
+    pub ahead: Vec<Lock>,
 }
+
+pub(crate) type Vats = SmallVec<[VatId; 2]>;
 
 pub(crate) type Served = SmallVec<[(u32, Savepoint); 1]>;
 

@@ -20,6 +20,11 @@ impl Writer<'_, '_> {
     #[inline]
     pub fn enter(&mut self) -> Result<(), Halt> {
         self.lock(Item::Existence, Mode::Shared)?;
+        if self.task.isolation.is_watching() {
+            // Any write that has been decided overtakes it.
+            self.lock(Item::State, Mode::Shared)?;
+        }
+        self.show_time();
         match self.crank.work.scope.run.frame.role {
             Role::Atomic | Role::Escrow => Ok(()),
             Role::Alone | Role::Plain | Role::View => self.lock(Item::Fields, Mode::Shared),
@@ -59,12 +64,16 @@ impl Writer<'_, '_> {
                 EFFECT_FUEL
             }
             Ask::SetTimer { .. } => {
-                self.number_timer();
+                self.number_timer()?;
                 return Ok(None);
             }
             Ask::Random => {
                 answer.extend_from_slice(self.draw().as_bytes());
                 EFFECT_FUEL
+            }
+            Ask::ReadTime => {
+                self.crank.work.scope.run.has_read_time = true;
+                0
             }
             // It has no await in which another could overtake it.
             Ask::Watch => 0,
@@ -92,8 +101,9 @@ impl Writer<'_, '_> {
         Ok(location)
     }
 
+    /// Whoever is told that number may cancel the timer before this part has its `Commit`, so it is locked.
     #[inline(never)]
-    fn number_timer(&mut self) {
+    fn number_timer(&mut self) -> Result<(), Halt> {
         let (ask, what) = self.next_pin(&());
         let timer = match self.crank.work.scope.record.tape.pinned(ask, what) {
             Some(&Pin::Timer(timer)) => timer,
@@ -101,6 +111,11 @@ impl Writer<'_, '_> {
         };
         self.crank.work.scope.record.tape.pin(ask, what, Pin::Timer(timer));
         self.crank.work.scope.run.timer = Some(timer);
+        // Nobody has used it before, at any time.
+        let locked_at = self.crank.work.scope.record.locked_at;
+        let locked = self.lock(Item::Timer(timer), Mode::Exclusive);
+        self.crank.work.scope.record.locked_at = locked_at;
+        locked
     }
 
     #[inline(never)]
@@ -144,6 +159,7 @@ impl Writer<'_, '_> {
             | Ask::Get { .. }
             | Ask::Range { .. }
             | Ask::Log { .. }
+            | Ask::ReadTime
             | Ask::Fail(_)
             | Ask::Return(_) => return Ok(()),
             _ if role == Role::View => {
