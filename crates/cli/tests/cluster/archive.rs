@@ -166,7 +166,8 @@ fn an_empty_mount_point_is_not_taken_for_the_store_even_by_a_wiped_node() {
     cluster.wait_for("node 1 to run", |it| it.get(1, "/healthz").ok()).unwrap();
     fs::create_dir_all(empty.join("store")).unwrap();
     mount_on(&empty);
-    cluster.restart(&[2, 3]).unwrap();
+    cluster.restart(&[2, 3]).and_then(|()| cluster.wait_until_serving()).unwrap();
+    cluster.kill(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
     let warns = |cluster: &Cluster, node| cluster.log(node).unwrap().contains("a mount missing");
     let all_warn = |cluster: &Cluster| (1..=3).all(|node| warns(cluster, node)).then_some(());
     cluster.wait_for("every node to warn", all_warn).unwrap();
