@@ -5,12 +5,11 @@ use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use crank_audit::{Endorsement, Export, IndexError, ObjectStore, Origin, SharedStore};
+use crank_audit::{Endorsement, ObjectStore, Origin};
 use crank_client::Endpoint;
 use crank_client::api::{Cluster, Problem};
 use crank_kernel::{BatchIndex, Hash, KernelId};
@@ -21,6 +20,7 @@ use tokio::runtime::{Handle, Runtime};
 use crate::progress::showing_progress;
 use crate::remote::Remote;
 use crate::report::{CheckFailed, Report, Usage};
+use crate::stored_history::StoredHistory;
 
 /// For one file, of a few megabytes at most.
 const FETCH_LIMIT: Duration = Duration::from_secs(30);
@@ -54,9 +54,9 @@ pub struct Nodes {
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let runtime = Runtime::new()?;
-        let origin: Box<dyn Origin> = match &self.from {
-            Some(from) => copy_at(from)?,
-            None => Box::new(Nodes::of(&self.remote, &runtime)?),
+        let (origin, shortfall): (Box<dyn Origin>, _) = match &self.from {
+            Some(from) => StoredHistory::at(from).map(|it| (it.origin, it.shortfall))?,
+            None => (Box::new(Nodes::of(&self.remote, &runtime)?), None),
         };
         let find = |id: &String| match &self.from {
             Some(from) => crate::snapshot::find_at(from, id),
@@ -67,6 +67,7 @@ impl Options {
         let mut exported = showing_progress("exporting", |progress| {
             crank_audit::export_until(&*origin, &store, snapshot.as_ref(), progress)
         })?;
+        exported.short.extend(shortfall);
         let cluster = (&self.remote, &runtime);
         let carried = crate::snapshot::carry_over(self.from.as_deref(), cluster, &self.destination);
         exported.short.extend(carried.err().map(|error| format!("it lacks a snapshot: {error:#}")));
@@ -105,38 +106,6 @@ impl Options {
         }
         Ok(())
     }
-}
-
-/// The shared store or the export at a [`location`].
-pub fn copy_at(location: &str) -> Result<Box<dyn Origin>> {
-    let store = latest_store(location)?;
-    Ok(match Export::open(store.clone()) {
-        Err(IndexError::Absent) => Box::new(SharedStore::open(store)?),
-        export => Box::new(export?),
-    })
-}
-
-/// The files of an export, or those of a shared store's last generation.
-pub fn latest_store(location: &str) -> Result<Arc<ObjectStore>> {
-    let store = Arc::new(ObjectStore::open(location)?);
-    let is_export = !matches!(Export::open(store.clone()), Err(IndexError::Absent));
-    Ok(if is_export { store } else { latest_generation(location).unwrap_or(store) })
-}
-
-/// The store of the last generation that has archived under the first one's, if there is any.
-fn latest_generation(first: &str) -> Option<Arc<ObjectStore>> {
-    let is_used = |store: &ObjectStore| SharedStore::is_in(store).unwrap_or(false);
-    let open =
-        |number| ObjectStore::open(crank_server::store_of(first, number)).ok().filter(is_used);
-    let mut latest = None;
-    // A generation may have ended before it could reach the store.
-    while let Some(later) = (1..=4)
-        .map(|step| latest.as_ref().map_or(0, |(number, _)| *number) + step)
-        .find_map(|number| Some((number, open(number)?)))
-    {
-        latest = Some(later);
-    }
-    latest.map(|(_, store)| Arc::new(store))
 }
 
 /// Where a history is, or is to be: an `s3://` URL, or a folder's absolute path.

@@ -28,6 +28,7 @@ mod sink;
 mod snapshot;
 mod sql;
 mod status;
+mod stored_history;
 mod test;
 mod token;
 mod tuning;

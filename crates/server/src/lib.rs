@@ -73,7 +73,7 @@ pub use programs::Programs;
 pub use restoring::{facts_of_recovery, was_accepted};
 pub use server::{StartError, serve};
 pub use settings::{Explaining, Settings, Shape, Threads};
-pub use snapshot_notes::snapshots_in;
+pub use snapshot_notes::{note as snapshot_note, snapshots_in};
 pub use stderr::Stderr;
 pub use stored_revocations::{revocation_of_all_but, stored_revocations};
 pub use succession::{ask_of, first_listener, whereabouts};

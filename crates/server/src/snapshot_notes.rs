@@ -36,6 +36,7 @@ impl Archived {
     }
 }
 
+/// What lists a snapshot in a map.
 pub fn note(snapshot: &SnapshotCut) -> Fact {
     Fact::Note(format!("{NOTES}{}", snapshot.id), Some(encode(snapshot).into()))
 }

@@ -67,6 +67,9 @@ struct OwnerFile {
 }
 
 impl SharedStore {
+    /// The name of the file that says whose it is.
+    pub const OWNER: &str = OWNER;
+
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
         let (id, id_life, id_read_at) = Default::default();

@@ -58,7 +58,9 @@ impl Origin for OfflineFolder {
     }
 
     fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, Remnant)> {
-        Ok((self.inventory(node, kernel)?, self.replicas[&kernel].1.clone()))
+        // A folder that does not run cannot show that it is its node's last, and not an old copy.
+        let log = Remnant { is_intact: false, ..self.replicas[&kernel].1.clone() };
+        Ok((self.inventory(node, kernel)?, log))
     }
 
     fn file(&self, _: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {

@@ -5,9 +5,11 @@ use std::io;
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::{NodeId, Remnant};
+use crank_storage::Inventory;
 use rayon::prelude::*;
 
 use super::RecoveryError;
+use crate::origin::STORE;
 use crate::source::Source;
 use crate::{ExportError, Live, Origin};
 
@@ -57,6 +59,24 @@ impl Sources {
             .map(copies_of)
             .collect::<Result<_, RecoveryError>>()?;
         Ok(Self { origins, copies })
+    }
+
+    /// Names each store whose last batches of some kernel cannot be read.
+    pub fn damage(&self) -> Vec<String> {
+        let is_damaged = |copy: &&Copy| {
+            copy.node == STORE
+                && Inventory::decode(&copy.inventory).is_ok_and(|it| it.has_lost_tail)
+        };
+        let of_kernel = |(kernel, copies): (usize, &Vec<Copy>)| {
+            let words = |copy: &Copy| {
+                let name = &self.origins[copy.origin].0;
+                format!(
+                    "the tail of kernel {kernel} in {name} is damaged or missing, and may have had later batches"
+                )
+            };
+            Vec::from_iter(copies.iter().filter(is_damaged).map(words))
+        };
+        self.copies.iter().enumerate().flat_map(of_kernel).collect()
     }
 
     pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &Remnant> {

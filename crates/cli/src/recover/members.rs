@@ -64,18 +64,29 @@ impl<'a> Members<'a> {
                 Ok(members) => break members,
             }
         };
+        Ok(members)
+    }
+
+    /// Fails unless each node of the map that will be installed has answered or is dead. A folder's map may know of more
+    /// nodes than theirs does.
+    pub fn check_against(&self, map: &Map, dead: &BTreeSet<NodeId>) -> Result<()> {
         for &node in dead {
-            let member =
-                members.map().node(node).with_context(|| format!("there is no node {node}"))?;
-            if members.map().nodes().any(|it| it.0 == node) {
+            let member = map.node(node).with_context(|| format!("there is no node {node}"))?;
+            if map.nodes().any(|it| it.0 == node) {
                 let address = &member.profile.peer;
                 ensure!(
-                    runtime.block_on(first_listener([&**address].into_iter())).is_none(),
+                    self.runtime.block_on(first_listener([&**address].into_iter())).is_none(),
                     "node {node} is not dead: something listens at {address}; stop it for good, or leave it out of --dead"
                 );
             }
         }
-        Ok(members)
+        let is_unknown = |node: &NodeId| !dead.contains(node) && !self.endpoints.contains_key(node);
+        if let Some(node) = map.nodes().map(|it| it.0).find(is_unknown) {
+            bail!(
+                "node {node} is known only to a folder that --from names; start it, or name it with --dead"
+            );
+        }
+        Ok(())
     }
 
     fn ask(remote: &'a Remote, runtime: &'a Runtime, dead: &BTreeSet<NodeId>) -> Result<Self> {

@@ -27,9 +27,10 @@ use self::dead::Dead;
 use self::members::Members;
 use self::proposal::Proposal;
 use self::tokens::Tokens;
-use crate::export::{copy_at, create_privately, latest_store, location};
+use crate::export::{create_privately, location};
 use crate::remote::Remote;
 use crate::report::Report;
+use crate::stored_history::StoredHistory;
 
 /// How often the redo says how far it has come.
 const PROGRESS_PAUSE: Duration = Duration::from_secs(1);
@@ -135,6 +136,7 @@ impl Options {
             self.accept.filter(|&it| crank_server::was_accepted(members.map(), it))
         };
         if installed(&members).is_none() {
+            members.check_against(&self.find(Some(&members))?.map(), &dead)?;
             if !self.plan {
                 members.check_store(&dead)?;
             }
@@ -183,7 +185,7 @@ impl Options {
         report: Report,
     ) -> Result<()> {
         let mut found = self.find(Some(members))?;
-        let old = Map::union(found.maps.iter()).expect("a node has answered");
+        let old = found.map();
         let lost_site = old.site_given_up_by(dead);
         let tokens = Tokens::of(members, (&found.stores, &old), lost_site.is_some())?;
         found.warnings.extend(tokens.warning());
@@ -211,6 +213,7 @@ impl Options {
                     return Ok(());
                 }
                 let mut facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
+                facts.extend(planned.snapshots.0.iter().map(|it| crank_server::snapshot_note(it)));
                 let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
                 facts.extend(tokens.facts(times.fold(crank_trust::now_ms(), u64::max)));
                 let map = old.succeeded_by(generation_of(hash), dead, facts);
@@ -252,6 +255,7 @@ impl Options {
             for place in members.stores() {
                 match open_store(place) {
                     Ok(store) if store.cluster() == members.map().charter().to_string() => {
+                        found.add_snapshots(&store.root())?;
                         found.stores.push(store.clone());
                         found.origins.push((place.to_owned(), Box::new(store)));
                     }
@@ -279,12 +283,13 @@ impl Options {
         found: Found,
         then: impl FnOnce(Planned<'_>) -> Result<()>,
     ) -> Result<()> {
-        let Found { origins, maps, snapshots, records, warnings, phase, .. } = found;
+        let Found { origins, maps, snapshots, records, mut warnings, phase, .. } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let redo = crank_redo::Progress::default();
         eprintln!("{phase}{redo}");
         let sources = Sources::gather(origins)?;
+        warnings.extend(sources.damage());
         let recovery = &showing((phase, &redo), || {
             Recovery::plan((&sources, &records), (&sandbox, &progress), &redo)
         })?;
@@ -313,6 +318,19 @@ impl Planned<'_> {
 }
 
 impl Found {
+    fn map(&self) -> Map {
+        Map::union(self.maps.iter()).expect("a node has answered")
+    }
+
+    /// Takes in the snapshots that a store describes. A map lists all that count, up to its latest.
+    fn add_snapshots(&mut self, store: &dyn Store) -> Result<()> {
+        let listed = self.maps.iter().flat_map(crank_server::snapshots_in).map(|it| it.id).max();
+        for id in SnapshotCut::ids_in(store)?.iter().filter(|id| Some(*id) > listed.as_ref()) {
+            self.snapshots.extend(SnapshotCut::load(store, id)?);
+        }
+        Ok(())
+    }
+
     /// Where the latest generation among the sources ran. A data folder does not say where its store is.
     fn whereabouts(&self) -> Result<Option<Whereabouts>> {
         let mut known =
@@ -325,14 +343,9 @@ impl Found {
 
     fn open(&mut self, place: &str, own: Option<&Map>) -> Result<Box<dyn Origin>> {
         let Some(folder) = OfflineFolder::open(Path::new(place))? else {
-            let origin = copy_at(place)?;
-            // The nodes' maps list all that count for them.
-            if own.is_none() {
-                let store = latest_store(place)?;
-                for id in SnapshotCut::ids_in(&*store)? {
-                    self.snapshots.extend(SnapshotCut::load(&*store, &id)?);
-                }
-            }
+            let StoredHistory { files, origin, shortfall } = StoredHistory::at(place)?;
+            self.warnings.extend(shortfall.map(|why| format!("{place}: {why}")));
+            self.add_snapshots(&*files)?;
             return Ok(origin);
         };
         if let Some((_, map)) = folder.memo.read::<(NodeId, Map)>()? {

@@ -68,6 +68,7 @@ mod spans;
 mod split_firms;
 mod sql;
 mod stage;
+mod stored_generations;
 mod streams;
 mod stuck_feeds;
 mod successors;

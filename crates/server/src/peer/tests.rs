@@ -463,7 +463,7 @@ async fn a_full_queue_drops_frames_and_what_it_took_arrives_in_order() {
     let frame = |id| Frame::Question(id, Question::Status(Version(1)));
     let taken = (0..u64::MAX).find(|&id| !near.push(&frame(id))).unwrap();
 
-    let (next, all_arrived) = (AtomicU64::new(0), tokio::sync::tokio::sync::Notify::new());
+    let (next, all_arrived) = (AtomicU64::new(0), tokio::sync::Notify::new());
     let receive = |frames: Vec<Frame>, _| {
         for frame in frames {
             if let Frame::Question(id, _) = frame {
