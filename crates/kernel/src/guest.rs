@@ -3,7 +3,7 @@
 pub mod wire;
 
 use crank_abi::{Ask, Entry, Failure, FailureKind};
-use crank_sandbox::{End, Host, Module, Paused, Stop};
+use crank_sandbox::{End, Host, Module, Paused, Stop, Usage};
 
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX};
 use crate::collections::encoding::encode;
@@ -94,9 +94,9 @@ pub(crate) trait Answers {
         CRANK_FUEL
     }
 
-    /// Hears how much of that is left, before each ask.
+    /// Hears what the guest has used, before each ask.
     #[inline(always)]
-    fn note_fuel_left(&mut self, _left: u64) {}
+    fn note_usage(&mut self, _usage: Usage) {}
 
     /// Whether it pays for misses of the cache.
     fn counts_misses(&self) -> bool {
@@ -147,13 +147,13 @@ impl<A: Answers> Host for Decoder<'_, A> {
         self.answers.counts_misses()
     }
 
-    fn ask_with_fuel(
+    fn ask_with_usage(
         &mut self,
         question: &[u8],
         answer: &mut Vec<u8>,
-        left: u64,
+        usage: Usage,
     ) -> Result<u64, Stop> {
-        self.answers.note_fuel_left(left);
+        self.answers.note_usage(usage);
         self.ask(question, answer)
     }
 

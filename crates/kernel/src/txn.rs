@@ -21,6 +21,7 @@ pub mod locks;
 pub mod paces;
 pub mod prepared;
 pub mod record;
+pub mod run_size;
 pub mod scope;
 pub mod spare;
 pub mod tape;

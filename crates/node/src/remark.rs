@@ -74,6 +74,8 @@ pub enum Remark {
         "found {0} damaged in memory, and will load its kernel again; test this machine's memory"
     )]
     MemoryDamaged(String),
+    #[error("will load its kernel again, and needs more memory on this node: {0}")]
+    OutOfMemory(String),
     #[error("halted: {0}")]
     Halted(String),
     #[error("halted before the restart, and stays so until it is repaired: {0}")]
@@ -117,7 +119,9 @@ impl Remark {
     pub fn level(&self) -> Level {
         use Remark::*;
         match self {
-            Shut(_) | Halted(_) | StillHalted(_) | MemoryDamaged(_) => Level::ERROR,
+            Shut(_) | Halted(_) | StillHalted(_) | MemoryDamaged(_) | OutOfMemory(_) => {
+                Level::ERROR
+            }
             LogDamaged | Implausible(_) | Caretaker(_) | LostMajority | Overslept(_)
             | HandoverFailed | TooSlow | Stuck(_) | ArchiveBroken(_) => Level::WARN,
             Elected(_) | SteppedDown(_) | LeftBehind(_) | RolledBack(_) | Repairing => Level::INFO,

@@ -40,10 +40,31 @@ pub struct Run {
 /// The kernel coming back, with what it produced.
 pub struct Ran {
     pub(crate) id: KernelId,
-    /// The error says why the replica must halt.
-    pub(crate) result: Result<Produce, String>,
-    /// But it need not, if the kernel only failed to read a file of its checkpoint.
-    pub(crate) lacks_file: bool,
+    pub(crate) result: Result<Produce, Loss>,
+}
+
+/// Why a run has lost its kernel.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Loss {
+    /// A file of its checkpoint could not be read. The next load mends that.
+    #[error("{0}")]
+    Unreadable(String),
+    /// The machine had no memory for a guest. That says nothing against the replica.
+    #[error("{0}")]
+    Shortage(String),
+    /// The replica must halt.
+    #[error("{0}")]
+    Broken(String),
+}
+
+impl From<Fault> for Loss {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Unreadable(_) => Self::Unreadable(fault.to_string()),
+            _ if fault.is_shortage() => Self::Shortage(fault.to_string()),
+            _ => Self::Broken(fault.to_string()),
+        }
+    }
 }
 
 pub(crate) struct Produce {
@@ -65,11 +86,12 @@ pub(crate) struct RanBatch {
 impl Ran {
     /// What a driver reports of a run that panicked. The kernel is lost with it.
     pub fn panicked(kernel: KernelId, message: &str) -> Self {
-        Self {
-            id: kernel,
-            result: Err(format!("its kernel panicked: {message}")),
-            lacks_file: false,
-        }
+        Self { id: kernel, result: Err(Loss::Broken(format!("its kernel panicked: {message}"))) }
+    }
+
+    /// A run that has ended in a fault.
+    pub fn failed(kernel: KernelId, fault: Fault) -> Self {
+        Self { id: kernel, result: Err(fault.into()) }
     }
 
     /// Whose run it was.
@@ -104,9 +126,9 @@ impl Run {
 
     /// Does the work, and tells an observer what each crank did.
     pub fn perform_observed(self, observer: Option<&mut dyn Observer>) -> Ran {
-        let (id, result) = (self.id, self.produce(observer));
-        let lacks_file = matches!(result, Err(Fault::Unreadable(_)));
-        Ran { id, result: result.map_err(|fault| fault.to_string()), lacks_file }
+        let id = self.id;
+        self.produce(observer)
+            .map_or_else(|it| Ran::failed(id, it), |it| Ran { id, result: Ok(it) })
     }
 
     fn produce(self, mut observer: Option<&mut dyn Observer>) -> Result<Produce, Fault> {

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::inspect::Outline;
 use crate::rewrite::rewrite;
-use crate::warm::GUEST_STACK_BYTES;
+use crate::stack::GUEST_STACK_BYTES;
 use crate::{Fault, LoadError};
 
 /// How many functions of a module are compiled at once. It is the same on every machine, so a module that
@@ -98,7 +98,7 @@ impl Compiler {
         #[allow(unsafe_code, reason = "the engine has no other way to take another's module")]
         // SAFETY: an engine with the same settings made these bytes, either just now or as the cache promises.
         let module = unsafe { wasmtime::Module::deserialize(&self.engine, code) };
-        Ok(module.map_err(Fault::from)?)
+        Ok(module.map_err(Fault::shortage)?)
     }
 
     fn machine_code(&self, wasm: &[u8], outline: &Outline<'_>) -> Result<Vec<u8>, LoadError> {
@@ -131,9 +131,13 @@ fn on_compiler_threads(
         let pool = pool.thread_name(|number| format!("compiler-{number}"));
         pool.build_scoped(ThreadBuilder::run, |pool| pool.install(compile))
     };
-    let compiled = std::thread::scope(|scope| scope.spawn(in_pool).join());
+    let shortage = |error| Fault::Shortage(format!("the compiler's threads cannot start: {error}"));
+    let compiled = std::thread::scope(|scope| {
+        std::thread::Builder::new().spawn_scoped(scope, in_pool).map(|thread| thread.join())
+    });
+    let compiled = compiled.map_err(|error| shortage(error.to_string()))?;
     let compiled = compiled.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    compiled.map_err(|error| Fault(format!("the compiler's threads cannot start: {error}")))?
+    compiled.map_err(|error| shortage(error.to_string()))?
 }
 
 #[cfg(test)]

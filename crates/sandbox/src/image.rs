@@ -190,7 +190,7 @@ fn checksum(body: &[u8], module_hash: &[u8; 32]) -> [u8; CHECKSUM_BYTES] {
 
 #[cold]
 fn damaged() -> Fault {
-    Fault("a task's image is damaged, or belongs to another module".into())
+    Fault::Broken("a task's image is damaged, or belongs to another module".into())
 }
 
 #[cfg(test)]

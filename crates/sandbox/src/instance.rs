@@ -16,7 +16,7 @@ use crate::rules::{
     CARD_FUEL, GROWN_FUEL, MAX_FUEL, MAX_IMAGE_BYTES, PAGE_BYTES, PAGE_FUEL, TRAP_FUEL, bytes_fuel,
 };
 use crate::simd::Simd;
-use crate::{End, Fault, Host, Image, Paused, Run, warm};
+use crate::{End, Fault, Host, Image, Paused, Run, stack, warm};
 
 /// A buffer that a large run has stretched beyond this is not kept.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
@@ -38,7 +38,7 @@ impl Instance {
     #[cold]
     pub fn new(module: &Arc<Compiled>) -> Result<Box<Self>, Fault> {
         let mut store = Store::new(module.linked.module().engine(), Link::default());
-        let instance = module.linked.instantiate(&mut store)?;
+        let instance = module.linked.instantiate(&mut store).map_err(Fault::shortage)?;
         let mut memory = |name| instance.get_memory(&mut store, name).expect("we exported it");
         let (guest, ledger) = (memory(EXPORT_MEMORY), memory(ledger::EXPORT));
         Memories::attach(&mut store, guest, ledger);
@@ -91,7 +91,7 @@ impl Instance {
         let mut ledger = self.store.data_mut().memories().ledger();
         ledger.open(fuel as i32, self.memory_bytes);
         ledger.open_misses(if host.counts_misses() { fuel as i64 } else { i64::MAX });
-        let returned = warm::on_guest_stack(|| self.call(entry, host))?;
+        let returned = stack::on_guest_stack(|| self.call(entry, host))?;
 
         if self.store.data_mut().memories().ledger().has_grown() {
             self.measure();
@@ -137,7 +137,7 @@ impl Instance {
         if pages_grown != self.pages_grown() {
             assert!(!self.has_grown(), "an image gets an instance of its own size, or a new one");
             let guest = self.store.data_mut().memories().handle;
-            guest.grow(&mut self.store, pages_grown as u64)?;
+            guest.grow(&mut self.store, pages_grown as u64).map_err(Fault::shortage)?;
             self.measure();
         }
         let (memory, mut ledger) = self.store.data_mut().memories().both();
@@ -196,7 +196,7 @@ impl Instance {
         let ledger = self.store.data_mut().memories().ledger();
         let what = match error.downcast_ref::<Trap>() {
             _ if ledger.says(Verdict::HostOutOfMemory) => {
-                return Err(Fault("this machine has no memory left for a guest".into()));
+                return Err(Fault::Shortage("no memory is left for a guest".into()));
             }
             _ if ledger.says(Verdict::OverMemoryLimit) => {
                 let limit_kib = self.module.pristine.memory_bytes_max >> 10;

@@ -144,6 +144,11 @@ impl Ledger<'_> {
         self.read(HAS_GROWN) != 0
     }
 
+    /// The weight of the frames of the calls in progress.
+    pub fn depth(&self) -> u64 {
+        MAX_DEPTH_WEIGHT.wrapping_sub(self.read(DEPTH)).cast_unsigned()
+    }
+
     pub fn is_too_deep(&self) -> bool {
         self.read(DEPTH) < 0
     }

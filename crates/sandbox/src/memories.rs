@@ -19,6 +19,8 @@ pub struct Memories {
     /// As long as it was when last measured. The guest may have grown it since.
     guest: NonNull<[u8]>,
     ledger: NonNull<[u8; ledger::BYTES]>,
+    /// The size that the module gives it.
+    first_bytes: usize,
 }
 
 impl Memories {
@@ -26,8 +28,12 @@ impl Memories {
     pub fn attach(mut store: impl AsContextMut<Data = Link>, guest: Memory, ledger: Memory) {
         let [bytes, ledger] = [guest, ledger].map(|memory| Self::find(&mut store, memory));
         assert_eq!(ledger.len(), ledger::BYTES);
-        store.as_context_mut().data_mut().memories =
-            Some(Self { handle: guest, guest: bytes, ledger: ledger.cast() });
+        store.as_context_mut().data_mut().memories = Some(Self {
+            handle: guest,
+            guest: bytes,
+            ledger: ledger.cast(),
+            first_bytes: bytes.len(),
+        });
     }
 
     /// Takes note of any growth, and returns the size of the guest's memory.
@@ -43,6 +49,11 @@ impl Memories {
         // SAFETY: they are two distinct memories of the store that is borrowed through `self`. The
         // engine is told never to move a memory, and WebAssembly cannot shrink one.
         unsafe { (self.guest.as_mut(), Ledger(self.ledger.as_mut())) }
+    }
+
+    /// By how much the guest's memory had grown when it was last measured.
+    pub fn grown_bytes(&self) -> usize {
+        self.guest.len() - self.first_bytes
     }
 
     pub fn ledger(&mut self) -> Ledger<'_> {

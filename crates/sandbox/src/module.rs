@@ -116,7 +116,7 @@ impl Module {
     ) -> Result<Run<Paused>, Fault> {
         match task.map_or((None, None), Paused::into_parts) {
             (Some(instance), _) if instance.module_hash() != self.hash() => {
-                Err(Fault("a waiting task belongs to another module".into()))
+                Err(Fault::Broken("a waiting task belongs to another module".into()))
             }
             (Some(instance), _) => instance.run(entry, None, fuel, host),
             (None, image) => {

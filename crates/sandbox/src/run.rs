@@ -7,12 +7,12 @@ pub trait Host {
     /// Writes the answer to `question` into the empty `answer`, and returns the fuel that it cost.
     fn ask(&mut self, question: &[u8], answer: &mut Vec<u8>) -> Result<u64, Stop>;
 
-    /// The same, for a host that wants to know how much fuel the guest has left.
-    fn ask_with_fuel(
+    /// The same, for a host that wants to know what the guest has used.
+    fn ask_with_usage(
         &mut self,
         question: &[u8],
         answer: &mut Vec<u8>,
-        _left: u64,
+        _usage: Usage,
     ) -> Result<u64, Stop> {
         self.ask(question, answer)
     }
@@ -21,6 +21,15 @@ pub trait Host {
     fn counts_misses(&self) -> bool {
         false
     }
+}
+
+/// Where a guest stands as it asks. It is the same on every machine.
+#[derive(Debug, Clone, Copy)]
+pub struct Usage {
+    /// What it may still spend.
+    pub fuel_left: u64,
+    /// What its memory has grown by, and the weight of its frames.
+    pub bytes: u64,
 }
 
 /// The host ends the run. It keeps the reason to itself.
@@ -64,11 +73,24 @@ impl<Task> Run<Task> {
 
 /// This machine could not run the guest. It is never the guest's result: the replica must stop.
 #[derive(Debug, Clone, thiserror::Error)]
-#[error("the sandbox failed: {0}")]
-pub struct Fault(pub String);
+pub enum Fault {
+    /// The system would not give it memory or a thread. The same run may succeed later.
+    #[error("the sandbox lacks memory: {0}")]
+    Shortage(String),
+    /// Anything else.
+    #[error("the sandbox failed: {0}")]
+    Broken(String),
+}
+
+impl Fault {
+    /// For the engine's steps that only map memory, once a module has been checked.
+    pub(crate) fn shortage(error: wasmtime::Error) -> Self {
+        Self::Shortage(format!("{error:#}"))
+    }
+}
 
 impl From<wasmtime::Error> for Fault {
     fn from(error: wasmtime::Error) -> Self {
-        Self(format!("{error:#}"))
+        Self::Broken(format!("{error:#}"))
     }
 }

@@ -1,7 +1,4 @@
-//! What each thread keeps between runs: a few instances, a stack to run them on, and a buffer for images.
-//!
-//! Guests get a stack of their own so that the depth limit can be generous, and can be the same
-//! whatever thread calls. It is address space: only the part that a guest has reached is memory.
+//! What each thread keeps between runs: a few instances, and a buffer for images.
 //!
 //! Each is taken out for the length of a run. So a run that faults or panics never puts a spoiled
 //! instance back, and a host may start another run from within an ask.
@@ -9,17 +6,10 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-use corosensei::stack::DefaultStack;
-
 use crate::Fault;
 use crate::instance::Instance;
 use crate::module::Compiled;
-use crate::rules::MAX_DEPTH_WEIGHT;
 
-/// The native stack that a guest may use. Weights already overstate frames; this is slack on top.
-pub const GUEST_STACK_BYTES: usize = 4 * MAX_DEPTH_WEIGHT as usize;
-/// What is left below that for the host to answer an ask in.
-const HOST_STACK_BYTES: usize = 8 << 20;
 /// An instance reserves 8 GiB of addresses and several mappings, and a process can have only so many.
 const MAX_INSTANCES: usize = 32;
 /// A buffer that one large image has needed is not kept.
@@ -46,8 +36,6 @@ thread_local! {
         lock(&SHELVES).push(Arc::downgrade(&shelf));
         shelf
     };
-    /// One for each run that has been under way at once.
-    static STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
     static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -118,15 +106,6 @@ pub fn give_back(mut instance: Box<Instance>) {
     });
 }
 
-/// Does `work` on the guests' stack.
-#[inline]
-pub fn on_guest_stack<T>(work: impl FnOnce() -> T) -> Result<T, Fault> {
-    let mut stack = STACKS.with_borrow_mut(Vec::pop).map_or_else(new_stack, Ok)?;
-    let outcome = corosensei::on_stack(&mut stack, work);
-    STACKS.with_borrow_mut(|stacks| stacks.push(stack));
-    Ok(outcome)
-}
-
 /// Does `work` with a buffer of at least so many bytes, whose contents are left over from earlier work.
 #[inline]
 pub fn with_buffer<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
@@ -139,10 +118,4 @@ pub fn with_buffer<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
         BUFFER.set(buffer);
     }
     outcome
-}
-
-#[cold]
-fn new_stack() -> Result<DefaultStack, Fault> {
-    DefaultStack::new(GUEST_STACK_BYTES + HOST_STACK_BYTES)
-        .map_err(|error| Fault(format!("no stack for guests: {error}")))
 }

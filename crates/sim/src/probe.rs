@@ -11,8 +11,8 @@ pub(crate) const NEVER: &str = "implausible";
 /// copy of a history is never harmed. The archive's own tests bring them about.
 pub(crate) const OUT_OF_REACH: [&str; 3] = ["pruned", "history_lost", "set_aside"];
 
-/// No fault lasts long enough for a leader to step down as stuck. The node's own tests bring that about.
-const TOO_SLOW_TO_REACH: &str = "stuck";
+/// No fault lasts long enough for a leader to step down as stuck, and none takes the sandbox's memory. The node's own tests bring those about.
+const NOT_SIMULATED: [&str; 2] = ["stuck", "out_of_memory"];
 
 /// Only the workloads that cancel reach these.
 const OF_CANCELS: [&str; 2] = ["simulator.request_cancelled", "simulator.cancel_too_late"];
@@ -116,7 +116,7 @@ impl Probes {
             names
                 .iter()
                 .filter(|&&name| name != NEVER && !OUT_OF_REACH.contains(&name))
-                .filter(|&&name| name != TOO_SLOW_TO_REACH)
+                .filter(|&&name| !NOT_SIMULATED.contains(&name))
                 .map(move |&name| (format!("{site}.{name}"), count(name)))
         })
     }

@@ -22,6 +22,13 @@ pub enum Fault {
     Sandbox(#[from] crank_sandbox::Fault),
 }
 
+impl Fault {
+    /// Whether the machine only lacked memory, so that a kernel which is loaded again may do better.
+    pub fn is_shortage(&self) -> bool {
+        matches!(self, Self::Sandbox(crank_sandbox::Fault::Shortage(_)))
+    }
+}
+
 /// Reads what a kernel wrote itself, so that a failure means damage.
 pub(crate) fn decode_own<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Fault> {
     decode(bytes)

@@ -78,9 +78,11 @@ pub(crate) const CALL_FUEL: u64 = 2_000;
 pub(crate) const LOCK_FUEL: u64 = 300;
 /// How many handlers of a transaction may wait around one call.
 pub(crate) const CALL_DEPTH_MAX: u8 = 64;
+/// How much memory those on one kernel may have together.
+pub(crate) const CALLERS_BYTES_MAX: u64 = 512 << 20;
 /// A join's calls go out side by side only if they have no more than this together, and so have the replies from each kernel.
 pub(crate) const SIDE_BY_SIDE_BYTES_MAX: usize = 4 << 20;
-/// What a transaction's calls to and from one kernel may have together, and all that one of its parts keeps.
+/// What a transaction's calls to and from one kernel may have together, and all that it changes or keeps there.
 pub(crate) const TAPE_BYTES_MAX: u64 = 64 << 20;
 pub(crate) const PART_BYTES_MAX: u64 = 256 << 20;
 /// A kernel admits no request that would leave a further open transaction, while those that it has take this much.

@@ -358,8 +358,8 @@ impl Answers for Logging<'_, '_, '_> {
         self.writer.fuel()
     }
 
-    fn note_fuel_left(&mut self, left: u64) {
-        self.writer.note_fuel_left(left);
+    fn note_usage(&mut self, usage: crank_sandbox::Usage) {
+        self.writer.note_usage(usage);
     }
 
     fn counts_misses(&self) -> bool {

@@ -52,8 +52,9 @@ impl Answers for Writer<'_, '_> {
     }
 
     #[inline(always)]
-    fn note_fuel_left(&mut self, left: u64) {
-        self.crank.work.scope.run.frame.fuel_left = left;
+    fn note_usage(&mut self, usage: crank_sandbox::Usage) {
+        let frame = &mut self.crank.work.scope.run.frame;
+        (frame.fuel_left, frame.bytes) = (usage.fuel_left, usage.bytes);
     }
 
     /// A task that can meet no conflict, and has no condition, needs no check before each of the usual asks.

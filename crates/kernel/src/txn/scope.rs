@@ -11,6 +11,7 @@ use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
 use crate::txn::prepared::Served;
 use crate::txn::record::{Kernels, Record, Wait};
+use crate::txn::run_size::RunSize;
 use crate::txn::spare::Spare;
 
 /// Invariant: between cranks it holds nothing but room.
@@ -40,6 +41,7 @@ pub(crate) struct RunState {
     pub has_tried_candidate: bool,
 
     pub frame: Frame,
+    pub size: RunSize,
     /// The actors of the handlers that wait around it, and whether each has been called back.
     pub callers: Vec<(ActorName, bool)>,
     pub thread: Thread,
@@ -93,6 +95,8 @@ pub(crate) struct Frame {
     pub fuel_given: u64,
     pub fuel_left: u64,
     pub fuel_counted: u64,
+    /// The growth of its memory and the weight of its frames, at its latest ask.
+    pub bytes: u64,
     /// The result with which it has dropped its changes.
     pub rolled_back: Option<Vec<u8>>,
 }
@@ -179,6 +183,7 @@ impl RunState {
             is_rehearsal,
             has_tried_candidate,
             frame,
+            size,
             callers,
             thread,
             cursor,
@@ -203,6 +208,7 @@ impl RunState {
         *awaited = None;
         *passed_lock = None;
         *frame = Frame::default();
+        *size = RunSize::default();
         *thread = Thread::default();
         callers.clear();
         outgoing.clear();

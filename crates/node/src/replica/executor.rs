@@ -8,7 +8,7 @@ use crank_kernel::{Answer, BatchIndex, Kernel, KernelId, Pressure, Query};
 use super::fences::Wish;
 use super::leader::intake::Origin;
 use super::leader::sender::{SAMPLE, Sender, majority};
-use crate::run::{Produce, RanBatch};
+use crate::run::{Loss, Produce, RanBatch};
 use crate::views::Answers;
 use crate::{Instant, Ran, Run};
 
@@ -241,7 +241,7 @@ impl Executor {
         &mut self,
         ran: Ran,
         now: Instant,
-    ) -> Result<Option<Results>, (String, Vec<Asker>)> {
+    ) -> Result<Option<Results>, (Loss, Vec<Asker>)> {
         let Seat::Lent(askers) = std::mem::replace(&mut self.seat, Seat::Empty) else {
             return Ok(None);
         };

@@ -18,7 +18,8 @@ use crate::sizes::INDEX_RUN_BYTES;
 /// How many released batches' hashes stay in memory, beyond those that are still in the log.
 const HASHES_KEPT: u64 = 10_000;
 
-const OLD_OUTPUTS_KEPT: usize = 128;
+/// A node may have a hundred replicas that all repeat their logs at once.
+const OLD_OUTPUT_BYTES_KEPT: usize = 128 << 10;
 /// More than an index can have had only in memory when its node stopped.
 const OLD_EXCERPT_BYTES_KEPT: usize = INDEX_RUN_BYTES * 3 / 2;
 
@@ -180,10 +181,17 @@ impl Gate {
         while self.excerpt_bytes > OLD_EXCERPT_BYTES_KEPT && self.pass_excerpt(self.ran()).is_some()
         {
         }
-        while self.held.len() > OLD_OUTPUTS_KEPT
-            && self.held.pop_front_if(|(_, held)| matches!(held, Held::Outputs(_))).is_some()
-        {
-        }
+        let size = |held: &Held| match held {
+            Held::Outputs(outputs) => size_of::<Outputs>() + outputs.transcript.0.len(),
+            Held::Answer(..) | Held::Checkpoint(_) => 0,
+        };
+        let mut bytes: usize = self.held.iter().map(|(_, held)| size(held)).sum();
+        let ran = self.ran();
+        self.held.retain(|(batch, held)| {
+            let is_kept = size(held) == 0 || *batch == ran || bytes <= OLD_OUTPUT_BYTES_KEPT;
+            bytes -= size(held);
+            is_kept
+        });
     }
 
     /// What was hashed for the batches that are held, up to the given one.
@@ -210,4 +218,17 @@ impl Gate {
             self.first = first;
         }
     }
+}
+
+#[test]
+fn a_replica_that_repeats_its_log_keeps_few_outputs_also_behind_an_answer() {
+    let mut gate = Gate::new(BatchIndex(0), Hash::default());
+    gate.hold_answer(Asker::Streams { term: 1 }, Answer::Streams(Vec::new()));
+    for batch in (1..=200).map(BatchIndex) {
+        let transcript = Transcript(vec![0; 50_000]);
+        gate.hold_batch(Outputs { batch, transcript, ..Outputs::default() }, None);
+        gate.drop_old_outputs();
+    }
+    let kept = gate.transcripts(gate.ran()).into_iter().map(|(batch, _)| batch.0);
+    assert_eq!((Vec::from_iter(kept), gate.answers_held()), (vec![199, 200], 1));
 }

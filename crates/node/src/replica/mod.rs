@@ -77,6 +77,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::message::{Obstacle, Vote};
 use crate::rejoin::{Boot, Disk, Rejoin, Standing};
+use crate::run::Loss;
 use crate::{
     Effect, Instant, Intervention, Members, NodeId, Position, Ran, Remark, ReplicaState,
     ReplicaStatus, SavedLog,
@@ -125,6 +126,8 @@ pub struct Replica {
     executor: Executor,
     /// The archive has been told to load a kernel, and has not yet.
     loading: bool,
+    /// When its last run found no memory.
+    lacked_memory_at: Option<Instant>,
     /// It has looked everywhere for this load, in vain so far.
     is_stranded: bool,
     /// It has been told to erase, so what it says until it has done so is of the past.
@@ -203,6 +206,7 @@ impl Replica {
             steps: Steps::default(),
             executor: Executor::new(),
             loading: false,
+            lacked_memory_at: None,
             is_stranded: false,
             erasing: false,
             started: Position::default(),
@@ -336,7 +340,6 @@ impl Replica {
     }
 
     pub fn ran(&mut self, cx: &mut Context, ran: Ran) {
-        let lacks_file = ran.lacks_file;
         match self.executor.take_back(ran, cx.now.steady) {
             Ok(None) => {}
             Ok(Some(results)) => {
@@ -360,11 +363,12 @@ impl Replica {
                 }
                 self.halt_if_contradicted(cx, before);
             }
-            Err((reason, askers)) => {
-                match self.check_log() {
-                    true if lacks_file => self.load_again(cx, reason),
-                    true => self.halt(cx, reason, None),
-                    false => self.discard_damaged(cx),
+            Err((loss, askers)) => {
+                match loss {
+                    _ if !self.check_log() => self.discard_damaged(cx),
+                    Loss::Unreadable(reason) => self.load_again(cx, reason),
+                    Loss::Shortage(reason) => self.wait_for_memory(cx, reason),
+                    Loss::Broken(reason) => self.halt(cx, reason, None),
                 }
                 self.disappoint(cx, askers);
             }
@@ -466,6 +470,8 @@ impl Replica {
     fn why_not_serving(&self, cx: &Context) -> String {
         if let Some(Position { index, .. }) = self.damage.entry() {
             format!("its copy of batch {index} is damaged, and it waits for an intact one")
+        } else if self.waits_for_memory(cx) {
+            "its node has no memory to run guests in; it tries again every few seconds".to_owned()
         } else if self.loading {
             let base = self.consensus.base();
             let outlook = if self.is_stranded { ", but has found none" } else { "" };

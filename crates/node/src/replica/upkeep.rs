@@ -1,5 +1,7 @@
 //! Where a replica's kernel comes from and how it ends: loading, checkpoints, halting and repair.
 
+use std::time::Duration;
+
 use crank_kernel::{BatchIndex, Delta};
 
 use super::Replica;
@@ -10,6 +12,8 @@ use crate::archive::{Checkpoint, Evidence, Halt, Order, Recorded, Report};
 use crate::context::Context;
 use crate::message::Body;
 use crate::{Effect, Entry, Position, Remark, ReplicaState};
+
+const PAUSE_FOR_MEMORY: Duration = Duration::from_secs(2);
 
 impl Replica {
     pub fn order(&self, cx: &mut Context, order: Order) {
@@ -78,6 +82,17 @@ impl Replica {
         self.drop_kernel(cx);
     }
 
+    /// Gives up a kernel whose run has found no memory, and leaves that to the node's other replicas for a while.
+    pub(super) fn wait_for_memory(&mut self, cx: &mut Context, reason: String) {
+        cx.remark(self.id, Remark::OutOfMemory(reason));
+        self.lacked_memory_at = Some(cx.now.steady);
+        self.drop_kernel(cx);
+    }
+
+    pub(super) fn waits_for_memory(&self, cx: &Context) -> bool {
+        self.lacked_memory_at.is_some_and(|at| cx.since(at) < PAUSE_FOR_MEMORY)
+    }
+
     /// Sees to it that there is a kernel, or one on its way, that the log can carry on from.
     pub(super) fn keep_kernel_loaded(&mut self, cx: &mut Context) {
         let base = self.consensus.base();
@@ -86,7 +101,7 @@ impl Replica {
             self.drop_kernel(cx);
         }
         let is_busy = self.loading || self.erasing || !self.executor.is_empty();
-        if !is_busy && !self.is_stopped() && self.wants_kernel(cx) {
+        if !is_busy && !self.is_stopped() && !self.waits_for_memory(cx) && self.wants_kernel(cx) {
             (self.loading, self.is_stranded) = (true, false);
             // Our own checkpoint may do for the log, but to replay from far back is to seal many that
             // nobody can confirm any more, and the archive gives up on those.

@@ -57,6 +57,8 @@ pub struct Group {
     pub backlog: Option<Vec<Event>>,
     /// Every load on this node panics.
     pub unloadable: Option<NodeId>,
+    /// Every run on this node finds no memory.
+    pub out_of_memory: Option<NodeId>,
     /// One message of each kind and size that was sent, encoded.
     pub samples: BTreeMap<(u8, usize), Vec<u8>>,
     /// From their next start, the nodes take the kernel for the one that keeps the cluster map.
@@ -109,6 +111,7 @@ impl Group {
             down: Vec::new(),
             backlog: None,
             unloadable: None,
+            out_of_memory: None,
             samples: BTreeMap::new(),
             is_control: false,
             replies: Vec::new(),
@@ -302,6 +305,10 @@ impl Group {
             Effect::Run(_) if self.slow == Some(node) => self.waiting.push((node, effect)),
             Effect::Archive(_, Order::Load { .. }) if self.loading.contains(&node) => {
                 self.waiting.push((node, effect));
+            }
+            Effect::Run(_) if self.out_of_memory == Some(node) => {
+                let fault = crank_sandbox::Fault::Shortage("no stack for guests".into());
+                self.post(node, Event::Ran(crank_node::Ran::failed(KERNEL, fault.into())));
             }
             Effect::Run(run) if self.frozen != Some(node) => {
                 self.runs += 1;

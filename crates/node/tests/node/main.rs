@@ -11,6 +11,7 @@ mod overload;
 mod panics;
 mod progress;
 mod revocations;
+mod shortages;
 mod sizes;
 mod snapshots;
 mod standby;

@@ -107,7 +107,7 @@ fn a_damaged_image_is_a_fault_and_spoils_nothing() {
         for damaged in [&flipped, &bytes[..position]] {
             let image = Image(damaged.into());
             let fault = guest.0[1].run(b"", Some(&image), FUEL, &mut Echo::default()).unwrap_err();
-            assert!(fault.0.contains("damaged"));
+            assert!(fault.to_string().contains("damaged"));
         }
     }
     assert_eq!(guest.run(1), first);

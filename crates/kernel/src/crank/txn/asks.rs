@@ -44,6 +44,11 @@ impl Writer<'_, '_> {
         self.crank.pass_on_interrupt()?;
         let role = self.crank.work.scope.run.frame.role;
         self.check_role(role, ask)?;
+        if role != Role::Alone
+            && let Err(words) = self.crank.work.scope.run.size.count(ask)
+        {
+            return Err(self.crank.fail_whole(crank_abi::FailureKind::Violation, words));
+        }
         if self.crank.minds_locks() {
             self.lock_for(ask)?;
         }

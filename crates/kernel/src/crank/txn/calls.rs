@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::api::rules::{
-    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX, TAPE_BYTES_MAX,
+    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CALLERS_BYTES_MAX, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX,
+    TAPE_BYTES_MAX,
 };
 use crate::apps::{Program, unknown_type};
 use crate::checkpoint::stored::Stored;
@@ -193,10 +194,12 @@ impl<'a> Writer<'a, '_> {
         let Work { effects, scope, .. } = self.crank.work;
         let (mut aside, frame) = (scope.spare.effects(), mem::take(&mut scope.run.frame));
         effects.swap_own(&mut aside);
+        scope.run.size.add_caller(frame.bytes);
         let outcome = call(self.crank);
         let Work { effects, scope, .. } = self.crank.work;
         effects.swap_own(&mut aside);
         scope.spare.keep_effects(aside);
+        scope.run.size.remove_caller(frame.bytes);
         (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
         outcome
     }
@@ -378,6 +381,10 @@ impl Crank<'_> {
         if call.depth > CALL_DEPTH_MAX {
             let words = named(&format!("is called inside more than {CALL_DEPTH_MAX} other calls"));
             return Err(self.fail_whole(FailureKind::Violation, words));
+        }
+        if !self.work.scope.run.size.has_room_for_callee() {
+            let words = format!("is called inside calls that have over {CALLERS_BYTES_MAX} bytes");
+            return Err(self.fail_whole(FailureKind::Violation, named(&words)));
         }
         let (program, role, vat) = match self.find_callee(call, left.is_some())? {
             // A deploy has changed the method since its request moved, so its own kernel must run it.

@@ -72,9 +72,7 @@ impl Crank<'_> {
         }
         self.work.scope.record.prepared = self.prepare()?;
         if self.work.scope.record.bytes() > PART_BYTES_MAX {
-            let words = format!(
-                "a transaction may change at most {PART_BYTES_MAX} bytes on a kernel where it has not begun"
-            );
+            let words = crate::txn::run_size::too_many_changes();
             return Ok(Err(Failure::new(FailureKind::Violation, words)));
         }
         Ok(Ok(()))

@@ -1,0 +1,129 @@
+//! Plain actors to be used in large numbers, for the kernel's tests of its limits.
+
+use std::hint::black_box;
+
+use crankworks::{Context, Leg, Result};
+
+/// An actor whose transactions lock its field.
+#[crankworks::state]
+#[derive(Default)]
+struct Account {
+    posts: u64,
+}
+
+#[crankworks::actor]
+impl Account {
+    #[public]
+    fn post(&mut self) {
+        self.posts += 1;
+    }
+
+    /// Posts to each account in turn.
+    #[public]
+    async fn post_each(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        for id in accounts {
+            ctx.actor::<Account>(&id).post().await?;
+        }
+        Ok(())
+    }
+
+    /// Posts here, and has the first of the accounts do the same with the rest.
+    #[public]
+    async fn post_chain(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        ctx.with(|it| it.post())?;
+        match accounts.split_first() {
+            Some((next, rest)) => ctx.actor::<Account>(next).post_chain(rest.to_vec()).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Has another account call `post_each`, with an argument that depends on this one's posts.
+    #[public]
+    async fn audit(ctx: Context<Self>, (by, accounts): (String, Vec<String>)) -> Result<()> {
+        let posts = ctx.read(|it| it.posts)?;
+        ctx.actor::<Account>(&by).visit((posts, accounts)).await
+    }
+
+    #[internal]
+    async fn visit(ctx: Context<Self>, (_, accounts): (u64, Vec<String>)) -> Result<()> {
+        ctx.me().post_each(accounts).await
+    }
+
+    /// Sends so many messages that have another account call `post_each`.
+    #[public]
+    fn order(ctx: Context<Self>, (by, accounts, count): (String, Vec<String>, u32)) {
+        (0..count).for_each(|_| ctx.actor::<Account>(&by).post_each(accounts.clone()).send());
+    }
+
+    /// Sends so many messages, whose handlers call back for a receipt.
+    #[public]
+    fn invoice(ctx: Context<Self>, (to, count): (String, u32)) {
+        (0..count).for_each(|_| ctx.actor::<Account>(&to).take_invoice(ctx.id()).send());
+    }
+
+    #[internal]
+    async fn take_invoice(ctx: Context<Self>, from: String) -> Result<()> {
+        ctx.actor::<Account>(&from).send_receipt().await
+    }
+
+    #[internal]
+    fn send_receipt(ctx: Context<Self>) {
+        ctx.actor::<Account>("receipts").post().send();
+    }
+
+    /// Emits so many events of a megabyte, in calls of fifty.
+    #[public]
+    #[atomic(fuel = 64)]
+    async fn publish(ctx: Context<Self>, count: u32) -> Result<()> {
+        for _ in 0..count / 50 {
+            ctx.me().publish_fifty().await?;
+        }
+        Ok(())
+    }
+
+    #[internal]
+    fn publish_fifty(ctx: Context<Self>) {
+        let text = "x".repeat(1_000_000);
+        (0..50).for_each(|_| ctx.emit("large", &text));
+    }
+
+    /// Nests so many further calls, each of which keeps so many MiB meanwhile.
+    #[public]
+    #[atomic(fuel = 64)]
+    async fn nest(ctx: Context<Self>, (depth, mib): (u32, usize)) -> Result<()> {
+        let kept = black_box(Vec::<u8>::with_capacity(mib << 20));
+        if depth > 0 {
+            ctx.me().nest((depth - 1, mib)).await?;
+        }
+        drop(black_box(kept));
+        Ok(())
+    }
+
+    #[view]
+    fn posts(&self) -> u64 {
+        self.posts
+    }
+}
+
+/// An actor with an escrow.
+#[crankworks::state]
+#[derive(Default)]
+struct Firm {}
+
+#[crankworks::actor(split, moved_by(Firm))]
+impl Firm {
+    #[public]
+    fn fund(ctx: Context<Self>, (asset, amount): (String, u64)) -> Result<()> {
+        ctx.escrow().deposit([(asset.as_str(), amount)])
+    }
+
+    /// Moves one unit of cash as soon as the payer has it. Answers with the refusal, if the deadline comes first.
+    #[public]
+    async fn settle(ctx: Context<Self>, deal: (String, String, u64)) -> Option<String> {
+        let (from, to, deadline_ms) = deal;
+        let transfer = ctx.transfer([Leg::new::<Firm>(&from, &to, "cash", 1)]);
+        transfer.until(deadline_ms).await.err().map(|refusal| format!("{refusal:?}"))
+    }
+}
+
+crankworks::app!("mill": Account, Firm);
