@@ -1,13 +1,12 @@
 //! Which requests a kernel takes: idempotency keys, quotas and backpressure.
 
 pub mod backpressure;
+pub mod budget;
 pub mod ceilings;
-pub mod credits;
 pub mod favour;
 pub mod floods;
 pub mod footprints;
 pub mod keys;
 pub mod limits;
-pub mod silence;
+pub mod liveness;
 pub mod usage;
-pub mod waits;

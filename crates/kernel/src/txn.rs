@@ -15,12 +15,13 @@
 pub mod crowds;
 pub mod decisions;
 pub mod flushes;
+pub mod followers;
 mod holders;
 pub mod holds;
 pub mod locks;
-pub mod paces;
 pub mod prepared;
 pub mod record;
+pub mod restarts;
 pub mod run_size;
 pub mod scope;
 pub mod spare;
@@ -34,18 +35,19 @@ use crank_abi::VatId;
 use self::crowds::Crowds;
 use self::decisions::Decisions;
 use self::flushes::Flushes;
+use self::followers::Followers;
 use self::locks::{Age, Lock, Locks};
-use self::paces::Paces;
 use self::record::{Record, Wait};
+use self::restarts::Restarts;
 use crate::api::rules::WAITING_MAX;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::message::{Handle, Lane, Waiter};
-use crate::messages::txn::{LogicalTime, TxnId};
+use crate::messages::txn::{AttemptId, LogicalTime, Placing, TxnId};
 use crate::streams::stream::Streams;
-use crate::{BatchIndex, Fault, KernelId, Time};
+use crate::{BatchIndex, Fault, KernelId, KeyDigest, Time};
 
 /// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
@@ -53,7 +55,8 @@ pub(crate) struct Transactions {
     clock: Register<(), LogicalTime>,
     pub crowds: Register<(), Crowds>,
     pub flushes: Register<(), Flushes>,
-    paces: Register<(), Paces>,
+    pub restarts: Restarts,
+    pub followers: Followers,
     pub locks: Locks,
     pub decisions: Decisions,
     index: Index,
@@ -70,9 +73,17 @@ struct Index {
     for_flushes: BTreeSet<(KernelId, BatchIndex, TxnId)>,
     for_rights: BTreeMap<u64, TxnId>,
     checks: BTreeSet<(Time, TxnId)>,
+    /// The same for the roots that wait with nothing held. Each is the start of an attempt.
+    deadlines: BTreeSet<(Time, TxnId)>,
+    /// For each kernel, how many [depend on its answering](Record::awaited_kernels).
+    awaited: Vec<u32>,
     waiting_at: BTreeMap<VatId, Waiting>,
     /// The roots that a workflow has called.
     callees: BTreeMap<Handle, TxnId>,
+    /// The roots that clients have begun. Only one of a key can be admitted.
+    requests: BTreeSet<(KeyDigest, TxnId)>,
+    /// The roots that requests have moved to, by their first records.
+    adopted: BTreeMap<AttemptId, TxnId>,
 }
 
 /// How many wait for one vat's actors, and how many of those for a lock that they will keep.
@@ -87,16 +98,16 @@ impl Transactions {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
         let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
-        let paces = saved.take::<(), _>(Section::Paces)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
             crowds: Register::new(Section::Crowds, (), crowds),
             flushes: Register::new(Section::Flushes, (), flushes),
-            paces: Register::new(Section::Paces, (), paces),
+            restarts: Restarts::restore(saved, slots.kernels)?,
+            followers: Followers::restore(saved)?,
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
-            index: Index::default(),
+            index: Index { awaited: vec![0; slots.kernels as usize], ..Index::default() },
             freed: Vec::new(),
         };
         for record in all.records.values() {
@@ -158,9 +169,6 @@ impl Transactions {
         self.index.remove(&record, &mut self.locks);
         if let Wait::Lock { lock, .. } = record.wait {
             self.freed.push(lock);
-        }
-        if let Some(vat) = record.wait.vat().filter(|it| !self.index.waiting_at.contains_key(it)) {
-            self.paces.forget(vat);
         }
         Some(record)
     }
@@ -234,7 +242,36 @@ impl Transactions {
     }
 
     pub fn next_check(&self) -> Option<Time> {
-        self.index.checks.first().map(|check| check.0)
+        let woken = self.restarts.has_woken().then_some(Time(0));
+        let restart = woken.or(self.index.deadlines.first().map(|it| it.0));
+        let restart = restart.map(|due| due.max(self.restarts.next_room()));
+        self.index.checks.first().map(|check| check.0).into_iter().chain(restart).min()
+    }
+
+    /// The roots that wait with nothing held, and whose deadlines have come.
+    pub fn deadlines_due(&self, now: Time) -> impl Iterator<Item = TxnId> {
+        self.index.deadlines.iter().take_while(move |it| it.0 <= now).map(|it| it.1)
+    }
+
+    /// The kernels on whose answering a record depends.
+    pub fn awaited_kernels(&self) -> impl Iterator<Item = KernelId> {
+        (0..).zip(&self.index.awaited).filter(|it| *it.1 > 0).map(|it| KernelId(it.0))
+    }
+
+    /// Lets [`Restarts`] look at a root, if that waits with nothing held.
+    pub fn with_dormant<T>(
+        &mut self,
+        txn: TxnId,
+        look: impl FnOnce(&mut Restarts, &Record) -> T,
+    ) -> Option<T> {
+        let record = self.records.get(&txn).filter(|it| matches!(it.wait, Wait::Wake))?;
+        Some(look(&mut self.restarts, record))
+    }
+
+    /// Ends a batch.
+    pub fn review_restarts(&mut self) {
+        let runs = |it: &Record| matches!(it.wait, Wait::Turn | Wait::Moved(_)) || it.holds_any();
+        self.restarts.review(|txn| self.records.get(&txn).is_some_and(|it| runs(it)));
     }
 
     pub fn checks_due(&self, now: Time) -> impl Iterator<Item = TxnId> {
@@ -242,29 +279,38 @@ impl Transactions {
     }
 
     /// How full a vat is with those that wait for its locks or amounts, if `whole` is all that it can take.
+    /// `budget` gives how many may wait for a lock that they will keep.
     #[inline]
-    pub fn fill_of(&self, vat: VatId, whole: u64) -> u64 {
+    pub fn fill_of(&self, vat: VatId, whole: u64, budget: impl FnOnce() -> u64) -> u64 {
         let Some(Waiting { all, keeping }) = self.index.waiting_at.get(&vat) else { return 0 };
         let part = |count: u64, most: u64| count.saturating_mul(whole) / most;
-        part(*all, WAITING_MAX).max(part(*keeping, self.paces.limit(vat)))
+        part(*all, WAITING_MAX).max(part(*keeping, budget()))
     }
 
-    /// Notes that one which was taken out is about to get a lock of this vat, and to keep it.
-    pub fn count_served(&mut self, vat: VatId, now: Time) {
-        let waiting = self.index.waiting_at.get(&vat).map_or(0, |it| it.keeping);
-        self.paces.count(vat, waiting, now);
+    /// How many wait for a lock of this vat that they will keep.
+    pub fn keepers_at(&self, vat: VatId) -> u64 {
+        self.index.waiting_at.get(&vat).map_or(0, |it| it.keeping)
     }
 
     /// The root that is to answer a call or a request.
     pub fn answering(&self, handle: Handle) -> Option<TxnId> {
-        if !matches!(handle.waiter, Waiter::Client(_)) {
+        let Waiter::Client(key) = handle.waiter else {
             return self.index.callees.get(&handle).copied();
-        }
-        let is_it = |it: &&Record| {
-            let root = it.root.as_ref().filter(|root| root.is_admitted);
-            root.and_then(|root| root.handle).is_some_and(|own| own.waiter == handle.waiter)
         };
-        self.unordered().find(is_it).map(Record::id)
+        let is_admitted = |it: &&Record| it.root.as_ref().is_some_and(|root| root.is_admitted);
+        self.of_request(key).find(is_admitted).map(Record::id)
+    }
+
+    /// The roots of the requests that have this key.
+    #[inline]
+    pub fn of_request(&self, key: KeyDigest) -> impl Iterator<Item = &Record> {
+        let from = self.index.requests.range((key, TxnId::default())..);
+        from.take_while(move |it| it.0 == key).filter_map(|it| self.get(it.1))
+    }
+
+    /// The root that the request of this record has moved to.
+    pub fn adopter_of(&self, first: AttemptId) -> Option<TxnId> {
+        self.index.adopted.get(&first).copied()
     }
 
     pub fn scrub(&mut self, budget: &mut usize) -> Result<bool, Fault> {
@@ -273,6 +319,19 @@ impl Transactions {
 }
 
 impl Index {
+    fn checks_of(&mut self, record: &Record) -> &mut BTreeSet<(Time, TxnId)> {
+        if matches!(record.wait, Wait::Wake) { &mut self.deadlines } else { &mut self.checks }
+    }
+
+    #[inline]
+    fn count_awaited(&mut self, record: &Record, locks: &Locks, change: i32) {
+        record.awaited_kernels(locks.slots()).for_each(|kernel| {
+            if let Some(count) = self.awaited.get_mut(kernel.0 as usize) {
+                *count = count.strict_add_signed(change);
+            }
+        });
+    }
+
     fn add(&mut self, record: &Record, locks: &mut Locks) {
         let txn = record.id();
         self.bytes += record.bytes();
@@ -290,7 +349,12 @@ impl Index {
             waiting.all += 1;
             waiting.keeping += u64::from(record.waits_to_keep());
         }
-        self.checks.extend(record.check_at.map(|time| (time, txn)));
+        self.checks_of(record).extend(record.check_at.map(|time| (time, txn)));
+        self.count_awaited(record, locks, 1);
+        self.requests.extend(record.key().map(|key| (key, txn)));
+        if let (Some(_), Placing::MovedFrom(first)) = (&record.root, record.terms.placing) {
+            self.adopted.insert(first, txn);
+        }
         self.callees.extend(record.caller().map(|handle| (handle, txn)));
     }
 
@@ -313,7 +377,12 @@ impl Index {
             let keeping = keeping - u64::from(record.waits_to_keep());
             self.waiting_at.insert(vat, Waiting { all: all - 1, keeping });
         }
-        record.check_at.inspect(|time| _ = self.checks.remove(&(*time, txn)));
+        record.check_at.inspect(|time| _ = self.checks_of(record).remove(&(*time, txn)));
+        self.count_awaited(record, locks, -1);
+        record.key().inspect(|key| _ = self.requests.remove(&(*key, txn)));
+        if let (Some(_), Placing::MovedFrom(first)) = (&record.root, record.terms.placing) {
+            self.adopted.remove(&first);
+        }
         record.caller().inspect(|handle| _ = self.callees.remove(handle));
     }
 }
@@ -324,16 +393,29 @@ impl Part for Transactions {
         self.clock.checkpoint(delta);
         self.crowds.checkpoint(delta);
         self.flushes.checkpoint(delta);
-        self.paces.checkpoint(delta);
+        self.restarts.checkpoint(delta);
+        self.followers.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { records, clock, crowds, flushes, paces, locks, decisions, index, freed } = self;
+        let Self {
+            records,
+            clock,
+            crowds,
+            flushes,
+            restarts,
+            followers,
+            locks,
+            decisions,
+            index,
+            freed,
+        } = self;
         records.list(listing);
         clock.list(listing);
         crowds.list(listing);
         flushes.list(listing);
-        paces.list(listing);
+        restarts.list(listing);
+        followers.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::index", || (index, freed));

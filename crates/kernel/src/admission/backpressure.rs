@@ -1,6 +1,6 @@
 //! Who has been told that a queue is full.
 //!
-//! Every [`Queue`] follows one rule. **It is full once it has used up its [credits](super::credits). Whoever adds to it then is
+//! Every [`Queue`] follows one rule. **It is full once it has used up its [budget](super::budget). Whoever adds to it then is
 //! told so, and told again when half of it has drained. In between, that kernel refuses the requests that would add to it.**
 //! The reports are frames of the streams, so they are logged, ordered and never lost.
 //!
@@ -8,6 +8,8 @@
 //! the messages of its new requests carry a [`Trail`]. One that gets stuck in such a queue is reported to the kernel that admitted it,
 //! which then refuses requests like it. At first, to be alike is to have the same principal, actor, method and argument. If
 //! ever new requests of a method arrive all the same, the argument no longer counts, and at last neither does the actor.
+//!
+//! A client's transaction needs no such guess. Once one has got stuck, the requests of its method go [on trial](crate::crank::txn::overload).
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -15,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::origin::{Likeness, Trail};
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::{Fault, KernelId, Quotas, Request};
+use crate::{Fault, KernelId, Request};
 
 /// Some of the messages that wait on the kernel that speaks of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,7 +36,7 @@ pub(crate) enum Queue {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Report {
     Full,
-    /// Such requests of the receiver's add to it.
+    /// Such requests of the receiver's add to it. Those that are alike only in their method go on trial.
     FedBy(Likeness),
     Drained,
 }
@@ -92,20 +94,29 @@ impl Backpressure {
     }
 
     /// A request has added to a full queue. Returns which requests its kernel is to refuse, unless it has been told.
-    pub fn blame(&mut self, queue: Queue, trail: Trail, quotas: &Quotas) -> Option<Likeness> {
+    /// The argument no longer counts after so many of its method, and the actor after the second number.
+    pub fn blame(&mut self, queue: Queue, trail: Trail, widths: [u64; 2]) -> Option<Likeness> {
         if self.blamed.insert((queue, trail.argument), 1).is_some() {
             return None;
         }
         let count = self.blamed.get(&(queue, trail.method)).map_or(1, |count| count + 1);
         self.blamed.insert((queue, trail.method), count);
-        // As many as a window holds may have been on their way, and would have been refused for where they were going.
-        Some(if count > (quotas.kernel_backlog / 2).max(quotas.window_messages) {
-            trail.principal
-        } else if count > quotas.vat_backlog.min(quotas.kernel_backlog) / 4 {
-            trail.actor
-        } else {
-            trail.argument
+        Some(match widths.map(|width| count > width) {
+            [_, true] => trail.principal,
+            [true, _] => trail.actor,
+            _ => trail.argument,
         })
+    }
+
+    /// Whether a kernel has said that requests of this method are to go on trial because of a queue.
+    pub fn has_heard_of_trial(&self, teller: KernelId, queue: Queue, trail: Trail) -> bool {
+        self.heard.contains(&(Some(trail.method), teller, queue))
+    }
+
+    /// Whether any has, for a queue that is still full.
+    pub fn is_on_trial(&self, trail: Trail) -> bool {
+        let first = (Some(trail.method), KernelId(0), Queue::Vat(VatId(0)));
+        self.heard.range(first..).next().is_some_and(|(found, ())| found.0 == first.0)
     }
 
     /// A queue has drained. Returns the kernels that must be told.

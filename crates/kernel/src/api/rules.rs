@@ -44,12 +44,17 @@ pub(crate) const SUSPECT_BATCHES: u64 = 256;
 /// New work is refused if it would join a queue that takes longer than this to drain. A client then has its answer well
 /// within a second, and a queue still has enough to keep its receiver busy while the news of its state travels.
 pub const DRAIN_TIME_MS: u64 = 200;
-/// A peer that has acknowledged nothing for this long is [silent](crate::admission::silence). It is more than any round trip.
+/// A peer that has acknowledged nothing for this long is [overdue](crate::admission::liveness). It is more than any round trip.
 pub(crate) const SILENCE_MS: u64 = 2 * DRAIN_TIME_MS;
-/// A peer that was [waited for](crate::admission::waits) so long counts as stopped. One that is only overloaded should be quicker.
+/// One that has lately been slow is given longer, but never more than this.
 pub(crate) const LAPSE_MS: u64 = 5_000;
-/// All kernels together may then have one window waiting for it, but each at least so many messages.
-pub(crate) const SILENT_CREDITS_MIN: u64 = 64;
+/// A peer that a transaction waits for is asked whether it is up, once nothing has come from it for this long.
+pub(crate) const QUIET_MS: u64 = 300;
+/// However slow a peer is, all kernels together may have one window waiting for it, and each at least so many frames.
+pub(crate) const FRAME_CREDITS_MIN: u64 = 64;
+/// So many may wait for a vat's locks however slowly those pass on, and so many until that is known.
+pub(crate) const LOCK_CREDITS_MIN: u64 = 32;
+pub(crate) const LOCK_CREDITS_FIRST: u64 = 256;
 /// However slow a queue is, so many may wait for their turn. A stall of its kernel must not shut out a trickle.
 pub(crate) const CREDITS_MIN: u64 = 256;
 /// However few they are, a vat is busy once it has so many times its credits waiting, which is two seconds of work.
@@ -93,9 +98,14 @@ pub(crate) const WAITING_MAX: u64 = 1024;
 pub(crate) const CROWD_MIN: usize = 2;
 /// A root that has waited for a lock so often keeps the locks that it gets.
 pub(crate) const WAITS_BEFORE_LOCKING: u8 = 3;
-/// How often a part that waits for a reply sees whether its callee's kernel still answers.
+/// How long an older transaction waits for a younger one that waits for nobody, and how often those are looked at that wait for a silent kernel.
 pub(crate) const CHECK_MS: u64 = 1_000;
-/// For how long the parties of a transfer may take to say whether they were short at its deadline.
+/// For how long a call waits behind older messages, before its transaction lets go of everything.
+pub(crate) const FOLLOW_MS: u64 = 300;
+/// How many [restarts](crate::txn::restarts) all kernels together may have under way, and how many each may in any case.
+pub(crate) const RESTARTS_MAX: u64 = 4096;
+pub(crate) const OWN_RESTARTS_MIN: u64 = 128;
+/// For how long a party of a transfer that is paused or down may take to say whether it was short at the deadline.
 pub(crate) const LAST_TRY_MS: u64 = 1_000;
 
 /// The largest argument, result, event or stored value.

@@ -11,6 +11,8 @@
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
+//! | [`letting_go`] | Holding nothing while a wait leads to what is paused or down |
+//! | [`overload`] | Refusing requests that meet a full queue after their first run |
 //! | [`reads`] | What a client's read shows of open parts |
 //! | [`write_set`] | Savepoints, and saving or committing what several actors have written |
 
@@ -18,7 +20,9 @@ pub mod amounts;
 pub mod asks;
 pub mod calls;
 pub mod inbox;
+pub mod letting_go;
 pub mod moves;
+pub mod overload;
 pub mod part;
 pub mod reads;
 pub mod root;

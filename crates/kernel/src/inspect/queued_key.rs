@@ -44,7 +44,8 @@ pub fn answer(
     let mut is_queued = false;
     let queued =
         state.apps.vat_of(actor).into_iter().flat_map(|to| state.mail.queued_in(Lane { to, from }));
-    let roots = state.txns.unordered().filter_map(|it| it.root.as_ref());
+    let roots = key.into_iter().flat_map(|key| state.txns.of_request(key));
+    let roots = roots.filter_map(|it| it.root.as_ref());
     let behind_locks = roots.filter(|it| !it.is_admitted && it.message.lane.from == from);
     for message in queued.chain(behind_locks.map(|it| &it.message)) {
         *fuel += MESSAGE_FUEL;

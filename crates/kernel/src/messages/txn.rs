@@ -87,6 +87,8 @@ pub(crate) enum Placing {
     Free,
     /// It runs for the request of this record, which waits at that request's kernel.
     MovedFrom(AttemptId),
+    /// A client has begun it, and it [can still be refused](crate::crank::txn::overload).
+    OnTrial,
 }
 
 /// What a transaction does otherwise than at first. Each is learnt once, so none can make it start again for ever.
@@ -263,6 +265,15 @@ pub(crate) struct Obstacle {
     pub code: Option<(ActorId, ActorId, ModuleTag)>,
 }
 
+/// What holds a transaction up that only the kernel which has met it can see the end of.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Barrier {
+    /// This vat's kernel does not answer it.
+    Silence(VatId),
+    /// The messages in a lane that were sent before this time.
+    Messages(Lane, LogicalTime),
+}
+
 /// Why an attempt cannot go on.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Setback {
@@ -289,12 +300,17 @@ pub(crate) enum Setback {
     Failed(Failure),
     /// It has agreed to a cancel, and is woken if that is called off.
     StandsStill(Option<Box<Deadline>>),
+    /// This kernel has met a barrier.
+    Behind(KernelId, Barrier, Option<Box<Deadline>>),
+    /// It is on trial, and would have to wait at this vat, which is full.
+    Overloaded(VatId),
 }
 
 impl Setback {
     /// Whether a root that a request has moved to leaves this to the request's own kernel.
     pub fn is_for_first_root(&self) -> bool {
-        matches!(self, Self::Stuck(..) | Self::Short(..) | Self::Late(_) | Self::Failed(_))
+        use Setback::{Behind, Failed, Late, Short, Stuck};
+        matches!(self, Stuck(..) | Behind(..) | Short(..) | Late(_) | Failed(_))
     }
 }
 
@@ -329,8 +345,10 @@ pub(crate) enum TxnMessage<'a> {
     /// To a party: take these places in its lines, as of that time.
     JoinLines(TxnId, Time, Need),
     LeaveLines(TxnId, Time, Need),
-    /// To its own kernel: it is time to see whether its callees still answer, or its deadline has come.
+    /// To its own kernel: it is time to see whether it must let go, or its deadline has come.
     Check(TxnId),
+    /// From a root to the kernel that has met a barrier. It is answered with a `Wake` once that has gone.
+    Watch(TxnId, Barrier),
 
     // These have [layouts of their own](wire). They must stay last, or serde would number the others in two ways.
     #[serde(skip)]
@@ -383,6 +401,7 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Blocked(_) => out.write_str("this one waits for another"),
             Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
             Self::LeaveLines(.., need) => write!(out, "wait no longer at {}", need.party),
+            Self::Watch(..) => out.write_str("say when the way is clear"),
             Self::Check(_) => out.write_str("check for silence and deadlines"),
         }
     }
@@ -397,6 +416,9 @@ impl fmt::Display for Setback {
             Self::NotALeaf => "its calls must be made in turn",
             Self::YoungerAhead(_) => "a message is ahead of its call",
             Self::Stuck(..) => "a callee is paused or down",
+            Self::Behind(_, Barrier::Silence(_), _) => "a kernel that it needs is down",
+            Self::Behind(_, Barrier::Messages(..), _) => "older messages are ahead of its call",
+            Self::Overloaded(_) => "too many wait for an actor that it needs",
             Self::Crowded(_) => "several wait for a lock that it needs",
             Self::Moves(_) => "it moves to the kernel of a crowded actor",
             Self::Short(..) => "it waits for funds",

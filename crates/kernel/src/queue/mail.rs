@@ -39,11 +39,10 @@ pub use self::levers::Standing;
 use self::news::News;
 use self::suspects::Suspects;
 use self::txn::BetweenTurns;
-use crate::admission::backpressure::{self, Backpressure};
-use crate::admission::credits::Credits;
+use crate::admission::backpressure::Backpressure;
+use crate::admission::budget::{Budget, Waiters};
 use crate::admission::limits::Culprits;
-use crate::admission::silence::Silence;
-use crate::admission::waits::Waits;
+use crate::admission::liveness::Liveness;
 use crate::api::rules::{BACKLOG_BYTES_MAX, BACKLOG_CEILING_BYTES};
 use crate::api::slots::Slots;
 use crate::checkpoint::Saved;
@@ -82,9 +81,8 @@ pub(crate) struct Mail {
     suspects: Suspects,
     outboxes: BTreeMap<KernelId, Queue>,
     pub streams: Streams,
-    credits: Credits,
-    silence: Silence,
-    waits: Waits,
+    pub budget: Budget,
+    pub liveness: Liveness,
     pub backpressure: Backpressure,
     /// The weight of the queued messages that each of our vats has sent. Derived from the queues.
     unsettled: Lookup<VatId, u64>,
@@ -136,9 +134,8 @@ impl Mail {
             suspects: Suspects::restore(saved)?,
             outboxes,
             streams: Streams::restore(id, slots, saved)?,
-            credits: Credits::restore(saved)?,
-            silence: Silence::restore(saved)?,
-            waits: Waits::restore(saved)?,
+            budget: Budget::restore(saved)?,
+            liveness: Liveness::restore(saved)?,
             backpressure: Backpressure::restore(saved)?,
             unsettled: unsettled.into_iter().collect(),
             backlog,
@@ -290,7 +287,7 @@ impl Mail {
             Sender::Vat(sender) => self.slots.owner(sender),
             Sender::Client(_) | Sender::Clock | Sender::Kernel => self.id,
         };
-        self.credits.delivered(backpressure::Queue::Vat(vat), 1, backlog);
+        self.budget.served(Waiters::Messages(vat), 1, backlog);
         if from != self.id {
             self.backpressure.change_share(vat, from, |it| it.saturating_sub(weight));
         }
@@ -308,20 +305,18 @@ impl Mail {
         for peer in waiting.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.fill_window(peer);
         }
+        self.review_streams(time);
         self.review_queues(time);
         self.outboxes.values_mut().for_each(Queue::adopt_young);
         self.run_queue.adopt_if_long();
         self.run_queue.make_room(0);
-        let packets = self.streams.flush()?;
-        self.review_silence(packets.iter().map(|packet| packet.to), time);
-        Ok(packets)
+        self.streams.flush()
     }
 
     /// Must end each batch, which has made so many deliveries, before [`Self::culprits`] is asked.
     pub fn review_backlog(&mut self, deliveries: u64) {
         self.queue_arrivals();
-        let whole = backpressure::Queue::Kernel(self.id);
-        self.credits.delivered(whole, deliveries, self.vats_in_line());
+        self.budget.served(Waiters::Vats, deliveries, self.vats_in_line());
         let queues = self.outboxes.values().chain([&self.run_queue]);
         self.backlog.review(queues.flat_map(Queue::messages));
     }

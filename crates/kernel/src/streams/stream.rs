@@ -233,8 +233,16 @@ impl Streams {
     }
 
     pub fn positions(&self) -> Vec<StreamPosition> {
-        let positions = self.streams.iter().map(|(peer, _)| self.position_with(peer));
-        positions.filter(|position| position.sent > 0 || position.received > 0).collect()
+        self.used().collect()
+    }
+
+    /// The streams on which anything was ever sent or received.
+    pub fn used(&self) -> impl Iterator<Item = StreamPosition> {
+        let positions = self.streams.iter().map(|(peer, stream)| {
+            let Position { sent, acked, received, .. } = *stream.position;
+            StreamPosition { peer, sent, acked, received }
+        });
+        positions.filter(|position| position.sent > 0 || position.received > 0)
     }
 
     pub fn position_with(&self, peer: KernelId) -> StreamPosition {

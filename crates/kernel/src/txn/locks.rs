@@ -133,6 +133,10 @@ impl Locks {
         Self { slots, held: Lookup::default(), claims: BTreeMap::new() }
     }
 
+    pub fn slots(&self) -> Slots {
+        self.slots
+    }
+
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.held.len() == 0

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::api::rules::WAITS_BEFORE_LOCKING;
+use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, Need, Terms, TxnId};
@@ -12,7 +13,7 @@ use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
-use crate::{BatchIndex, DeliveryId, Fault, KernelId, Time};
+use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
 pub(crate) type Kernels = SmallVec<[KernelId; 2]>;
 
@@ -22,7 +23,7 @@ pub(crate) struct Record {
     /// Nothing for any other part.
     pub root: Option<Root>,
     pub wait: Wait,
-    /// When to see whether its callees still answer, or its deadline has come.
+    /// When to see whether it must let go, or its deadline has come.
     pub check_at: Option<Time>,
     /// The crank that has left it so.
     pub last_crank: Option<DeliveryId>,
@@ -188,6 +189,36 @@ impl Record {
         self.root.as_ref()?.handle.filter(|it| !matches!(it.waiter, Waiter::Client(_)))
     }
 
+    /// The key of the client's request that it is to answer.
+    pub fn key(&self) -> Option<KeyDigest> {
+        if let Waiter::Client(key) = self.root.as_ref()?.handle?.waiter { Some(key) } else { None }
+    }
+
+    /// Whether its attempt may have locks or holds, here or on another kernel.
+    pub fn holds_any(&self) -> bool {
+        self.tape.len() > 0 || !self.locks.is_empty() || !self.holds.is_empty()
+    }
+
+    /// For a part: its root's kernel, and the kernel that has first called it. An abort comes by way of that.
+    pub fn upstream(&self, slots: Slots) -> Option<[KernelId; 2]> {
+        let caller = self.tape.first_arrival().filter(|_| self.root.is_none())?.lane.from;
+        Some([slots.owner(self.id().vat), caller.kernel(slots)?])
+    }
+
+    /// The kernels on whose answering it depends.
+    pub fn awaited_kernels(&self, slots: Slots) -> impl Iterator<Item = KernelId> {
+        self.wait.kernels().iter().copied().chain(self.upstream(slots).into_iter().flatten())
+    }
+
+    /// Its deadline, unless that is a last try's and the parties are being asked. They are late only if they are paused or down.
+    pub fn running_deadline(&self) -> Option<&Deadline> {
+        let is_only_slow = matches!(
+            self.wait,
+            Wait::Replies { .. } | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
+        );
+        self.deadline.as_deref().filter(|it| !(is_only_slow && it.last_try_ends.is_some()))
+    }
+
     /// Precedes a root's next wait. One that waits for lock after lock begins to keep them, or that could go on for ever.
     pub fn count_wait(&mut self, wait: &Wait) {
         let Some(root) = &mut self.root else { return };
@@ -233,6 +264,14 @@ impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
         !matches!(self, Self::Replies { .. } | Self::Decision)
+    }
+
+    /// The kernels that owe it an answer.
+    pub fn kernels(&self) -> &[KernelId] {
+        match self {
+            Self::Replies { missing: kernels, .. } | Self::Flush { kernels, .. } => kernels,
+            _ => &[],
+        }
     }
 
     /// The vat whose backlog it counts towards.

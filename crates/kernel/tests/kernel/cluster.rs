@@ -81,6 +81,8 @@ pub struct Cluster {
     /// The budget of every batch, in place of the weather's.
     pub fuel: Option<u64>,
     pub memory: crank_kernel::Memory,
+    /// A kernel that runs no batches.
+    pub stopped: Option<usize>,
     pub time: Time,
     pub random: StdRng,
     pub settings: Settings,
@@ -129,6 +131,7 @@ impl Cluster {
             weather,
             fuel: None,
             memory: Default::default(),
+            stopped: None,
             time: START,
             random: StdRng::seed_from_u64(seed),
             settings: settings.clone(),
@@ -322,6 +325,9 @@ impl Cluster {
                 [0, 1, 30_000, 300_000, 3_000_000][self.random.random_range(0..5)],
             ),
         };
+        if self.stopped == Some(index) {
+            return;
+        }
         let id = KernelId(index as u32);
         let member = &mut self.members[index];
 

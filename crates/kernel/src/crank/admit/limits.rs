@@ -54,7 +54,7 @@ impl State {
         let (teller, problem) =
             self.limits.refusal(self.id, origin.account, heeds).or_else(blame)?;
         if teller != self.id {
-            self.mail.ask_after(teller, self.head.time);
+            self.mail.ask_after(teller);
         }
         Some(problem)
     }
@@ -62,7 +62,7 @@ impl State {
     /// A kernel that is down cannot take its word back, and that word also meets calls which would never reach it.
     /// Those that would are held by the queues in which their messages wait for it.
     fn heeds(&self, teller: KernelId) -> bool {
-        !self.mail.is_gone(teller, self.head.time)
+        !self.mail.is_silent(teller)
     }
 
     /// Whether a request that was admitted must send nothing that could become a further dead letter.

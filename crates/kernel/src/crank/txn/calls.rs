@@ -406,8 +406,9 @@ impl Crank<'_> {
         let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
         self.pass_on_interrupt()?;
-        // A vat is parked so that it sends no more. Its messages' own handlers may have to call it before they can end.
-        if is_suspended && self.work.effects.messages.len() > sent {
+        // A vat is parked so that it sends no more. But any message's handler may be what its own messages wait for.
+        let may_send = !is_suspended || self.work.scope.record.terms.is_from_message;
+        if !may_send && self.work.effects.messages.len() > sent {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
         match outcome {
@@ -560,7 +561,9 @@ impl Crank<'_> {
                 let slots = self.state.mail.slots;
                 let own = calls.iter().filter(|it| slots.owner(it.1) == kernel);
                 let &(first, vat) = own.clone().next().expect("it has a call");
-                self.vat = first.caller_vat;
+                // A moved request is called in the name of the side vat. Its reply must go there too, since that is never paused.
+                self.vat =
+                    if first.depth == 0 { side_vat(first.caller_vat) } else { first.caller_vat };
                 let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
                 let Work { scope, scratch, .. } = self.work;
                 let message = self.state.txn_message(lane, source, scratch, |bytes| {

@@ -3,16 +3,14 @@
 //! An `Abort` can pass a call that still waits for its turn, so an attempt may go on for a while after it has ended. That needs no
 //! care: whoever finds that nobody expects a message answers `Abort`, and so does a root that is told of an attempt which it has ended.
 
-use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX, VatId};
+use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
 
-use crate::collections::encoding::Reader;
 use crate::crank::Crank;
-use crate::crank::txn::calls::actor_id;
 use crate::messages::message::{Manner, Message, Start};
 use crate::messages::txn::{
-    AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
+    AttemptId, Calls, Obstacle, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
 };
-use crate::txn::record::{Record, Strife, Told, Wait};
+use crate::txn::record::{Record, Strife, Wait};
 use crate::txn::tape::Entry;
 use crate::{Fault, KernelId};
 
@@ -36,7 +34,11 @@ impl Crank<'_> {
                 .txns
                 .awaiting_rights(ticket)
                 .map_or(Ok(()), |txn| self.run_if(txn, |_| true)),
-            TxnMessage::Wake(txn) => self.run_if(txn, |wait| matches!(wait, Wait::Wake)),
+            TxnMessage::Wake(txn) => match self.state.may_restart(txn) {
+                true => self.run_if(txn, |_| true),
+                false => Ok(()),
+            },
+            TxnMessage::Watch(txn, barrier) => self.watch(txn, barrier),
             TxnMessage::Probe(txn, obstacle) => self.take_probe(txn, &obstacle),
             TxnMessage::Adopt(adoption) => self.adopt(adoption.0, adoption.1),
             TxnMessage::FailMoved(first, failure) => self.fail_moved(first, failure),
@@ -140,7 +142,7 @@ impl Crank<'_> {
             return self.run_loaded();
         }
         let record = self.work.scope.take_record();
-        self.keep_record(record, true);
+        self.keep_record(record);
         Ok(())
     }
 
@@ -202,9 +204,8 @@ impl Crank<'_> {
         if *is_pressed && (!blocked.is_empty() || record.wait.is_blocking()) {
             return self.start_again(Setback::Wounded);
         }
-        let checks_callees = *is_pressed || record.check_at.is_some();
         let record = self.work.scope.take_record();
-        self.keep_record(record, checks_callees);
+        self.keep_record(record);
         Ok(())
     }
 
@@ -224,63 +225,6 @@ impl Crank<'_> {
             }
         }
         self.signal(txn.vat, &TxnMessage::Wake(txn))
-    }
-
-    /// Ends an attempt whose deadline has passed, or whose callee's kernel has long been silent.
-    fn check(&mut self, txn: TxnId) -> Result<(), Fault> {
-        let now = self.state.head.time;
-        if !self.load(txn, |it| it.check_at.is_some_and(|at| at <= now)) {
-            return Ok(());
-        }
-        let record = &mut self.work.scope.record;
-        let missing = if let Wait::Replies { missing, .. } = &record.wait {
-            missing.clone()
-        } else {
-            Default::default()
-        };
-        let (id, mut deadline) = (record.terms.id, record.deadline.clone());
-        let gone = missing.iter().find(|it| self.state.mail.is_gone(**it, now)).copied();
-        let callee = gone.or(missing.first().copied()).and_then(|it| self.callee_on(it));
-        if let (Some(deadline), Some((callee, _))) = (&mut deadline, &callee) {
-            deadline.party = callee.clone();
-        }
-        let why = match (deadline, callee.filter(|_| gone.is_some())) {
-            (Some(deadline), _) if deadline.ends_at() <= now => Setback::Late(deadline),
-            (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
-            // The older one has waited long enough.
-            _ if self.work.scope.record.strife.is_pressed => Setback::Wounded,
-            _ => {
-                missing.iter().for_each(|kernel| self.state.mail.ask_after(*kernel, now));
-                let mut record = self.work.scope.take_record();
-                self.let_others_pass(&mut record);
-                if record.root.is_none() {
-                    self.signal(txn.vat, &TxnMessage::Awaited(id))?;
-                    record.told_root = record.told_root.max(Told::Awaited);
-                }
-                self.keep_record(record, !missing.is_empty());
-                return Ok(());
-            }
-        };
-        if self.work.scope.record.root.is_some() {
-            self.start_again(why)
-        } else {
-            self.give_up_part(why)
-        }
-    }
-
-    /// An actor on that kernel which the record in the scope has called, with its vat.
-    fn callee_on(&self, kernel: KernelId) -> Option<(crate::ActorId, VatId)> {
-        let tape = &self.work.scope.record.tape;
-        let find = |place| {
-            let Entry::Left(bytes) = tape.get(place)? else { return None };
-            let rest = &mut Reader(bytes.read().ok()?);
-            let (_, _, count) = rest.value::<(Path, bool, usize)>()?;
-            let next = |_| Some((VatId(u64::from_le_bytes(rest.fixed()?)), Call::read(rest)?));
-            let (vat, call) =
-                (0..count).map_while(next).find(|it| self.kernel_of(it.0) == kernel)?;
-            Some((actor_id(call.envelope.to), vat))
-        };
-        (0..tape.len()).rev().find_map(find)
     }
 }
 

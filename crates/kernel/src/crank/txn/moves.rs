@@ -151,15 +151,13 @@ impl Crank<'_> {
         let turn = std::mem::replace(&mut self.vat, record.id().vat);
         self.signal(vat, &TxnMessage::FailMoved(record.terms.id, failure))?;
         self.vat = turn;
-        self.keep_record(record, false);
+        self.keep_record(record);
         Ok(())
     }
 
     /// Has the root that a request has moved to fail, unless it has ended. Either way, its first record will hear.
     pub(super) fn fail_moved(&mut self, first: AttemptId, failure: Failure) -> Result<(), Fault> {
-        let is_it =
-            |it: &&Record| it.root.is_some() && it.terms.placing == Placing::MovedFrom(first);
-        let found = self.state.txns.unordered().find(is_it).map(Record::id);
+        let found = self.state.txns.adopter_of(first);
         match found.is_some_and(|txn| self.load(txn, |_| true)) {
             true => self.start_again(Setback::Failed(failure)),
             false => Ok(()),

@@ -80,6 +80,7 @@ impl Crank<'_> {
 
     /// Drops the part in the scope, and tells its root why.
     pub(super) fn give_up_part(&mut self, why: Setback) -> Result<(), Fault> {
+        self.blame_for(&why);
         self.end_attempt()?;
         let id = self.work.scope.take_record().terms.id;
         self.signal(id.txn.vat, &TxnMessage::Report(id, why))

@@ -68,15 +68,14 @@ impl Crank<'_> {
     pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
         let MethodKind::Transaction { fuel_factor } = kind else { return };
         self.fix_values_of_attempt(start.lineage, task, start.envelope.to);
+        let placing = self.placing_of_request(task.origin);
         let scope = &mut self.work.scope;
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
         let terms = &mut scope.record.terms;
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
         if matches!(start.manner, Manner::Request(..)) && scope.record.root.is_none() {
-            // A recovery redoes transactions in an order of its own.
-            terms.placing =
-                if self.state.restores.is_redoing { Placing::Fixed } else { Placing::Free };
+            terms.placing = placing;
         }
         // Each run must make its calls under the same names.
         let first = Attempt { batch: Default::default(), position: 0 };
@@ -102,6 +101,7 @@ impl Crank<'_> {
     pub fn must_be_admitted(&self) -> bool {
         let scope = &self.work.scope;
         match scope.run.interrupt {
+            Some(Interrupt::Wait(_)) if scope.record.terms.placing == Placing::OnTrial => false,
             Some(Interrupt::Wait(Wait::Replies { .. }))
             | Some(Interrupt::Setback(
                 Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_),
@@ -114,6 +114,10 @@ impl Crank<'_> {
 
     /// Notes that it has.
     pub fn note_admitted(&mut self, message: &Message) -> Result<(), Fault> {
+        let placing = &mut self.work.scope.record.terms.placing;
+        if *placing == Placing::OnTrial {
+            *placing = Placing::Free;
+        }
         self.root(message).map(|root| root.is_admitted = true)
     }
 
@@ -269,7 +273,11 @@ impl Crank<'_> {
     }
 
     /// Ends the attempt of the root in the scope, learns from that, and has it run again when it can.
-    pub(super) fn start_again(&mut self, why: Setback) -> Result<(), Fault> {
+    pub(super) fn start_again(&mut self, mut why: Setback) -> Result<(), Fault> {
+        if self.end_trial(&mut why)? {
+            return self.end_transaction();
+        }
+        self.blame_for(&why);
         self.end_attempt()?;
         let mut record = self.work.scope.take_record();
         if let (Placing::MovedFrom(first), true) = (record.terms.placing, why.is_for_first_root()) {
@@ -287,8 +295,9 @@ impl Crank<'_> {
         record.wait = Wait::Turn;
         match why {
             // It was cancelled while it was away.
-            Setback::Stuck(..) | Setback::Short(..) if root.doom.is_some() => {}
-            Setback::Wounded => {}
+            Setback::Stuck(..) | Setback::Behind(..) | Setback::Short(..)
+                if root.doom.is_some() => {}
+            Setback::Wounded | Setback::Overloaded(_) => {}
             Setback::Diverged => record.takes_locks = true,
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::NotALeaf => lessons.calls_in_turn = true,
@@ -316,6 +325,11 @@ impl Crank<'_> {
                 let probe = self.txn_message(obstacle.vat, &TxnMessage::Probe(txn, obstacle));
                 self.post(probe)?;
             }
+            Setback::Behind(kernel, barrier, deadline) => {
+                deadline.iter().for_each(|it| keep_deadline(it));
+                (record.wait, record.deadline) = (Wait::Wake, deadline);
+                self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
+            }
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
@@ -338,7 +352,7 @@ impl Crank<'_> {
             self.signal(txn.vat, &TxnMessage::Retry(txn))?;
         }
         self.vat = turn;
-        self.keep_record(record, false);
+        self.keep_record(record);
         Ok(())
     }
 
@@ -464,15 +478,17 @@ impl Crank<'_> {
             Some(Interrupt::Wait(wait)) if scope.record.root.is_none() => wait.vat(),
             _ => None,
         };
-        if !must_be_admitted && waits_at.is_none() {
+        let begins_trial =
+            scope.record.terms.placing == Placing::OnTrial && scope.record.root.is_none();
+        if !must_be_admitted && !begins_trial && waits_at.is_none() {
             return None;
         }
         // A later run will call those that this one has only looked for, and such calls wait in lanes of their own.
         let located = &mut self.work.effects.located;
         (0..located.len()).for_each(|nth| located.push(side_vat(located[nth])));
         located.extend(scope.run.outgoing.iter().map(|it| it.lane.to).chain(waits_at));
-        let is_full =
-            self.state.txns.bytes() > OPEN_BYTES_MAX || must_be_admitted && self.is_restrained();
+        let goes_on = must_be_admitted || begins_trial;
+        let is_full = self.state.txns.bytes() > OPEN_BYTES_MAX || goes_on && self.is_restrained();
         let detail = "this kernel has too much unfinished work of this kind; try again shortly";
         self.overload()
             .or_else(|| is_full.then(|| Problem::new(Code::Overloaded, detail)))

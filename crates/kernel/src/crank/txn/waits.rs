@@ -3,6 +3,7 @@
 use crank_abi::VatId;
 
 use crate::actors::ActorName;
+use crate::admission::budget::Waiters;
 use crate::api::rules::{CHECK_MS, GLANCE_FUEL, LOCK_FUEL};
 use crate::crank::Crank;
 use crate::escrow::Birth;
@@ -11,6 +12,7 @@ use crate::messages::message::Lane;
 use crate::messages::txn::{LogicalTime, Setback, TxnId, TxnMessage};
 use crate::state::State;
 use crate::streams::parcel::Frame;
+use crate::txn::Transactions;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Kernels, Record, Told, Wait};
 use crate::txn::scope::{Interrupt, Scope};
@@ -186,6 +188,10 @@ impl Crank<'_> {
 
     /// Keeps the record of a run that has been rolled back, and sends what it waits for.
     pub(super) fn suspend(&mut self, wait: Wait) -> Result<(), Fault> {
+        let deadline = self.work.scope.run.thread.deadline.as_deref();
+        if let Some(why) = self.behind_silence(&wait, deadline).or_else(|| self.join_queue(&wait)) {
+            return self.let_go(why);
+        }
         self.remember_asks_for_rights()?;
         let mut outgoing = std::mem::take(&mut self.work.scope.run.outgoing);
         outgoing.drain(..).try_for_each(|message| self.post(message))?;
@@ -211,31 +217,23 @@ impl Crank<'_> {
         if record.root.is_none() && is_behind && is_news {
             self.signal(record.id().vat, &TxnMessage::Blocked(record.terms.id))?;
         }
-        // A callee that is down must not keep others waiting for what this has locked or held.
-        let holds_any =
-            record.root.is_none() || !record.locks.is_empty() || !thread.visited.is_empty();
-        let may_block = matches!(&wait, Wait::Replies { missing, .. } if holds_any || missing.len() > 1 || record.strife.is_pressed);
         record.deadline = thread.deadline.filter(|_| !matches!(wait, Wait::Decision));
         record.wait = wait;
-        self.keep_record(record, may_block);
+        self.keep_record(record);
         Ok(())
     }
 
     /// Has a root that may wait long release its fields and rows. It runs again on the present state, so it does not rest on them,
     /// unless it has replied to a call with undos that it computed from them.
-    pub(super) fn let_others_pass(&mut self, record: &mut Record) {
+    fn let_others_pass(&mut self, record: &mut Record) {
         if record.root.is_some() && !(record.terms.keeps_undos && record.has_served) {
             self.state.txns.release_data_locks(record, 0);
         }
     }
 
-    /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
-    pub(super) fn keep_record(&mut self, mut record: Box<Record>, checks_callees: bool) {
-        let deadline = record.deadline.as_ref().map(|it| it.ends_at());
-        let soon = (checks_callees || record.told_root == Told::Due && record.root.is_none())
-            .then(|| self.state.next_check());
-        (record.check_at, record.last_crank) =
-            (deadline.into_iter().chain(soon).min(), Some(self.id));
+    /// Puts a record back that waits.
+    pub(super) fn keep_record(&mut self, mut record: Box<Record>) {
+        (record.check_at, record.last_crank) = (self.state.next_check_of(&record), Some(self.id));
         self.observe(|trace| trace.leaves_open = true);
         self.state.put_record(record);
     }
@@ -285,13 +283,19 @@ impl Record {
 }
 
 impl State {
-    fn next_check(&self) -> Time {
+    pub(super) fn next_check(&self) -> Time {
         Time(self.head.time.0.saturating_add(CHECK_MS))
     }
 
     pub(super) fn take_record(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.txns.take(txn)?;
-        record.wait.vat().inspect(|vat| self.count_waiting(*vat));
+        if let Some(vat) = record.wait.vat() {
+            // It has had its turn at a lock if it was woken for that.
+            let is_served = matches!(record.wait, Wait::Lock { is_woken: true, .. });
+            let served = u64::from(is_served && record.takes_locks);
+            self.mail.budget.served(Waiters::Locks(vat), served, self.txns.keepers_at(vat));
+            self.count_waiting(vat);
+        }
         Some(record)
     }
 
@@ -304,16 +308,14 @@ impl State {
     /// Has what waits at a vat's actors, and is in no lane, count towards its backlog.
     #[inline]
     pub fn count_waiting(&mut self, vat: VatId) {
-        let waiting = self.txns.fill_of(vat, self.mail.quotas().vat_backlog);
+        let budget = || self.mail.budget.limit(Waiters::Locks(vat));
+        let waiting = self.txns.fill_of(vat, self.mail.quotas().vat_backlog, budget);
         self.mail.count_undecided(vat, self.tasks.undecided_in(vat) + waiting);
     }
 
     /// Queues the next run of one that waits.
     pub fn wake(&mut self, txn: TxnId) {
         let Some(mut record) = self.take_record(txn) else { return };
-        if let Some(vat) = record.wait.vat().filter(|_| record.waits_to_keep()) {
-            self.txns.count_served(vat, self.head.time);
-        }
         let vat = record.wait.vat().filter(|it| self.mail.slots.owner(*it) == self.id);
         let vat = record.root.as_ref().map(|_| txn.vat).or(vat);
         match &mut record.wait {
@@ -349,13 +351,46 @@ impl State {
         let is_clear = |lane, began| self.mail.oldest_in(lane).is_none_or(|it| it >= began);
         let due = self.txns.behind_messages().filter(|(lane, age)| is_clear(*lane, age.began));
         Vec::from_iter(due).into_iter().for_each(|(_, age)| self.wake(age.txn));
+        for (txn, source) in self.txns.followers.take_clear(|lane| self.mail.oldest_in(lane)) {
+            self.signal_for(source, txn.vat, &TxnMessage::Wake(txn));
+        }
     }
 
-    /// Queues the checks that are due, as prompt messages.
+    /// Queues the checks that are due, as prompt messages, and the restarts that there is room for.
     pub fn begin_checks(&mut self) {
-        for txn in Vec::from_iter(self.txns.checks_due(self.head.time)) {
-            let source = self.txns.get(txn).expect("it has a check").source();
-            self.signal_for(source, self.mail.slots.vat_on(self.id), &TxnMessage::Check(txn));
+        let now = self.head.time;
+        Vec::from_iter(self.txns.checks_due(now)).into_iter().for_each(|it| self.queue_check(it));
+        self.watch_peers();
+
+        // Those that were woken and those whose deadlines have come take turns.
+        let ceiling =
+            if self.restores.is_redoing { u64::MAX } else { self.txns.restarts.ceiling(now) };
+        let room = ceiling.saturating_sub(self.txns.restarts.weight());
+        let mut late = Vec::from_iter(self.txns.deadlines_due(now).take(room as usize)).into_iter();
+        while self.txns.restarts.weight() < ceiling
+            && (late.len() > 0 || self.txns.restarts.has_woken())
+        {
+            let start = |txns: &mut Transactions, txn| {
+                txns.with_dormant(txn, |restarts, root| restarts.start(root, now)).map(|()| txn)
+            };
+            let woken = self.txns.restarts.next_woken();
+            woken.and_then(|txn| start(&mut self.txns, txn)).inspect(|txn| self.wake(*txn));
+            late.next()
+                .and_then(|txn| start(&mut self.txns, txn))
+                .inspect(|it| self.queue_check(*it));
         }
+    }
+
+    pub(super) fn queue_check(&mut self, txn: TxnId) {
+        let source = self.txns.get(txn).expect("it is open").source();
+        self.signal_for(source, self.mail.slots.vat_on(self.id), &TxnMessage::Check(txn));
+    }
+
+    /// Takes in a `Wake`, and says whether its root is to run now.
+    pub(super) fn may_restart(&mut self, txn: TxnId) -> bool {
+        let (now, is_redoing) = (self.head.time, self.restores.is_redoing);
+        let may =
+            self.txns.with_dormant(txn, |it, root| is_redoing || it.start_or_queue(root, now));
+        may == Some(true)
     }
 }

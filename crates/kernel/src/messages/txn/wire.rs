@@ -218,7 +218,7 @@ fn write_terms(bytes: &mut Vec<u8>, terms: &Terms) {
     } = terms;
     let Origin { account, is_undo, trail, mark } = origin;
     let has_rare = trail.is_some()
-        || matches!(placing, Placing::MovedFrom(_))
+        || matches!(placing, Placing::MovedFrom(_) | Placing::OnTrial)
         || *lessons != Lessons::default();
     let flags = (HAS_RARE * u8::from(has_rare))
         | (IS_FROM_MESSAGE * u8::from(*is_from_message))

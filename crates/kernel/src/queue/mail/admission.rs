@@ -4,10 +4,11 @@ use crank_abi::VatId;
 
 use super::Mail;
 use crate::admission::backpressure::{Queue, Report};
+use crate::admission::budget::{Shape, Waiters};
 use crate::api::origin::{Account, Trail};
-use crate::api::rules::SILENT_CREDITS_MIN;
+use crate::api::rules::{FRAME_CREDITS_MIN, LANE_LENGTH_MAX};
 use crate::streams::parcel::Frame;
-use crate::{KernelId, Time};
+use crate::{KernelId, Quotas, Time};
 
 impl Mail {
     /// How much waits in a queue, and how much may.
@@ -23,16 +24,15 @@ impl Mail {
                 (outbox.map_or(0, |outbox| outbox.backlog(vat)), self.quotas.vat_backlog)
             }
             Queue::Kernel(kernel) if kernel == self.id => {
-                (self.vats_in_line(), self.credits.limit(queue))
+                (self.vats_in_line(), self.budget.limit(Waiters::Vats))
             }
             Queue::Kernel(kernel) => {
                 let waiting = self.outboxes.get(&kernel).map_or(0, |it| it.spread_backlog());
-                let limit =
-                    if self.silence.is_silent(kernel) { self.silent_credits() } else { u64::MAX };
-                (
-                    waiting + self.streams.unacknowledged_by(kernel),
-                    self.quotas.kernel_backlog.min(limit),
-                )
+                let sent = self.streams.unacknowledged_by(kernel);
+                let limit = self.budget.limit(Waiters::Frames(kernel)).max(self.share_of_window());
+                // A flood keeps its outbox long however quick the peer is, so that counts only once the peer is slow.
+                let limit = if sent > limit / 2 { limit } else { u64::MAX };
+                (waiting + sent, self.quotas.kernel_backlog.min(limit))
             }
             Queue::Pause(vat) => (self.is_paused(vat).into(), 1),
             Queue::Share(vat, peer) => {
@@ -43,9 +43,9 @@ impl Mail {
         }
     }
 
-    fn silent_credits(&self) -> u64 {
+    fn share_of_window(&self) -> u64 {
         let senders = u64::from(self.slots.kernels - 1).max(1);
-        (self.quotas.window_messages / senders).max(SILENT_CREDITS_MIN)
+        (self.quotas.window_messages / senders).max(FRAME_CREDITS_MIN)
     }
 
     #[inline]
@@ -100,7 +100,7 @@ impl Mail {
         let waits_for =
             |vat| self.outboxes.get(&self.slots.owner(vat)).is_some_and(|it| it.backlog(vat) > 0);
         let is_stuck = |peer| {
-            self.outboxes.get(&peer).is_some_and(|it| it.spread_backlog() >= self.silent_credits())
+            self.outboxes.get(&peer).is_some_and(|it| it.spread_backlog() >= self.share_of_window())
         };
         // A weight is a message's KiB, rounded up. All that stands still is taken to be of these calls.
         let queues = self.outboxes.values().chain([&self.run_queue]);
@@ -112,16 +112,22 @@ impl Mail {
     }
 
     /// Finds out whether a peer still answers.
-    pub fn ask_after(&mut self, peer: KernelId, now: Time) {
+    pub fn ask_after(&mut self, peer: KernelId) {
         if self.streams.unacknowledged_by(peer) == 0 {
             self.streams.send(peer, Frame::Ping);
         }
-        self.waits.await_ack(&self.streams.position_with(peer), now);
     }
 
-    /// Whether a peer has long owed such an answer.
-    pub fn is_gone(&self, peer: KernelId, now: Time) -> bool {
-        peer != self.id && self.waits.is_ack_overdue(&self.streams.position_with(peer), now)
+    /// Whether a peer has [long owed](crate::admission::liveness) an answer.
+    #[inline]
+    pub fn is_silent(&self, peer: KernelId) -> bool {
+        let silent_after = self.liveness.silent_after(peer);
+        silent_after.is_some_and(|acked| acked == self.streams.position_with(peer).acked)
+    }
+
+    /// The queue of one of this kernel's vats, if that is full.
+    pub fn full_vat(&self, vat: VatId) -> Option<Queue> {
+        Some(Queue::Vat(vat)).filter(|it| self.slots.owner(vat) == self.id && self.is_full(*it))
     }
 
     /// The full queue in which a crank's message to a vat would be stuck: an outbox, or a vat that gets no cranks.
@@ -136,12 +142,39 @@ impl Mail {
 
     /// A crank adds to such a queue. Its request may have come in anywhere, and is blamed if it has left a trail.
     pub fn feed(&mut self, queue: Queue, trail: Option<Trail>) {
+        // As many as a window holds may have been on their way, and would have been refused for where they were going.
+        let Quotas { vat_backlog, kernel_backlog, window_messages, .. } = self.quotas;
+        let widths = [vat_backlog.min(kernel_backlog) / 4, window_messages.max(kernel_backlog / 2)];
+        self.blame(queue, trail, widths);
+    }
+
+    /// The same for a transaction that a message has begun. No first crank can have seen where that was going.
+    pub fn feed_by_message(&mut self, queue: Queue, trail: Option<Trail>) {
+        let width = match queue {
+            Queue::Vat(vat) if !self.is_suspended(vat) => self.budget.limit(Waiters::Locks(vat)),
+            _ => self.quotas.window_messages / 4,
+        };
+        self.blame(queue, trail, [width / 4, width]);
+    }
+
+    /// The same for one that a client has begun.
+    pub fn feed_by_request(&mut self, queue: Queue, trail: Option<Trail>) {
+        self.feed(queue, None);
+        let is_news = |it: &Trail| !self.backpressure.has_heard_of_trial(self.id, queue, *it);
+        if let Some(Trail { method, .. }) = trail.filter(is_news) {
+            for kernel in (0..self.slots.kernels).map(KernelId) {
+                self.report(kernel, queue, Report::FedBy(method));
+            }
+        }
+    }
+
+    fn blame(&mut self, queue: Queue, trail: Option<Trail>, widths: [u64; 2]) {
         // A kernel tells itself only when it tells all.
         if !self.backpressure.has_heard(self.id, queue) {
             (0..self.slots.kernels).for_each(|kernel| self.tell_full(queue, KernelId(kernel)));
         }
         if let Some(trail) = trail.filter(|trail| trail.kernel.0 < self.slots.kernels)
-            && let Some(likeness) = self.backpressure.blame(queue, trail, &self.quotas)
+            && let Some(likeness) = self.backpressure.blame(queue, trail, widths)
         {
             self.report(trail.kernel, queue, Report::FedBy(likeness));
         }
@@ -187,11 +220,19 @@ impl Mail {
         self.backpressure.change_share(vat, self.id, |_| count);
     }
 
-    /// Ends a batch: renews the credits, and reports the queues that are down to half of their limit.
+    /// Ends a batch: renews the budget, and reports the queues that are down to half of their limit.
     pub(super) fn review_queues(&mut self, now: Time) {
-        self.credits.review(now, |queue| match queue {
-            Queue::Vat(vat) => self.run_queue.lane_length(vat),
-            Queue::Kernel(_) | Queue::Share(..) | Queue::Pause(_) => 1,
+        self.budget.review(now, |waiters| match waiters {
+            // A vat serves its senders in turn. A flood from few fills it too, once it is far behind.
+            Waiters::Messages(vat) => {
+                let lane_length = self.run_queue.lane_length(vat).clamp(1, LANE_LENGTH_MAX);
+                Shape { drain_time_ms: 0, lane_length }
+            }
+            Waiters::Frames(peer) => {
+                let drain_time_ms = 4 * self.liveness.shortest_round_trip_ms(peer);
+                Shape { drain_time_ms, lane_length: 1 }
+            }
+            Waiters::Vats | Waiters::Locks(_) => Shape { drain_time_ms: 0, lane_length: 1 },
         });
         for queue in self.backpressure.full() {
             let (backlog, limit) = self.fill(queue);
@@ -203,11 +244,11 @@ impl Mail {
         }
     }
 
-    /// Ends a batch that has sent to these peers.
-    pub(super) fn review_silence(&mut self, peers: impl Iterator<Item = KernelId>, now: Time) {
-        for peer in peers.chain(self.silence.watched()) {
-            let is_long = self.streams.unacknowledged_by(peer) >= SILENT_CREDITS_MIN / 2;
-            self.silence.review(peer, is_long.then(|| self.streams.position_with(peer).acked), now);
+    /// Ends a batch: notes what each peer has acknowledged.
+    pub(super) fn review_streams(&mut self, now: Time) {
+        for stream in self.streams.used() {
+            let (acked, left) = (self.liveness.review(&stream, now), stream.sent - stream.acked);
+            self.budget.served(Waiters::Frames(stream.peer), acked, left);
         }
     }
 

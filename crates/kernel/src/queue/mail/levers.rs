@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Mail;
 use crate::admission::backpressure::Queue;
+use crate::admission::budget::Waiters;
 use crate::api::pause::Pause;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::table::Table;
@@ -97,7 +98,7 @@ impl Mail {
     /// With this much waiting for one of this kernel's vats, it is busy. An operator's limit stands whatever its pace.
     #[inline]
     pub(super) fn backlog_limit(&self, vat: VatId) -> u64 {
-        let usual = || self.quotas.vat_backlog.min(self.credits.limit(Queue::Vat(vat)));
+        let usual = || self.quotas.vat_backlog.min(self.budget.limit(Waiters::Messages(vat)));
         self.levers.limits.get(&vat).map_or_else(usual, |(_, limit)| *limit)
     }
 

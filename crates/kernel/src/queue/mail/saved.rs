@@ -15,9 +15,8 @@ impl Part for Mail {
         self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
         self.streams.checkpoint(delta);
         self.backpressure.checkpoint(delta);
-        self.credits.checkpoint(delta);
-        self.silence.checkpoint(delta);
-        self.waits.checkpoint(delta);
+        self.budget.checkpoint(delta);
+        self.liveness.checkpoint(delta);
         self.levers.checkpoint(delta);
         self.calls.checkpoint(delta);
     }
@@ -37,9 +36,8 @@ impl Part for Mail {
             suspects,
             outboxes,
             streams,
-            credits,
-            silence,
-            waits,
+            budget,
+            liveness,
             backpressure,
             unsettled,
             backlog,
@@ -55,9 +53,8 @@ impl Part for Mail {
             outboxes.get(&peer).unwrap_or(&Queue::new(peer, quotas.vat_backlog)).list(listing);
         }
         streams.list(listing);
-        credits.list(listing);
-        silence.list(listing);
-        waits.list(listing);
+        budget.list(listing);
+        liveness.list(listing);
         backpressure.list(listing);
         levers.list(listing);
         calls.list(listing);
