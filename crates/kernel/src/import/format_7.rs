@@ -16,7 +16,7 @@ thread_local! {
 }
 
 /// The sections that today's kernel does without.
-const DROPPED_SECTIONS: [u8; 0] = [];
+const DROPPED_SECTIONS: [u8; 4] = [74, 90, 160, 177];
 
 /// Does some work in which all that is decoded is in format 7.
 pub(super) fn reading<T>(work: impl FnOnce() -> T) -> T {
