@@ -3,9 +3,10 @@
 //! A client has a *driver*, which takes orders as lines of JSON and carries them out side by side. It
 //! answers each with `[number, end]`. `clients/cases.json` lists orders with the ends that they must have.
 //! An expected object names only the members that matter, and `"$/name/member"` stands for a part of the
-//! end that an earlier step kept `as` that name.
+//! end that an earlier step kept `as` that name. A case with a `stand_in` runs against that, and not against the cluster.
 
 mod rust;
+mod stand_in;
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
@@ -65,11 +66,15 @@ pub fn check(cluster: &mut Cluster, driver: Driver<'_>) {
                 let value = usual.get(other.as_str().unwrap()).cloned();
                 environment.insert(name.clone(), value.unwrap_or_default());
             }
+            if let Some(said) = case.get("stand_in") {
+                environment.insert("CRANK_URL".into(), stand_in::serve(said));
+            }
             scope.spawn(move || check_case(case, Session::start(driver, environment)));
         }
     });
     let mut session = Session::start(driver, usual);
     large_requests_are_answered_in_order(&mut session);
+    large_slow_calls_each_get_their_answer(&mut session);
     each_call_and_event_happens_once_while_nodes_are_killed(cluster, &mut session);
 }
 
@@ -127,6 +132,21 @@ fn large_requests_are_answered_in_order(session: &mut Session) {
     let reads: Value = rows().map(|it| peek("rows", json!([{"Get": it}]))).collect();
     let ends = session.ask(json!({"do": "batch", "requests": reads}));
     assert!(fits(&ends, &rows().map(|it| json!({"result": [row(it)]})).collect()));
+}
+
+/// There are more than a client has connections for, so it must poll for some.
+fn large_slow_calls_each_get_their_answer(session: &mut Session) {
+    let call = |number: u64| {
+        let script =
+            json!([{"Put": [0, "x".repeat(70_000)]}, {"Add": number}, {"Sleep": 3000}, "Count"]);
+        (session.order(perform(&format!("large-{number}"), script)), json!([number.to_string()]))
+    };
+    let expected = BTreeMap::from_iter((0..150).map(call));
+    let ends = expected.iter().map(|_| session.next_end());
+    assert_eq!(
+        BTreeMap::from_iter(ends.map(|(order, end)| (order, end["result"].clone()))),
+        expected
+    );
 }
 
 /// Each node dies once, so whichever the client uses does.
