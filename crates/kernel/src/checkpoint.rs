@@ -92,6 +92,7 @@ pub(crate) enum Section {
     WokenRoots = 202,
     RunningRestarts = 203,
     Followers = 204,
+    FollowersOfRights = 205,
     ToldFull = 75,
     Blamed = 76,
     HeardFull = 77,

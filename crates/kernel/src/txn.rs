@@ -282,9 +282,13 @@ impl Transactions {
     /// `budget` gives how many may wait for a lock that they will keep.
     #[inline]
     pub fn fill_of(&self, vat: VatId, whole: u64, budget: impl FnOnce() -> u64) -> u64 {
-        let Some(Waiting { all, keeping }) = self.index.waiting_at.get(&vat) else { return 0 };
+        let Waiting { all, keeping } = self.index.waiting_at.get(&vat).copied().unwrap_or_default();
+        let all = all + self.followers.count_at(vat);
+        if all == 0 {
+            return 0;
+        }
         let part = |count: u64, most: u64| count.saturating_mul(whole) / most;
-        part(*all, WAITING_MAX).max(part(*keeping, budget()))
+        part(all, WAITING_MAX).max(part(keeping, budget()))
     }
 
     /// How many wait for a lock of this vat that they will keep.

@@ -272,6 +272,8 @@ pub(crate) enum Barrier {
     Silence(VatId),
     /// The messages in a lane that were sent before this time.
     Messages(Lane, LogicalTime),
+    /// The rights that a home in this vat has recalled, for the wait with this number.
+    Rights(VatId, u64),
 }
 
 /// Why an attempt cannot go on.
@@ -332,7 +334,7 @@ pub(crate) enum TxnMessage<'a> {
     /// Follows that: fail the request of this record, unless it has ended.
     FailMoved(AttemptId, Failure),
 
-    /// Drop the part, and pass this on to the kernels that it has called.
+    /// Drop the part, and pass this on to the kernels that it has called, or that have called it.
     Abort(AttemptId),
     /// To the root, which ignores it once it has decided.
     Report(AttemptId, Setback),
@@ -418,6 +420,7 @@ impl fmt::Display for Setback {
             Self::Stuck(..) => "a callee is paused or down",
             Self::Behind(_, Barrier::Silence(_), _) => "a kernel that it needs is down",
             Self::Behind(_, Barrier::Messages(..), _) => "older messages are ahead of its call",
+            Self::Behind(_, Barrier::Rights(..), _) => "a branch has not returned its rights",
             Self::Overloaded(_) => "too many wait for an actor that it needs",
             Self::Crowded(_) => "several wait for a lock that it needs",
             Self::Moves(_) => "it moves to the kernel of a crowded actor",

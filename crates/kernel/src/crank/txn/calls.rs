@@ -406,9 +406,8 @@ impl Crank<'_> {
         let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
         self.pass_on_interrupt()?;
-        // A vat is parked so that it sends no more. But any message's handler may be what its own messages wait for.
-        let may_send = !is_suspended || self.work.scope.record.terms.is_from_message;
-        if !may_send && self.work.effects.messages.len() > sent {
+        // A vat is parked so that it sends no more. But its own messages may wait behind this very transaction.
+        if is_suspended && self.work.effects.messages.len() > sent && !self.may_hold_up(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
         match outcome {
@@ -425,6 +424,14 @@ impl Crank<'_> {
             }
             outcome => Ok(outcome),
         }
+    }
+
+    /// Whether the running transaction blocks a lane of a vat for which this one has messages waiting.
+    #[cold]
+    fn may_hold_up(&self, sender: VatId) -> bool {
+        let terms = &self.work.scope.record.terms;
+        let lane = Lane { to: terms.id.txn.vat, from: Sender::Vat(sender) };
+        terms.is_from_message && self.state.mail.oldest_in(lane).is_some()
     }
 
     fn find_callee(

@@ -29,11 +29,11 @@ impl Crank<'_> {
             TxnMessage::Replies(replies) => self.take_reply_to_part(message, sender, &replies),
             TxnMessage::Retry(txn) => self
                 .run_if(txn, |wait| matches!(wait, Wait::Turn | Wait::Lock { is_woken: true, .. })),
-            TxnMessage::Rights(ticket) => self
-                .state
-                .txns
-                .awaiting_rights(ticket)
-                .map_or(Ok(()), |txn| self.run_if(txn, |_| true)),
+            TxnMessage::Rights(ticket) => {
+                self.state.wake_follower_of_rights(ticket);
+                let waiter = self.state.txns.awaiting_rights(ticket);
+                waiter.map_or(Ok(()), |txn| self.run_if(txn, |_| true))
+            }
             TxnMessage::Wake(txn) => match self.state.may_restart(txn) {
                 true => self.run_if(txn, |_| true),
                 false => Ok(()),
@@ -114,6 +114,10 @@ impl Crank<'_> {
                 return self.abort_at(thread.visited.into_iter().chain([sender]), id);
             }
             (self.work.scope.record.terms, self.work.scope.record.takes_locks) = (terms, true);
+        }
+        // If this part ends without a reply, its caller must not wait for one. The root may not know of that.
+        if sender != self.kernel_of(id.txn.vat) {
+            self.work.scope.record.add_peer(sender);
         }
         self.note_arrival(message, &thread);
         self.run_loaded()

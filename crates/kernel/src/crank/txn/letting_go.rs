@@ -5,9 +5,10 @@
 //! | A callee that is paused | At once | A `Probe` in that vat's queue |
 //! | A reply, a flush, or a lock that another kernel's transaction holds | Once that kernel is [silent](crate::admission::liveness) | A `Probe` from the kernel that has found it so |
 //! | Older messages in the lane of a call | After [`FOLLOW_MS`], whatever holds them up | The kernel of that lane |
+//! | Rights that a home has recalled | After a second, likewise | The home's kernel |
 //!
 //! Whoever waits for a transaction that has let go can go on, so no chain of waits needs to be followed. One that is only slow
-//! keeps what it has. Messages are finitely many, since a retry keeps its age, so neither kind starves.
+//! keeps what it has. Messages are finitely many, since a retry keeps its age, and recalled rights stay at the home for a while, so none starves.
 
 use crank_abi::VatId;
 
@@ -20,7 +21,8 @@ use crate::messages::txn::{
     Barrier, Call, Deadline, Obstacle, Path, Setback, TxnId, TxnMessage, side_vat,
 };
 use crate::state::State;
-use crate::txn::record::{Record, Told, Wait};
+use crate::txn::followers::Follower;
+use crate::txn::record::{Kernels, Record, Told, Wait};
 use crate::txn::tape::Entry;
 use crate::{ActorId, Fault, KernelId, Time};
 
@@ -73,6 +75,14 @@ impl Crank<'_> {
                 let barrier = Barrier::Messages(lane, record.terms.began);
                 Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
             }
+            (_, &Wait::Rights { ticket, vat }) if is_due => {
+                self.state.txns.followers.keep_wait(ticket, vat);
+                Some(Setback::Behind(
+                    self.state.id,
+                    Barrier::Rights(vat, ticket),
+                    record.deadline.clone(),
+                ))
+            }
             _ => (is_due && record.strife.is_pressed).then_some(Setback::Wounded),
         };
         if let Some(why) = why {
@@ -92,6 +102,7 @@ impl Crank<'_> {
 
     /// Has a root woken once a barrier that this kernel has met is gone.
     pub(super) fn watch(&mut self, txn: TxnId, barrier: Barrier) -> Result<(), Fault> {
+        let follower = (txn, self.source());
         match barrier {
             Barrier::Silence(vat) => {
                 let probe = TxnMessage::Probe(txn, Obstacle { vat, code: None });
@@ -99,9 +110,16 @@ impl Crank<'_> {
                 self.post(probe)
             }
             Barrier::Messages(lane, began) => {
-                let source = self.source();
-                self.state.txns.followers.add((lane, began, txn), source);
+                self.state.txns.followers.follow_messages(lane, began, follower);
+                self.state.count_waiting(lane.to);
                 Ok(())
+            }
+            Barrier::Rights(vat, ticket) => {
+                self.state.count_waiting(vat);
+                match self.state.txns.followers.follow_rights(ticket, follower) {
+                    true => Ok(()),
+                    false => self.signal(txn.vat, &TxnMessage::Wake(txn)),
+                }
             }
         }
     }
@@ -150,20 +168,36 @@ impl State {
     /// When a record that is put back is to be checked, if nothing else happens.
     pub(super) fn next_check_of(&self, record: &Record) -> Option<Time> {
         let after = |ms| Time(self.head.time.0.saturating_add(ms));
-        let follows = matches!(record.wait, Wait::Messages(_)) && record.holds_any();
         let is_awaited = match record.root {
             Some(_) => record.strife.is_pressed,
             None => record.told_root == Told::Due,
         };
-        let waited =
-            if follows { Some(after(FOLLOW_MS)) } else { is_awaited.then(|| self.next_check()) };
+        let waited = match record.wait {
+            Wait::Messages(_) if record.holds_any() => Some(after(FOLLOW_MS)),
+            Wait::Rights { .. } => Some(self.next_check()),
+            _ => is_awaited.then(|| self.next_check()),
+        };
         record.running_deadline().map(Deadline::ends_at).into_iter().chain(waited).min()
+    }
+
+    /// Takes in that the rights have come for a wait whose record has let go, if it has.
+    pub(super) fn wake_follower_of_rights(&mut self, ticket: u64) {
+        if let Some((vat, follower)) = self.txns.followers.end_wait(ticket) {
+            self.wake_follower(vat, follower);
+        }
+    }
+
+    pub(super) fn wake_follower(&mut self, vat: VatId, follower: Option<Follower>) {
+        self.count_waiting(vat);
+        if let Some((txn, source)) = follower {
+            self.signal_for(source, txn.vat, &TxnMessage::Wake(txn));
+        }
     }
 
     /// Asks after the kernels that transactions wait for, and has those checked that a silent one holds up.
     pub(super) fn watch_peers(&mut self) {
         let (now, mut is_any_silent) = (self.head.time, false);
-        for peer in crate::txn::record::Kernels::from_iter(self.peers_to_watch(now)) {
+        for peer in Kernels::from_iter(self.peers_to_watch(now)) {
             match self.mail.liveness.take_duty(peer, now) {
                 Some(Duty::Ping) => self.mail.ask_after(peer),
                 Some(Duty::LetGo) => is_any_silent |= self.mail.is_silent(peer),

@@ -118,7 +118,8 @@ fn vat_in_the_way(why: &Setback) -> Option<VatId> {
     match why {
         Setback::Stuck(obstacle, _) => Some(obstacle.vat),
         Setback::Behind(_, Barrier::Messages(lane, _), _) => Some(lane.to),
-        Setback::Behind(_, Barrier::Silence(vat), _) | Setback::Overloaded(vat) => Some(*vat),
+        Setback::Behind(_, Barrier::Silence(vat) | Barrier::Rights(vat, _), _)
+        | Setback::Overloaded(vat) => Some(*vat),
         _ => None,
     }
 }

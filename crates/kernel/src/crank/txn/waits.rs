@@ -351,8 +351,8 @@ impl State {
         let is_clear = |lane, began| self.mail.oldest_in(lane).is_none_or(|it| it >= began);
         let due = self.txns.behind_messages().filter(|(lane, age)| is_clear(*lane, age.began));
         Vec::from_iter(due).into_iter().for_each(|(_, age)| self.wake(age.txn));
-        for (txn, source) in self.txns.followers.take_clear(|lane| self.mail.oldest_in(lane)) {
-            self.signal_for(source, txn.vat, &TxnMessage::Wake(txn));
+        for (vat, follower) in self.txns.followers.take_clear(|lane| self.mail.oldest_in(lane)) {
+            self.wake_follower(vat, Some(follower));
         }
     }
 
