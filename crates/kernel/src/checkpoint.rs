@@ -110,6 +110,7 @@ pub(crate) enum Section {
     Transactions = 170,
     LogicalClock = 171,
     BlockedLanes = 172,
+    TimesAhead = 173,
     Flushes = 178,
     Crowds = 179,
 }

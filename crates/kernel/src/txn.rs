@@ -26,6 +26,7 @@ pub mod run_size;
 pub mod scope;
 pub mod spare;
 pub mod tape;
+pub mod time;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -39,6 +40,7 @@ use self::followers::Followers;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
 use self::restarts::Restarts;
+use self::time::TimesAhead;
 use crate::api::rules::WAITING_MAX;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::Register;
@@ -57,6 +59,7 @@ pub(crate) struct Transactions {
     pub flushes: Register<(), Flushes>,
     pub restarts: Restarts,
     pub followers: Followers,
+    pub times_ahead: Register<(), TimesAhead>,
     pub locks: Locks,
     pub decisions: Decisions,
     index: Index,
@@ -98,6 +101,7 @@ impl Transactions {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
         let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
+        let times_ahead = saved.take::<(), _>(Section::TimesAhead)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
@@ -105,6 +109,7 @@ impl Transactions {
             flushes: Register::new(Section::Flushes, (), flushes),
             restarts: Restarts::restore(saved, slots.kernels)?,
             followers: Followers::restore(saved)?,
+            times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
             index: Index { awaited: vec![0; slots.kernels as usize], ..Index::default() },
@@ -346,7 +351,12 @@ impl Index {
                 self.for_flushes.extend(kernels.last().map(|kernel| (*kernel, *batch, txn)))
             }
             &Wait::Rights { ticket, .. } => _ = self.for_rights.insert(ticket, txn),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
+            Wait::Replies { .. }
+            | Wait::Decision
+            | Wait::Wake
+            | Wait::Turn
+            | Wait::Moved(_)
+            | Wait::Time(_) => {}
         }
         if let Some(vat) = record.wait.vat() {
             let waiting = self.waiting_at.entry(vat).or_default();
@@ -372,7 +382,12 @@ impl Index {
                 _ = kernels.last().map(|it| self.for_flushes.remove(&(*it, *batch, txn)))
             }
             Wait::Rights { ticket, .. } => _ = self.for_rights.remove(ticket),
-            Wait::Replies { .. } | Wait::Decision | Wait::Wake | Wait::Turn | Wait::Moved(_) => {}
+            Wait::Replies { .. }
+            | Wait::Decision
+            | Wait::Wake
+            | Wait::Turn
+            | Wait::Moved(_)
+            | Wait::Time(_) => {}
         }
         if let Some(vat) = record.wait.vat()
             && let Some(Waiting { all, keeping }) = self.waiting_at.remove(&vat)
@@ -399,6 +414,7 @@ impl Part for Transactions {
         self.flushes.checkpoint(delta);
         self.restarts.checkpoint(delta);
         self.followers.checkpoint(delta);
+        self.times_ahead.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -409,6 +425,7 @@ impl Part for Transactions {
             flushes,
             restarts,
             followers,
+            times_ahead,
             locks,
             decisions,
             index,
@@ -420,6 +437,7 @@ impl Part for Transactions {
         flushes.list(listing);
         restarts.list(listing);
         followers.list(listing);
+        times_ahead.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::index", || (index, freed));

@@ -34,7 +34,7 @@ use crate::parts::ESCROW;
 use crate::tasks::undo::Status;
 use crate::txn::prepared::start_of_dropped;
 use crate::txn::record::{Kernels, Wait};
-use crate::txn::scope::{Frame, Interrupt, Role};
+use crate::txn::scope::{Frame, Interrupt, Role, Scope};
 use crate::txn::tape::Entry;
 use crate::{ActorId, Fault, KernelId};
 
@@ -206,7 +206,7 @@ impl<'a> Writer<'a, '_> {
 
     pub(super) fn take_undos(&mut self, callee: &Success) {
         if self.crank.work.scope.record.terms.keeps_undos {
-            self.crank.work.scope.run.frame.undos.receive(callee.handover(), Status::Received);
+            self.crank.undos_so_far().receive(callee.handover(), Status::Received);
         }
     }
 
@@ -285,7 +285,6 @@ impl Crank<'_> {
         self.drop_since(beginning);
         let run = &mut self.work.scope.run;
         let result = run.frame.rolled_back.take().ok_or(failure)?;
-        run.frame.undos = Default::default();
         run.has_rolled_back = run.frame.depth == 0;
         self.work.effects.clear_own();
         self.answer_instead(&result);
@@ -396,6 +395,10 @@ impl Crank<'_> {
             Err(failure) => return Ok(Err(failure)),
         };
         self.work.effects.located.push(vat);
+        let Scope { record, run, .. } = &mut self.work.scope;
+        if record.takes_locks && run.vats.last() != Some(&vat) {
+            run.vats.push(vat);
+        }
         let is_suspended = self.state.mail.is_suspended(vat);
         if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
@@ -601,6 +604,7 @@ impl Crank<'_> {
 
     /// Notes on the tape that control leaves with what `write` encodes, and says whether that is news. Otherwise it has left just so before.
     fn leave(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<bool, Halt> {
+        self.report_time();
         let scope = &mut self.work.scope;
         encode(&mut self.work.scratch, &scope.run.thread.path);
         write(&mut self.work.scratch);
@@ -734,9 +738,13 @@ impl Crank<'_> {
     /// Has the root run again at once, as a part that takes locks.
     #[cold]
     pub(super) fn begin_locking(&mut self) -> Halt {
+        self.take_locks_from_now();
+        self.interrupt(Interrupt::Again)
+    }
+
+    pub(super) fn take_locks_from_now(&mut self) {
         self.name_transaction();
         self.work.scope.record.takes_locks = true;
-        self.interrupt(Interrupt::Again)
     }
 }
 

@@ -114,6 +114,8 @@ impl Crank<'_> {
                 return self.abort_at(thread.visited.into_iter().chain([sender]), id);
             }
             (self.work.scope.record.terms, self.work.scope.record.takes_locks) = (terms, true);
+        } else {
+            self.follow_pass(terms.now, &thread);
         }
         // If this part ends without a reply, its caller must not wait for one. The root may not know of that.
         if sender != self.kernel_of(id.txn.vat) {

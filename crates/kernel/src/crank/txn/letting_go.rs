@@ -59,6 +59,13 @@ impl Crank<'_> {
             return Ok(());
         }
         let (record, now) = (&self.work.scope.record, self.state.head.time);
+        if matches!(record.wait, Wait::Time(at) if at <= now) {
+            let mut record = self.work.scope.take_record();
+            record.wait = Wait::Turn;
+            self.keep_record(record);
+            self.state.wake(txn);
+            return Ok(());
+        }
         let is_due = record.check_at.is_some_and(|at| at <= now);
         let behind = self.behind_silence(&record.wait, record.deadline.as_deref());
         let why = match (record.running_deadline(), &record.wait) {
@@ -177,7 +184,11 @@ impl State {
             Wait::Rights { .. } => Some(self.next_check()),
             _ => is_awaited.then(|| self.next_check()),
         };
-        record.running_deadline().map(Deadline::ends_at).into_iter().chain(waited).min()
+        let end = match record.wait {
+            Wait::Time(at) => Some(at),
+            _ => record.running_deadline().map(Deadline::ends_at),
+        };
+        end.into_iter().chain(waited).min()
     }
 
     /// Takes in that the rights have come for a wait whose record has let go, if it has.

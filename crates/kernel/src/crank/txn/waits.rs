@@ -74,6 +74,7 @@ impl Crank<'_> {
             Ok(Some(mode)) => {
                 record.locks.push((lock, mode));
                 self.work.scope.run.new_locks += 1;
+                self.note_new_lock(lock);
             }
             Err(mode) => {
                 self.give_back_if_new(lock);

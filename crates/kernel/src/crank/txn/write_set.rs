@@ -11,18 +11,21 @@ use crate::api::origin::Origin;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
+use crate::crank::work::Work;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Lane, Letter, Manner, Message, Sender, Start};
 use crate::messages::txn::Deadline;
 use crate::tasks::conditions::Topic;
 use crate::tasks::task::Task;
+use crate::tasks::undo;
 use crate::txn::prepared::{Prepared, Savepoint};
 use crate::{Attempt, Fault, Source};
 
-/// Where a handler began, in its kernel's write set and in the whole transaction.
+/// Where a handler or one of its transfers began: in its kernel's write set, in its undos, and in the whole transaction.
 #[derive(Default)]
 pub(super) struct Beginning {
     savepoint: Savepoint,
+    undos: undo::Savepoint,
     calls: u32,
     deadline: Option<Box<Deadline>>,
 }
@@ -52,18 +55,31 @@ impl Crank<'_> {
         run.served.truncate(savepoint.served);
     }
 
-    pub(super) fn beginning(&self) -> Beginning {
+    /// The running handler's undos, in program order. Those that it has registered itself join them only here, or as its step ends.
+    pub(super) fn undos_so_far(&mut self) -> &mut undo::Undos {
+        let Work { effects, scope, .. } = self.work;
+        if scope.record.terms.keeps_undos {
+            scope.run.frame.undos.take_list(&mut effects.undos);
+        }
+        &mut scope.run.frame.undos
+    }
+
+    pub(super) fn beginning(&mut self) -> Beginning {
+        let undos = self.undos_so_far().savepoint();
         let thread = &self.work.scope.run.thread;
         Beginning {
             savepoint: self.savepoint(),
+            undos,
             calls: thread.path.calls,
             deadline: thread.deadline.clone(),
         }
     }
 
     /// Drops all that has been done since, on any kernel. Locks and holds stay, since what was read may have decided this.
-    pub(super) fn drop_since(&mut self, Beginning { savepoint, calls, deadline }: Beginning) {
+    pub(super) fn drop_since(&mut self, beginning: Beginning) {
+        let Beginning { savepoint, undos, calls, deadline } = beginning;
         self.roll_back_to(savepoint);
+        self.undos_so_far().roll_back_to(undos);
         let thread = &mut self.work.scope.run.thread;
         thread.path.dropped.add(calls, thread.path.calls);
         thread.deadline = deadline;
@@ -105,6 +121,7 @@ impl Crank<'_> {
 
     /// A copy of all that the run has done.
     pub(super) fn prepare(&mut self) -> Result<Prepared, Fault> {
+        let ahead = self.take_actors_ahead();
         let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
         let mut writes = Vec::with_capacity(self.state.actors.writes());
         for written in self.state.actors.written() {
@@ -123,12 +140,16 @@ impl Crank<'_> {
             lives: mem::take(&mut run.lives),
             sums: mem::take(&mut run.sums),
             served: mem::take(&mut run.served),
+            vats: mem::take(&mut run.vats),
+            ahead,
         })
     }
 
     /// Makes such a copy the write set of this crank.
     pub(super) fn redo(&mut self, prepared: Prepared) -> Result<(), Fault> {
-        let Prepared { writes, messages, alarms, events, lives, sums, served: _ } = prepared;
+        let Prepared { writes, messages, alarms, events, lives, sums, served: _, vats: _, ahead } =
+            prepared;
+        self.keep_time(ahead);
         for (actor, place, value) in writes {
             let value = value.as_ref().map(Stored::read).transpose()?;
             self.fuel += ASK_FUEL + BYTE_FUEL * value.map_or(0, |it| it.len()) as u64;
