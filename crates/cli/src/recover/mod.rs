@@ -136,12 +136,15 @@ impl Options {
             self.accept.filter(|&it| crank_server::was_accepted(members.map(), it))
         };
         if installed(&members).is_none() {
-            members.check_against(&self.find(Some(&members))?.map(), &dead)?;
+            // A folder may know of more nodes, so with one this is checked once it has been read.
+            if self.from.is_empty() {
+                members.check_against(members.map(), &dead)?;
+            }
             if !self.plan {
                 members.check_store(&dead)?;
             }
             let Err(error) =
-                self.seal(&members).and_then(|()| self.install(&members, &dead, report))
+                self.seal(&members, &dead).and_then(|()| self.install(&members, &dead, report))
             else {
                 return Ok(());
             };
@@ -159,7 +162,7 @@ impl Options {
     }
 
     /// Seals the nodes, unless they are sealed or this is only a plan.
-    fn seal(&self, members: &Members<'_>) -> Result<()> {
+    fn seal(&self, members: &Members<'_>, dead: &BTreeSet<NodeId>) -> Result<()> {
         if self.plan || members.are_sealed() {
             return Ok(());
         }
@@ -170,6 +173,7 @@ impl Options {
             );
             // A seal cannot be taken back, so whatever can fail must do so while the other kernels serve.
             let found = Found { phase: "before the seal: ", ..self.find(Some(members))? };
+            members.check_against(&found.map(), dead)?;
             self.with_recovery(found, |it| it.write().map(drop))?;
         }
         eprintln!("sealing every node: the cluster serves nothing until a recovery is accepted");
@@ -186,6 +190,7 @@ impl Options {
     ) -> Result<()> {
         let mut found = self.find(Some(members))?;
         let old = found.map();
+        members.check_against(&old, dead)?;
         let lost_site = old.site_given_up_by(dead);
         let tokens = Tokens::of(members, (&found.stores, &old), lost_site.is_some())?;
         found.warnings.extend(tokens.warning());
