@@ -92,8 +92,8 @@ pub struct Method {
 /// Whether a method may have effects.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MethodKind {
-    /// It runs as a crank, in the kernel's order. If it never waits, it is a transaction. Modules from before
-    /// transactions list their workflows so too.
+    /// It runs as a crank, in the kernel's order. If it never waits or forwards, it is a transaction. Older modules
+    /// list their forwarders and workflows so too.
     Update,
     /// It only reads, so clients can run it without a batch.
     View,
@@ -104,6 +104,9 @@ pub enum MethodKind {
     },
     /// It may wait, and each of its cranks commits by itself. No transaction can call it.
     Workflow,
+    /// It never waits, and may forward. It is one transaction with the method that it forwards to, unless its forwards end
+    /// at a workflow. It then is that workflow's first step, and commits by itself.
+    Forwarder,
 }
 
 /// The most fuel that a transaction can ask for, in multiples of the usual.

@@ -42,8 +42,7 @@ struct Place<'a> {
     actor: &'a str,
     method: Method,
     depth: u8,
-    /// Whether it may end in a forward or a roll-back. A message's notes would be lost, and a plain method that a client
-    /// has called commits before it forwards.
+    /// Whether it may end in a forward or a roll-back. A message's notes would be lost.
     may_leave: bool,
 }
 
@@ -119,7 +118,7 @@ impl Generator {
         } else if is_purse(&actor) && self.draws(Feature::Splits, 2) {
             (if self.one_in(3) { Kind::Merge } else { Kind::Split }, Program::default())
         } else if !is_purse(&actor) && self.draws(Feature::Plain, 5) {
-            (Kind::Plain, self.program(place(Method::Plain, false)))
+            (Kind::Plain, self.program(place(Method::Plain, true)))
         } else if self.hosts_sagas(&actor) && self.one_in(2) {
             (Kind::Saga, self.saga())
         } else if self.hosts_workflows(&actor) && self.draws(Feature::Workflows, 3) {

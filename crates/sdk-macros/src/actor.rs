@@ -15,6 +15,7 @@ use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type}
 use crate::kind::Kind;
 use crate::method::{self, Access, Method, State};
 use crate::plain::codec;
+use crate::roll_back;
 
 /// How many changes a second split an actor, unless its type says otherwise.
 const SPLIT_ABOVE: u64 = 1_000;
@@ -86,6 +87,7 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
             Kind::Plain
         });
         if !markers.is_empty() {
+            roll_back::sign_calls(&block.self_ty, function);
             match Method::parse(function, &markers, kind, &block.self_ty) {
                 Ok(method) => methods.push(method),
                 Err(error) => errors.extend(error.into_compile_error()),
@@ -136,7 +138,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
         None => (quote!(), quote!(None)),
     };
     let names = methods.iter().map(Method::name);
-    let handlers = methods.iter().map(handler);
+    let handlers = methods.iter().map(|method| handler(actor, method));
     let descriptions = methods.iter().map(description);
     let stubs = methods.iter().map(|method| stub(&name, method));
     let migrations = &options.migrations;
@@ -207,7 +209,7 @@ fn generate(options: &Options, block: &ItemImpl, methods: &[Method]) -> Result<T
 }
 
 /// Decodes the argument, lends the state, runs the function and answers.
-fn handler(method: &Method) -> TokenStream {
+fn handler(actor: &Type, method: &Method) -> TokenStream {
     // Named here, since the argument's span may be another macro's, whose hygiene would hide them.
     let (name, bytes) = (quote!(__argument), quote!(__bytes));
     let (decode, argument) = match &method.argument {
@@ -234,16 +236,19 @@ fn handler(method: &Method) -> TokenStream {
         State::Written => quote!(__sdk::write(|__state: &mut Self| #result).flatten()),
     };
     let codec = codec(&method.returned.told());
+    let path = roll_back::path_of(actor, ident);
     let answer = match method.returned.is_borrowed() {
-        true => quote!(__sdk::answer(#result)),
-        false => quote!(__sdk::answer_data(#result, #codec)),
+        true => quote!(__sdk::answer(#result, #path)),
+        false => quote!(__sdk::answer_data(#result, #codec, #path)),
     };
     let handler = match (method.kind, method.is_async) {
         (Kind::Transaction { .. }, true) => quote! {
             __sdk::begin_transaction(); #decode __sdk::run_transaction(async move { #answer });
         },
         (Kind::Transaction { .. }, false) => quote!(__sdk::begin_transaction(); #decode #answer;),
-        (_, true) => return quote!(#decode __sdk::spawn(async move { #answer });),
+        (Kind::Workflow, _) | (_, true) => {
+            return quote!(#decode __sdk::spawn(async move { #answer }););
+        }
         _ if method.is_view => quote!(__sdk::begin_view(); #decode #answer;),
         _ => quote!(#decode #answer;),
     };
@@ -253,11 +258,14 @@ fn handler(method: &Method) -> TokenStream {
 fn description(method: &Method) -> TokenStream {
     let Method { docs, grants, .. } = method;
     let (name, result) = (method.name(), method.returned.told());
+    let (kinds, may_forward) = (quote!(__sdk::abi::MethodKind), method.returned.is_answer());
     let kind = match method.kind {
-        Kind::Plain if method.is_view => quote!(View),
-        Kind::Plain => quote!(Update),
-        Kind::Transaction { fuel_factor } => quote!(Transaction { fuel_factor: #fuel_factor }),
-        Kind::Workflow => quote!(Workflow),
+        Kind::Plain if method.is_view => quote!(#kinds::View),
+        Kind::Plain => quote!(if #may_forward { #kinds::Forwarder } else { #kinds::Update }),
+        Kind::Transaction { fuel_factor } => {
+            quote!(#kinds::Transaction { fuel_factor: #fuel_factor })
+        }
+        Kind::Workflow => quote!(#kinds::Workflow),
     };
     let access = match &method.access {
         Access::Public => quote!(Public),
@@ -277,7 +285,7 @@ fn description(method: &Method) -> TokenStream {
         __sdk::abi::Method {
             name: #name.into(),
             docs: #docs.into(),
-            kind: __sdk::abi::MethodKind::#kind,
+            kind: #kind,
             access: __sdk::abi::Access::#access,
             grants: ::std::vec![#(#grants.into()),*],
             argument_schema: __sdk::schema::<#argument>(),

@@ -3,9 +3,9 @@
 use proc_macro2::{TokenStream, TokenTree};
 use quote::ToTokens;
 use syn::ext::IdentExt;
-use syn::{Attribute, Error, FnArg, Ident, ImplItemFn, LitInt, Meta, Pat, Result, parse_quote};
+use syn::{Attribute, Error, Ident, ImplItemFn, LitInt, Meta, Result, parse_quote};
 
-use crate::method::is_context;
+use crate::roll_back::context_of;
 
 /// The same as the ABI's `FUEL_FACTOR_MAX`.
 const FUEL_FACTOR_MAX: u8 = 64;
@@ -58,8 +58,8 @@ impl Kind {
                 );
             }
             [mark] if mark.path().is_ident("atomic") => fuel_factor(mark)?,
-            [mark] if !is_async => {
-                return refuse(mark, "only an `async` method can be a workflow: remove this mark");
+            [mark] if !is_async && mark.path().is_ident("isolated") => {
+                return refuse(mark, "only an `async` method can be isolated: remove this mark");
             }
             [mark] => {
                 if mark.meta.require_path_only()?.is_ident("isolated") {
@@ -98,13 +98,7 @@ fn fuel_factor(mark: &Attribute) -> Result<u8> {
 
 /// Refuses what a transaction's own text shows that only a workflow can do. The SDK refuses the rest as it runs.
 fn refuse_workflow_uses(function: &ImplItemFn) -> Result<()> {
-    let context = function.sig.inputs.iter().find_map(|input| match input {
-        FnArg::Typed(input) if is_context(&input.ty) => match &*input.pat {
-            Pat::Ident(name) => Some(&name.ident),
-            _ => None,
-        },
-        _ => None,
-    });
+    let context = context_of(function);
     match context.and_then(|context| workflow_use(function.block.to_token_stream(), context)) {
         Some(found) => {
             Err(Error::new(found.span(), format!("a transaction cannot use `{found}`. {CHOOSE}")))

@@ -8,7 +8,9 @@ mod method;
 mod notes;
 mod plain;
 mod returned;
+mod roll_back;
 mod shape;
+mod tokens;
 
 use proc_macro::TokenStream;
 use syn::parse::Nothing;

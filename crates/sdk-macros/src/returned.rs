@@ -1,9 +1,11 @@
 //! A method's return type, as questions to the compiler. The SDK's `returned.rs` has the answers.
 
-use proc_macro2::{Group, TokenStream, TokenTree};
+use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote, quote_spanned};
 use syn::spanned::Spanned;
 use syn::{ReturnType, Signature, Type};
+
+use crate::tokens::regroup;
 
 pub struct Returned {
     /// With the actor's name for `Self`, so that it means the same outside the `impl` block.
@@ -86,9 +88,7 @@ fn name_self(tokens: TokenStream, actor: &TokenStream) -> TokenStream {
     let name = |token| match token {
         TokenTree::Ident(ident) if ident == "Self" => actor.clone(),
         TokenTree::Group(group) => {
-            let mut named = Group::new(group.delimiter(), name_self(group.stream(), actor));
-            named.set_span(group.span());
-            named.into_token_stream()
+            regroup(&group, name_self(group.stream(), actor)).into_token_stream()
         }
         other => other.into(),
     };

@@ -9,7 +9,7 @@ use crate::draft::FirstRows;
 use crate::encoding::{Data, check_parts, check_sendable};
 use crate::migration::Step;
 use crate::question::{Question, Tag};
-use crate::{Caller, Error, Result, cbor, crank, host, transaction};
+use crate::{Caller, Error, Result, cbor, crank, host, roll_back, transaction};
 
 /// A type of actor. The type's value is the actor's state. Implement it with [`actor`](macro@crate::actor).
 #[diagnostic::on_unimplemented(
@@ -127,27 +127,33 @@ pub fn unknown_method(actor_type: &str, method: &str) -> ! {
     host::fail(FailureKind::UnknownMethod, format!("{actor_type} has no method `{method}`"))
 }
 
-/// Spends the reply handle on a handler's result, which has no decoder.
+/// Spends the reply handle on the result of the method at this path, which has no decoder.
 #[inline(always)]
-pub fn answer<T: Serialize>(result: Result<Answer<T>>) {
-    answer_if(result, Codec::SERDE, check_parts);
+pub fn answer<T: Serialize>(result: Result<Answer<T>>, path: &str) {
+    answer_if(result, Codec::SERDE, path, check_parts);
 }
 
 /// The same, for a result that an actor can decode.
 #[inline(always)]
-pub fn answer_data<T: Data>(result: Result<Answer<T>>, codec: Codec<T>) {
-    answer_if(result, codec, |value| check_sendable(value, "result"));
+pub fn answer_data<T: Data>(result: Result<Answer<T>>, codec: Codec<T>, path: &str) {
+    answer_if(result, codec, path, |value| check_sendable(value, "result"));
 }
 
 #[inline(always)]
 fn answer_if<T: Serialize>(
     result: Result<Answer<T>>,
     codec: Codec<T>,
+    path: &str,
     check_untagged: impl FnOnce(&T),
 ) {
     match result {
         Ok(Answer::Value(value)) => {
-            let tag = if transaction::is_rolled_back() { Tag::RollBack } else { Tag::Return };
+            let tag = if roll_back::is_asked() {
+                roll_back::check_answer(path, &value);
+                Tag::RollBack
+            } else {
+                Tag::Return
+            };
             let mut question = Question::new(tag);
             question.measured(
                 #[inline(always)]
@@ -163,7 +169,7 @@ fn answer_if<T: Serialize>(
             question.tell();
         }
         Ok(Answer::Forward(call)) => {
-            assert!(!transaction::is_rolled_back(), "a method that rolls back cannot forward");
+            assert!(!roll_back::is_asked(), "a method that rolls back cannot forward");
             let message = call.into_message();
             crate::isolation::note_call(&message);
             message.tell(Tag::Forward);
@@ -177,7 +183,7 @@ fn answer_if<T: Serialize>(
 #[inline(never)]
 fn undone(error: &Error) {
     transaction::require_workflow("answer `Undone`");
-    assert!(!transaction::is_rolled_back(), "a method that rolls back has nothing to undo");
+    assert!(!roll_back::is_asked(), "a method that rolls back has nothing to undo");
     host::tell(&Ask::Undone(error.message()));
 }
 

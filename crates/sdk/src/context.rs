@@ -13,6 +13,7 @@ use crate::bytes::{equal, to_string};
 use crate::call::milliseconds;
 use crate::encoding::{encode, encode_onto};
 use crate::question::{Question, Tag};
+use crate::roll_back::{self, Declined};
 use crate::task::Reply;
 use crate::undo::{self, RemovedUndo};
 use crate::{
@@ -157,10 +158,19 @@ impl<A: Actor> Context<A> {
     /// Has this transaction answer as usual, but leave nothing: `return Ok(ctx.roll_back(Outcome::Rejected))`.
     ///
     /// It gives back the value. When the method returns, all that it and its callees have done is dropped, as after an `Err`.
-    /// Its caller gets the result and goes on. A workflow cannot roll back.
+    /// Its caller gets the result and goes on. A workflow cannot roll back. If a helper calls this, the method must answer with
+    /// that value at once, or it fails.
     #[must_use = "the method goes on until it returns, so return this"]
-    pub fn roll_back<T>(self, value: T) -> T {
-        transaction::roll_back();
+    pub fn roll_back<T: Declined<Form>, Form>(self, value: T) -> T {
+        roll_back::ask_as_helper(value.told());
+        value
+    }
+
+    /// What `#[actor]` makes of [`roll_back`](Self::roll_back) in a method's own body.
+    #[doc(hidden)]
+    #[must_use = "the method goes on until it returns, so return this"]
+    pub fn roll_back_in<T>(self, path: &'static str, value: T) -> T {
+        roll_back::ask_as_method(path);
         value
     }
 

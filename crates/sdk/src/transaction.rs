@@ -13,14 +13,13 @@ use crank_abi::FailureKind;
 use crate::call::Message;
 use crate::question::{Question, Tag};
 use crate::told::Told;
-use crate::{Error, Result, bytes, crank, host, isolation, root};
+use crate::{Error, Result, bytes, crank, host, isolation, roll_back, root};
 
 /// Calls are put to the host in groups of about this size, which is well below the most that one ask can hold.
 const GROUP_BYTES: usize = 256 << 10;
 
 thread_local! {
     static IS_OPEN: Cell<bool> = const { Cell::new(false) };
-    static IS_ROLLED_BACK: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Says that the handler is a transaction.
@@ -59,25 +58,11 @@ pub(crate) fn require_workflow(what: &str) {
     }
 }
 
-/// Has the handler's answer drop all that it has done.
-pub(crate) fn roll_back() {
-    if crate::task::is_spawned() {
-        let advice = "a workflow cannot roll back, since each of its cranks commits by itself: \
-                      move this work into a transaction, and call that";
-        host::fail(FailureKind::Violation, advice);
-    }
-    IS_ROLLED_BACK.set(true);
-}
-
-#[inline(always)]
-pub(crate) fn is_rolled_back() -> bool {
-    IS_ROLLED_BACK.get()
-}
-
 /// Makes a call, and has its reply read where the host has put it.
 #[inline(always)]
 pub(crate) fn call<T>(message: Message, read: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
     require_stored_state();
+    roll_back::check_call();
     message.into_question(Tag::CallNow).ask(|answer| {
         take_own_state(answer);
         read(answer.result().map_err(Error::of_call)?)
@@ -87,6 +72,7 @@ pub(crate) fn call<T>(message: Message, read: impl FnOnce(&[u8]) -> Result<T>) -
 /// Makes calls as if one after another. The host may make them side by side.
 pub(crate) fn call_all(messages: &[Message]) -> Vec<Result<Vec<u8>>> {
     require_stored_state();
+    roll_back::check_call();
     let mut replies = Vec::with_capacity(messages.len());
     while replies.len() < messages.len() {
         let (rest, mut size) = (&messages[replies.len()..], 0);

@@ -256,10 +256,12 @@ function describeMethod(checker, node, actorType, isForeign) {
   const answers = isPlain ? [awaited] : outcomes.flatMap(answerOf);
   const result = use === "creates" || answers.length === 0 ? UNDEFINED : schemaOf(checker, answers);
   const callers = internal?.map((type) => constant(checker, type));
+  // A result of any type may be a forward too.
+  const mayForward = outcomes.some((it) => isForward(it) || it.flags & (ts.TypeFlags.Any | ts.TypeFlags.Unknown));
   const manifest = {
     name,
     docs: docsOf(checker, checker.getSymbolAtLocation(node.name)),
-    kind: view ? "View" : kind === "plain" ? "Update" : kind === "transaction" ? { Transaction: { fuel_factor: fuelOf(checker, node) } } : "Workflow",
+    kind: view ? "View" : kind === "plain" ? (mayForward ? "Forwarder" : "Update") : kind === "transaction" ? { Transaction: { fuel_factor: fuelOf(checker, node) } } : "Workflow",
     access: callers === undefined ? "Public" : callers.length === 0 ? "Internal" : { Only: callers },
     grants: grants?.map((app) => constant(checker, app)) ?? [],
     argument_schema: JSON.stringify(argument),

@@ -5,6 +5,7 @@ import { writeMessage } from "./runtime/blame.ts";
 import { type Codec, writeValue } from "./runtime/codec.ts";
 import { noteRead, watchForForward } from "./runtime/isolation.ts";
 import { callNow } from "./runtime/nested.ts";
+import { checkCall, isRolledBack } from "./runtime/roll-back.ts";
 import { scene } from "./runtime/scene.ts";
 import { saveForCallee } from "./runtime/state.ts";
 import { awaitReply, listen, newWaiter, readReply, type Waiter } from "./runtime/task.ts";
@@ -176,6 +177,7 @@ export class Call<T> implements PromiseLike<T> {
   static make(call: Call<unknown>): boolean {
     if (call.hasFailed !== undefined) return call.hasFailed;
     if (call.argument === undefined) call.checkUnsent();
+    if (isRolledBack) checkCall();
     saveForCallee();
     callNow(call.dispatch(Ask.CallNow), [call], Call.hear);
     return call.hasFailed!;
@@ -203,6 +205,7 @@ export class Call<T> implements PromiseLike<T> {
         group.push(item);
       }
       closeCount(list, group.length);
+      if (group.length > 0 && isRolledBack) checkCall();
       if (group.length > 0) callNow(start, group, Call.hear);
       else seek(start);
     }

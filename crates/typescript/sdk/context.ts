@@ -10,10 +10,11 @@ import { EVENT, writeValue } from "./runtime/codec.ts";
 import { bytes } from "./runtime/engine.ts";
 import { noteRead, peek } from "./runtime/isolation.ts";
 import { checkName, refer } from "./runtime/registry.ts";
+import { rollBack } from "./runtime/roll-back.ts";
 import { current } from "./runtime/scene.ts";
 import * as state from "./runtime/state.ts";
 import { awaitCondition, awaitSleep } from "./runtime/task.ts";
-import { isTransaction, requireWorkflow, rollBack } from "./runtime/transaction.ts";
+import { isTransaction, requireWorkflow } from "./runtime/transaction.ts";
 import { Ask, ask, begin, readBigVarint, readByte, readVarint, seek, tell, writeBigVarint, writeNames, writeString, writeVarint } from "./runtime/wire.ts";
 import { transfer } from "./transfer.ts";
 import { keepOnFailure, undoBy } from "./undo.ts";
@@ -123,10 +124,12 @@ export const ctx = {
   /**
    * Has this transaction answer as usual, but leave nothing: `return ctx.rollBack({ status: "rejected" })`. When the method returns,
    * all that it and its callees have done is dropped, as after an exception. Its caller goes on. A workflow cannot roll back.
+   * If a helper calls this, the method must answer with that value at once, or it fails.
    */
   rollBack<T = void>(value?: T): T {
     current();
-    rollBack();
+    // `compiler/roll-backs.mjs` adds the second argument.
+    rollBack(value, arguments[1]);
     return value as T;
   },
 

@@ -27,8 +27,9 @@ impl Link {
     /// Answers with the place at which the token stops.
     ///
     /// No link waits for the next. The duty to answer is forwarded with the token, and the last one answers
-    /// the client.
+    /// the client. As a workflow each hop commits by itself, so the ring may be longer than a transaction.
     #[public]
+    #[overlapping]
     fn pass(&mut self, ctx: Context<Self>, Token { links, hops }: Token) -> Result<Answer<u64>> {
         let place: u64 = ctx.id().parse()?;
         ensure!(place < links, "a ring of {links} has no link {place}");

@@ -66,6 +66,7 @@ impl Filter {
 
     /// Follows the last number down the pipeline, counting the primes and taking the pipeline apart.
     #[internal]
+    #[overlapping]
     fn finish(&mut self, ctx: Context<Self>, so_far: Primes) -> Answer<Primes> {
         let Some(&largest) = self.primes.last() else { return Answer::Value(so_far) };
         let so_far = Primes { count: so_far.count + self.primes.len(), largest };

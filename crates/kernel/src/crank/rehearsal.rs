@@ -125,8 +125,11 @@ impl Crank<'_> {
             (if plays_root { &*own } else { deployed }, candidate.image(task.name()));
         let is_new = matches!(task.phase, Phase::New) && !candidate.is_retiring();
         // A method that becomes a transaction, or ceases to be one, has other cranks.
-        let can_play = kind_of(program, open_start(&task.start)?.envelope)
-            .is_none_or(|it| matches!(it, MethodKind::Transaction { .. }) == is_atomic);
+        let can_play =
+            kind_of(program, open_start(&task.start)?.envelope).is_none_or(|it| match it {
+                MethodKind::Forwarder => true,
+                kind => matches!(kind, MethodKind::Transaction { .. }) == is_atomic,
+            });
         if image.is_none() && !is_new || !can_play {
             return Ok(plays_root.then(Box::default));
         }

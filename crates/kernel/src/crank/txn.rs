@@ -17,6 +17,7 @@
 pub mod amounts;
 pub mod asks;
 pub mod calls;
+pub mod forwards;
 pub mod inbox;
 pub mod moves;
 pub mod part;

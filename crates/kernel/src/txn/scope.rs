@@ -29,6 +29,8 @@ pub(crate) struct RunState {
     pub is_used: bool,
     /// Whether a transaction's handler runs, which may call others. Otherwise it is one handler's crank.
     pub is_atomic: bool,
+    /// Whether the root is a forwarder that has been seen to lead to a workflow, and so is no transaction.
+    pub ends_at_workflow: bool,
     pub interrupt: Option<Interrupt>,
     /// Once the root has committed: whether that may be one leg of a longer trade.
     pub committed_as_leg: Option<bool>,
@@ -173,6 +175,7 @@ impl RunState {
         let Self {
             is_used,
             is_atomic,
+            ends_at_workflow,
             interrupt,
             committed_as_leg,
             has_rolled_back,
@@ -199,6 +202,7 @@ impl RunState {
         (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
         (*cursor, *new_locks, *asks, *busiest, *timer) = Default::default();
+        *ends_at_workflow = false;
         *interrupt = None;
         *awaited = None;
         *passed_lock = None;

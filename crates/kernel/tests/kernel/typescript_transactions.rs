@@ -137,6 +137,48 @@ fn a_failed_call_leaves_nothing_and_fails_its_caller_unless_that_catches_it() {
 }
 
 #[test]
+fn a_method_with_no_mark_that_forwards_fails_with_its_callee() {
+    Tellers::anywhere(|it, other| {
+        it.call("addAndPassOn", json!([other, ""])).failure();
+        assert_eq!(it.result("addAndPassOn", json!([other, "a"])), 1);
+        assert_eq!(it.books(), [[1, 0, 0], [0, 0, 1]]);
+    });
+}
+
+#[test]
+fn forwards_with_no_mark_may_end_at_a_workflow() {
+    Tellers::anywhere(|it, other| {
+        it.call("passOnToNap", json!([other])).bytes();
+        it.call("passOnToNap", json!([other, it.ids[2], it.ids[0], other])).bytes();
+        assert_eq!(it.books().map(|[cash, ..]| cash), [3, 1]);
+    });
+}
+
+#[test]
+fn a_helper_that_rolls_back_fails_the_method_unless_that_answers_with_its_value() {
+    Tellers::anywhere(|it, other| {
+        assert_eq!(it.result("payroll", json!(["returned", other])), "declined");
+        for way in ["method", "value", "call"] {
+            let fate = it.call("payroll", json!([way, other]));
+            assert!(fate.failure().message.contains("ctx.me(..)"), "{way}: {}", fate.failure());
+        }
+        it.call("payQuietly", Value::Null).failure();
+        assert_eq!(it.books(), [[0; 3]; 2]);
+    });
+}
+
+#[test]
+fn a_loop_through_then_does_not_grow_the_stack() {
+    Tellers::anywhere(|it, _| {
+        for (way, done) in ["bare", "caught", "async", "busy"].into_iter().zip(1..) {
+            assert_eq!(it.result("chain", json!([way, 400])), 400 * done, "{way}");
+        }
+        let fate = it.call("chain", json!(["forked", 400]));
+        assert!(fate.failure().message.contains("write the loop with"), "{}", fate.failure());
+    });
+}
+
+#[test]
 fn a_method_of_the_wrong_kind_fails_whole_and_is_told_what_to_do() {
     Tellers::anywhere(|it, _| {
         let mut assert_advised = |method, argument: Value, advice| {
@@ -148,6 +190,7 @@ fn a_method_of_the_wrong_kind_fails_whole_and_is_told_what_to_do() {
         }
         assert_advised("overreach", json!("workflow"), "which is a workflow");
         assert_advised("overreach", json!("inStep"), "await it before or after");
+        assert_advised("overreach", json!("fromText"), "write this function in a source file");
         assert_advised("rollBackAWorkflow", Value::Null, "move this work into a transaction");
         assert_advised("inlineATransaction", Value::Null, "ctx.me(..).beCalledBack(..)");
         assert_eq!(it.books(), [[0; 3]; 2]);

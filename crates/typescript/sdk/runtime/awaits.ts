@@ -5,6 +5,7 @@
 // returns, and the arms run in program order. `compiler/awaits.mjs` leads each `await` here. A workflow's are left as they are.
 
 import { Call } from "../call.ts";
+import { fail } from "./blame.ts";
 import { promiseResult, PromiseState, promiseState, runJob } from "./engine.ts";
 import { isTransaction } from "./transaction.ts";
 
@@ -23,6 +24,7 @@ export function onRejection(promise: object, reason: unknown, isHandled: boolean
 /** Whether an `await` of this can go on at once. In either case {@link outcome} must follow. */
 export function hasEnded(awaited: any): boolean {
   if (!isTransaction) return (held = awaited), false;
+  if (nextTurn !== undefined) catchUp(awaited);
   if (awaited instanceof Call) {
     isFailure = Call.make(awaited);
     held = Call.outcomeOf(awaited);
@@ -53,15 +55,58 @@ export function outcome(): unknown {
 // `catch`, `finally` and the combinators all go through this.
 const later: Function = Reflect.get(Promise.prototype, "then");
 Reflect.set(Promise.prototype, "then", function (this: Promise<unknown>, fulfilled?: any, rejected?: any): any {
-  if (!isTransaction) return later.call(this, fulfilled, rejected);
+  if (!isTransaction || (nextTurn !== undefined && promiseState(this) === PromiseState.Pending)) return later.call(this, fulfilled, rejected);
   if (!hasEnded(this)) return later.call(outcome(), fulfilled, rejected);
   const hasFailed = isFailure, listener = hasFailed ? rejected : fulfilled;
   isFailure = false;
   const value = outcome();
   if (typeof listener !== "function") return hasFailed ? Promise.reject(value) : Promise.resolve(value);
+  if (isDeepLoop(listener)) return putOff(() => hear(listener, value));
+  const heard = hear(listener, value);
+  if (nextTurn !== undefined && listeners.length === 0) {
+    takeTurns();
+    while (promiseState(heard) === PromiseState.Pending && runJob());
+  }
+  return heard;
+});
+
+function hear(listener: Function, value: unknown): Promise<unknown> {
+  listeners.push(listener);
   try {
     return Promise.resolve(listener(value));
   } catch (error) {
     return Promise.reject(error);
+  } finally {
+    listeners.pop();
   }
-});
+}
+
+// A loop through `then` would nest until the stack ends. So every so often its next turn is put off until the earlier ones have
+// returned. Nobody can tell, as long as they only return its promise. If one goes on to other work, the handler fails.
+
+/** How many listeners may run inside each other before a loop among them is unwound. */
+const LISTENERS_MAX = 24;
+
+/** Those that are running, outermost first. */
+const listeners: Function[] = [];
+let nextTurn: (() => void) | undefined;
+
+function isDeepLoop(listener: Function): boolean {
+  if (listeners.length < LISTENERS_MAX) return false;
+  const code = String(listener);
+  return listeners.some((it) => String(it) === code);
+}
+
+function putOff(turn: () => Promise<unknown>): Promise<unknown> {
+  return new Promise((resolve) => (nextTurn = () => resolve(turn())));
+}
+
+function takeTurns(): void {
+  for (let turn; (turn = nextTurn) !== undefined; turn()) nextTurn = undefined;
+}
+
+/** Code that a turn was put off for is about to await this. */
+function catchUp(awaited: unknown): void {
+  if (promiseState(awaited) === PromiseState.Pending) return takeTurns();
+  fail("violation", `in a transaction, a \`then\` that recurs over ${LISTENERS_MAX} times must be the last thing that its listener does: write the loop with \`await\``);
+}

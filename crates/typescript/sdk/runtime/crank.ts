@@ -9,11 +9,12 @@ import { beginMigration } from "./defaults.ts";
 import { bytes, drain, readEntry } from "./engine.ts";
 import { hearIfOvertaken, isMarked, isolate, watch } from "./isolation.ts";
 import { type Method, types } from "./registry.ts";
+import { checkAnswer, isRolledBack } from "./roll-back.ts";
 import { scene } from "./scene.ts";
 import * as state from "./state.ts";
 import { forgetReads, readStored, writeStored } from "./stored.ts";
 import { deliver, hasWaited, hasWorkLeft, isWaiting, lookAgain } from "./task.ts";
-import { beginMethod, isRolledBack, isTransaction } from "./transaction.ts";
+import { beginMethod, isTransaction } from "./transaction.ts";
 import { Ask, begin, cut, ENTRY, here, outsideDelivery, paste, readByte, readString, readVarint, seek, tell, TIME_READ, wipe, writeBytes } from "./wire.ts";
 
 const enum Entry {
@@ -154,6 +155,7 @@ function finish(): Status {
     if (isRolledBack) fail("violation", "a method that rolls back must answer with a value");
     result.tell();
   } else {
+    if (isRolledBack) checkAnswer(`${method.actorType}.${method.name}`, result);
     const start = begin(isRolledBack ? Ask.RollBack : Ask.Return);
     writeValue(method.result, result, "result");
     tell(start);

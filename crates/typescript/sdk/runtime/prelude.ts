@@ -4,6 +4,7 @@ import "./ambient.ts";
 import { Call } from "../call.ts";
 import { defaultsOf, first, whole } from "./defaults.ts";
 import { hasEnded, outcome } from "./awaits.ts";
+import "./hidden-awaits.ts";
 import "./joins.ts";
 import { explain } from "./blame.ts";
 

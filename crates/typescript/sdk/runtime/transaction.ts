@@ -8,22 +8,13 @@ import type { Kind } from "./registry.ts";
 
 /** Whether the handler is a transaction that may call: one that waits, or is marked `@atomic`. */
 export let isTransaction = false;
-/** Whether its answer is to drop all that it has done. */
-export let isRolledBack = false;
-let isWorkflow = false;
+export let isWorkflow = false;
 
 /** Says what kind of method the handler is. */
 export function beginMethod(kind: Kind): void {
   "inline";
   if (kind === "transaction") return void (isTransaction = true);
   if (kind !== "plain") isWorkflow = true;
-}
-
-export function rollBack(): void {
-  if (isWorkflow) {
-    fail("violation", "a workflow cannot roll back, since each of its cranks commits by itself: move this work into a transaction, and call that");
-  }
-  isRolledBack = true;
 }
 
 /** Fails a transaction that tries what only a workflow can do. */

@@ -133,7 +133,7 @@ impl<'a> Writer<'a, '_> {
 
     /// Precedes calls that may come back to this actor. For the rules of undos and of old code, that is like an await.
     #[inline(always)]
-    fn leave_for_guests(&mut self) -> Result<(), Halt> {
+    pub(super) fn leave_for_guests(&mut self) -> Result<(), Halt> {
         self.end_stretch()?;
         self.crank.work.scope.run.callers.push((self.name.clone(), false));
         Ok(())
@@ -141,7 +141,7 @@ impl<'a> Writer<'a, '_> {
 
     /// Follows them, and says whether any has come back.
     #[inline(always)]
-    fn return_from_guests(&mut self, outcomes: &[Outcome]) -> bool {
+    pub(super) fn return_from_guests(&mut self, outcomes: &[Outcome]) -> bool {
         let (_, is_touched) = self.crank.work.scope.run.callers.pop().expect("it was pushed");
         self.crank.work.effects.life = self.crank.work.scope.life_of(self.name);
         self.crank.state.actors.begin_stretch();
@@ -151,7 +151,7 @@ impl<'a> Writer<'a, '_> {
 
     /// Makes a call, and leaves its undos to the caller of this.
     #[inline(always)]
-    fn call_one(&mut self, envelope: Envelope<'_>) -> Result<Outcome, Halt> {
+    pub(super) fn call_one(&mut self, envelope: Envelope<'_>) -> Result<Outcome, Halt> {
         let call = self.next_call(envelope);
         self.with_handler_aside(|crank| {
             let vat = crank.vat_of_callee(&call);
@@ -252,20 +252,6 @@ impl<'a> Writer<'a, '_> {
             Err(halt) => return Ok(self.crank.take_back(beginning, halt.into_failure()?)),
         }
         Ok(Ok(()))
-    }
-
-    /// A forward is a last call.
-    #[inline(never)]
-    fn pass_on_forward(&mut self) -> Result<(), Halt> {
-        let answer = mem::take(&mut self.crank.work.effects.answer);
-        let Some(Ask::Forward(envelope)) = decode(&answer) else {
-            return Err(Halt::violation("a transaction must return a result or forward"));
-        };
-        self.leave_for_guests()?;
-        let outcome = self.call_one(envelope)?;
-        self.return_from_guests(slice::from_ref(&outcome));
-        self.crank.answer_instead(&outcome.map_err(Halt::Failure)?.result);
-        Ok(())
     }
 }
 
@@ -455,6 +441,7 @@ impl Crank<'_> {
                     MethodKind::Transaction { .. } => Role::Atomic,
                     MethodKind::View if !program.is_old => Role::View,
                     MethodKind::Update if !program.is_old => Role::Plain,
+                    MethodKind::Forwarder => Role::Plain,
                     _ => return Err(not_a_transaction(to, method)),
                 };
                 Ok((program.clone(), role, target.vat))

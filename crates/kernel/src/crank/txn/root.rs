@@ -66,17 +66,21 @@ impl Crank<'_> {
     /// Says what kind of method the crank is about to start.
     #[inline]
     pub fn begin_method(&mut self, task: &mut Task, start: &Start<'_>, kind: MethodKind) {
-        let MethodKind::Transaction { fuel_factor } = kind else { return };
+        let (role, fuel_factor) = match kind {
+            MethodKind::Transaction { fuel_factor } => (Role::Atomic, fuel_factor),
+            MethodKind::Forwarder if !self.work.scope.run.ends_at_workflow => (Role::Plain, 1),
+            _ => return,
+        };
         self.fix_values_of_attempt(start.lineage, task, start.envelope.to);
         let scope = &mut self.work.scope;
-        (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, Role::Atomic);
+        (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, role);
         let terms = &mut scope.record.terms;
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
         if matches!(start.manner, Manner::Request(..)) && scope.record.root.is_none() {
-            // A recovery redoes transactions in an order of its own.
-            terms.placing =
-                if self.state.restores.is_redoing { Placing::Fixed } else { Placing::Free };
+            // A recovery redoes transactions in an order of its own, and a forwarder may yet begin a workflow here.
+            let is_fixed = self.state.restores.is_redoing || role == Role::Plain;
+            terms.placing = if is_fixed { Placing::Fixed } else { Placing::Free };
         }
         // Each run must make its calls under the same names.
         let first = Attempt { batch: Default::default(), position: 0 };
@@ -166,7 +170,7 @@ impl Crank<'_> {
         loop {
             match self.work.scope.run.interrupt.take() {
                 Some(Interrupt::Again) => {
-                    self.work.scope.run.clear();
+                    self.prepare_next_run()?;
                     self.run_root(message)?;
                     continue;
                 }

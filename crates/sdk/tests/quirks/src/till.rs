@@ -16,6 +16,10 @@ async fn doze(ctx: Context<Till>) {
     ctx.sleep(Duration::ZERO).await;
 }
 
+fn decline(ctx: Context<Till>, words: &str) -> Result<String> {
+    ctx.roll_back(Ok(words.to_owned()))
+}
+
 #[crankworks::actor(vats = 4)]
 impl Till {
     #[public]
@@ -95,6 +99,34 @@ impl Till {
     fn add_and_forward(&mut self, ctx: Context<Self>, (to, text): (String, String)) -> Answer<u64> {
         self.cash += 1;
         ctx.actor::<Till>(&to).note(text).forward()
+    }
+
+    #[public]
+    fn add_and_pass_on(&mut self, ctx: Context<Self>, (to, text): (String, String)) -> Answer<u64> {
+        self.cash += 1;
+        match &*text {
+            "later" => ctx.actor::<Till>(&to).pass_on_alone(text).forward(),
+            _ => ctx.actor::<Till>(&to).note(text).forward(),
+        }
+    }
+
+    #[internal]
+    #[overlapping]
+    fn pass_on_alone(&mut self, ctx: Context<Self>, text: String) -> Answer<u64> {
+        self.cash += 10;
+        ctx.me().note(text).forward()
+    }
+
+    #[public]
+    async fn payroll(ctx: Context<Self>, way: String) -> Result<String> {
+        ctx.actor::<Till>("b").add(1).await?;
+        match &*way {
+            "method" => _ = ctx.with(|till| till.add(ctx, -1))?,
+            "value" => _ = decline(ctx, "declined")?,
+            "call" => _ = (decline(ctx, "paid")?, ctx.actor::<Till>("b").add(1).await?),
+            _ => return decline(ctx, "declined"),
+        }
+        Ok("paid".into())
     }
 
     #[public]

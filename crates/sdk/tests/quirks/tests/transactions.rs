@@ -59,6 +59,29 @@ fn an_atomic_method_that_forwards_fails_with_its_callee() {
 }
 
 #[test]
+fn so_does_one_with_no_mark_which_may_also_forward_to_a_workflow() {
+    Simulation::new().seeds(6).run(|cluster| {
+        let failure = cluster.call("till/a/add_and_pass_on", ("b", "")).unwrap_err();
+        assert_eq!(failure.outcome, Outcome::Failed);
+        assert_eq!(cluster.call("till/a/add_and_pass_on", ("b", "x")).unwrap(), 1);
+        assert_eq!(cluster.call("till/a/add_and_pass_on", ("b", "later")).unwrap(), 2);
+        assert_eq!(books(cluster), [(2, 0), (10, 2)]);
+    });
+}
+
+#[test]
+fn a_helper_that_rolls_back_fails_the_method_unless_that_answers_with_its_value() {
+    Simulation::new().seeds(2).run(|cluster| {
+        assert_eq!(cluster.call("till/a/payroll", "returned").unwrap(), "declined");
+        for way in ["method", "value", "call"] {
+            let failure = cluster.call("till/a/payroll", way).unwrap_err();
+            assert!(format!("{failure:?}").contains("ctx.me()"), "{way}: {failure:?}");
+        }
+        assert_eq!(books(cluster), [(0, 0); 2]);
+    });
+}
+
+#[test]
 fn a_method_of_the_wrong_kind_fails_whole_and_is_told_what_to_do() {
     Simulation::new().seeds(1).run(|cluster| {
         for (method, argument, advice) in [

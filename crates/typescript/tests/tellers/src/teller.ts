@@ -10,6 +10,16 @@ export abstract class Purse {
 
 const teller = (id: string) => ctx.actor(Teller, id);
 
+async function addAfter(it: Teller, wait: () => PromiseLike<unknown>): Promise<void> {
+  const old = it.cash;
+  await wait();
+  it.cash = old + 1;
+}
+
+function decline<T>(value: T): T {
+  return ctx.rollBack(value);
+}
+
 /** The ways to write an arm that reads the cash, calls, and then writes what it has read. */
 const ARMS: Record<string, (it: Teller, call: () => Call<number>) => PromiseLike<unknown>> = {
   async awaits(it, call) {
@@ -37,6 +47,22 @@ const ARMS: Record<string, (it: Teller, call: () => Call<number>) => PromiseLike
     const old = it.cash;
     for await (const _ of (async function* () { yield call(); })()) it.cash = old + 1;
   },
+  gathers: (it, call) => Array.fromAsync([0], () => addAfter(it, async () => call())),
+  gathersLikeAnArray: (it, call) => Array.fromAsync({ length: 1 }, () => addAfter(it, async () => call())),
+  generates(it, call) {
+    const steps = (async function* () {
+      const old = it.cash;
+      yield call();
+      it.cash = old + 1;
+    })();
+    void steps.next();
+    return steps.next();
+  },
+  loops(it, call) {
+    const old = it.cash;
+    const next = (left: number): Promise<void> => (left === 0 ? Promise.resolve() : Promise.resolve().then(() => next(left - 1)));
+    return call().then(() => next(200)).then(() => (it.cash = old + 1));
+  },
   async joins(it, call) {
     const old = it.cash;
     await Promise.any([Promise.race([Promise.allSettled([call(), 1]), 2]), 3]);
@@ -52,6 +78,7 @@ const OVERREACHES: Record<string, () => unknown> = {
   undone: () => ctx.undone("no"),
   noReturn: () => ctx.pointOfNoReturn(),
   workflow: () => teller("x").nap(),
+  fromText: () => new Function("return (async () => await 1)()")(),
   inStep: () => ctx.keepOnFailure(() => void teller("x").add(1).then()),
 };
 
@@ -171,6 +198,46 @@ export class Teller {
   @method @atomic addAndForward([other, text]: [string, string]): Forward<number> {
     this.cash++;
     return teller(other).note(text).forward();
+  }
+
+  @method addAndPassOn([other, text]: [string, string]): Forward<number> {
+    this.cash++;
+    return teller(other).note(text).forward();
+  }
+
+  /** Each teller on the path adds one, and the last forwards to a workflow. */
+  @method passOnToNap([next, ...rest]: string[]): Forward<void> {
+    this.cash++;
+    return (rest.length > 0 ? teller(next).passOnToNap(rest) : teller(next).nap()).forward();
+  }
+
+  @method async payroll([way, other]: [string, string]): Promise<string> {
+    await teller(other).add(1);
+    if (way === "method") this.add(-1);
+    else if (way === "value") decline("declined");
+    else if (way === "call") await Promise.all([decline("paid"), teller(other).add(1)]);
+    else return decline("declined");
+    return "paid";
+  }
+
+  @method payQuietly(): void {
+    this.cash++;
+    decline(undefined);
+  }
+
+  /** Adds one so many times, by a `then` that recurs. */
+  @method async chain([way, turns]: [string, number]): Promise<number> {
+    const turn = (left: number) => teller(ctx.id).add(1).then(() => next(left - 1));
+    const WAYS: Record<string, (left: number) => Promise<unknown>> = {
+      bare: turn,
+      caught: (left) => turn(left).catch(() => -1),
+      async: (left) => teller(ctx.id).add(1).then(async () => next(left - 1)),
+      busy: (left) => (void Promise.resolve().then(() => this.drawer.coins++), turn(left)),
+      forked: (left) => Promise.all([turn(left), teller(ctx.id).add(0)]),
+    };
+    const next = (left: number): Promise<unknown> => (left === 0 ? Promise.resolve() : WAYS[way](left));
+    await next(turns);
+    return this.cash;
   }
 
   @method async descend([other, depth]: [string, number]): Promise<number> {

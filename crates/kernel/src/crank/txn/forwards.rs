@@ -1,0 +1,74 @@
+//! A forward in a transaction is its last call.
+//!
+//! No transaction can call a workflow. But a [forwarder](crank_abi::MethodKind::Forwarder) has no mark, and only its run shows
+//! where it leads. So it begins as a transaction. If its forwards end at a workflow, that attempt is dropped, and it runs again
+//! as the workflow's first step.
+
+use std::{mem, slice};
+
+use crank_abi::{Ask, Caller, Envelope, Failure, FailureKind, MethodKind};
+
+use crate::Fault;
+use crate::collections::encoding::decode;
+use crate::crank::Crank;
+use crate::crank::writer::Writer;
+use crate::guest::Halt;
+use crate::messages::message::{Manner, Start};
+use crate::txn::scope::{Interrupt, Role};
+
+/// How a forward to a workflow fails. Forwarders pass this on as it is, on any kernel.
+const ENDS_AT_WORKFLOW: &str = "a transaction cannot call a method that forwards to one which is a workflow; \
+                                send it a message, or make the caller a workflow too";
+
+impl Writer<'_, '_> {
+    /// Makes the call that the handler has answered with.
+    #[inline(never)]
+    pub(super) fn pass_on_forward(&mut self) -> Result<(), Halt> {
+        let answer = mem::take(&mut self.crank.work.effects.answer);
+        let Some(Ask::Forward(envelope)) = decode(&answer) else {
+            return Err(Halt::violation("a transaction must return a result or forward"));
+        };
+        let frame = &self.crank.work.scope.run.frame;
+        let (is_forwarder, is_root) = (frame.role == Role::Plain, frame.depth == 0);
+        let outcome = if is_forwarder && self.is_for_workflow(envelope) {
+            Err(Failure::new(FailureKind::Violation, ENDS_AT_WORKFLOW))
+        } else {
+            self.leave_for_guests()?;
+            let outcome = self.call_one(envelope)?;
+            self.return_from_guests(slice::from_ref(&outcome));
+            outcome
+        };
+        match outcome {
+            Ok(success) => self.crank.answer_instead(&success.result),
+            Err(it) if is_forwarder && is_root && it.message == ENDS_AT_WORKFLOW => {
+                self.crank.work.scope.run.ends_at_workflow = true;
+                return Err(self.crank.interrupt(Interrupt::Again));
+            }
+            Err(failure) => return Err(Halt::Failure(failure)),
+        }
+        Ok(())
+    }
+
+    fn is_for_workflow(&mut self, envelope: Envelope<'_>) -> bool {
+        let written_for = self.crank.state.apps.written_for(self.program, envelope.to);
+        let start = Start::new(Caller::Actor(self.actor), envelope, Manner::OneWay);
+        let target = self.crank.state.route(&Start { written_for, ..start }, &mut self.crank.fuel);
+        target.is_ok_and(|it| it.kind == MethodKind::Workflow || it.program.is_old)
+    }
+}
+
+impl Crank<'_> {
+    /// Readies the root in the scope to run again at once.
+    pub(super) fn prepare_next_run(&mut self) -> Result<(), Fault> {
+        let ends_at_workflow = self.work.scope.run.ends_at_workflow;
+        if ends_at_workflow && self.work.scope.run.is_atomic {
+            self.end_attempt()?;
+            let terms = &mut self.work.scope.record.terms;
+            (terms.id.attempt, terms.keeps_undos) = (terms.id.attempt.saturating_add(1), false);
+        }
+        let run = &mut self.work.scope.run;
+        run.clear();
+        (run.ends_at_workflow, run.is_used) = (ends_at_workflow, ends_at_workflow);
+        Ok(())
+    }
+}

@@ -1,0 +1,44 @@
+// The awaits that `compiler/awaits.mjs` would not see, at which the arms of a transaction would take turns.
+//
+// The one built-in function that awaits is written out here, and so is compiled like any other. Code that is made from text cannot await.
+
+Array.fromAsync = async function (this: unknown, items: any, map?: Function, owner?: unknown): Promise<any> {
+  if (map !== undefined && typeof map !== "function") throw new TypeError("the second argument of `Array.fromAsync` must be a function");
+  const isIterable = (items[Symbol.asyncIterator] ?? items[Symbol.iterator] ?? null) !== null;
+  const list = typeof this === "function" ? new (this as ArrayConstructor)() : [];
+  let length = 0;
+  for await (const item of isIterable ? items : Array.from(items)) {
+    list[length] = map === undefined ? item : await map.call(owner, item, length);
+    length++;
+  }
+  list.length = length;
+  return list;
+};
+
+const AWAITS = /\bawait\b|\basync\b[^]*\byield\b/;
+
+/** Wraps what runs text as code. `opening` is what it puts before that text. */
+function withoutAwaits<Run extends Function>(run: Run, opening: string): Run {
+  function check(texts: unknown[]): any[] {
+    if (AWAITS.test(`${opening} ${texts.filter((it) => typeof it === "string").join(" ")}`)) {
+      throw new SyntaxError("code that is made from text cannot wait: write this function in a source file");
+    }
+    return texts;
+  }
+  return new Proxy(run, {
+    apply: (plain, owner, texts) => Reflect.apply(plain, owner, check(texts)),
+    construct: (plain, texts, target) => Reflect.construct(plain, check(texts), target),
+  });
+}
+
+// The bundler would rewrite an async generator that stood here.
+for (const opening of ["function", "function*", "async function", "async function*"]) {
+  // oxlint-disable-next-line no-eval -- It is the only way to the constructors.
+  const prototype = Object.getPrototypeOf(globalThis.eval(`(${opening} () {})`));
+  Object.defineProperty(prototype, "constructor", { value: withoutAwaits(prototype.constructor, opening) });
+}
+globalThis.Function = Function.prototype.constructor as FunctionConstructor;
+// oxlint-disable-next-line no-eval -- This only wraps it.
+globalThis.eval = withoutAwaits(globalThis.eval, "");
+
+export {};
