@@ -38,7 +38,9 @@ pub use escrow::{
     amount_head, read_amounts, read_amounts_with, write_amount,
 };
 pub use failure::{Failure, FailureKind};
-pub use fetch::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
+pub use fetch::{
+    FETCH_BYTES_MAX, HeaderPart, HttpAnswer, HttpRequest, HttpResponse, SECRET_OPENING,
+};
 pub use manifest::{
     Access, ActorType, FUEL_FACTOR_MAX, Manifest, Map, Method, MethodKind, Migration,
 };

@@ -58,7 +58,7 @@ pub struct SecurityLimits {
         value_delimiter = ','
     )]
     allow_outbound: Vec<String>,
-    /// A JSON file of API keys that actors' calls name as {{secret:NAME}}, so that no history has them
+    /// A JSON file of API keys that actors' calls name, so that no history has them
     #[arg(long, env = "CRANK_OUTBOUND_SECRETS", value_name = "FILE")]
     outbound_secrets: Option<PathBuf>,
     /// A TOML file that names an OpenID Connect issuer, and maps its tokens' claims to principals, roles and scopes

@@ -97,11 +97,15 @@ pub fn build(folder: &Path, compile: Compile, show_progress: bool) -> Result<Bui
     let quietly = || compile(&Build { show_progress: false, ..build.clone() }, &toolchain);
     let module = module.map_err(|error| advise(error, show_progress.then_some(quietly)))?;
 
-    // Only a warning: a library may have such a path that this app never takes.
-    let reads_clock = memchr::memmem::find(&fs::read(&module).at(&module)?, CLOCK_PANIC).is_some();
-    let warning = "the app can reach `SystemTime::now()` or `Instant::now()`, which fail the delivery \
-                   because the system clock differs between replicas: use `ctx.now_ms()`";
-    Ok(Built { module, warnings: reads_clock.then(|| warning.to_owned()).into_iter().collect() })
+    // Only warnings: a library may have such a path that this app never takes, and such text may be meant as text.
+    let clock = "the app can reach `SystemTime::now()` or `Instant::now()`, which fail the delivery \
+                 because the system clock differs between replicas: use `ctx.now_ms()`";
+    let secret = "the app has `{{secret:` in a text, which is sent as it stands: give `.header(..)` \
+                  a value such as `\"Bearer \" + crankworks::secret(\"pay\")`";
+    let bytes = fs::read(&module).at(&module)?;
+    let signs = [(CLOCK_PANIC, clock), (b"{{secret:", secret)];
+    let found = signs.iter().filter(|(sign, _)| memchr::memmem::find(&bytes, sign).is_some());
+    Ok(Built { warnings: found.map(|(_, warning)| warning.to_string()).collect(), module })
 }
 
 /// Adds what to do instead, where the compiler's own suggestions would lead astray.

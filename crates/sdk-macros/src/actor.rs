@@ -15,7 +15,7 @@ use syn::{Error, Ident, ImplItem, ItemImpl, LitInt, LitStr, Result, Token, Type}
 use crate::kind::Kind;
 use crate::method::{self, Access, Method, State};
 use crate::plain::codec;
-use crate::roll_back;
+use crate::{roll_back, secrets};
 
 /// How many changes a second split an actor, unless its type says otherwise.
 const SPLIT_ABOVE: u64 = 1_000;
@@ -80,6 +80,7 @@ pub fn expand(options: &Options, mut block: ItemImpl) -> TokenStream {
     let mut errors = TokenStream::new();
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
+        secrets::convert_literals(function);
         let markers = method::take_markers(function);
         let kind = Kind::take(function, !markers.is_empty(), method::is_view(&markers));
         let kind = kind.unwrap_or_else(|error| {

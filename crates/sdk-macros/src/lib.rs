@@ -9,6 +9,7 @@ mod notes;
 mod plain;
 mod returned;
 mod roll_back;
+mod secrets;
 mod shape;
 mod tokens;
 

@@ -1,10 +1,11 @@
 //! An HTTP request to the world outside.
 
+use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use crank_abi::{Ask, HttpAnswer, HttpRequest, HttpResponse};
+use crank_abi::{Ask, HeaderPart, HttpAnswer, HttpRequest, HttpResponse};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,7 +14,7 @@ use crate::encoding::{decode, encode};
 use crate::question::Tag;
 use crate::task::Reply;
 use crate::undo::RemovedUndo;
-use crate::{Branch, Call, Error, FailureKind, Result, cbor};
+use crate::{Branch, Call, Error, FailureKind, HeaderValue, Result, cbor};
 
 /// A request that is written but not yet sent. Await it for the [`Response`], whatever its status.
 ///
@@ -40,12 +41,18 @@ pub struct Response(HttpResponse);
 impl Fetch {
     pub(crate) fn new(method: &str, url: &str) -> Self {
         let (method, url, headers, body) = (method.into(), url.into(), Vec::new(), String::new());
-        Self { request: HttpRequest { method, url, headers, body, timeout_ms: None }, undo: None }
+        let (secret_headers, timeout_ms) = (Some(Vec::new()), None);
+        let request = HttpRequest { method, url, headers, secret_headers, body, timeout_ms };
+        Self { request, undo: None }
     }
 
-    /// Adds a header. Like all that an actor does, it can be read from the history.
-    pub fn header(mut self, name: &str, value: &str) -> Self {
-        self.request.headers.push((name.into(), value.into()));
+    /// Adds a header. Like all that an actor does, its text can be read from the history, so name an API key by [`secret`](crate::secret()).
+    pub fn header(mut self, name: &str, value: impl HeaderValue) -> Self {
+        let (name, mut parts) = (name.into(), value.into_parts());
+        match &mut parts[..] {
+            [HeaderPart::Text(text)] => self.request.headers.push((name, mem::take(text))),
+            _ => self.request.secret_headers.get_or_insert_default().push((name, parts)),
+        }
         self
     }
 

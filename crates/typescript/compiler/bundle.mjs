@@ -10,7 +10,7 @@ import { findSharedParameter } from "./parameters.mjs";
 import { askWithoutSending } from "./thenables.mjs";
 
 /** A function of what the glue hands over, which returns what the glue is to call. See `sdk/runtime/engine.ts`. */
-const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall, __sendInWorkflow, __unsent, __hasEnded, __outcome, __defaults; try {\n`;
+const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall, __sendInWorkflow, __unsent, __hasEnded, __outcome, __defaults, __secretsIn; try {\n`;
 const CLOSING = `} catch (thrown) { throw __explain(thrown); } return __hooks;\n`;
 
 /** `rewritten` has the text to use in place of some files, by their paths. */

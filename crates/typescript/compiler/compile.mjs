@@ -12,6 +12,7 @@ import { sendListsInOrder } from "./lists.mjs";
 import { findLocales } from "./locales.mjs";
 import { findMistakes } from "./mistakes.mjs";
 import { signRollBacks } from "./roll-backs.mjs";
+import { convertSecrets } from "./secrets.mjs";
 import { withInsertions } from "./syntax.mjs";
 
 const scratch = process.argv[2];
@@ -41,7 +42,12 @@ findLocales(program, files, complaints);
 const allFiles = program.getSourceFiles().filter((file) => !file.isDeclarationFile && !file.fileName.startsWith(SDK));
 const rewritten = new Map(), defaults = markDefaults(program.getTypeChecker(), allFiles, actors);
 for (const file of allFiles) {
-  const insertions = [...sendListsInOrder(program.getTypeChecker(), file, complaints), ...(defaults.get(file) ?? []), ...signRollBacks(program.getTypeChecker(), file, actors)];
+  const insertions = [
+    ...sendListsInOrder(program.getTypeChecker(), file, complaints),
+    ...(defaults.get(file) ?? []),
+    ...signRollBacks(program.getTypeChecker(), file, actors),
+    ...convertSecrets(program.getTypeChecker(), file, complaints),
+  ];
   if (insertions.length > 0) rewritten.set(file.fileName, withInsertions(file.text, insertions));
 }
 complaints.quitIfAny();

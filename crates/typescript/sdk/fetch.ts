@@ -8,12 +8,14 @@ import { parseExactly } from "./runtime/json.ts";
 import { awaitReply, listen, newWaiter } from "./runtime/task.ts";
 import { requireWorkflow } from "./runtime/transaction.ts";
 import { Ask, begin } from "./runtime/wire.ts";
+import { Secret } from "./secret.ts";
 
 /** All of a request but its URL. Like all that an actor does, it can be read from the history. */
 export interface FetchOptions {
   /** By default `POST` if there is a body, and otherwise `GET`. */
   method?: "GET" | "HEAD" | "POST" | "PUT" | "PATCH" | "DELETE";
-  headers?: Record<string, string>;
+  /** A list is joined, as in `["Bearer ", secret("pay")]`. */
+  headers?: Record<string, string | Secret | readonly (string | Secret)[]>;
   body?: string;
   /** A body to be sent as JSON. A `bigint` in it is written as a number, with every digit, and bytes as a list. A `Map`, a `Set` or `NaN` throws. */
   json?: unknown;
@@ -60,7 +62,8 @@ export function fetch(url: string, options: FetchOptions): Promise<FetchResponse
   const request = {
     method: options.method ?? (body === undefined ? "GET" : "POST"),
     url,
-    headers,
+    headers: headers.filter(([, value]) => typeof value === "string"),
+    secret_headers: headers.filter(([, value]) => typeof value !== "string").map(([name, value]) => [name, [value].flat().map(Secret.partOf)]),
     body: body ?? "",
     timeout_ms: options.timeoutMs === undefined ? null : BigInt(milliseconds(options.timeoutMs)),
   };

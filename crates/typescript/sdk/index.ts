@@ -15,6 +15,7 @@ export type { FetchOptions, FetchResponse } from "./fetch.ts";
 export type { i32, i64, u16, u32, u64, u8 } from "./integers.ts";
 export { actor, type ActorOptions, atomic, foreign, grant, internal, isolated, method, overlapping, view } from "./marks.ts";
 export { type Migration, migrations } from "./migration.ts";
+export { type Secret, secret } from "./secret.ts";
 export { type Key, type Range, Table } from "./table.ts";
 export { type Leg, TransferRefusal } from "./transfer.ts";
 export type {} from "./runtime/ambient.ts";

@@ -19,8 +19,8 @@ pub fn say(heard: &Heard) -> Result<()> {
 
 /// Has the test play a server outside. Simulated time stands still meanwhile.
 pub fn fetch(request: &HttpRequest) -> HttpAnswer {
-    let HttpRequest { method, url, headers, body, .. } = request.clone();
-    let asked = say(&Heard::Fetch(Request { method, url, headers, body }));
+    let HttpRequest { method, url, body, .. } = request.clone();
+    let asked = say(&Heard::Fetch(Request { method, url, headers: request.shown_headers(), body }));
     // A test that has gone is noticed at the next line.
     let response = match asked.and_then(|()| listen()) {
         Ok(Some(Said::Respond(response))) => response,

@@ -59,6 +59,10 @@ impl FromStr for Allowed {
     fn from_str(list: &str) -> Result<Self, String> {
         let entry = |text: &str| {
             let (app, origin) = text.split_once('=').map_or((None, text), |it| (Some(it.0), it.1));
+            let app = app.map(str::trim);
+            if app.is_some_and(|it| it.is_empty() || it.contains([' ', '*', '/', ':'])) {
+                return Err(format!("`{text}` has no app's name before its `=`"));
+            }
             let url = parse(origin).map_err(|why| format!("`{text}`: {why}"))?;
             let origin = url.origin().ascii_serialization();
             // Whoever writes a path or a star believes that it means something.

@@ -170,7 +170,7 @@ mod tests {
         std::thread::spawn(move || serve(listener));
         let (allowed, (headers, body, app)) = (url.parse().unwrap(), Default::default());
         let (method, timeout_ms) = (method.to_string(), Some(timeout_ms));
-        let request = HttpRequest { method, url, headers, body, timeout_ms };
+        let request = HttpRequest { method, url, headers, secret_headers: None, body, timeout_ms };
         let fetch = Fetch {
             key: FetchKey([0; 16]),
             delivery: DeliveryId { kernel: KernelId(0), batch: BatchIndex(1), position: 0 },

@@ -74,15 +74,15 @@ impl Call {
         let method =
             METHODS.into_iter().find(|it| it.as_str().eq_ignore_ascii_case(&request.method));
         let method = method.ok_or_else(|| format!("the method must be one of {METHODS:?}"))?;
-        let sizes = request.headers.iter().map(|(name, value)| name.len() + value.len() + 4);
+        let sizes =
+            request.shown_headers().into_iter().map(|(name, value)| name.len() + value.len() + 4);
         if sizes.sum::<usize>() > HEADER_BYTES_MAX {
             return Err(format!("the headers may have at most {HEADER_BYTES_MAX} bytes"));
         }
         let mut headers = HeaderMap::new();
-        for (name, value) in &request.headers {
-            let value = secrets.fill(&fetch.app, &url, value)?;
+        for (name, value) in secrets.fill((&fetch.app, &url), &request)? {
             let known =
-                HeaderName::try_from(name).ok().filter(|it| !RESERVED.contains(&it.as_str()));
+                HeaderName::try_from(&name).ok().filter(|it| !RESERVED.contains(&it.as_str()));
             let header = known.zip(HeaderValue::try_from(value).ok());
             let (name, value) =
                 header.ok_or_else(|| format!("the header {name:?} cannot be sent"))?;
@@ -242,6 +242,7 @@ fn root_cause(error: &reqwest::Error) -> String {
 async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
     use std::io::{BufRead, BufReader, Write};
 
+    use crank_abi::HeaderPart;
     use crank_kernel::{BatchIndex, DeliveryId, FetchKey, KernelId};
 
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -256,10 +257,10 @@ async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
         key
     });
     let secrets = serde_json::json!({"pay": {"for": url, "value": "sk_live_4eC39"}}).to_string();
-    let (allowed, headers) =
-        (url.parse().unwrap(), vec![("x-key".into(), "{{secret:pay}}".into())]);
+    let (allowed, (headers, body, timeout_ms)) = (url.parse().unwrap(), Default::default());
+    let secret_headers = Some(vec![("x-key".into(), vec![HeaderPart::Secret("pay".into())])]);
     let request =
-        HttpRequest { method: "GET".into(), url, headers, body: String::new(), timeout_ms: None };
+        HttpRequest { method: "GET".into(), url, headers, secret_headers, body, timeout_ms };
     let fetch = Fetch {
         key: FetchKey([0; 16]),
         delivery: DeliveryId { kernel: KernelId(0), batch: BatchIndex(1), position: 0 },

@@ -7,6 +7,7 @@ mod allowed;
 mod attempts;
 mod call;
 mod departure;
+mod echoes;
 mod overdue;
 mod secrets;
 

@@ -2,6 +2,7 @@
 
 import "./ambient.ts";
 import { Call } from "../call.ts";
+import { secretsIn } from "../secret.ts";
 import { defaultsOf, first, whole } from "./defaults.ts";
 import { hasEnded, outcome } from "./awaits.ts";
 import "./hidden-awaits.ts";
@@ -34,6 +35,11 @@ __unsent = Call.unsent;
 declare let __defaults: { of: typeof defaultsOf; first: typeof first; whole: typeof whole };
 
 __defaults = { of: defaultsOf, first, whole };
+
+/** What `compiler/secrets.mjs` puts around a literal. */
+declare let __secretsIn: typeof secretsIn;
+
+__secretsIn = secretsIn;
 
 // With this accessor, an assignment to a record under the key `__proto__` would store nothing.
 delete (Object.prototype as { __proto__?: unknown }).__proto__;
