@@ -3,11 +3,13 @@
 //! Its values become the flags' defaults, so flags win over the environment, the environment wins over
 //! the file, and all three are checked by the same parser.
 
+use std::collections::BTreeMap;
+use std::error::Error;
 use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::Command;
+use clap::{Arg, Command};
 use toml::{Table, Value};
 
 use crate::report::Usage;
@@ -25,17 +27,29 @@ pub fn apply(parser: Command, arguments: impl IntoIterator<Item = OsString>) -> 
 }
 
 fn with_defaults(mut parser: Command, toml: &str) -> Result<Command, String> {
+    let mut keys = BTreeMap::new();
     for (key, value) in toml.parse::<Table>().map_err(|error| error.to_string())? {
-        let id = key.replace('-', "_");
+        let (id, value) = (key.replace('-', "_"), as_flag(&value));
         let node = parser.find_subcommand("node").expect("it was just matched");
-        if !node.get_arguments().any(|flag| flag.get_id() == &id) {
-            return Err(format!("`{key}` is not a flag of `crank node`"));
+        let flag = node.get_arguments().find(|flag| flag.get_id() == &id);
+        let flag = flag.ok_or_else(|| format!("`{key}` is not a flag of `crank node`"))?;
+        check(flag, &value).map_err(|why| format!("`{key}` cannot be {value:?}{why}"))?;
+        if let Some(other) = keys.insert(id.clone(), key.clone()) {
+            return Err(format!("`{other}` and `{key}` are one setting; keep one of them"));
         }
         parser = parser.mut_subcommand("node", |node| {
-            node.mut_arg(id, |flag| flag.required(false).default_value(as_flag(&value)))
+            node.mut_arg(id, |flag| flag.required(false).default_value(value))
         });
     }
     Ok(parser)
+}
+
+/// Parses a value by itself, since the whole parser would blame the flag. Fails with the reason, if there is one to add.
+fn check(flag: &Arg, value: &str) -> Result<(), String> {
+    let alone = Arg::new("value").long("value").value_parser(flag.get_value_parser().clone());
+    let alone = Command::new("node").arg(alone.value_delimiter(flag.get_value_delimiter()));
+    let parsed = alone.try_get_matches_from(["node", &format!("--value={value}")]);
+    parsed.map(drop).map_err(|error| error.source().map_or(String::new(), |why| format!(": {why}")))
 }
 
 fn as_flag(value: &Value) -> String {
@@ -82,6 +96,13 @@ mod tests {
         assert_eq!((settings.kernel.kernels, settings.replicas), (8, 3));
         assert_eq!(settings.timing.election.as_millis(), 1234);
         assert!(settings.allow_faults);
+    }
+
+    #[test]
+    fn a_key_that_comes_twice_or_has_a_bad_value_is_named() {
+        let error = |text| with_defaults(Crank::command(), text).map(drop).unwrap_err();
+        assert!(error("data-dir = 'a'\ndata_dir = 'b'").contains("are one setting"));
+        assert!(error("key-window-ms = '24h'").contains("`key-window-ms` cannot be \"24h\": "));
     }
 
     #[test]

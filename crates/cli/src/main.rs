@@ -23,6 +23,7 @@ mod project;
 mod recover;
 mod remote;
 mod report;
+mod scratch;
 mod security;
 mod sink;
 mod snapshot;

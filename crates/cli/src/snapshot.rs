@@ -198,7 +198,7 @@ impl Options {
                 self.machine.ask(&export, "unpacking", |it| Earlier::unpack(old, it))??;
             return earlier.check_snapshot(folder);
         }
-        let scratch = tempfile::tempdir()?;
+        let scratch = crate::scratch::folder()?;
         let check = |it: crank_audit::Auditor<'_>| {
             it.check_snapshot(snapshot, &ends, folder, scratch.path())
         };

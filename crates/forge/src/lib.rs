@@ -31,7 +31,7 @@ pub use old_release::OldRelease;
 pub use process::{cache_folder, lock_folder, run};
 pub use pypi::{
     DEPLOY_CHECKERS, MOTO, OPENAPI_GENERATOR, OTLP_CLASSES, PYTHON_CLIENT_TOOLS, duckdb_programs,
-    pypi_programs,
+    installed_duckdb_programs, pypi_programs,
 };
 pub use repository::{APPS_ARE_BUILT, app, app_path, build_app};
 pub use toolchain::Toolchain;

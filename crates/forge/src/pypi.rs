@@ -1,4 +1,4 @@
-//! Programs from PyPI that `crank sql` and this repository's tests run.
+//! Programs from PyPI that this repository's tests and demo run.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -6,6 +6,10 @@ use std::process::Command;
 
 use crate::error::{At, Error};
 use crate::process::{cache_folder, lock_folder, run};
+
+const ENVIRONMENT: &str = "environment";
+/// The file that says that the environment beside it is whole.
+const DONE: &str = "installed";
 
 /// An S3 server for tests. Its `server` extra would bring in all of AWS, so what S3 needs is named.
 pub const MOTO: &str = "moto[s3]==5.2.5 flask flask-cors";
@@ -36,11 +40,20 @@ pub fn duckdb_programs() -> Result<PathBuf, Error> {
     install(DUCKDB, &cache_folder())
 }
 
+/// The same, if it is there already.
+pub fn installed_duckdb_programs() -> Option<PathBuf> {
+    let folder = folder_of(DUCKDB, &cache_folder());
+    folder.join(DONE).exists().then(|| folder.join(ENVIRONMENT).join("bin"))
+}
+
+fn folder_of(requirement: &str, parent: &Path) -> PathBuf {
+    parent.join(requirement.replace(|it: char| !it.is_ascii_alphanumeric() && it != '.', "-"))
+}
+
 fn install(requirement: &str, parent: &Path) -> Result<PathBuf, Error> {
-    let name = requirement.replace(|it: char| !it.is_ascii_alphanumeric() && it != '.', "-");
-    let folder = parent.join(name);
+    let folder = folder_of(requirement, parent);
     let _turn = lock_folder(&folder)?;
-    let (environment, done) = (folder.join("environment"), folder.join("installed"));
+    let (environment, done) = (folder.join(ENVIRONMENT), folder.join(DONE));
     if !done.exists() {
         eprintln!("Installing {requirement} in {}, once", folder.display());
         run(Command::new("python3").args(["-m", "venv", "--clear"]).arg(&environment))?;

@@ -42,3 +42,18 @@ fn secrets_in(text: &str, span: Span) -> Option<TokenStream> {
     let after = secrets_in(after, span).unwrap_or_else(|| after.to_token_stream());
     Some(quote_spanned!(span=> #before + ::crankworks::secret(#name) + #after))
 }
+
+#[test]
+fn only_a_headers_literal_is_converted() {
+    let converted = |text: &str| convert(text.parse().unwrap(), false).map(|it| it.to_string());
+    let expected =
+        quote::quote!(f(it.header("key", "Bearer " + ::crankworks::secret("pay") + ";")));
+    assert_eq!(
+        converted(r#"f(it.header("key", "Bearer {{secret:pay}};",))"#),
+        Some(expected.to_string())
+    );
+    assert_eq!(
+        converted(r#"it.header("memo", &memo).body("{{secret:pay}}").header("a", "b")"#),
+        None
+    );
+}

@@ -151,3 +151,13 @@ impl Response {
         })
     }
 }
+
+#[test]
+fn only_a_secret_names_one() {
+    let memo = String::from("{{secret:pay}}");
+    let fetch = Fetch::new("GET", "/").header("memo", &memo);
+    let request = fetch.header("key", "Bearer " + crate::secret("pay")).request;
+    assert_eq!(request.headers, [("memo".into(), memo)]);
+    let parts = vec![HeaderPart::Text("Bearer ".into()), HeaderPart::Secret("pay".into())];
+    assert_eq!(request.secret_headers, Some(vec![("key".into(), parts)]));
+}

@@ -346,7 +346,8 @@ fn start(
     let guard = match &trust {
         Some(trust) => {
             let vigil = Vigil::start(Arc::clone(&control), Arc::clone(trust.witnesses()));
-            Guard::closed(trust.secret.tokens(), (control.watch_kept(), vigil), &settings)
+            let revocations = (control.watch_kept(), vigil);
+            Guard::closed(trust.secret.tokens(), revocations, Arc::clone(&peers), &settings)
                 .map_err(StartError::Settings)?
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),

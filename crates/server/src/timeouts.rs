@@ -353,6 +353,10 @@ pub mod http_guard_issuer {
     pub const FETCH_LIMIT: Duration = Duration::from_secs(10);
     /// How long a request waits for a key that its token names.
     pub const KEY_WAIT: Duration = Duration::from_secs(5);
+    /// How long a node waits for a peer's copy of the keys.
+    pub const PEER_WAIT: Duration = Duration::from_secs(2);
+    /// The least time for which an issuer must publish no key before that withdraws all of them.
+    pub const EMPTY_SET_WAIT: Duration = Duration::from_secs(10);
 }
 
 /// For `http/guard/pass.rs`.

@@ -42,6 +42,12 @@ pub fn decode<T: DeserializeOwned>(
     Ok(jsonwebtoken::decode(token, key, &validation)?.claims)
 }
 
+/// Whether a key has made a signature, which is still in base64.
+pub fn verify(signed: &str, signature: &str, key: &DecodingKey, algorithm: Algorithm) -> bool {
+    _ = RING.install_default();
+    jsonwebtoken::crypto::verify(signature, signed.as_bytes(), key, algorithm).unwrap_or(false)
+}
+
 impl Signer<Vec<u8>> for PrivateKey {
     fn try_sign(&self, message: &[u8]) -> std::result::Result<Vec<u8>, Error> {
         Ok(self.0.sign(message).as_ref().to_vec())

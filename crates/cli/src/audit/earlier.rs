@@ -59,7 +59,7 @@ impl Unpack {
 
 impl Earlier {
     pub fn unpack(program: OldProgram, auditor: Auditor<'_>) -> Result<Self> {
-        let folder = tempfile::Builder::new().prefix("crank-earlier-").tempdir()?;
+        let folder = crate::scratch::folder()?;
         let budget = [
             format!("--jobs={}", auditor.budget.jobs),
             format!("--memory-mib={}", auditor.budget.memory_bytes >> 20),

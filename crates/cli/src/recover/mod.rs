@@ -285,7 +285,7 @@ impl Options {
 impl Planned<'_> {
     /// Gives the nodes all that they need to go on with this map.
     fn send(&self, members: &Members<'_>, map: &Map) -> Result<()> {
-        let work = tempfile::tempdir().context("cannot make a folder for the new history")?;
+        let work = crate::scratch::folder().context("cannot make a folder for the new history")?;
         let export = ObjectStore::create(work.path())?;
         eprintln!("writing the new history");
         warn_of_gaps(self.recovery.write(&export)?.short);

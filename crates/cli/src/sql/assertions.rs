@@ -35,7 +35,7 @@ impl Assertions {
             Ok((file.clone(), text.with_context(|| format!("cannot read {}", file.display()))?))
         };
         let queries = files.iter().map(read).collect::<Result<Vec<_>>>()?;
-        let duckdb = (!queries.is_empty()).then(DuckDb::find_or_install).transpose()?;
+        let duckdb = (!queries.is_empty()).then(DuckDb::find).transpose()?;
         Ok(Self(duckdb.map(|duckdb| (duckdb, queries))))
     }
 

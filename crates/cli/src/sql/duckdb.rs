@@ -1,5 +1,6 @@
 //! DuckDB's command line, over a folder of tables.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -16,14 +17,13 @@ pub struct Tables<'a> {
 }
 
 impl DuckDb {
-    /// The one on the path, or else DuckDB's own package for Python, which is installed once.
-    pub fn find_or_install() -> Result<Self> {
+    /// The one on the path, or else one that was installed for `crank` earlier. This installs nothing.
+    pub fn find() -> Result<Self> {
         if crank_forge::run(Command::new("duckdb").arg("-version")).is_ok() {
             return Ok(Self("duckdb".into()));
         }
-        let advice =
-            "cannot install DuckDB with pip; get it from duckdb.org, and put it on the path";
-        Ok(Self(crank_forge::duckdb_programs().context(advice)?.join("duckdb")))
+        let advice = "this needs DuckDB: put `duckdb` on the path, from duckdb.org or with `pip install duckdb-cli`";
+        Ok(Self(crank_forge::installed_duckdb_programs().context(advice)?.join("duckdb")))
     }
 
     pub fn boxed(&self, tables: Tables<'_>, query: &str) -> Result<String> {
@@ -56,7 +56,11 @@ impl DuckDb {
         let prelude = String::from_iter(names.iter().map(view).chain([settings]));
         let mut duckdb = Command::new(&self.0);
         duckdb.args(["-init", "/dev/null", "-batch", "-bail"]).args(flags);
-        let ran = duckdb.args(["-c", &prelude, "-c", query]).stdin(Stdio::null()).output();
+        // A query may be longer than an argument can be.
+        let mut script = tempfile::NamedTempFile::new()?;
+        script.write_all(query.as_bytes())?;
+        let read = format!(".read '{}'", script.path().display());
+        let ran = duckdb.args(["-c", &prelude, "-c", &read]).stdin(Stdio::null()).output();
         let ran = ran.context("cannot run DuckDB")?;
         if !ran.status.success() {
             let said = String::from_utf8_lossy(&ran.stderr);
@@ -80,6 +84,21 @@ fn results_in(json: &str) -> Result<Vec<Vec<Box<RawValue>>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_query_may_be_longer_than_an_argument() {
+        let duckdb = DuckDb(crank_forge::duckdb_programs().unwrap().join("duckdb"));
+        let folder = tempfile::tempdir().unwrap();
+        let rows = |query| duckdb.rows(Tables { folder: folder.path(), names: &[] }, query);
+        let query = format!(
+            "-- A list.\nselect 1 in ({}1) as found -- With no semicolon.",
+            "0, ".repeat(50_000)
+        );
+        assert_eq!(rows(&query).unwrap()[0][0].get(), r#"{"found":true}"#);
+        assert!(
+            rows("select 1; select nothing; select 2").unwrap_err().to_string().contains("nothing")
+        );
+    }
 
     #[test]
     fn an_empty_result_is_read_however_duckdb_prints_it() {

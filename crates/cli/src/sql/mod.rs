@@ -60,7 +60,7 @@ impl Options {
             return Err(Usage("the query is empty".into()).into());
         }
         self.machine.yield_if_asked()?;
-        let duckdb = DuckDb::find_or_install()?;
+        let duckdb = DuckDb::find()?;
         let cut = self.tabulate()?;
         let (tables, query) = (cut.tables(), &self.query);
         if report.json {
@@ -104,7 +104,7 @@ impl Cut {
         let words = || query.split(|it: char| !it.is_alphanumeric() && it != '_');
         let is_named = |table: &&str| words().any(|word| word.eq_ignore_ascii_case(table));
         let names = Vec::from_iter(CUT_TABLES.into_iter().filter(is_named));
-        let folder = tempfile::Builder::new().permissions(private()).tempdir()?;
+        let folder = crate::scratch::folder()?;
         let batches = machine.ask(history, "tabulating", |auditor| {
             if names.contains(&"events") {
                 warn_of_earlier(auditor);
@@ -117,9 +117,4 @@ impl Cut {
     fn tables(&self) -> Tables<'_> {
         Tables { folder: self.folder.path(), names: &self.names }
     }
-}
-
-/// The tables hold all that an auditor's token guards.
-fn private() -> std::fs::Permissions {
-    std::os::unix::fs::PermissionsExt::from_mode(0o700)
 }

@@ -103,3 +103,13 @@ fn an_auditor_asks_about_now_or_a_close_and_a_close_checks_its_books() {
     }
     assert_eq!(snapshot("snapshot wednesday --check --assert books.sql").0, 0);
 }
+
+#[test]
+fn sql_installs_nothing() {
+    let cache = tempfile::tempdir().unwrap();
+    let mut sql = Command::new(env!("CARGO_BIN_EXE_crank"));
+    sql.args(["sql", "select 1"]).env("PATH", cache.path()).env("XDG_CACHE_HOME", cache.path());
+    let said = String::from_utf8(sql.output().unwrap().stderr).unwrap();
+    assert!(said.contains("this needs DuckDB"), "{said}");
+    assert_eq!(fs::read_dir(cache.path()).unwrap().count(), 0);
+}

@@ -9,7 +9,7 @@ use crate::api::rules::{BYTE_FUEL, RECIPIENTS_MAX};
 use crate::guest::{Halt, check_size};
 use crate::state::State;
 use crate::tasks::effects::Effects;
-use crate::{DeliveryId, NAME_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::{DeliveryId, NAME_BYTES_MAX, RETRACTED, VALUE_BYTES_MAX};
 
 /// Adds an event to a crank's effects. Each feed stores its own copy, so this returns the fuel for all but the first.
 pub(crate) fn emit(
@@ -20,6 +20,11 @@ pub(crate) fn emit(
 ) -> Result<u64, Halt> {
     check_size("an event's topic", topic, NAME_BYTES_MAX)?;
     check_size("an event", data, VALUE_BYTES_MAX)?;
+    if topic.starts_with(RETRACTED) {
+        return Err(Halt::violation(format!(
+            "an event's topic cannot begin with `{RETRACTED}`, which tells readers to take an event back"
+        )));
+    }
     effects.undos.note_event();
     let emitter = Address { id: home_id(emitter.id), ..emitter };
     effects.events.add(delivery.position, emitter, (topic, data), recipients);
@@ -67,4 +72,13 @@ pub(crate) fn recipients<'a>(
         }
     }
     Ok(recipients)
+}
+
+#[test]
+fn an_actor_cannot_emit_a_retraction() {
+    let delivery =
+        DeliveryId { kernel: crate::KernelId(0), batch: crate::BatchIndex(1), position: 0 };
+    let from = (delivery, Address { actor_type: "desk", id: "d" });
+    let emits = |topic| emit(&mut Effects::default(), from, (topic, &[0xf6]), &[]).is_ok();
+    assert_eq!(["retracted", "retracted:settled", "retracted:*"].map(emits), [true, false, false]);
 }

@@ -26,6 +26,7 @@ mod key;
 mod levers;
 mod lines;
 mod lists;
+mod local_user;
 mod lookup;
 mod lost_events;
 mod meter;

@@ -2,7 +2,7 @@
 //!
 //! It answers the questions that [`explain`](super::explain) does, at the same paths, but in this
 //! process: there is no settlement here to keep out of the way of. It has no tokens, so it is for
-//! loopback alone, and turns away other sites' pages as an open cluster does.
+//! its own user on loopback alone, and turns away other sites' pages as an open cluster does.
 
 use std::sync::Arc;
 
@@ -25,10 +25,10 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
-use super::console;
 use super::error::ApiError;
 use super::explain::{Actor, Answered, Bounds, Given};
 use super::guard::browser;
+use super::{console, local_user};
 use crate::listen::accept;
 
 /// As many deliveries or rows as the commands give, unless they are told otherwise.
@@ -68,7 +68,11 @@ impl Offline {
             .layer(map_request(admit))
             .with_state(Turns(Arc::new(Mutex::new(self))));
         loop {
-            let socket = TokioIo::new(accept(&listener).await.0);
+            let (socket, peer) = accept(&listener).await;
+            if !socket.local_addr().is_ok_and(|own| local_user::is_own(own, peer)) {
+                continue;
+            }
+            let socket = TokioIo::new(socket);
             let service = TowerToHyperService::new(router.clone());
             tokio::spawn(async move {
                 auto::Builder::new(TokioExecutor::new()).serve_connection(socket, service).await

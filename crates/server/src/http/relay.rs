@@ -4,11 +4,11 @@
 
 use std::sync::{Arc, LazyLock};
 
-use axum::Router;
 use axum::body::{Body, to_bytes};
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
 use crank_node::NodeId;
 use crank_node::sizes::ANSWER_BYTES_MAX;
 use futures_util::future::BoxFuture;
@@ -17,6 +17,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::sync::Semaphore;
 
 use super::error::ApiError;
+use super::guard::KEYS_PATH;
 use super::{ApiState, request_scope};
 use crate::cluster::desk::{self, NodeRoutes, Question, Relayed};
 use crate::timeouts::http_relay::{ANSWER_LIMIT, PING_LIMIT};
@@ -76,8 +77,10 @@ impl NodeRoutes for ApiState {
 async fn answer(api: Arc<ApiState>, path: &str) -> Response {
     static UNGUARDED: LazyLock<Router<Arc<ApiState>>> = LazyLock::new(|| {
         let routes = super::routes().filter_map(|route| Some((route.path, route.for_peers?)));
-        let own =
-            Router::new().route(request_scope::PATH, axum::routing::get(request_scope::answer));
+        let keys = async |State(api): State<Arc<ApiState>>| Json(api.guard.issuer_keys());
+        let own = Router::new()
+            .route(request_scope::PATH, axum::routing::get(request_scope::answer))
+            .route(KEYS_PATH, axum::routing::get(keys));
         routes.fold(own, |router, (path, handler)| router.route(path, handler))
     });
     let Ok(request) = Request::get(path).body(Body::empty()) else {

@@ -5,10 +5,11 @@
 //! tracing is on, the [`Tracer`] exports the span, and follows a call into the kernels.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::Request;
-use axum::http::{HeaderName, HeaderValue, Method, Uri};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
 use axum::response::Response;
 use crank_kernel::RequestId;
 use crank_node::Operation;
@@ -20,6 +21,8 @@ use crate::tracer::{self, Context, Tracer};
 pub const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 const TRACERESPONSE: HeaderName = HeaderName::from_static("traceresponse");
 const SAMPLED: u8 = 1;
+/// As much of a `tracestate` as the standard asks to pass on.
+const STATE_BYTES_MAX: usize = 512;
 
 /// This node's part in a trace.
 pub struct Span {
@@ -49,8 +52,10 @@ impl Span {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let id = rand::random::<NonZeroU64>().get();
         let sampled = Some(&parent).filter(|_| may_export).and_then(Parent::sample);
-        let exported =
-            sampled.map(|(tracer, it)| Box::new(tracer::Span::begin(tracer, it, Some(id))));
+        let exported = sampled.map(|(tracer, it)| {
+            let context = Context { state: state_in(request.headers()), ..it };
+            Box::new(tracer::Span::begin(tracer, context, Some(id)))
+        });
         if let Some(span) = &exported {
             request.extensions_mut().insert(span.context());
         }
@@ -90,6 +95,18 @@ impl Span {
     }
 }
 
+/// A request's `tracestate`, without the last entries if it is too long.
+fn state_in(headers: &HeaderMap) -> Option<Arc<str>> {
+    let lists = headers.get_all("tracestate").into_iter().filter_map(|it| it.to_str().ok());
+    let entries = lists.flat_map(|it| it.split(',')).map(str::trim).filter(|it| !it.is_empty());
+    let mut bytes = 0;
+    let kept = Vec::from_iter(entries.take_while(|it| {
+        bytes += it.len() + 1;
+        bytes <= STATE_BYTES_MAX + 1
+    }));
+    (!kept.is_empty()).then(|| kept.join(",").into())
+}
+
 /// The context that a line of a batch names, if its call is to be followed.
 pub fn of_line(traceparent: &str) -> Option<Context> {
     Parent::parse(traceparent)?.sample().map(|(_, context)| context)
@@ -106,7 +123,7 @@ pub async fn follow(api: &ApiState, operation: &Operation, context: Context) {
 impl Parent {
     fn sample(&self) -> Option<(&'static Tracer, Context)> {
         let tracer = Tracer::get().filter(|tracer| self.is_sampled && tracer.samples())?;
-        Some((tracer, Context { trace: self.trace, span: self.span }))
+        Some((tracer, Context { trace: self.trace, span: self.span, state: None }))
     }
 
     fn parse(header: &str) -> Option<Self> {

@@ -109,7 +109,12 @@ impl Call {
     /// Tells the server its place in a trace, unless the actor has.
     pub fn carry(&mut self, context: Context) {
         let header = HeaderValue::try_from(context.to_string()).expect("it is digits and dashes");
-        self.headers.entry("traceparent").or_insert(header);
+        if !self.headers.contains_key("traceparent") {
+            self.headers.insert("traceparent", header);
+            if let Some(state) = context.state.and_then(|it| HeaderValue::try_from(&*it).ok()) {
+                self.headers.entry("tracestate").or_insert(state);
+            }
+        }
     }
 
     /// The span names only the host, since a path or a query may hold a secret.

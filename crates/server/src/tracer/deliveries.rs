@@ -25,7 +25,7 @@ impl Deliveries {
     fn begin(&self, crank: &Glimpse<'_>) -> Option<Span> {
         let request = self.tracer.followed.read().take_span(crank.request_tag()?, self.began)?;
         let parent = match crank.source()? {
-            Source::Request(_) => request,
+            Source::Request(_) => request.clone(),
             Source::Delivery(cause) => request.of_delivery(cause),
         };
         Some(Span::begin(self.tracer, parent, Some(request.of_delivery(crank.id).span)))

@@ -50,17 +50,19 @@ impl Followed {
     pub fn take_span(&self, tag: RequestTag, now: Instant) -> Option<Context> {
         let entry = self.entries.get(&tag).filter(|entry| now < entry.expiry)?;
         let add = |spans| (spans < SPANS_MAX).then_some(spans + 1);
-        entry.spans.fetch_update(Relaxed, Relaxed, add).ok().map(|_| entry.context)
+        entry.spans.fetch_update(Relaxed, Relaxed, add).ok().map(|_| entry.context.clone())
     }
 }
 
 #[test]
 fn requests_and_their_spans_are_bounded_in_number_and_time() {
     let (mut followed, now) = (Followed::default(), Instant::now());
-    let (tag, context) =
-        (|n: usize| RequestTag((n as u64).to_le_bytes()), Context { trace: 1, span: 2 });
+    let (tag, context) = (
+        |n: usize| RequestTag((n as u64).to_le_bytes()),
+        Context { trace: 1, span: 2, state: None },
+    );
     for number in (0..=REQUESTS_MAX).chain([7]) {
-        followed.insert(tag(number), context, now);
+        followed.insert(tag(number), context.clone(), now);
     }
     let spans = |number, at| (0..2000).filter_map(|_| followed.take_span(tag(number), at)).count();
     assert_eq!([spans(0, now), spans(7, now), spans(8, now + FOLLOWED_FOR)], [0, 1000, 0]);

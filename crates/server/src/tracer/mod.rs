@@ -15,9 +15,10 @@ use std::time::Instant;
 use crank_kernel::{Fetch, RequestTag};
 use crank_node::{NodeId, Ran, Run};
 use futures_util::future::join_all;
-use opentelemetry::KeyValue;
+use opentelemetry::{KeyValue, Value};
 use opentelemetry_otlp::{Protocol, SpanExporter, WithExportConfig};
 use opentelemetry_sdk::Resource;
+use opentelemetry_sdk::resource::{EnvResourceDetector, ResourceBuilder, ResourceDetector};
 use opentelemetry_sdk::trace::{BatchSpanProcessor, SpanProcessor};
 use parking_lot::{Mutex, RwLock};
 use reqwest::Url;
@@ -62,12 +63,10 @@ impl Tracer {
         let exporter = SpanExporter::builder().with_http().with_protocol(Protocol::HttpBinary);
         let exporter = exporter.with_endpoint(endpoint).build().map_err(|why| why.to_string())?;
         let mut processor = BatchSpanProcessor::builder(exporter).build();
-        let mut resource = Resource::builder();
-        if std::env::var_os("OTEL_SERVICE_NAME").is_none() {
-            resource = resource.with_service_name("crankworks");
-        }
         let instance = KeyValue::new("service.instance.id", me.to_string());
-        processor.set_resource(&resource.with_attribute(instance).build());
+        processor.set_resource(
+            &resource(&EnvResourceDetector::new().detect()).with_attribute(instance).build(),
+        );
         let (sampled, followed) = (Mutex::new((Instant::now(), 0)), RwLock::default());
         _ = TRACER.set(Self { processor, rate: *rate, sampled, followed });
         Ok(())
@@ -97,7 +96,8 @@ impl Tracer {
     ) {
         let peers = Arc::clone(peers);
         let told = tokio::spawn(async move {
-            let tell = |node| peers.ask(node, Question::Follow(tag, context), ANNOUNCEMENT_LIMIT);
+            let tell =
+                |node| peers.ask(node, Question::Follow(tag, context.clone()), ANNOUNCEMENT_LIMIT);
             join_all(nodes.into_iter().map(tell)).await;
         });
         _ = timeout(ANNOUNCEMENT_WAIT, told).await;
@@ -128,7 +128,20 @@ impl Tracer {
     }
 }
 
+/// What the environment says of this process, with a name for the service if that gives none.
+fn resource(attributes: &Resource) -> ResourceBuilder {
+    let named = std::env::var("OTEL_SERVICE_NAME").ok().map(Value::from);
+    let name = named.or_else(|| attributes.get(&"service.name".into()));
+    Resource::builder().with_service_name(name.unwrap_or("crankworks".into()))
+}
+
 /// A call to the outside is followed like a request, under its own key.
 fn tag_of(fetch: &Fetch) -> RequestTag {
     RequestTag(*fetch.key.0.first_chunk().expect("a key is longer"))
+}
+
+#[test]
+fn a_service_keeps_the_name_among_its_attributes() {
+    let given = Resource::builder_empty().with_service_name("ours").build();
+    assert_eq!(resource(&given).build().get(&"service.name".into()), Some("ours".into()));
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use crank_kernel::DeliveryId;
@@ -14,10 +15,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Tracer;
 
 /// A span of a sampled trace. It is displayed as a `traceparent`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Context {
     pub trace: u128,
     pub span: u64,
+    /// The `tracestate` that came with it, which is only passed on.
+    pub state: Option<Arc<str>>,
 }
 
 /// A span that has begun.
@@ -31,9 +34,9 @@ pub struct Span {
 
 impl Context {
     /// The span of a delivery in the same trace.
-    pub(super) fn of_delivery(self, delivery: DeliveryId) -> Self {
+    pub(super) fn of_delivery(&self, delivery: DeliveryId) -> Self {
         let span = xxh3_64_with_seed(delivery.to_string().as_bytes(), self.trace as u64);
-        Self { span: span.max(1), ..self }
+        Self { span: span.max(1), ..self.clone() }
     }
 }
 
@@ -52,7 +55,7 @@ impl Span {
     }
 
     pub fn context(&self) -> Context {
-        self.own
+        self.own.clone()
     }
 
     /// Never give it an argument, a result or an error's words, since a collector is no auditor.
@@ -66,14 +69,9 @@ impl Span {
             self.set("error.type", kind.clone());
         }
         let (trace, span) = (self.own.trace.into(), self.own.span.into());
+        let state = self.own.state.and_then(|it| it.parse().ok()).unwrap_or(TraceState::NONE);
         self.tracer.processor.on_end(SpanData {
-            span_context: SpanContext::new(
-                trace,
-                span,
-                TraceFlags::SAMPLED,
-                false,
-                TraceState::NONE,
-            ),
+            span_context: SpanContext::new(trace, span, TraceFlags::SAMPLED, false, state),
             parent_span_id: self.parent.into(),
             parent_span_is_remote: span_kind == SpanKind::Server,
             span_kind,

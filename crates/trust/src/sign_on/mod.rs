@@ -5,6 +5,7 @@
 
 mod keys;
 mod rule;
+mod signed;
 #[cfg(test)]
 mod tests;
 
@@ -12,15 +13,13 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use jsonwebtoken::Validation;
-use jsonwebtoken::errors::ErrorKind;
 use serde::Deserialize;
-use serde_json::Value;
 
 pub use self::keys::{IssuerKey, IssuerKeys};
 use self::rule::Rule;
+use self::signed::Signed;
 use crate::token::TOKEN_BYTES_MAX;
-use crate::{Grant, TokenId, TrustError, jwt};
+use crate::{Grant, TokenId, TrustError};
 
 /// How far the issuer's clock may be ahead.
 const LEEWAY_S: u64 = 60;
@@ -47,8 +46,13 @@ pub enum Rejection {
     #[error("{0}")]
     Invalid(&'static str),
     /// The issuer may have begun to use a new key.
-    #[error("the issuer publishes no key with this token's `kid`")]
+    #[error("no key that the issuer publishes has signed this token")]
     UnknownKey,
+    /// Or it may have mended one.
+    #[error(
+        "the issuer's key with this token's `kid` is malformed, or not for RSA, ECDSA or Ed25519"
+    )]
+    UnreadableKey,
     /// It is genuine, but the rules give it nothing.
     #[error("{0}")]
     Unmapped(String),
@@ -77,7 +81,7 @@ impl SignOn {
         keys: &'a IssuerKeys,
         now_ms: u64,
     ) -> Result<(Grant, &'a IssuerKey), Rejection> {
-        let (key, claims) = self.verify(token, keys)?;
+        let (key, Signed { claims, text, .. }) = self.verify(token, keys)?;
         let time_s = |name: &str| claims[name].as_f64().map(|seconds| seconds as u64);
         let (Some(issued_s), Some(expires_s)) = (time_s("iat"), time_s("exp")) else {
             return Err(Rejection::Invalid("this token needs `iat` and `exp`"));
@@ -92,48 +96,39 @@ impl SignOn {
         let grant = Grant::new(terms.map_err(Rejection::Unmapped)?, now_ms);
         let grant = grant.map_err(|why| Rejection::Unmapped(why.to_string()))?;
         // Without the signature, which has several spellings under ECDSA.
-        let id = TokenId::of(token.rsplit_once('.').map_or(token, |(signed, _)| signed));
-        Ok((Grant { id, issued_ms: issued_s * 1000, expires_s, ..grant }, key))
+        let id = TokenId::of(text);
+        // The earliest that it can have been made by our clocks, which date revocations.
+        let issued_ms = issued_s.saturating_sub(LEEWAY_S) * 1000;
+        Ok((Grant { id, issued_ms, expires_s, ..grant }, key))
     }
 
-    fn verify<'a>(
+    fn verify<'a, 'b>(
         &self,
-        token: &str,
+        token: &'b str,
         keys: &'a IssuerKeys,
-    ) -> Result<(&'a IssuerKey, Value), Rejection> {
-        let foreign =
-            || Rejection::Invalid("neither this cluster's authority nor its issuer signed that");
+    ) -> Result<(&'a IssuerKey, Signed<'b>), Rejection> {
+        let invalid = |why| Err(Rejection::Invalid(why));
         if token.len() > TOKEN_BYTES_MAX {
-            return Err(Rejection::Invalid("this token is longer than 8,000 bytes"));
+            return invalid("this token is longer than 8,000 bytes");
         }
-        // Only so that nobody waits for the keys with a token of another issuer's.
-        let unchecked: Value =
-            jsonwebtoken::dangerous::insecure_decode_claims(token).map_err(|_| foreign())?;
-        let header = jsonwebtoken::decode_header(token).map_err(|_| foreign())?;
-        if unchecked["iss"] != *self.issuer {
-            return Err(foreign());
+        // First, so that nobody waits for the keys with a token of another issuer's.
+        let Some(token) = Signed::parse(token).filter(|it| it.claims["iss"] == *self.issuer) else {
+            return invalid("neither this cluster's authority nor its issuer signed that");
+        };
+        if !token.is_for(&self.audience) {
+            return invalid("this token's `aud` does not name this cluster");
+        } else if token.has_another_use() {
+            return invalid("this is no access token");
         }
-        let mut validation = Validation::new(header.alg);
-        validation.set_required_spec_claims(&["iss", "aud"]);
-        validation.set_issuer(&[&self.issuer]);
-        validation.set_audience(&[&self.audience]);
-        let mut rejection = Rejection::UnknownKey;
-        for key in keys.named(header.kid.as_deref()) {
-            let decoded = key
-                .allows(header.alg)
-                .then(|| jwt::decode(token, key.public(), validation.clone()));
-            match decoded.map(|claims| claims.map_err(|error| error.into_kind())) {
-                Some(Ok(claims)) => return Ok((key, claims)),
-                Some(Err(ErrorKind::InvalidAudience | ErrorKind::MissingRequiredClaim(_))) => {
-                    return Err(Rejection::Invalid(
-                        "this token's `aud` does not name this cluster",
-                    ));
-                }
-                // Without a name, it may be of a key that is yet to be fetched.
-                _ if header.kid.is_none() => {}
-                _ => rejection = foreign(),
+        let id = token.header["kid"].as_str();
+        let signer = keys.named(id).find(|key| key.has_signed(&token));
+        match signer {
+            Some(key) => Ok((key, token)),
+            None if id.is_some_and(|id| keys.unreadable().iter().any(|it| it == id)) => {
+                Err(Rejection::UnreadableKey)
             }
+            // The issuer may also have put a new key under an old name.
+            None => Err(Rejection::UnknownKey),
         }
-        Err(rejection)
     }
 }

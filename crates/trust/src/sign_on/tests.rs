@@ -1,10 +1,10 @@
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use ring::rand::SystemRandom;
 use ring::signature::{Ed25519KeyPair, KeyPair};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::*;
-use crate::{Role, Scope};
+use crate::{Role, Scope, jwt};
 
 const NOW_S: u64 = 1_000_000;
 const HEAD: &str = "issuer = 'https://login'\naudience = 'crank'\n";
@@ -60,7 +60,7 @@ fn the_first_rule_that_matches_gives_the_grant() {
     let firm = grant(json!({"realm": {"roles": ["audit"]}, "verified": false}));
     assert_eq!((&*firm.principal, firm.role), ("firm/f1", Role::Client));
     assert_eq!(firm.scopes, ["firm/f1/*".parse::<Scope>().unwrap()]);
-    assert_eq!((firm.issued_ms, firm.expires_s), (NOW_S * 1000, NOW_S + 9));
+    assert_eq!((firm.issued_ms, firm.expires_s), ((NOW_S - LEEWAY_S) * 1000, NOW_S + 9));
     let staff = grant(json!({"realm": {"roles": ["x", "audit"]}, "verified": true}));
     assert_eq!((&*staff.principal, staff.role), ("staff/ada", Role::Auditor));
     assert_ne!(firm.id, staff.id);
@@ -82,6 +82,11 @@ fn a_token_is_rejected_with_its_reason() {
         (json!({"firm": null}), "`firm`"),
         (json!({"firm": "*"}), "`firm`"),
         (json!({"firm": "a/b"}), "`firm`"),
+        (json!({"firm": 1.2345678901234568e22}), "`firm`"),
+        (
+            json!({"events": {"http://schemas.openid.net/event/backchannel-logout": {}}}),
+            "no access",
+        ),
         (json!({"firm": "a b"}), "printable"),
         (json!({"firm": "x".repeat(8000)}), "longer"),
     ] {
@@ -127,6 +132,10 @@ fn rules_that_would_mislead_are_refused() {
         ("when = {}, principal = 'a', role = 'admin'", "everyone"),
         ("when = {g = ['a']}, principal = 'a', role = 'admin'", "single values"),
         ("when = {g = 'a'}, principal = '{sub}', role = 'admin'", "fixed text"),
+        ("when = {g = 'a'}, principal = 'a{sub}', role = 'admin'", "fixed text"),
+        ("when = {g = 'a'}, principal = 'a/${sub}', role = 'admin'", "nothing else"),
+        ("when = {g = 'a'}, principal = 'a/{ sub }', role = 'admin'", "nothing else"),
+        ("when = {g = 'a'}, principal = 'a/{firm}{sub}', role = 'admin'", "between claims"),
         ("when = {g = 'a'}, principal = 'a/{sub', role = 'admin'", "lacks"),
         ("when = {g = 'a'}, principal = 'a', role = 'client'", "needs a scope"),
         ("when = {g = 'a'}, principal = 'a', role = 'admin', scopes = ['a/b/c']", "only a client"),
@@ -136,4 +145,55 @@ fn rules_that_would_mislead_are_refused() {
         let error = format!("{HEAD}rule = [{{{rule}}}]").parse::<SignOn>().unwrap_err().to_string();
         assert!(error.contains(words), "{rule}: {error}");
     }
+}
+
+#[test]
+fn a_token_is_dated_no_later_than_it_is_first_accepted() {
+    let issuer = Issuer::new();
+    let grant = issuer.check(&issuer.token(json!({"iat": NOW_S + LEEWAY_S}))).unwrap();
+    assert!(grant.issued_ms <= NOW_S * 1000, "a revocation made now would miss it");
+}
+
+#[test]
+fn two_claims_never_give_the_name_of_two_others() {
+    let rule: Rule =
+        toml::from_str("when = {}\nprincipal = 'u/{firm}-{sub}'\nrole = 'client'").unwrap();
+    let name = |firm, sub| rule.terms(&json!({"firm": firm, "sub": sub})).map(|it| it.principal);
+    assert_eq!(name("a", "b-c").unwrap(), "u/a-b-c");
+    assert!(name("a-b", "c").is_err());
+}
+
+#[test]
+fn only_an_access_tokens_type_is_accepted() {
+    let issuer = Issuer::new();
+    let (token, key) =
+        (issuer.token(json!({})), Ed25519KeyPair::from_pkcs8(&issuer.private).unwrap());
+    let accepts = |kind| {
+        let header = BASE64.encode(json!({"alg": "EdDSA", "typ": kind}).to_string());
+        let text = format!("{header}.{}", token.split('.').nth(1).unwrap());
+        issuer.check(&format!("{text}.{}", BASE64.encode(key.sign(text.as_bytes())))).is_ok()
+    };
+    assert_eq!(
+        ["application/AT+JWT", "logout+jwt", "secevent+jwt"].map(accepts),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn a_key_that_does_not_fit_has_the_keys_fetched_and_a_padded_one_is_read() {
+    let sign_on: SignOn = [HEAD, RULES].concat().parse().unwrap();
+    let (issuer, mut keys) = (Issuer::new(), IssuerKeys::default());
+    let header = BASE64.encode(json!({"alg": "EdDSA", "kid": "k"}).to_string());
+    let text = format!("{header}.{}", issuer.token(json!({})).split('.').nth(1).unwrap());
+    let signature = Ed25519KeyPair::from_pkcs8(&issuer.private).unwrap().sign(text.as_bytes());
+    let token = format!("{text}.{}", BASE64.encode(signature));
+    let mut check_with = |x: &str| {
+        keys.replace(&json!({"keys": [{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": x}]}))
+            .unwrap();
+        sign_on.check(&token, &keys, NOW_S * 1000).map(drop)
+    };
+    let x_of = |issuer: &Issuer| issuer.set["keys"][2]["x"].as_str().unwrap().to_owned();
+    assert_eq!(check_with(&x_of(&Issuer::new())), Err(Rejection::UnknownKey));
+    assert_eq!(check_with("?"), Err(Rejection::UnreadableKey));
+    assert_eq!(check_with(&(x_of(&issuer) + "=")), Ok(()));
 }

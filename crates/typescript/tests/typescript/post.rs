@@ -77,3 +77,17 @@ fn a_request_is_not_sent_with_less_than_its_body_holds() {
         assert_eq!(request.body, format!(r#"{{"body":{json}}}"#));
     }
 }
+
+#[test]
+fn only_the_apps_own_words_name_a_secret() {
+    let module = crank_code_cache::sandbox(Optimize::None).unwrap().load(&probe()).unwrap();
+    let memo = "{{secret:pay}}";
+    let asks = Delivery::start("post.sign", &Value::Null, &json!(memo)).run(&module).asks;
+    let Ok(Ask::Fetch(request)) = postcard::from_bytes(&asks[0]) else { panic!("{asks:?}") };
+    let request: HttpRequest = serde_cbor_2::from_slice(request).unwrap();
+    assert_eq!(json!(request.headers), json!([["memo", memo]]));
+    let (key, bearer) = (json!({"secret": "pay"}), json!({"text": "Bearer "}));
+    let expected =
+        json!([["key", [{"text": memo}, key]], ["literal", [bearer, key, {"text": ""}]]]);
+    assert_eq!(json!(request.secret_headers), expected);
+}

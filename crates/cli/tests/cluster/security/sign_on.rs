@@ -109,7 +109,7 @@ fn claims_become_a_principal_a_role_and_scopes() {
 fn a_new_key_works_at_once_and_an_outage_stops_no_token() {
     let (mut issuer, mut cluster) = Issuer::with_cluster("refresh_s = 86400");
     let mut tokens = Vec::new();
-    for algorithm in ["RS256", "PS512", "ES256", "ES384", "EdDSA"] {
+    for algorithm in ["RS256", "PS512", "ES256", "ES384", "ES512", "EdDSA"] {
         issuer.order(&format!("rotate {algorithm}"));
         tokens.push(issuer.member(algorithm));
         described(&mut cluster, 1, tokens.last().unwrap());
@@ -138,4 +138,23 @@ fn a_key_that_is_withdrawn_ends_its_tokens() {
     let refused = |it: &Cluster| (old.get(it, 1, "/v1/token").status == 401).then_some(());
     cluster.wait_for("the withdrawal", refused).unwrap();
     described(&mut cluster, 1, &issuer.member("a"));
+}
+
+#[test]
+fn a_node_that_cannot_reach_the_issuer_hears_of_its_keys_from_its_peers() {
+    let (mut issuer, mut cluster) = Issuer::with_cluster("refresh_s = 1");
+    let old = issuer.member("a");
+    described(&mut cluster, 3, &old);
+    // Only a node that starts from now on reads this, and does not know the issuer's certificate.
+    let file = issuer.folder.path().join("sign-on.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("ca_cert", "# ca_cert")).unwrap();
+    cluster.kill(&[3]).unwrap();
+    cluster.restart(&[3]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    described(&mut cluster, 3, &old);
+
+    issuer.order("rotate ES256");
+    issuer.order("withdraw");
+    described(&mut cluster, 3, &issuer.member("a"));
+    assert_ne!(old.get(&cluster, 3, "/v1/token").status, 200);
 }

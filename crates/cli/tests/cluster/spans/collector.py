@@ -1,6 +1,6 @@
 """Prints its URL, and then each span that it is sent as a line of JSON.
 
-It also stands in for a server that actors call, and answers with the `traceparent` that it got.
+It also stands in for a server that actors call, and answers with the trace context that it got.
 """
 
 import json
@@ -14,7 +14,8 @@ from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTrace
 
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
-        self.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n{self.headers['traceparent']}".encode())
+        context = f"{self.headers['traceparent']} {self.headers['tracestate']}"
+        self.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n{context}".encode())
 
     def do_POST(self) -> None:
         assert (self.path, self.headers["content-type"]) == ("/v1/traces", "application/x-protobuf")

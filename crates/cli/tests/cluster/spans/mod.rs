@@ -88,8 +88,8 @@ fn a_trace_crosses_kernels_and_reaches_the_outside_and_changes_no_hash() {
     let script = json!([{"Put": [1, "hush"]}, {"Call": [far, [fetch]]}]).to_string();
     let (path, mut told) = (format!("puppet/{near}/perform"), String::new());
     let send = |cluster: &Cluster, parent: &str| {
-        told +=
-            &body(&post(cluster, 1, &path, &[("traceparent", parent)], &script), 200).to_string();
+        let headers = [("traceparent", parent), ("tracestate", "vendor=7")];
+        told += &body(&post(cluster, 1, &path, &headers, &script), 200).to_string();
     };
     let spans = collector.lineage(&mut cluster, send, |span| span["name"] == "GET");
     let route = "POST /v1/actors/{type}/{id}/{name}";
@@ -102,7 +102,8 @@ fn a_trace_crosses_kernels_and_reaches_the_outside_and_changes_no_hash() {
             && spans[0]["crank.request"] == spans[1]["crank.request"]
     );
     assert_eq!(spans[0]["service.name"], "crankworks");
-    let sent_on = format!("00-{}-{}-01", column(&spans, "trace")[3], column(&spans, "id")[3]);
+    let sent_on =
+        format!("00-{}-{}-01 vendor=7", column(&spans, "trace")[3], column(&spans, "id")[3]);
     assert!(told.contains(&sent_on), "{sent_on} is not in {told}");
     assert!(!json!(collector.spans).to_string().contains("hush"));
 

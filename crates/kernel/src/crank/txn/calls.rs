@@ -14,7 +14,7 @@ use crate::api::rules::{
 };
 use crate::apps::{Program, unknown_type};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{append, decode, encode};
+use crate::collections::encoding::{append, encode};
 use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;

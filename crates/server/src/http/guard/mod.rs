@@ -11,6 +11,7 @@
 mod allowance;
 pub mod browser;
 mod issuer;
+mod key_set;
 mod outbox;
 mod pass;
 mod unread;
@@ -29,7 +30,9 @@ use tokio::sync::watch;
 
 use self::allowance::{Account, Allowance};
 pub use self::allowance::{Places, SMALL_ANSWER_BYTES, STREAM_PLACES, weight};
-use self::issuer::Issuer;
+pub use self::issuer::KEYS_PATH;
+use self::issuer::{Issuer, Neighbours};
+use self::key_set::KeySet;
 pub use self::outbox::Outbox;
 pub use self::pass::Pass;
 pub use self::unread::UNREAD;
@@ -37,6 +40,7 @@ pub use self::visit::Visit;
 use super::error::ApiError;
 use crate::Settings;
 use crate::cluster::trust::Vigil;
+use crate::peer::Peers;
 
 /// Tokens whose signatures are remembered: several for each of Tidewater's firms.
 const REMEMBERED_MAX: usize = 1 << 17;
@@ -64,9 +68,12 @@ impl Guard {
     pub fn closed(
         checker: TokenChecker,
         (maps, vigil): (watch::Receiver<Arc<Map>>, Arc<Vigil>),
+        peers: Arc<Peers>,
         Settings { security, data_dir, .. }: &Settings,
     ) -> Result<Self, String> {
-        let issuer = security.sign_on.clone().map(|it| Issuer::start(it, data_dir)).transpose();
+        let neighbours = Neighbours { maps: maps.clone(), peers };
+        let issuer =
+            security.sign_on.clone().map(|it| Issuer::start(it, data_dir, neighbours)).transpose();
         let (remembered, accounts) = Default::default();
         Ok(Self::Closed(Tokens {
             checker,
@@ -83,16 +90,26 @@ impl Guard {
     /// until the keys are fresh, and says so. The request should then be judged again.
     pub async fn has_refreshed_for(&self, headers: &HeaderMap) -> Result<bool, ApiError> {
         let Self::Closed(Tokens { issuer: Some(issuer), .. }) = self else { return Ok(false) };
-        match bearer(headers).map(|token| issuer.check(token)) {
-            Some(Err(Rejection::UnknownKey)) if !issuer.refresh().await => {
+        let Some(token) = bearer(headers) else { return Ok(false) };
+        match issuer.check(token) {
+            Err(Rejection::UnknownKey | Rejection::UnreadableKey) => {
+                // A peer may have had the key.
+                if issuer.refresh().await || issuer.check(token).is_ok() {
+                    return Ok(true);
+                }
                 Err(ApiError::unavailable(
                     "this node lacks the key of this token, and cannot reach its issuer; use another",
                 ))
             }
             // The key may also have come just after the refusal.
-            Some(Ok(_) | Err(Rejection::UnknownKey)) => Ok(true),
-            _ => Ok(false),
+            checked => Ok(checked.is_ok()),
         }
+    }
+
+    /// For a peer that cannot reach the issuer.
+    pub fn issuer_keys(&self) -> Option<KeySet> {
+        let Self::Closed(tokens) = self else { return None };
+        tokens.issuer.as_deref().map(Issuer::known)
     }
 
     /// Returns once it can judge, which is at once unless the node has just been down or paused.

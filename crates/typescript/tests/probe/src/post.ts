@@ -1,6 +1,6 @@
 // Handlers that send the numbers from 1 up, each in its own way, and one that sends JSON.
 
-import { actor, ctx, internal, method, overlapping } from "crankworks";
+import { actor, ctx, internal, method, overlapping, secret } from "crankworks";
 
 const note = (number: number) => ctx.actor(Post, "other").note(number);
 const awaits = async (number: number) => void (await note(number));
@@ -78,6 +78,10 @@ export class Post {
 
   @method @overlapping async count(way: string): Promise<void> {
     await WAYS[way](this);
+  }
+
+  @method @overlapping async sign(memo: string): Promise<void> {
+    await ctx.fetch("http://example.com", { headers: { memo, key: [memo, secret("pay")], literal: "Bearer {{secret:pay}}" } });
   }
 
   @method @overlapping async put(body: string): Promise<void> {

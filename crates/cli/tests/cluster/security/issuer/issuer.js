@@ -12,7 +12,7 @@ import { createServer } from "node:https";
 import { createInterface } from "node:readline";
 import Provider from "oidc-provider";
 
-const KINDS = { RS256: ["rsa", { modulusLength: 2048 }], PS512: ["rsa", { modulusLength: 2048 }], ES256: ["ec", { namedCurve: "P-256" }], ES384: ["ec", { namedCurve: "P-384" }], EdDSA: ["ed25519"] };
+const KINDS = { RS256: ["rsa", { modulusLength: 2048 }], PS512: ["rsa", { modulusLength: 2048 }], ES256: ["ec", { namedCurve: "P-256" }], ES384: ["ec", { namedCurve: "P-384" }], ES512: ["ec", { namedCurve: "P-521" }], EdDSA: ["ed25519"] };
 let keys = [];
 let serve;
 let isUp = true;

@@ -1,0 +1,8 @@
+# A secret that a server repeated in another encoding entered the history
+
+An independent check of the promises found it, with a URL, base64, and JSON's `\/`. The node replaced only the exact bytes.
+
+`outbound/echoes.rs` now undoes the escapes of URLs, JSON and HTML up to three times, and each time looks for the value, its hex, and its base64 at each offset. Case and line breaks do not count. It also looks for the
+last word of a value such as `Bearer TOKEN`, and for what a value in base64 decodes to. A list of finished encodings was rejected, since each server escapes another set of characters. A cipher, a hash, or a piece of a key is not found.
+
+`a_secret_is_found_in_the_usual_encodings` shows it. A response from a server that has a secret is copied up to eight times, and needs a word of memory for each byte meanwhile. Others cost nothing.
