@@ -160,6 +160,12 @@ impl<'a> Start<'a> {
         Self { caller, envelope, manner, handover, lineage, written_for, origin, premise: None }
     }
 
+    /// A call of a transaction's, as it is routed. It has no handle, but only a module whose result its caller can read may take it.
+    pub fn nested(caller: Caller<'a>, envelope: Envelope<'a>, written_for: ModuleTag) -> Self {
+        let nobody = Handle { vat: VatId(0), waiter: Waiter::Client(KeyDigest([0; 16])) };
+        Self { written_for, ..Self::new(caller, envelope, Manner::Call(nobody)) }
+    }
+
     /// Whether one actor sends it to another, and not to a part of itself.
     pub fn is_for_another_actor(&self) -> bool {
         let (Caller::Actor(from), to) = (self.caller, self.envelope.to) else { return false };

@@ -23,7 +23,7 @@ use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
-use crate::messages::message::{Handover, Lane, Letter, Manner, Message, Sender, Start};
+use crate::messages::message::{Handover, Lane, Letter, Message, Sender, Start};
 use crate::messages::txn::wire::write_calls;
 use crate::messages::txn::{
     Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
@@ -411,8 +411,7 @@ impl Crank<'_> {
         is_from_afar: bool,
     ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
-        let start = Start::new(call.caller, call.envelope, Manner::OneWay);
-        let start = Start { written_for: call.written_for, ..start };
+        let start = Start::nested(call.caller, call.envelope, call.written_for);
         if let (true, Caller::Actor(caller)) = (is_from_afar, call.caller)
             && self.state.lacks_code(caller, &start).is_some()
         {

@@ -13,7 +13,7 @@ use crate::collections::encoding::decode;
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
-use crate::messages::message::{Manner, Start};
+use crate::messages::message::Start;
 use crate::txn::scope::{Interrupt, Role};
 
 /// How a forward to a workflow fails. Forwarders pass this on as it is, on any kernel.
@@ -51,8 +51,8 @@ impl Writer<'_, '_> {
 
     fn is_for_workflow(&mut self, envelope: Envelope<'_>) -> bool {
         let written_for = self.crank.state.apps.written_for(self.program, envelope.to);
-        let start = Start::new(Caller::Actor(self.actor), envelope, Manner::OneWay);
-        let target = self.crank.state.route(&Start { written_for, ..start }, &mut self.crank.fuel);
+        let start = Start::nested(Caller::Actor(self.actor), envelope, written_for);
+        let target = self.crank.state.route(&start, &mut self.crank.fuel);
         target.is_ok_and(|it| it.kind == MethodKind::Workflow || it.program.is_old)
     }
 }
