@@ -16,6 +16,6 @@ That replaces the consents, and the second reading of 10,000 events at each reco
 - **The border is the `destroy`, and not the next birth.** A transaction may make an actor and address an event to it, and that event is earlier than the part's commit. So what is addressed to a vacant name waits for whoever takes it, as messages do.
 - **What a handler emits after its own `destroy` is still its actor's.** The end is moved behind it.
 - **An event from another kernel falls on either side by the feed's order,** which goes by the two kernels' clocks.
-- **A type without a guard leaves no end.** Its readers are chosen by scopes, which name no particular actor, and an app that recycles a name must not cut off its followers.
+- **A type without a guard leaves an end with no data.** It left none at first, so that an app which recycles a name would not cut off its followers. But [its next owner read everything](bugs/next-owner-reads-earlier-events.md).
 
 A guarded `destroy` pays fuel for the bytes of its state. A stream that is not an auditor's makes one more read and one look-up for each guarded actor on a page. Neither was measured.

@@ -2,7 +2,7 @@
 //!
 //! An actor's [guard](crate::FEED_GUARD) decides who reads its events, and those outlast it. So the `destroy` of a guarded actor emits
 //! a hidden event, its *end*, with the state that it had. The events of its name up to there are its own, and its guard is asked about
-//! them in that state. Later ones are a successor's.
+//! them in that state. Later ones are a successor's. The end of an actor with no guard has no data, and only marks that border.
 
 use std::collections::BTreeMap;
 
@@ -27,7 +27,7 @@ pub(crate) struct LastState {
 }
 
 impl LastState {
-    /// Emits the end of an actor that is about to be destroyed, if it has a guard. Returns the fuel for that.
+    /// Emits the end of an actor that is about to be destroyed. Returns the fuel for that.
     pub fn emit(
         state: &State,
         (actor, name): (Address<'_>, &ActorName),
@@ -35,7 +35,10 @@ impl LastState {
     ) -> Result<u64, Fault> {
         let guard =
             || state.resolve_public(Caller::Client(""), actor, FEED_GUARD, MethodKind::View);
-        if home_id(actor.id) != actor.id || guard().is_err() {
+        if home_id(actor.id) != actor.id {
+            return Ok(0);
+        } else if guard().is_err() {
+            events.add_end(crank, actor, &[]);
             return Ok(0);
         }
         let root = state.actors.root(name)?.map(ByteBuf::from);

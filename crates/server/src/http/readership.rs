@@ -2,15 +2,20 @@
 //!
 //! A name may pass from one actor to the next. Each has the events of that name up to [its end](crank_kernel::Event::is_end), and one that
 //! was destroyed is asked in the state that it had then.
+//!
+//! Without a guard only scopes count. One that names a single actor is for the latest of that name, and for the earlier ones that its
+//! reader has been following. So a name's next owner does not read the events of the last.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
 use crank_index::{Entry, Place};
-use crank_kernel::{ActorId, Answer, App, Code, FEED_GUARD, Problem, Query};
+use crank_kernel::{
+    ActorFilter, ActorId, Answer, App, Code, FEED_GUARD, IdPattern, Problem, Query, Time,
+};
 use crank_node::{Combined, Freshness, Operation, Reply};
-use crank_trust::Need;
+use crank_trust::{Need, now_ms};
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tokio::time::Instant;
@@ -32,8 +37,9 @@ const READS_AT_ONCE: usize = STREAM_PLACES as usize;
 const PREDECESSORS_MAX: usize = 100;
 
 /// What actors have said about the client of one stream. They are asked about their events in order.
-#[derive(Default)]
 pub struct Readership {
+    /// An actor that was destroyed before this is one that the client has not been following.
+    since: Time,
     unguarded_types: HashSet<String>,
     verdicts: HashMap<ActorId, Verdict>,
 }
@@ -54,6 +60,18 @@ enum Leave {
 }
 
 impl Readership {
+    /// A client that has a cursor may have been following since its token was made.
+    pub fn new(pass: &Pass, has_cursor: bool) -> Self {
+        let issued_ms = pass.grant().filter(|_| has_cursor).map(|grant| grant.issued_ms);
+        let (unguarded_types, verdicts) = Default::default();
+        Self { since: Time(issued_ms.unwrap_or_else(now_ms)), unguarded_types, verdicts }
+    }
+
+    pub fn forget_verdicts(&mut self) {
+        self.unguarded_types.clear();
+        self.verdicts.clear();
+    }
+
     /// Fails unless some actor that has had this name since a place lets the client in.
     pub async fn require(
         api: &ApiState,
@@ -79,15 +97,17 @@ impl Readership {
         pass: &Pass,
         mut actors: BTreeMap<&ActorId, Place>,
     ) -> Result<(), ApiError> {
-        *self = Self::default();
+        self.forget_verdicts();
         while !actors.is_empty() {
             let asks = actors.iter().take(READS_AT_ONCE);
-            let asks = Vec::from_iter(asks.map(|(actor, at)| Verdict::on(api, pass, actor, *at)));
+            let asks = Vec::from_iter(
+                asks.map(|(actor, at)| Verdict::on(api, pass, (actor, *at), self.since)),
+            );
             for verdict in try_join_all(asks).await? {
                 let (actor, _) = actors.pop_first().expect("it was asked");
                 self.note(actor, verdict);
             }
-            actors.retain(|it, _| !self.unguarded_types.contains(&it.actor_type));
+            actors.retain(|it, _| !self.is_free(pass, it));
         }
         Ok(())
     }
@@ -100,7 +120,7 @@ impl Readership {
         pass: &Pass,
         (actor, place): (&ActorId, Place),
     ) -> Result<Verdict, ApiError> {
-        if self.unguarded_types.contains(&actor.actor_type) {
+        if self.is_free(pass, actor) {
             return Ok(Verdict { end: None, leave: Ok(Leave::NotNeeded) });
         }
         if let Some(known) =
@@ -108,9 +128,14 @@ impl Readership {
         {
             return Ok(known.clone());
         }
-        let verdict = Verdict::on(api, pass, actor, place).await?;
+        let verdict = Verdict::on(api, pass, (actor, place), self.since).await?;
         self.note(actor, verdict.clone());
         Ok(verdict)
+    }
+
+    /// Whether the client may read all events of this name, whoever has had it.
+    fn is_free(&self, pass: &Pass, actor: &ActorId) -> bool {
+        self.unguarded_types.contains(&actor.actor_type) && !pass.follows_only_by_name(actor)
     }
 
     fn note(&mut self, actor: &ActorId, verdict: Verdict) {
@@ -139,40 +164,61 @@ impl Verdict {
     async fn on(
         api: &ApiState,
         pass: &Pass,
-        actor: &ActorId,
-        place: Place,
+        (actor, place): (&ActorId, Place),
+        since: Time,
     ) -> Result<Self, ApiError> {
         let present = Self::new(None, ask(api, pass, actor, None).await)?;
-        if matches!(present.leave, Ok(Leave::NotNeeded)) {
-            return Ok(present);
-        }
-        // This comes second, so that it finds any end before that answer.
-        Ok(Self::of_next_end(api, pass, actor, place).await?.unwrap_or(present))
+        // These come second, so that they find any end before that answer.
+        let earlier = match present.leave {
+            Ok(Leave::NotNeeded) if !pass.follows_only_by_name(actor) => None,
+            Ok(Leave::NotNeeded) => Self::without_guard(api, pass, (actor, place), since).await?,
+            _ => Self::of_next_end(api, pass, actor, place).await?,
+        };
+        Ok(earlier.unwrap_or(present))
     }
 
+    /// That of the next actor to end that had a guard.
     async fn of_next_end(
         api: &ApiState,
         pass: &Pass,
         actor: &ActorId,
-        from: Place,
+        mut from: Place,
     ) -> Result<Option<Self>, ApiError> {
-        let deadline = Instant::now() + api.settings.request_timeout;
-        let kernel = api.kernel_of_named(actor).await?;
-        let at_least = api.latest_batch(kernel).await?;
-        let question = Question::NextEnd { kernel, at_least, actor: actor.clone(), from };
-        let end = |it| if let indexer::Answer::NextEnd(end) = it { Some(end) } else { None };
-        match ask_indexes(api, (kernel, pass.principal()), question, end, deadline).await {
-            Ok(None) => Ok(None),
-            Ok(Some(Entry { place, record })) => {
-                Self::new(Some(place), ask(api, pass, actor, Some(record)).await).map(Some)
+        loop {
+            match next_end(api, pass, actor, from).await? {
+                NextEnd::None => return Ok(None),
+                NextEnd::At(Entry { place, record }) if record.is_empty() => from = place.next(),
+                NextEnd::At(Entry { place, record }) => {
+                    return Self::new(Some(place), ask(api, pass, actor, Some(record)).await)
+                        .map(Some);
+                }
+                NextEnd::Lost(verdict) => return Ok(Some(verdict)),
             }
-            Err(Untold::Lost(why, until)) => {
-                let detail = format!("{why}, so nobody knows whose events {actor} had until then");
-                let leave = Err(Problem::new(Code::CursorExpired, detail).into());
-                Ok(Some(Self { end: Some(until), leave }))
-            }
-            Err(untold) => Err(untold.into_error(kernel)),
         }
+    }
+
+    /// Refuses if the actor had ended before the client began to follow its name, and another has had that since.
+    async fn without_guard(
+        api: &ApiState,
+        pass: &Pass,
+        (actor, place): (&ActorId, Place),
+        since: Time,
+    ) -> Result<Option<Self>, ApiError> {
+        let end = match next_end(api, pass, actor, place).await? {
+            NextEnd::None => return Ok(None),
+            NextEnd::At(Entry { place, .. }) => place,
+            NextEnd::Lost(verdict) => return Ok(Some(verdict)),
+        };
+        let is_anothers = end.time <= since
+            && (exists(api, pass, actor).await?
+                || !matches!(next_end(api, pass, actor, end.next()).await?, NextEnd::None));
+        let leave = match is_anothers {
+            true => {
+                Err(Problem::new(Code::Forbidden, format!("that was an earlier {actor}")).into())
+            }
+            false => Ok(Leave::NotNeeded),
+        };
+        Ok(Some(Self { end: Some(end), leave }))
     }
 
     fn new(end: Option<Place>, leave: Result<Leave, ApiError>) -> Result<Self, ApiError> {
@@ -180,6 +226,54 @@ impl Verdict {
             Err(error) if is_trouble(&error) => Err(error),
             leave => Ok(Self { end, leave }),
         }
+    }
+}
+
+/// What the index knows of the first end of a name from some place on.
+enum NextEnd {
+    None,
+    At(Entry),
+    /// The refusal of all events that it knows nothing about.
+    Lost(Verdict),
+}
+
+async fn next_end(
+    api: &ApiState,
+    pass: &Pass,
+    actor: &ActorId,
+    from: Place,
+) -> Result<NextEnd, ApiError> {
+    let deadline = Instant::now() + api.settings.request_timeout;
+    let kernel = api.kernel_of_named(actor).await?;
+    let at_least = api.latest_batch(kernel).await?;
+    let question = Question::NextEnd { kernel, at_least, actor: actor.clone(), from };
+    let end = |it| if let indexer::Answer::NextEnd(end) = it { Some(end) } else { None };
+    match ask_indexes(api, (kernel, pass.principal()), question, end, deadline).await {
+        Ok(entry) => Ok(entry.map_or(NextEnd::None, NextEnd::At)),
+        Err(Untold::Lost(why, until)) => {
+            let detail = format!("{why}, so nobody knows whose events {actor} had until then");
+            let leave = Err(Problem::new(Code::CursorExpired, detail).into());
+            Ok(NextEnd::Lost(Verdict { end: Some(until), leave }))
+        }
+        Err(untold) => Err(untold.into_error(kernel)),
+    }
+}
+
+/// Whether some actor has the name now.
+async fn exists(api: &ApiState, pass: &Pass, actor: &ActorId) -> Result<bool, ApiError> {
+    let filter = ActorFilter {
+        principal: pass.principal().to_owned(),
+        actor_type: actor.actor_type.clone(),
+        prefix: String::new(),
+        visible: vec![IdPattern::Exactly(actor.id.clone())],
+        after: None,
+        most: 1,
+    };
+    let read = Operation::Read(Query::Actors(filter.into()), Freshness::Linearizable);
+    let kernel = api.kernel_of_named(actor).await?;
+    match api.inbox.perform(kernel, read, api.settings.request_timeout).await {
+        Reply::Read(Answer::Actors(ids), _) => Ok(!ids.is_empty()),
+        other => interpret(kernel, other).map(|_| true),
     }
 }
 

@@ -189,6 +189,35 @@ fn each_actor_that_has_had_a_name_decides_about_its_own_events() {
 }
 
 #[test]
+fn a_scope_for_one_unguarded_actor_is_not_for_its_predecessors() {
+    let cluster = start_diaries(1);
+    let call = |method| Request::call("tray", "x", method);
+    let token = |scope| Token::new(&cluster, &format!("--principal reader --scope {scope}"));
+    let heard = |token: &Token, after: &str| {
+        let [feed, events] = ["feeds/tray/x?", "events?kernel=0&"].map(|path| {
+            let stream = token.get(&cluster, 1, &format!("/v1/{path}follow=false{after}")).body;
+            Value::from_iter(frames(&stream).iter().map(|event| event["data"].clone()))
+        });
+        assert_eq!(feed, events);
+        feed
+    };
+    let earlier = token("tray/x/*");
+    cluster.send(&call("take").args(&"ada").unwrap()).unwrap();
+    cluster.send(&call("leave")).unwrap();
+    assert_eq!(heard(&token("tray/x/*"), ""), json!(["ada"]));
+    cluster.send(&call("take").args(&"bob").unwrap()).unwrap();
+    let later = token("tray/x/*");
+    for _ in ["while the successor lives", "and afterwards"] {
+        for (token, after) in [(&later, ""), (&later, "&after=0"), (&earlier, "")] {
+            assert_eq!(heard(token, after), json!(["bob"]));
+        }
+        assert_eq!(heard(&earlier, "&after=0"), json!(["ada", "bob"]), "a follower has no gap");
+        assert_eq!(heard(&token("tray/*/*"), ""), json!(["ada", "bob"]));
+        cluster.send(&call("leave")).unwrap();
+    }
+}
+
+#[test]
 fn a_follower_of_a_feed_does_not_hear_the_successor_of_its_actor() {
     let cluster = start_diaries(1);
     let call = |method| Request::call("locker", "x", method);

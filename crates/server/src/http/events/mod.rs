@@ -122,13 +122,14 @@ async fn open(
         // Without a cursor, a client that connects again would begin with whatever is oldest by then.
         Since::Oldest | Since::Now => None,
     };
+    let readership = Readership::new(&pass, told.is_some());
     let (cursor, last_sent) = (first.after, Instant::now());
     Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
         Listener {
             api,
             pass,
             outbox,
-            readership: Readership::default(),
+            readership,
             kernel,
             request,
             cursor,

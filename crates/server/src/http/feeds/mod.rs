@@ -115,7 +115,11 @@ async fn open(
         }
         None => {
             let kernel = api.kernel_of_named(&actor).await?;
-            (kernel, Audience::of([&actor]), Feed::Own(actor, Readership::default()))
+            (
+                kernel,
+                Audience::of([&actor]),
+                Feed::Own(actor, Readership::new(&pass, given.is_some())),
+            )
         }
         Some(_) => return Err(wide::misplaced_app()),
     };
@@ -297,7 +301,7 @@ impl Listener {
             Feed::Own(actor, _) if !event.feeds().contains(actor) => Ok(false),
             Feed::Own(actor, readership) => {
                 if event.is_end() {
-                    *readership = Readership::default();
+                    readership.forget_verdicts();
                 }
                 if !is_wanted || !self.pass.hears(actor, subject) {
                     return Ok(false);

@@ -153,6 +153,15 @@ impl Pass {
         })
     }
 
+    /// Whether it is a client's, and each scope that takes in an actor's feed names that one actor.
+    pub fn follows_only_by_name(&self, actor: &ActorId) -> bool {
+        let is_wide = |scope: &Scope| {
+            scope.covers_feed(&actor.actor_type, &actor.id)
+                && scope.ids_of(&actor.actor_type).is_some_and(|ids| ids.ends_with('*'))
+        };
+        self.meets(Need::Audit).is_err() && !self.has_scope(is_wide)
+    }
+
     /// Whether a scope takes in an actor's events on a topic.
     pub fn hears(&self, actor: &ActorId, topic: &str) -> bool {
         self.has_scope(|scope| scope.covers_topic(&actor.actor_type, &actor.id, topic))

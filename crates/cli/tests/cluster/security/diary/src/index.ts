@@ -115,3 +115,17 @@ export class Locker {
     return this.readers.has("principal" in ctx.caller ? ctx.caller.principal : "");
   }
 }
+
+/** It has no guard. */
+@actor
+export class Tray {
+  owner = "";
+
+  @method take(owner: string): void {
+    ctx.emit("taken", (this.owner = owner));
+  }
+
+  @method leave(): void {
+    ctx.destroy();
+  }
+}

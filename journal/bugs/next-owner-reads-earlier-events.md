@@ -1,0 +1,18 @@
+# A name's next owner read the events of the last
+
+An independent check of the promises found two ways. **The second is open.**
+
+**Without a guard,** a scope was for a name, whoever had had it. Every `destroy` now leaves an end. A reader whose scopes name just that actor is not shown the events before an end, once another actor has had the name.
+A follower must have no gap, so that does not hold for an end after its stream began, or, if it has a cursor, after its token was made. Such a token could have read those events as they came. Scopes with a `*` in the id are as before.
+
+`a_scope_for_one_unguarded_actor_is_not_for_its_predecessors` shows it. Each `destroy` adds a small entry to the index, and such a reader makes one more look-up for each page.
+
+**An event from another kernel** falls before or after an end by the two kernels' clocks. So if the emitter's are ahead, an event that was confirmed within that time before the `destroy` is the successor's. Nothing but the client links the two requests.
+
+| Option | Verdict |
+|---|---|
+| A margin around the end | Clocks have no bound here, and a successor would lose its first events, or its predecessor would read them |
+| The emitter asks the recipient's kernel | It is exact, but adds a round trip to every trade |
+| A `destroy` has every kernel note a border, and the name stays vacant until all have | It is exact. It costs a message to each kernel for each `destroy`, and no name can be taken again while any kernel is down. Not built |
+
+An app avoids it by calling a method of the recipient that emits the event.
