@@ -55,7 +55,8 @@ export function outcome(): unknown {
 // `catch`, `finally` and the combinators all go through this.
 const later: Function = Reflect.get(Promise.prototype, "then");
 Reflect.set(Promise.prototype, "then", function (this: Promise<unknown>, fulfilled?: any, rejected?: any): any {
-  if (!isTransaction || (nextTurn !== undefined && promiseState(this) === PromiseState.Pending)) return later.call(this, fulfilled, rejected);
+  if (!isTransaction) return later.call(this, fulfilled, rejected);
+  if (isUnwinding() && promiseState(this) === PromiseState.Pending) return later.call(this, heardLater(fulfilled), heardLater(rejected));
   if (!hasEnded(this)) return later.call(outcome(), fulfilled, rejected);
   const hasFailed = isFailure, listener = hasFailed ? rejected : fulfilled;
   isFailure = false;
@@ -63,10 +64,7 @@ Reflect.set(Promise.prototype, "then", function (this: Promise<unknown>, fulfill
   if (typeof listener !== "function") return hasFailed ? Promise.reject(value) : Promise.resolve(value);
   if (isDeepLoop(listener)) return putOff(() => hear(listener, value));
   const heard = hear(listener, value);
-  if (nextTurn !== undefined && listeners.length === 0) {
-    takeTurns();
-    while (promiseState(heard) === PromiseState.Pending && runJob());
-  }
+  if (nextTurn !== undefined && listeners.length === 0) finishLoop(heard);
   return heard;
 });
 
@@ -90,6 +88,16 @@ const LISTENERS_MAX = 24;
 /** Those that are running, outermost first. */
 const listeners: Function[] = [];
 let nextTurn: (() => void) | undefined;
+let isFinishing = false;
+
+/** Whether a `then` only links the promises of a loop's turns. To run jobs there would nest once for each link. */
+function isUnwinding(): boolean {
+  return nextTurn !== undefined || (isFinishing && listeners.length === 0);
+}
+
+function heardLater(listener: unknown): unknown {
+  return typeof listener === "function" ? (value: unknown) => hear(listener, value) : listener;
+}
 
 function isDeepLoop(listener: Function): boolean {
   if (listeners.length < LISTENERS_MAX) return false;
@@ -103,6 +111,14 @@ function putOff(turn: () => Promise<unknown>): Promise<unknown> {
 
 function takeTurns(): void {
   for (let turn; (turn = nextTurn) !== undefined; turn()) nextTurn = undefined;
+}
+
+function finishLoop(loop: Promise<unknown>): void {
+  const wasFinishing = isFinishing;
+  isFinishing = true;
+  do takeTurns();
+  while (promiseState(loop) === PromiseState.Pending && runJob());
+  isFinishing = wasFinishing;
 }
 
 /** Code that a turn was put off for is about to await this. */
