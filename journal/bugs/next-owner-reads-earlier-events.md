@@ -15,4 +15,4 @@ A follower must have no gap, so that does not hold for an end after its stream b
 | The emitter asks the recipient's kernel | It is exact, but adds a round trip to every trade |
 | A `destroy` has every kernel note a border, and the name stays vacant until all have | It is exact. It costs a message to each kernel for each `destroy`, and no name can be taken again while any kernel is down. Not built |
 
-An app avoids it by calling a method of the recipient that emits the event.
+`an_event_from_a_kernel_whose_clock_is_ahead_stays_with_its_owner` shows it, and is expected to fail. An app avoids it by calling a method of the recipient that emits the event.

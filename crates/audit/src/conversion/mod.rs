@@ -4,6 +4,7 @@
 //! state. So new data folders are made from it as they are in a restore. It also has the control kernel.
 
 mod old_kernel;
+mod old_secrets;
 
 use std::collections::BTreeSet;
 
@@ -16,6 +17,7 @@ use rayon::prelude::*;
 
 use self::old_kernel::OldCheckpoint;
 pub use self::old_kernel::OldKernel;
+use self::old_secrets::modules_with_old_secrets;
 use crate::ExportError;
 use crate::export::remove_unlisted;
 use crate::index::{INDEX, Index, Listing, Text};
@@ -58,12 +60,18 @@ pub struct Begun {
     seam: Mark,
     /// The last first.
     written: Vec<Span>,
+    old_secrets: Vec<String>,
 }
 
 impl Begun {
     /// Where the converted kernel stands.
     pub fn seam(&self) -> Mark {
         self.seam
+    }
+
+    /// Its modules that must be built again before they can send a secret.
+    pub fn modules_with_old_secrets(&self) -> &[String] {
+        &self.old_secrets
     }
 }
 
@@ -138,7 +146,9 @@ impl Conversion<'_> {
             written.push(segment.span());
         }
         let pieces = pieces.into_keys().collect();
-        Ok(Begun { listing, pieces, seam: converted.kernel.mark(), written })
+        let old_secrets = modules_with_old_secrets(&converted.kernel);
+        let old_secrets = old_secrets.map_err(|fault| ConversionError::Fault(id, fault))?;
+        Ok(Begun { listing, pieces, seam: converted.kernel.mark(), written, old_secrets })
     }
 
     /// As many of the last segments as it takes to hold these pieces, the last first.

@@ -70,7 +70,7 @@ impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let Some((source, path)) = self.source.as_ref().zip(self.destination.as_ref()) else {
             let node = NodeId(self.lost.expect("it is required without the folders"));
-            let converted = self.take_part(node, None, tempfile::tempdir()?.path())?;
+            let converted = self.take_part(node, None, crate::scratch::folder()?.path())?;
             report_success(report, converted.is_none(), "Start this node on an empty folder");
             return Ok(());
         };

@@ -75,6 +75,7 @@ impl<'a> OldCluster<'a> {
             eprintln!("Converting {} kernels.", kernels.len() - 1);
             let converted = match conversion.begin_all(&kernels) {
                 Ok(begun) => {
+                    warn_of_old_secrets(&begun);
                     let seams = begun[..begun.len() - 1].iter().map(Begun::seam).collect();
                     let receipts = handover.collect(seams, job, self.watchdog)?;
                     let runs =
@@ -214,4 +215,13 @@ fn describe(open_calls: &BTreeSet<String>) -> String {
         )
     };
     open_calls.iter().map(line).collect()
+}
+
+fn warn_of_old_secrets(kernels: &[Begun]) {
+    for module in BTreeSet::from_iter(kernels.iter().flat_map(Begun::modules_with_old_secrets)) {
+        eprintln!(
+            "warning: {module} names a secret in a header's text, so such calls will be `unsent`; \
+             let its tasks end, build the app with this `crank`, and deploy it once the new cluster serves"
+        );
+    }
 }

@@ -4,6 +4,7 @@ mod feeds;
 mod lost_calls;
 mod market;
 mod older;
+mod secrets;
 mod sites;
 mod successors;
 mod traces;

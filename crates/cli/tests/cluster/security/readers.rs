@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::{Tls, Token, connect, document, refusal};
 use crate::events::{frames, perform, puppets};
+use crate::mishaps::{Mishap, Mishaps};
 use crate::stage::{CALM, body, crank, setup};
 
 fn start() -> Cluster {
@@ -215,6 +216,30 @@ fn a_scope_for_one_unguarded_actor_is_not_for_its_predecessors() {
         assert_eq!(heard(&token("tray/*/*"), ""), json!(["ada", "bob"]));
         cluster.send(&call("leave")).unwrap();
     }
+}
+
+/// This is expected to fail. See `journal/bugs/next-owner-reads-earlier-events.md`.
+#[test]
+#[should_panic(expected = "the next owner has read the letter")]
+fn an_event_from_a_kernel_whose_clock_is_ahead_stays_with_its_owner() {
+    let app = crank_project::app_in("crates/cli/tests/cluster/security/diary");
+    let setup = setup(2, 2).shape(2, 2, 1).without_app().app(app).flags(["--secure"]);
+    let mut cluster = setup.start().unwrap();
+    let [slow, fast] = [0, 1].map(|kernel| {
+        let node = cluster.leader(kernel).unwrap();
+        Mishaps::of(&mut cluster, node)
+    });
+    let [locker, fan] =
+        [(0, "locker"), (1, "fan")].map(|(kernel, it)| cluster.id_on(kernel, it, "x").unwrap());
+    let call = |method| Request::call("locker", &locker, method);
+    cluster.send(&call("take").args(&"ada").unwrap()).unwrap();
+    fast.set(Mishap::ClockAheadSeconds, 120);
+    cluster.send(&Request::call("fan", &fan, "writeTo").args(&locker).unwrap()).unwrap();
+    cluster.send(&call("leave")).unwrap();
+    slow.set(Mishap::ClockAheadSeconds, 120);
+    cluster.send(&call("take").args(&"eve").unwrap()).unwrap();
+    let first = follow(&cluster, &format!("/v1/feeds/locker/{locker}")).next().unwrap();
+    assert_ne!(first, "letter", "the next owner has read the letter");
 }
 
 #[test]

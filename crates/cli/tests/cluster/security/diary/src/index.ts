@@ -50,6 +50,10 @@ export class Hall {
 
 @actor
 export class Fan {
+  @method writeTo(locker: string): void {
+    ctx.emitTo(Locker, [locker], "letter", null);
+  }
+
   @method cheer(): void {
     ctx.emit("cheered", null);
   }
