@@ -4,10 +4,12 @@
 // engine's heap and every suspended function in it, and puts it back before the next reply is delivered.
 
 import { Failure, FAILURE_KINDS } from "../failure.ts";
+import { fail } from "./blame.ts";
 import { Misfit } from "./cbor.ts";
 import { type Codec, readValue } from "./codec.ts";
 import { beginAwait, endAwait } from "./isolation.ts";
 import { rememberTouched } from "./state.ts";
+import { isTransaction } from "./transaction.ts";
 import { ask, at, readByte, readString, readVarint, seek } from "./wire.ts";
 
 export interface Waiter {
@@ -173,6 +175,8 @@ export function readReply(result: Codec | undefined): unknown {
     return result && readValue(result);
   } catch (error) {
     if (!(error instanceof Misfit)) throw error;
+    // The callee has succeeded, and only this handler's failure can drop its changes.
+    if (isTransaction) fail("violation", `the reply does not fit: ${error}`);
     seek(start);
     seek(readVarint() + at);
     // Not "error", which would say that the callee refused and did nothing.

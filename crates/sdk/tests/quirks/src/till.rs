@@ -130,6 +130,11 @@ impl Till {
     }
 
     #[public]
+    async fn misread(ctx: Context<Self>) -> bool {
+        ctx.call::<String>("till", "b", "add", &1).await.is_ok()
+    }
+
+    #[public]
     async fn overreach(ctx: Context<Self>, way: String) -> Result<Answer<()>> {
         ctx.with(|till| till.cash += 1)?;
         match &*way {

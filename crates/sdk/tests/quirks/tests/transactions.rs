@@ -98,3 +98,11 @@ fn a_method_of_the_wrong_kind_fails_whole_and_is_told_what_to_do() {
         assert_eq!(books(cluster), [(0, 0); 2]);
     });
 }
+
+#[test]
+fn a_reply_that_does_not_fit_cannot_be_caught_since_its_callee_has_succeeded() {
+    Simulation::new().seeds(2).run(|cluster| {
+        assert_eq!(cluster.call("till/a/misread", ()).unwrap_err().outcome, Outcome::Failed);
+        assert_eq!(books(cluster), [(0, 0); 2]);
+    });
+}
