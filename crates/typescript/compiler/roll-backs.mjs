@@ -9,12 +9,23 @@ import { within } from "./syntax.mjs";
  *
  * @param {ts.TypeChecker} checker
  * @param {ts.SourceFile} file
+ * @param {{ node: ts.Node, description: { name: string }, methods: { node: ts.Node, name: string }[] }[]} actors
  * @returns {[place: number, text: string][]}
  */
 export function signRollBacks(checker, file, actors) {
-  const isRollBack = (node) => ts.isCallExpression(node) && node.expression.name?.text === "rollBack" && isOurs(checker.getSymbolAtLocation(node.expression), "rollBack");
-  const sign = (path) => (call) => [call.end - 1, `${call.arguments.length === 0 ? "undefined, " : call.arguments.hasTrailingComma ? "" : ", "}${JSON.stringify(path)}`];
+  const isRollBack = (/** @type {ts.Node} */ node) =>
+    ts.isCallExpression(node) && ts.isPropertyAccessExpression(node.expression) && isOurs(checker.getSymbolAtLocation(node.expression), "rollBack");
   return actors
     .filter((actor) => actor.node.getSourceFile() === file)
-    .flatMap(({ description, methods }) => methods.flatMap(({ node, name }) => within(node, isRollBack).map(sign(`${description.name}.${name}`))));
+    .flatMap(({ description, methods }) => methods.flatMap(({ node, name }) => signatures(within(node, isRollBack), `${description.name}.${name}`)));
+}
+
+/**
+ * @param {ts.CallExpression[]} calls
+ * @param {string} method
+ * @returns {[place: number, text: string][]}
+ */
+function signatures(calls, method) {
+  const before = (/** @type {ts.CallExpression} */ call) => (call.arguments.length === 0 ? "undefined, " : call.arguments.hasTrailingComma ? "" : ", ");
+  return calls.map((call) => [call.end - 1, before(call) + JSON.stringify(method)]);
 }

@@ -15,8 +15,11 @@ import { within } from "./syntax.mjs";
  * @returns {[place: number, text: string][]}
  */
 export function convertSecrets(checker, file, complaints) {
-  const namesSecret = (node) => (ts.isStringLiteralLike(node) || ts.isTemplateLiteralToken(node)) && node.text.includes("{{secret:");
-  const takesSecret = (node) => checker.getContextualType(node)?.types?.some((it) => isOurs(it.symbol, "Secret"));
+  const namesSecret = (/** @type {ts.Node} */ node) => (ts.isStringLiteralLike(node) || ts.isTemplateLiteralToken(node)) && node.text.includes("{{secret:");
+  const takesSecret = (/** @type {ts.Expression} */ node) => {
+    const type = checker.getContextualType(node);
+    return type?.isUnion() && type.types.some((it) => isOurs(it.symbol, "Secret"));
+  };
   return within(file, namesSecret, true).flatMap((literal) => {
     if (ts.isStringLiteralLike(literal) && ts.isPropertyAssignment(literal.parent) && takesSecret(literal)) {
       return [[literal.getStart(), "__secretsIn("], [literal.end, ")"]];
