@@ -1,6 +1,9 @@
 // The awaits that `compiler/awaits.mjs` would not see, at which the arms of a transaction would take turns.
 //
-// The one built-in function that awaits is written out here, and so is compiled like any other. Code that is made from text cannot await.
+// The one built-in function that awaits is written out here, and so is compiled like any other. Code that is made from text can
+// await only if a workflow makes it, since it then ends with that handler.
+
+import { isWorkflow } from "./transaction.ts";
 
 Array.fromAsync = async function (this: unknown, items: any, map?: Function, owner?: unknown): Promise<any> {
   if (map !== undefined && typeof map !== "function") throw new TypeError("the second argument of `Array.fromAsync` must be a function");
@@ -20,8 +23,8 @@ const AWAITS = /\bawait\b|\basync\b[^]*\byield\b/;
 /** Wraps what runs text as code. `opening` is what it puts before that text. */
 function withoutAwaits<Run extends Function>(run: Run, opening: string): Run {
   function check(texts: unknown[]): any[] {
-    if (AWAITS.test(`${opening} ${texts.filter((it) => typeof it === "string").join(" ")}`)) {
-      throw new SyntaxError("code that is made from text cannot wait: write this function in a source file");
+    if (!isWorkflow && AWAITS.test(`${opening} ${texts.filter((it) => typeof it === "string").join(" ")}`)) {
+      throw new SyntaxError("only a workflow can make code that waits from text: write this function in a source file");
     }
     return texts;
   }
@@ -40,5 +43,3 @@ for (const opening of ["function", "function*", "async function", "async functio
 globalThis.Function = Function.prototype.constructor as FunctionConstructor;
 // oxlint-disable-next-line no-eval -- This only wraps it.
 globalThis.eval = withoutAwaits(globalThis.eval, "");
-
-export {};
