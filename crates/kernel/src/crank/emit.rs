@@ -28,8 +28,10 @@ pub(crate) fn emit(
     effects.undos.note_event();
     let emitter = Address { id: home_id(emitter.id), ..emitter };
     effects.events.add(delivery.position, emitter, (topic, data), recipients);
-    if effects.life.has_destroyed() {
+    // Another handler's end lies before this one's savepoint, and nothing may move across that.
+    if let Some(end) = effects.own_end.as_mut().filter(|it| **it + 2 == effects.events.len()) {
         effects.events.keep_end_last();
+        *end += 1;
     }
     Ok(BYTE_FUEL * (recipients.len().saturating_sub(1) * data.len()) as u64)
 }

@@ -362,7 +362,9 @@ impl<'a> Writer<'a, '_> {
         for map in maps.into_iter().filter(|map| !is_escrows(map)) {
             check_new_map(self.lens(), map, converted)?;
         }
-        let events = (&mut self.crank.work.effects.events, self.crank.id.position);
+        let effects = &mut self.crank.work.effects;
+        effects.own_end = Some(effects.events.len());
+        let events = (&mut effects.events, self.crank.id.position);
         let end_fuel = LastState::emit(self.crank.state, (self.actor, self.name), events)?;
         Ok(end_fuel + self.remove_all()?)
     }

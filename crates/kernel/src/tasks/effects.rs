@@ -48,6 +48,8 @@ pub(crate) struct Effects {
     pub draws: u64,
     pub access: Access,
     pub life: CrankLife,
+    /// The place among `events` of the end that this handler's own `destroy` has added.
+    pub own_end: Option<usize>,
     /// Nothing unless it has looked at a condition.
     pub conditions: Option<Box<CrankConditions>>,
 }
@@ -90,6 +92,7 @@ impl Effects {
             draws,
             access,
             life,
+            own_end,
             conditions
         );
     }
@@ -114,7 +117,7 @@ impl Effects {
         self.fetches.clear();
         self.access = Access::default();
         self.life = CrankLife::default();
-        self.conditions = None;
+        (self.conditions, self.own_end) = (None, None);
         self.offspring = Offspring::default();
         self.calls.clear();
         self.undos = CrankUndos::default();

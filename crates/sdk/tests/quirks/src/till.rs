@@ -130,6 +130,18 @@ impl Till {
     }
 
     #[public]
+    async fn close_and_call_back(ctx: Context<Self>) -> bool {
+        ctx.destroy();
+        ctx.me().emit_and_fail().await.is_ok()
+    }
+
+    #[internal]
+    fn emit_and_fail(ctx: Context<Self>) -> Result<()> {
+        ctx.emit("tried", &());
+        bail!("no")
+    }
+
+    #[public]
     async fn misread(ctx: Context<Self>) -> bool {
         ctx.call::<String>("till", "b", "add", &1).await.is_ok()
     }

@@ -106,3 +106,11 @@ fn a_reply_that_does_not_fit_cannot_be_caught_since_its_callee_has_succeeded() {
         assert_eq!(books(cluster), [(0, 0); 2]);
     });
 }
+
+#[test]
+fn a_callee_that_fails_after_its_actor_was_destroyed_leaves_no_event() {
+    Simulation::new().seeds(1).run(|cluster| {
+        assert_eq!(cluster.call("till/a/close_and_call_back", ()).unwrap(), false);
+        assert!(cluster.events().is_empty());
+    });
+}
