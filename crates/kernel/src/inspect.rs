@@ -17,6 +17,7 @@ pub mod views;
 use bytes::Bytes;
 use crank_abi::{Envelope, Manifest, VatId};
 
+use crate::crank::parts::branches::Branches;
 use crate::actors::shape::bare;
 use crate::actors::{ActorName, Place};
 use crate::api::id::InVat;
@@ -163,12 +164,17 @@ impl Kernel {
     fn answer(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
         let state = &self.state;
         Ok(match query {
-            Query::View { principal, actor, view, argument } if view == queued_key::VIEW => {
+            Query::View { principal, actor, view, argument }
+| Query::StoredView { principal, actor, view, argument } if view == queued_key::VIEW => {
                 queued_key::answer(state, (principal, actor.address()), argument, fuel)?
             }
             Query::View { principal, actor, view, argument } => {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
-                state.view(principal, envelope, None, fuel)?
+                state.view(principal, envelope, Branches::new(None), fuel)?
+            }
+            Query::StoredView { principal, actor, view, argument } => {
+                let envelope = Envelope { to: actor.address(), method: view, argument };
+                state.view(principal, envelope, Branches::without_roots(), fuel)?
             }
             Query::Branch { actor, view, argument } => {
                 state.view_branch(Envelope { to: actor.address(), method: view, argument }, fuel)?

@@ -99,22 +99,20 @@ pub enum Freshness {
     },
     /// Between nodes: a linearizable view that needs branches. The leader's door makes it, within this time.
     Combined(Duration),
-    /// Between nodes: the leader answers for a branch, and lets nothing later leave until the fence is lifted.
+    /// Between nodes: the leader answers at once, and runs no further batch until the fence is lifted.
     Fenced {
-        /// The number of the pass that asks, at its door.
-        pass: u64,
-        /// How long the fence may hold anything back.
+        /// The number of the round that asks, at its door.
+        round: u64,
+        /// How long the fence may hold a batch back.
         lease: Duration,
     },
-    /// Between nodes: the leader runs the home's view next, and says at once on which batch.
-    Prompt,
     /// Between nodes: linearizable, but refused by the leader of any other term.
     InTerm(u64),
     /// Between nodes: lifts a fence. It is refused if the fence has fallen, and linearizable otherwise.
     Lift {
-        /// The pass that raised the fence.
-        pass: u64,
-        /// The batch that the branch's answer named.
+        /// The round that raised the fence.
+        round: u64,
+        /// The batch that its answer named.
         at: crate::Position,
     },
 }

@@ -16,7 +16,7 @@
 //!
 //! A leader says so when a call that it has saved runs for long. If its time is then up, the call ends as saved, and not as unknown.
 //!
-//! A view that needs the branches of a split actor goes on as one of the [`CombinedReads`] of the door
+//! A view that needs other kernels goes on as one of the [`CombinedReads`] of the door
 //! beside its kernel's leader.
 
 use std::collections::BTreeSet;
@@ -122,7 +122,7 @@ impl Door {
 
         let operation = match operation {
             Operation::Read(query, Freshness::Linearizable)
-                if self.combined.needs_branches(kernel, &query, cx.now.steady) =>
+                if self.combined.needs_branches(kernel, &query) =>
             {
                 Operation::Read(query, Freshness::Combined(arrival.patience))
             }
@@ -190,11 +190,11 @@ impl Door {
         while let Some((id, reply)) = cx.step_replies.pop_front() {
             self.combined.hear(cx, id, reply);
         }
-        for StepRead { id, kernel, query, freshness, deadline } in self.combined.poll(cx) {
+        for StepRead { id, query, freshness, deadline } in self.combined.poll(cx) {
             let read = Operation::Read(query, freshness);
             let patience = deadline - cx.now.steady;
             let arrival = Arrival { at: cx.now, age: Duration::ZERO, patience };
-            self.begin(cx, (Waiter::Step(id), arrival), kernel, read, false);
+            self.begin(cx, (Waiter::Step(id), arrival), id.kernel, read, false);
         }
     }
 
@@ -261,8 +261,11 @@ impl Door {
                 true
             }
             Response::Holds(_) => true,
-            Response::Unproven(word) => match pending.waiter {
-                Waiter::Step(id) => self.combined.hear_unproven(cx, id, word),
+            Response::Fenced(at, answer) => match pending.waiter {
+                Waiter::Step(id) => {
+                    self.combined.hear_fenced(cx, id, at, answer);
+                    false
+                }
                 Waiter::Client(_) => true,
             },
             Response::TooOld(time) if pending.date.is_none() => {
@@ -414,7 +417,7 @@ impl Pending {
             self.abandon_try();
             let detail = match *self.operation {
                 Operation::Read(_, Freshness::Combined(_)) => {
-                    "the actor is split, and its branches were not read in time; retry later".into()
+                    "the actor's branches, or the kernels of its open transactions, were not read in time; retry later".into()
                 }
                 Operation::Directive(ref it)
                     if matches!(it.command, crank_kernel::Command::Cancel { .. }) =>

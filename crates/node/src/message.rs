@@ -13,7 +13,6 @@ use crate::consensus::{RaftMessage, Verb};
 use crate::date::Date;
 use crate::replica::Carriage;
 use crate::speed::Speed;
-use crate::step::Unproven;
 use crate::way::Detour;
 use crate::{Build, Entry, Freshness, Members, NodeId, Operation, Position, Reply, rejoin};
 
@@ -294,18 +293,19 @@ pub(crate) enum Response {
     TooOld(Time),
     /// The answer to an inquiry: the numbers of the door's earlier tries that will yet be answered, in order.
     Holds(Vec<u64>),
-    /// For a combined read, which shows it to nobody until it has proof.
-    Unproven(Unproven),
+    /// For a combined read: an answer as of the batch behind which its fence stands. That may not have passed the gate, so
+    /// the read shows it to nobody until it has proof.
+    Fenced(Position, crank_kernel::Answer),
 }
 
 impl Message {
     /// Whether it is for a leader's next batch, so that nothing is lost if it is handled only at the next beat.
     pub fn is_input(&self) -> bool {
-        use Freshness::{Fenced, Lift, Prompt};
+        use Freshness::{Fenced, Lift};
         match &self.body {
             _ if self.is_in_transit() => false,
             Body::Forward(Forward { operation, .. }) => {
-                !matches!(**operation, Operation::Read(_, Fenced { .. } | Prompt | Lift { .. }))
+                !matches!(**operation, Operation::Read(_, Fenced { .. } | Lift { .. }))
             }
             body => matches!(body, Body::Stream { .. }),
         }

@@ -93,7 +93,7 @@ impl Node {
                     return self.cx.effects.push(Effect::Reply(ticket, Reply::Refused(problem)));
                 }
                 let here = match (&operation, self.replicas.get(kernel)) {
-                    // An event can tell of a change, so it must heed the leader's fences.
+                    // The leader has the latest events.
                     (Operation::Read(Query::Events(_), _), _) => false,
                     (Operation::Read(_, Freshness::AtLeast(batch)), Some(replica)) => {
                         replica.can_read(&self.cx, *batch)

@@ -27,6 +27,7 @@ fn rests_on_a_token(operation: &Operation) -> bool {
         Operation::Read(query, _) => matches!(
             query,
             Query::View { .. }
+                | Query::StoredView { .. }
                 | Query::Branch { .. }
                 | Query::Combine { .. }
                 | Query::LastGuard { .. }

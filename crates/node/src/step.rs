@@ -1,34 +1,31 @@
-//! The names of the steps of a combined read, and what leaders say to them ahead of their gates.
+//! The names of the steps of a round of combined reads.
 
-use bytes::Bytes;
+use crank_kernel::KernelId;
 
 use crate::Position;
 
-/// One read of one kernel, within a pass.
+/// One read of one kernel.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
-    /// The plain view, beside the branches. It says which branches are needed now, if any.
-    Check,
-    Branch(u32),
-    Combine,
-    /// Lifts a fence, and proves that it was still standing. At the home, it proves that the leader still led. Its answer waits for the fences of others.
-    Lift,
-    /// Lifts a fence that is not needed. Nothing waits for this.
+    /// The view of one of the round's passes, which fences the home. It says which other kernels it needs, if any.
+    Check(usize),
+    /// One of the round's questions for another kernel, which fences that.
+    Branch(usize),
+    /// The view of a pass again, with those kernels' results.
+    Combine(usize),
+    /// Proves that the leader which answered as of this batch still leads. At another kernel it also lifts the fence,
+    /// and proves that it was still standing.
+    Proof(Position),
+    /// Lifts a fence on which nothing rests any more.
     Tidy,
+    /// Asks whether a silent kernel answers again. It raises no fence, and is of no round.
+    Probe,
 }
 
 /// Names a step in its reply.
 #[derive(Debug, Clone, Copy)]
 pub struct StepId {
-    pub pass: u64,
+    pub round: u64,
+    pub kernel: KernelId,
     pub step: Step,
-}
-
-/// A leader's word on a batch that may not have passed its gate. It counts once a [`Step::Lift`] has been answered in the same term.
-#[derive(Debug, Clone, PartialEq, serde::Serialize, serde::Deserialize)]
-pub enum Unproven {
-    /// A branch's result, as of the batch behind which its fence stands. That ends the step.
-    Branch(Position, Bytes),
-    /// The home's view runs on this batch. Its answer follows.
-    Home(Position),
 }

@@ -26,7 +26,7 @@ pub struct Tally {
     pub shared_views: u64,
     /// Reads of split actors that came in here and were answered with their branches.
     pub combined_reads: u64,
-    /// The passes over the branches that were begun for them.
+    /// The rounds of fences that were begun for them.
     pub passes: u64,
 }
 

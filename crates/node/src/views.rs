@@ -60,13 +60,15 @@ pub fn answer(kernel: &Kernel, queries: Vec<Query>) -> Result<Answers, Fault> {
             continue;
         };
         let view = match query {
-            Query::View { principal, actor, view, argument } => {
+            Query::View { principal, actor, view, argument }
+            | Query::StoredView { principal, actor, view, argument } => {
                 Some((actor, view, argument, Some(principal)))
             }
             Query::Branch { actor, view, argument } => Some((actor, view, argument, None)),
             _ => None,
         };
-        let first = view.map_or(place, |view| *firsts.entry(view).or_insert(place));
+        let is_stored = matches!(query, Query::StoredView { .. });
+        let first = view.map_or(place, |view| *firsts.entry((view, is_stored)).or_insert(place));
         let turn = turns.entry(reader).or_default();
         answers.push(match answers.get(first) {
             Some(Some(answer)) if turn.copied_bytes < TURN_COPIED_BYTES => {

@@ -134,6 +134,29 @@ pub enum Query {
     EndedEras,
     /// Was this key, which has no date, used by that batch? This is for when the history up to there is lost.
     PastUse(crate::KeyDigest, crate::BatchIndex),
+    /// The same as [`Query::View`], but it shows only the commits that have reached this kernel, and so asks no transaction's root.
+    StoredView {
+        /// Who reads.
+        principal: String,
+        /// The actor.
+        actor: ActorId,
+        /// The view's name.
+        view: String,
+        /// Its argument, as CBOR.
+        argument: Bytes,
+    },
+}
+
+impl Query {
+    /// The same question, for a reader who asks only for a batch of this kernel.
+    pub fn into_stored(self) -> Self {
+        match self {
+            Self::View { principal, actor, view, argument } => {
+                Self::StoredView { principal, actor, view, argument }
+            }
+            other => other,
+        }
+    }
 }
 
 /// The answer to the [`Query`] of the same name.

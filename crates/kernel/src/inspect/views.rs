@@ -26,7 +26,7 @@ impl State {
         &self,
         principal: &str,
         envelope: Envelope<'_>,
-        given: Option<&BranchResults>,
+        mut branches: Branches<'_>,
         fuel: &mut u64,
     ) -> Result<Answer, Fault> {
         let (caller, Envelope { to, method, argument }) = (Caller::Client(principal), envelope);
@@ -36,7 +36,6 @@ impl State {
             Ok(target) => target,
             Err(problem) => return Ok(Answer::Refused(problem)),
         };
-        let mut branches = Branches::new(given);
         match self.overlay(&ActorName::new(target.vat, to), &branches) {
             Ok(overlay) => branches.overlay = overlay,
             Err(halt) => {
@@ -145,7 +144,7 @@ impl State {
                 failed => return Ok(failed),
             }
         }
-        self.view(principal, envelope, Some(&given), fuel)
+        self.view(principal, envelope, Branches::new(Some(&given)), fuel)
     }
 }
 

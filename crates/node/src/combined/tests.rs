@@ -4,7 +4,7 @@ use crank_kernel::{BatchIndex, Time};
 use super::*;
 use crate::message::Body;
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
-use crate::{Combined, Config, Limits, Now, Placement, Shard, Timing};
+use crate::{Combined, Config, Freshness, Limits, Now, Placement, Shard, Timing};
 
 const HOME: KernelId = KernelId(1);
 const TERM: u64 = 4;
@@ -32,72 +32,73 @@ impl Rig {
         Self { cx: Context::new(config, now), reads: CombinedReads::default() }
     }
 
-    /// A rig that remembers what the view wants.
-    fn warm() -> Self {
-        let mut rig = Self::new();
-        rig.join(0);
-        let check = rig.poll_after(0).pop().unwrap();
-        rig.hear(&check, needs(3));
-        let steps = rig.poll_after(0);
-        rig.finish(&steps);
-        assert_eq!(rig.replies().len(), 1);
-        assert!(rig.poll_after(10).is_empty());
-        rig
-    }
-
-    fn join_as(&mut self, principal: &str, operation: u64) {
+    fn join_at(&mut self, firm: &str, operation: u64) {
         let slip = Slip { boot: 1, shard: 0, operation, number: operation };
         let reader = Reader { node: NodeId(1), slip, deadline: self.cx.now.steady + PATIENCE };
-        self.reads.join(&self.cx, read(principal), reader);
+        self.reads.join(&self.cx, read(firm), reader);
     }
 
     fn join(&mut self, operation: u64) {
-        self.join_as("ada", operation);
-    }
-
-    fn needs_branches(&self, principal: &str) -> bool {
-        self.reads.needs_branches(HOME, &read(principal).into(), self.cx.now.steady)
+        self.join_at("a", operation);
     }
 
     fn poll_after(&mut self, ms: u64) -> Vec<StepRead> {
         self.cx.now.steady = self.cx.now.steady + Duration::from_millis(ms);
+        self.cx.now.wall.0 += ms;
         self.reads.tick(self.cx.now.steady);
         self.reads.poll(&mut self.cx)
     }
 
-    /// Says what a leader would, if that is its answer.
+    /// Waits for the next round, and gives its checks.
+    fn next_round(&mut self) -> Vec<StepRead> {
+        let mut polls = (0..5_000).map(|ms| self.poll_after(ms.min(1)));
+        polls.find(|steps| !steps.is_empty()).expect("a round starts")
+    }
+
+    fn answer(&mut self, step: &StepRead, batch: u64, answer: Answer) {
+        assert!(matches!(step.freshness, Freshness::Fenced { .. }));
+        self.reads.hear_fenced(&mut self.cx, step.id, at(batch), answer);
+    }
+
     fn hear(&mut self, step: &StepRead, reply: Reply) {
-        let word = match (step.id.step, reply.clone()) {
-            (_, Reply::Read(Answer::Branch(part), batch)) => {
-                Some(Unproven::Branch(at(batch.0), part))
-            }
-            (Step::Combine, Reply::Read(_, batch)) => Some(Unproven::Home(at(batch.0))),
-            _ => None,
-        };
-        if word.is_none_or(|word| self.reads.hear_unproven(&mut self.cx, step.id, word)) {
-            self.reads.hear(&mut self.cx, step.id, reply);
-        }
+        self.reads.hear(&mut self.cx, step.id, reply);
     }
 
-    /// Answers the check and every branch, and returns the read of the home.
-    fn answer_branches(&mut self, steps: &[StepRead]) -> StepRead {
-        self.hear(&steps[0], needs(3));
-        for step in &steps[1..] {
-            assert!(self.poll_after(0).is_empty(), "the home is read before a branch has answered");
-            self.hear(step, part(&[step.kernel.0 as u8], 10 + u64::from(step.kernel.0)));
+    /// Has the next round's views ask for this, and gives the steps that follow.
+    fn check(&mut self, wanted: &BranchRead) -> Vec<StepRead> {
+        for check in self.next_round() {
+            self.answer(&check, 20, Answer::NeedsBranches(wanted.clone()));
         }
-        self.poll_after(0).pop().unwrap()
-    }
-
-    /// Answers them and the home, and returns the lifts.
-    fn answer_home(&mut self, steps: &[StepRead]) -> Vec<StepRead> {
-        let home = self.answer_branches(steps);
-        self.hear(&home, result(b"sum", 20));
         self.poll_after(0)
     }
 
+    fn answer_branches(&mut self, steps: &[StepRead]) -> Vec<StepRead> {
+        for step in steps {
+            assert!(self.poll_after(0).is_empty(), "it goes on before a branch has answered");
+            let kernel = step.id.kernel.0;
+            self.answer(step, 10 + u64::from(kernel), Answer::Branch(vec![kernel as u8].into()));
+        }
+        self.poll_after(0)
+    }
+
+    /// Answers the proofs, the views' second runs, and the lifts that follow.
     fn finish(&mut self, steps: &[StepRead]) {
-        self.answer_home(steps).iter().for_each(|lift| self.hear(lift, pong()));
+        for step in steps {
+            match step.id.step {
+                Step::Combine(_) => self.answer(step, 20, sum()),
+                _ => self.hear(step, pong()),
+            }
+        }
+        let lifts = self.reads.steps.take_unsent();
+        lifts.iter().for_each(|lift| self.hear(lift, pong()));
+    }
+
+    fn serve(&mut self, wanted: &BranchRead, after_ms: u64) -> Vec<StepRead> {
+        let branches = self.check(wanted);
+        assert!(self.poll_after(after_ms).is_empty());
+        let last = self.answer_branches(&branches);
+        self.finish(&last);
+        branches
     }
 
     fn replies(&mut self) -> Vec<(u64, Reply)> {
@@ -117,8 +118,8 @@ impl Rig {
     }
 }
 
-fn read(principal: &str) -> ViewRead {
-    let (actor, view, principal) = (ActorId::new("firm", "a"), "cash".into(), principal.into());
+fn read(firm: &str) -> ViewRead {
+    let (actor, view, principal) = (ActorId::new("firm", firm), "cash".into(), "ada".into());
     ViewRead { home: HOME, actor, view, principal, argument: Bytes::new() }
 }
 
@@ -126,311 +127,217 @@ fn at(batch: u64) -> Position {
     Position { term: TERM, index: BatchIndex(batch) }
 }
 
-fn wanted(branches: u32) -> BranchRead {
-    BranchRead { branches, view: "part".into(), argument: Bytes::new(), only: None }
+fn branches() -> BranchRead {
+    BranchRead { branches: 3, view: "part".into(), argument: Bytes::new(), only: None }
 }
 
-fn needs(branches: u32) -> Reply {
-    Reply::Read(Answer::NeedsBranches(wanted(branches)), BatchIndex(5))
+fn roots(only: &[u32]) -> BranchRead {
+    BranchRead { argument: Bytes::from_static(b"\xf4"), only: Some(only.to_vec()), ..branches() }
 }
 
-fn result(bytes: &[u8], batch: u64) -> Reply {
-    Reply::Read(Answer::View(Ok(Bytes::copy_from_slice(bytes))), BatchIndex(batch))
-}
-
-fn part(bytes: &[u8], batch: u64) -> Reply {
-    Reply::Read(Answer::Branch(Bytes::copy_from_slice(bytes)), BatchIndex(batch))
+fn sum() -> Answer {
+    Answer::View(Ok("sum".into()))
 }
 
 fn pong() -> Reply {
     Reply::Read(Answer::Pong, BatchIndex(30))
 }
 
-fn conflict() -> Reply {
-    Reply::Refused(Problem::new(Code::Conflict, "a fence"))
+fn refused(code: Code) -> Reply {
+    Reply::Refused(Problem::new(code, "no"))
+}
+
+fn kernels(steps: &[StepRead]) -> Vec<u32> {
+    steps.iter().map(|step| step.id.kernel.0).collect()
 }
 
 /// The kernel and batch of each fence that these steps lift.
 fn lifted(steps: &[StepRead]) -> Vec<(u32, u64)> {
     let fence = |step: &StepRead| match step.freshness {
-        Freshness::Lift { at, .. } => Some((step.kernel.0, at.index.0)),
+        Freshness::Lift { at, .. } => Some((step.id.kernel.0, at.index.0)),
         _ => None,
     };
     steps.iter().filter_map(fence).collect()
 }
 
-fn lease_ms(steps: &[StepRead]) -> u128 {
-    let Freshness::Fenced { lease, .. } = steps[1].freshness else { panic!("it raises no fence") };
+fn lease_ms(step: &StepRead) -> u128 {
+    let Freshness::Fenced { lease, .. } = step.freshness else { panic!("it raises no fence") };
     lease.as_millis()
-}
-
-fn unavailable() -> Reply {
-    Reply::Refused(Problem::new(Code::Unavailable, "no leader"))
 }
 
 #[test]
 fn a_pass_answers_those_who_waited_when_it_began_once_every_fence_is_known_to_have_stood() {
-    let mut rig = Rig::warm();
-    assert!(rig.needs_branches("ada") && !rig.needs_branches("bob"));
+    let mut rig = Rig::new();
     (1..=2).for_each(|reader| rig.join(reader));
-    let steps = rig.poll_after(0);
+    let steps = rig.check(&branches());
     rig.join(3);
+    let last = rig.answer_branches(&steps);
+    let [proofs @ .., view] = &last[..] else { panic!("nothing follows") };
+    assert_eq!(lifted(proofs), [(0, 10), (2, 12)], "these do not wait for the view");
+    assert_eq!((proofs[1].id.kernel, proofs[1].freshness), (HOME, Freshness::InTerm(TERM)));
+    let Query::Combine { branches, .. } = &view.query else { panic!("{:?}", view.query) };
+    assert_eq!(branches.results.concat(), [0, 2]);
 
-    let home = rig.answer_branches(&steps);
-    let Query::Combine { branches, .. } = &home.query else { panic!("{:?}", home.query) };
-    assert_eq!((home.kernel, branches.results.concat()), (HOME, vec![0, 2]));
-    assert_eq!(home.freshness, Freshness::Prompt);
-    rig.hear(&home, result(b"sum", 20));
-    let lifts = rig.poll_after(0);
-    assert_eq!(lifted(&lifts), [(0, 10), (2, 12)]);
-    assert_eq!(
-        (lifts.len(), lifts[2].kernel, lifts[2].freshness),
-        (3, HOME, Freshness::InTerm(TERM))
-    );
-    for lift in &lifts {
+    rig.answer(view, 20, sum());
+    assert_eq!(lifted(&rig.poll_after(0)), [(1, 20)]);
+    for proof in proofs {
         assert_eq!(rig.replies(), []);
-        rig.hear(lift, pong());
+        rig.hear(proof, pong());
     }
     let branches = [10, 20, 12].map(BatchIndex).into();
     let combined = Combined { result: Ok("sum".into()), batch: BatchIndex(20), branches };
     assert_eq!(rig.replies(), [1, 2].map(|reader| (reader, Reply::Combined(combined.clone()))));
-}
-
-#[test]
-fn fences_wait_neither_for_the_check_nor_for_the_homes_answer_which_must_be_of_the_batch_named() {
-    for (batch, answers) in [(20, 1), (21, 0)] {
-        let mut rig = Rig::warm();
-        rig.join(1);
-        let steps = rig.poll_after(0);
-        steps[1..].iter().for_each(|step| rig.hear(step, part(b"0", 9)));
-        let home = rig.poll_after(0).pop().unwrap();
-        assert!(rig.reads.hear_unproven(&mut rig.cx, home.id, Unproven::Home(at(20))));
-        let lifts = rig.poll_after(0);
-        assert_eq!(lifted(&lifts), [(0, 9), (2, 9)]);
-
-        rig.hear(&steps[0], needs(3));
-        lifts.iter().for_each(|lift| rig.hear(lift, pong()));
-        assert_eq!(rig.replies(), []);
-        rig.hear(&home, result(b"sum", batch));
-        assert_eq!(rig.replies().len(), answers);
-        assert_eq!(rig.poll_after(10).is_empty(), answers == 1);
-    }
+    assert!(rig.reads.needs_branches(HOME, &read("a").into()));
+    assert!(!rig.reads.needs_branches(HOME, &read("b").into()));
 }
 
 #[test]
 fn a_fence_that_fell_costs_another_pass_with_a_longer_lease() {
-    let mut rig = Rig::warm();
-    rig.join(1);
-    let steps = rig.poll_after(0);
-    assert_eq!(lease_ms(&steps), 25);
-    rig.poll_after(70);
-    let lifts = rig.answer_home(&steps);
-    rig.hear(&lifts[0], conflict());
-    rig.hear(&lifts[1], pong());
-    assert_eq!(rig.replies(), []);
-
-    let steps = rig.poll_after(100);
-    assert_eq!(lease_ms(&steps), 140);
-    rig.finish(&steps);
-    assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]));
+    for fallen in 0..4 {
+        let mut rig = Rig::new();
+        rig.join(1);
+        let steps = rig.check(&branches());
+        assert_eq!(lease_ms(&steps[0]), 50);
+        let mut last = rig.answer_branches(&steps);
+        match last.remove(fallen) {
+            view if fallen == 3 => rig.answer(&view, 21, sum()),
+            proof => rig.hear(&proof, refused(Code::Conflict)),
+        }
+        rig.finish(&last);
+        assert_eq!(rig.replies(), []);
+        assert_eq!(lease_ms(&rig.serve(&branches(), 0)[0]), 100);
+        assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]));
+    }
 }
 
 #[test]
-fn the_passes_of_an_actor_start_together_and_leave_the_kernels_a_rest() {
-    let mut rig = Rig::warm();
+fn a_view_that_needs_no_other_kernel_is_answered_once_the_homes_leader_is_proven() {
+    let mut rig = Rig::new();
     rig.join(1);
+    let check = rig.next_round();
+    rig.answer(&check[0], 7, sum());
     let steps = rig.poll_after(0);
-    rig.join(2);
-    rig.join_as("bob", 3);
-    assert!(rig.poll_after(10).is_empty());
+    assert_eq!((kernels(&steps), rig.replies()), (vec![1, 1], vec![]));
     rig.finish(&steps);
-    assert!(rig.poll_after(19).is_empty());
-    // The view has yet to say what it wants for the second principal.
-    assert_eq!(rig.poll_after(1).len(), 3 + 1);
+    assert_eq!(rig.replies(), [(1, Reply::Read(sum(), BatchIndex(7)))]);
+}
+
+#[test]
+fn a_round_asks_each_root_once_however_many_actors_are_read() {
+    let mut rig = Rig::new();
+    (0..500).for_each(|reader| rig.join_at(&format!("f{reader}"), reader));
+    assert_eq!(kernels(&rig.serve(&roots(&[0, 2]), 0)), [0, 2]);
+    assert_eq!((rig.replies().len(), rig.cx.tally.passes), (500, 1));
+    assert!(rig.reads.rounds.is_empty());
+}
+
+#[test]
+fn rounds_that_follow_each_other_start_on_the_clocks_beat_and_leave_the_kernels_a_rest() {
+    let mut rig = Rig::new();
+    rig.poll_after(1_003);
+    let mut end_ms = |reader| {
+        rig.join(reader);
+        rig.serve(&branches(), 10);
+        rig.cx.now.wall.0
+    };
+    assert_eq!([1, 2, 3].map(&mut end_ms), [1_003 + 10, 1_024 + 10, 1_056 + 10]);
 }
 
 #[test]
 fn a_view_that_asks_for_one_asset_and_then_for_all_is_answered() {
-    let of = |argument| BranchRead { argument: Bytes::from_static(argument), ..wanted(3) };
-    let asks = |argument| Reply::Read(Answer::NeedsBranches(of(argument)), BatchIndex(5));
-    let mut rig = Rig::warm();
+    let all = BranchRead { argument: Bytes::from_static(b"\xf6"), ..branches() };
+    let mut rig = Rig::new();
     rig.join(1);
-    let steps = rig.poll_after(0);
-    let home = rig.answer_branches(&steps);
-    rig.hear(&home, asks(b"\xf6"));
-    assert_eq!(lifted(&rig.poll_after(0)).len(), 2);
+    let steps = rig.check(&branches());
+    let mut last = rig.answer_branches(&steps);
+    rig.answer(&last.pop().unwrap(), 20, Answer::NeedsBranches(all.clone()));
+    rig.finish(&last);
 
     // The check knows nothing of that, and asks for the first asset again.
-    let steps = rig.poll_after(10);
-    let home = rig.answer_branches(&steps);
-    let Query::Combine { branches, .. } = &home.query else { panic!("{:?}", home.query) };
-    assert_eq!(branches.read, of(b"\xf6"));
+    let steps = rig.check(&branches());
+    let view = rig.answer_branches(&steps).pop().unwrap();
+    let Query::Combine { branches, .. } = &view.query else { panic!("{:?}", view.query) };
+    assert_eq!(branches.read, all);
 }
 
 #[test]
-fn a_view_that_keeps_asking_again_is_read_until_the_deadline() {
-    let mut rig = Rig::warm();
-    rig.join(1);
-    for _ in 0..49 {
-        let steps = rig.poll_after(100);
-        let home = rig.answer_branches(&steps);
-        rig.hear(&home, needs(3));
-        assert_eq!(lifted(&rig.poll_after(0)).len(), 2);
+fn a_silent_kernel_delays_other_reads_once_and_those_that_need_it_fence_no_other() {
+    let mut rig = Rig::new();
+    rig.join_at("a", 1);
+    rig.join_at("b", 2);
+    for (check, wanted) in rig.next_round().iter().zip([roots(&[0]), roots(&[0, 2])]) {
+        rig.answer(check, 20, Answer::NeedsBranches(wanted));
     }
-    assert!(rig.poll_after(100).is_empty());
-    rig.poll_after(1_000);
-    assert!(rig.reads.actors.is_empty() && rig.reads.readers + rig.reads.held_bytes == 0);
-    assert_eq!(rig.replies(), []);
-}
-
-#[test]
-fn a_merged_actor_is_answered_although_a_kernel_is_down() {
-    let mut rig = Rig::warm();
-    rig.join(1);
     let steps = rig.poll_after(0);
-    rig.hear(&steps[2], unavailable());
-    rig.hear(&steps[0], result(b"whole", 7));
-    assert_eq!(rig.replies(), [(1, result(b"whole", 7))]);
-    assert!(!rig.needs_branches("ada"));
-    // A fence that comes too late for its pass is lifted all the same.
-    rig.hear(&steps[1], part(b"0", 9));
-    assert_eq!(lifted(&rig.poll_after(0)), [(0, 9)]);
+    assert!(rig.answer_branches(&steps[..1]).is_empty());
+    let mut last = rig.poll_after(25);
+    let probe = last.pop().unwrap();
+    assert_eq!((probe.id.kernel.0, probe.freshness), (2, Freshness::Linearizable));
+    rig.finish(&last);
+    assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]));
+
+    rig.join_at("c", 3);
+    let lift = rig.check(&branches());
+    assert_eq!((kernels(&lift), lifted(&lift)), (vec![1], vec![(1, 20)]));
+    assert!(rig.poll_after(1_000).is_empty());
+    rig.hear(&probe, refused(Code::Unavailable));
+    assert_eq!(rig.refusals(), [2, 3].map(|reader| (reader, Code::Unavailable)));
+
+    rig.join(4);
+    assert_eq!(lease_ms(&rig.serve(&roots(&[0]), 0)[0]), 50, "an outage lengthens no lease");
 }
 
 #[test]
-fn a_check_that_answers_last_still_says_whether_the_actor_is_whole() {
-    for is_whole in [true, false] {
-        let mut rig = Rig::warm();
-        rig.join(1);
-        let steps = rig.poll_after(0);
-        steps[1..].iter().for_each(|step| rig.hear(step, part(b"0", 9)));
-        let home = rig.poll_after(0).pop().unwrap();
-        rig.hear(&home, result(b"sum", 20));
-        rig.poll_after(0).iter().for_each(|lift| rig.hear(lift, pong()));
-        assert_eq!(rig.replies(), []);
-
-        rig.hear(&steps[0], if is_whole { result(b"sum", 20) } else { needs(3) });
-        let [(_, reply)] = rig.replies().try_into().unwrap();
-        assert_eq!(matches!(reply, Reply::Combined(_)), !is_whole);
-    }
-}
-
-#[test]
-fn a_branch_that_has_merged_is_not_waited_for() {
-    let mut rig = Rig::warm();
+fn a_late_answer_has_its_fence_lifted_and_the_next_round_waits_longer() {
+    let mut rig = Rig::new();
     rig.join(1);
-    let steps = rig.poll_after(0);
-    rig.hear(&steps[2], unavailable());
-    rig.hear(&steps[1], part(b"0", 1));
-    rig.hear(&steps[0], needs(1));
-    assert!(matches!(rig.poll_after(0)[..], [StepRead { query: Query::Combine { .. }, .. }]));
+    let steps = rig.check(&roots(&[2]));
+    assert_eq!(lifted(&rig.poll_after(40)), [(1, 20)]);
+    rig.answer(&steps[0], 9, Answer::Branch(Bytes::new()));
+    assert_eq!(lifted(&rig.poll_after(0)), [(2, 9)]);
+    rig.serve(&roots(&[2]), 40);
+    assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]));
 }
 
 #[test]
-fn the_failure_of_one_branch_ends_the_read_and_lifts_the_other_fences_at_once() {
+fn the_failure_of_one_branch_ends_the_read_and_lifts_the_other_fences() {
     let failure = Failure::new(FailureKind::Trap, "oh");
-    let failed = Reply::Read(Answer::View(Err(failure.clone())), BatchIndex(9));
-    let combined = Combined { result: Err(failure), batch: BatchIndex(5), branches: [].into() };
-    for (reply, expected) in [
-        (failed, Some(Reply::Combined(combined))),
-        (unavailable(), Some(unavailable())),
-        (conflict(), None),
-    ] {
-        let mut rig = Rig::warm();
-        rig.join(1);
-        let steps = rig.poll_after(0);
-        rig.hear(&steps[0], needs(3));
-        rig.hear(&steps[1], part(b"0", 8));
-        rig.hear(&steps[2], reply);
-        assert_eq!(rig.replies().pop(), expected.map(|reply| (1, reply)));
-        assert_eq!(lifted(&rig.poll_after(0)), [(0, 8)]);
-    }
-}
-
-#[test]
-fn a_pass_that_is_stuck_is_not_added_to_and_lengthens_no_lease() {
-    let mut rig = Rig::warm();
+    let mut rig = Rig::new();
     rig.join(1);
-    let steps = rig.poll_after(0);
-    rig.join(2);
-    assert!(rig.poll_after(900).is_empty() && !rig.needs_branches("ada"));
-    rig.hear(&steps[0], unavailable());
-    assert_eq!(lease_ms(&rig.poll_after(100)), 25);
-}
-
-#[test]
-fn passes_start_further_apart_while_their_results_are_large() {
-    let mut rig = Rig::warm();
-    let mut wait_ms = |bytes| {
-        rig.join(1);
-        let (waited_ms, steps) =
-            (1..).map(|ms| (ms, rig.poll_after(1))).find(|(_, steps)| !steps.is_empty()).unwrap();
-        rig.hear(&steps[0], needs(3));
-        steps[1..].iter().for_each(|step| rig.hear(step, part(&vec![0; bytes], 1)));
-        let home = rig.poll_after(0).pop().unwrap();
-        rig.hear(&home, result(b"sum", 2));
-        rig.poll_after(0).iter().for_each(|lift| rig.hear(lift, pong()));
-        waited_ms
-    };
-    assert_eq!([1_500_000, 1_500_000, 10, 10].map(&mut wait_ms), [1, 48, 48, 1]);
+    let steps = rig.check(&branches());
+    rig.answer(&steps[1], 9, Answer::View(Err(failure.clone())));
+    let last = rig.answer_branches(&steps[..1]);
+    assert_eq!(lifted(&last), [(0, 10), (1, 20), (2, 9)]);
+    rig.finish(&last);
+    let combined = Combined { result: Err(failure), batch: BatchIndex(20), branches: [].into() };
+    assert_eq!(rig.replies(), [(1, Reply::Combined(combined))]);
 }
 
 #[test]
 fn results_and_steps_have_limits() {
-    let mut rig = Rig::warm();
+    let mut rig = Rig::new();
     rig.join(1);
-    let (steps, half) = (rig.poll_after(0), vec![0; BRANCH_RESULTS_BYTES_MAX / 2 + 1]);
-    rig.hear(&steps[1], part(&half, 1));
-    rig.hear(&steps[2], part(&half, 1));
-    assert_eq!((rig.refusals(), rig.reads.held_bytes), (vec![(1, Code::TooLarge)], 0));
+    for step in rig.check(&branches()) {
+        rig.answer(&step, 1, Answer::Branch(vec![0; BRANCH_RESULTS_BYTES_MAX / 2 + 1].into()));
+    }
+    assert_eq!(rig.refusals(), [(1, Code::TooLarge)]);
 
-    // That pass's check and lifts still take room at the door.
-    assert_eq!(lifted(&rig.poll_after(0)).len(), 2);
+    // That round's lifts still take room at the door.
+    assert_eq!(lifted(&rig.poll_after(0)).len(), 3);
     rig.cx.config.limits.operations = 8;
     rig.join(2);
     assert!(rig.poll_after(500).is_empty());
     assert_eq!(rig.refusals(), [(2, Code::Overloaded)]);
 }
 
-fn needs_roots(roots: &[u32]) -> Reply {
-    let only = Some(roots.to_vec());
-    Reply::Read(Answer::NeedsBranches(BranchRead { only, ..wanted(6) }), BatchIndex(5))
-}
-
-#[test]
-fn a_view_waits_a_little_for_a_few_open_parts_before_it_fences_their_roots() {
-    let checks_alone = |roots: &[u32]| {
-        let mut rig = Rig::new();
-        rig.join(0);
-        let check_alone = |_: &u32| match &rig.poll_after(1)[..] {
-            [check] => {
-                rig.hear(check, needs_roots(roots));
-                true
-            }
-            _ => false,
-        };
-        (0..100).take_while(check_alone).count()
-    };
-    assert_eq!([&[0, 2][..], &[0, 2, 3, 4]].map(checks_alone), [5, 1]);
-
-    let mut rig = Rig::new();
-    rig.join(0);
-    for reply in [needs_roots(&[2]), result(b"plain", 6)] {
-        let [check] = &rig.poll_after(1)[..] else { panic!("a root is asked") };
-        rig.hear(check, reply);
-    }
-    assert_eq!(rig.replies(), [(0, result(b"plain", 6))]);
-}
-
 #[test]
 fn a_pass_that_is_refused_for_load_is_made_again_ever_later_and_then_given_up() {
-    let (mut rig, mut starts_ms) = (Rig::warm(), Vec::new());
+    let (mut rig, mut starts_ms) = (Rig::new(), Vec::new());
     rig.join(1);
     for ms in 0..1_000 {
-        if let [check, branches @ ..] = &rig.poll_after(1)[..] {
+        for check in rig.poll_after(1) {
             starts_ms.push(ms);
-            rig.hear(check, needs(3));
-            branches.iter().for_each(|branch| rig.hear(branch, overloaded()));
+            rig.hear(&check, overloaded());
         }
     }
     assert_eq!(starts_ms, [0, 40, 120, 280, 600]);

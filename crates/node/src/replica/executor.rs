@@ -21,9 +21,7 @@ const SCRUB_WORTH_A_RUN: usize = 8 * SCRUB_EACH_SECOND;
 /// Who wants a query's answer.
 pub enum Asker {
     Client(Origin),
-    /// A combined read, for its home's view.
-    Step(Origin),
-    /// A combined read, for a branch's view.
+    /// A combined read.
     Fence(Origin, Box<Wish>),
     /// The leadership in this term, for its streams and its calls to the outside.
     Streams {
@@ -35,7 +33,7 @@ impl Asker {
     /// Whether its door has stopped waiting for this try.
     fn has_expired(&self, now: Instant) -> bool {
         match self {
-            Self::Client(origin) | Self::Step(origin) | Self::Fence(origin, _) => {
+            Self::Client(origin) | Self::Fence(origin, _) => {
                 origin.until < now
             }
             Self::Streams { .. } => false,
@@ -140,16 +138,6 @@ impl Executor {
     /// Queues a query, to be asked once the kernel has run the given batch.
     pub fn ask(&mut self, at_least: BatchIndex, query: Query, asker: Asker) {
         self.queries.push((at_least, query, asker));
-    }
-
-    /// The same, ahead of all others.
-    pub fn ask_first(&mut self, at_least: BatchIndex, query: Query, asker: Asker) {
-        self.queries.insert(0, (at_least, query, asker));
-    }
-
-    /// Who has asked the first query of the present run. That one is never put off.
-    pub fn first_asker(&self) -> Option<&Asker> {
-        if let Seat::Lent(askers) = &self.seat { askers.first() } else { None }
     }
 
     pub fn queries(&self) -> usize {

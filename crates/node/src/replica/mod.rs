@@ -501,6 +501,8 @@ impl Replica {
         }
         self.executor.end_rests(cx.now.steady);
         let unrun = self.consensus.last().index.0.saturating_sub(self.gate.ran().0);
+        let is_fenced =
+            unrun > 0 && self.role.lead_mut().is_some_and(|it| !it.fences.let_run(cx.now.steady));
         let may_wait = self.executor.is_idle() && self.is_on_standby();
         let unrun = if may_wait { unrun } else { 0 };
         let pace = self.role.following_mut().map(|following| &mut following.pace);
@@ -508,7 +510,7 @@ impl Replica {
         if waits || !self.executor.is_idle() {
             return;
         }
-        let most = match self.keeper.is_backed_up() {
+        let most = match is_fenced || self.keeper.is_backed_up() {
             true => 0,
             false if self.role.is_leader() && !self.is_behind() => BATCHES_A_LEADERS_RUN,
             false => BATCHES_A_FOLLOWERS_RUN,
@@ -524,12 +526,6 @@ impl Replica {
             entries.inspect(|entry| self.started = entry.position).map(|entry| entry.batch.clone());
         let is_indexed = cx.config.placement.is_indexed_by(self.id, cx.config.me);
         let run = self.executor.lend(self.id, batches.collect(), self.role.is_leader(), is_indexed);
-        if let Some(run) = run {
-            if let Some(&Asker::Step(origin)) = self.executor.first_asker() {
-                let batch = BatchIndex(self.gate.ran().0 + run.batches.len() as u64);
-                self.name_homes_batch(cx, origin, batch);
-            }
-            cx.effects.push(Effect::Run(run));
-        }
+        cx.effects.extend(run.map(Effect::Run));
     }
 }

@@ -94,7 +94,7 @@ impl Replica {
                     && !self.has_too_many_reads(cx, &query) =>
             {
                 let batch = if self.can_read_alone(cx, batch) { self.pin(cx) } else { batch };
-                return self.executor.ask(batch, query, Asker::Client(origin));
+                return self.executor.ask(batch, query.into_stored(), Asker::Client(origin));
             }
             (Some(term), _)
                 if term == self.register.term && !may_overtake && !self.register.is_new(origin) =>
@@ -150,22 +150,22 @@ impl Replica {
         cx: &mut Context,
         origin: Origin,
         answer: Answer,
-        batch: BatchIndex,
+        wrap: impl FnOnce(Answer) -> Response,
     ) {
         let me = cx.config.me;
-        let reply = if origin.node == me || encoded_bytes(&answer) <= ANSWER_BYTES_MAX {
-            Reply::Read(answer, batch)
+        let response = if origin.node == me || encoded_bytes(&answer) <= ANSWER_BYTES_MAX {
+            wrap(answer)
         } else {
             let detail = format!("the answer is too large to pass between nodes; ask node {me}");
-            Reply::Refused(Problem::new(Code::TooLarge, detail))
+            Response::Reply(Reply::Refused(Problem::new(Code::TooLarge, detail)))
         };
-        self.respond(cx, origin, Response::Reply(reply));
+        self.respond(cx, origin, response);
     }
 
     /// Tells clients that their queries will not be answered here.
     pub(super) fn disappoint(&self, cx: &mut Context, askers: Vec<Asker>) {
         for asker in askers {
-            if let Asker::Client(origin) | Asker::Step(origin) | Asker::Fence(origin, _) = asker {
+            if let Asker::Client(origin) | Asker::Fence(origin, _) = asker {
                 self.respond(cx, origin, Response::LostTrack);
             }
         }
@@ -228,20 +228,14 @@ impl Replica {
                 lead.intake.hold_for(hold, since, &cx.config.limits);
                 lead.reads.push(query, origin);
             }
-            Operation::Read(
-                ref query @ Query::Branch { ref actor, .. },
-                Freshness::Fenced { pass, lease },
-            ) => {
+            Operation::Read(query, Freshness::Fenced { round, lease }) => {
                 if lead.fences.need_rest(since) {
                     return Err(self.overloaded(cx, Overload::Sender));
                 }
                 let lease = lease.min(cx.config.timing.longest_lease());
-                let wish = Wish { reader: Reader::new(origin, pass), actor: actor.clone(), lease };
-                // The lift will prove that it still leads.
-                self.executor.ask(lead.first, query.clone(), Asker::Fence(origin, Box::new(wish)));
-            }
-            Operation::Read(query @ Query::Combine { .. }, Freshness::Prompt) => {
-                self.executor.ask_first(lead.first, query, Asker::Step(origin))
+                let wish = Wish { reader: Reader::new(origin, round), lease };
+                // A later step will prove that it still leads.
+                self.executor.ask(lead.first, query, Asker::Fence(origin, Box::new(wish)));
             }
             Operation::Read(query, Freshness::InTerm(term)) => {
                 if term != lead.term {
@@ -249,20 +243,17 @@ impl Replica {
                 }
                 lead.reads.push(query, origin);
             }
-            Operation::Read(query, Freshness::Lift { pass, at }) => {
-                if at.term != lead.term || !lead.fences.lift(Reader::new(origin, pass), at.index) {
+            Operation::Read(query, Freshness::Lift { round, at }) => {
+                if at.term != lead.term || !lead.fences.lift(Reader::new(origin, round), at.index) {
                     return Err(Problem::new(Code::Conflict, "the fence has fallen"));
                 }
                 lead.reads.push(query, origin);
             }
-            Operation::Read(
-                _,
-                Freshness::Fenced { .. } | Freshness::Prompt | Freshness::Combined(_),
-            ) => {
+            Operation::Read(_, Freshness::Combined(_)) => {
                 return Err(Problem::new(Code::BadArgument, "that query cannot be read so"));
             }
             Operation::Read(query, Freshness::AtLeast(batch)) if batch <= last => {
-                self.executor.ask(batch, query, Asker::Client(origin));
+                self.executor.ask(batch, query.into_stored(), Asker::Client(origin));
             }
             Operation::Read(query, Freshness::News(seen)) if seen <= last => {
                 self.listen(seen, cx.now.steady + cx.config.timing.listening(), query, origin);
@@ -286,7 +277,7 @@ impl Replica {
         let confirming = self
             .role
             .lead()
-            .map_or(0, |lead| lead.reads.len() + lead.listeners.len() + lead.fences.waiting());
+            .map_or(0, |lead| lead.reads.len() + lead.listeners.len());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
         let limit = cx.config.limits.queued_requests;
         let reader = || Sender::of_view(query).unwrap_or_default();

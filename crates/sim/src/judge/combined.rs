@@ -60,11 +60,10 @@ impl Judge {
     }
 
     /// Checks that all the batches of a read were the latest at one moment, as far as any caller could tell: none was
-    /// cut after a call had been answered from beyond another. Two reads of an actor must also be in one order.
+    /// cut after a call had been answered from beyond another. Any two reads must also be in one order.
     fn audit_moments(&self) {
         let cuts = |&kernel| (kernel, Vec::from_iter(self.true_log(kernel).map(|(at, _)| at)));
         let cuts: BTreeMap<KernelId, Vec<Duration>> = self.dockets.keys().map(cuts).collect();
-        let mut by_actor = BTreeMap::<_, Vec<_>>::new();
         for read in &self.combined_reads {
             let cut = read.batches().map(|(kernel, batch)| cuts[&kernel][batch.0 as usize - 1]);
             let passed = |(kernel, batch)| self.clients.first_confirmed_after(kernel, batch);
@@ -73,21 +72,16 @@ impl Judge {
                 passed.is_none() || cut <= passed,
                 "promise 4: one batch was cut at {cut:?}, and another was past at {passed:?}: {read:?}"
             );
-            if let Query::View { actor, .. } = &read.view {
-                by_actor.entry(actor).or_default().push(read);
-            }
         }
-        for reads in by_actor.values_mut() {
-            reads.retain(|read| !read.answer.branches.is_empty());
-            // One may have left out a kernel that another has read, so each is compared with all the others.
-            for (place, one) in reads.iter().enumerate() {
-                for other in &reads[..place] {
-                    let agree = !(one.is_ahead_of(other) && other.is_ahead_of(one));
-                    assert!(
-                        agree,
-                        "promise 4: two reads disagree on the order of batches: {one:?} and {other:?}"
-                    );
-                }
+        let batches_of = |read| (read, BTreeMap::from_iter(CombinedRead::batches(read)));
+        let reads = Vec::from_iter(self.combined_reads.iter().map(batches_of));
+        // One may have left out a kernel that another has read, so each is compared with all the others.
+        for (place, (one, own)) in reads.iter().enumerate() {
+            for (other, theirs) in &reads[..place] {
+                assert!(
+                    !(is_ahead(own, theirs) && is_ahead(theirs, own)),
+                    "promise 4: two reads disagree on the order of batches: {one:?} and {other:?}"
+                );
             }
         }
     }
@@ -118,13 +112,6 @@ impl CombinedRead {
         self.answer.batches(self.home)
     }
 
-    /// Whether it has a later batch of any kernel that both have read.
-    fn is_ahead_of(&self, other: &Self) -> bool {
-        let mut pairs = self.answer.branches.iter().zip(&*other.answer.branches);
-        self.answer.batch > other.answer.batch
-            || pairs.any(|(own, theirs)| theirs.0 > 0 && own > theirs)
-    }
-
     /// What its pass may have read, which also has the roots of open transactions.
     fn widen(&self, wanted: &BranchRead) -> BranchRead {
         let branches = self.answer.branches.len() as u32;
@@ -142,4 +129,9 @@ impl CombinedRead {
             "promise 4: at {at:?} n{by} answers {view:?} with {answer:?}, but the replays give {expected:?}"
         );
     }
+}
+
+/// Whether one read has a later batch of any kernel that both have read.
+fn is_ahead(own: &BTreeMap<KernelId, BatchIndex>, theirs: &BTreeMap<KernelId, BatchIndex>) -> bool {
+    own.iter().any(|(kernel, own)| theirs.get(kernel).is_some_and(|theirs| own > theirs))
 }

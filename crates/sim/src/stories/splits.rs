@@ -1,6 +1,6 @@
 //! Reads of a split firm, while one client sells a share and buys it back by way of other kernels.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{BatchIndex, Code, KernelId, Key, Query, Request};
 use crank_node::{Freshness, NodeId, Operation, Reply, Ticket, Until};
@@ -20,6 +20,8 @@ struct Floor {
     stage: Stage,
     firm: String,
     buyer: String,
+    /// It sells to the buyer on kernel 2, for 1,000.
+    second_sale: Call,
     trades: [Call; 2],
 }
 
@@ -49,9 +51,12 @@ impl Floor {
             must(&contract, "open", json!({"buyer": buyer, "seller": seller, "symbol": "ACME"}));
             call(&contract, "settle", json!({"qty": 1, "price": 100}))
         });
+        let contract = format!("contract/{seller}:second");
+        must(&contract, "open", json!({"buyer": buyer, "seller": firm, "symbol": "ACME"}));
+        let second_sale = call(&contract, "settle", json!({"qty": 1, "price": 1_000}));
         must(&format!("firm/{firm}"), "split", Value::Null);
         stage.wait(ms(500));
-        Self { stage, firm: format!("firm/{firm}"), buyer: format!("firm/{buyer}"), trades }
+        Self { stage, firm: format!("firm/{firm}"), buyer: format!("firm/{buyer}"), second_sale, trades }
     }
 
     fn leader(&self, kernel: u32) -> NodeId {
@@ -122,6 +127,79 @@ impl Floor {
             }
         }
     }
+}
+
+/// The firm's read comes early to kernel 1 and late to kernel 2, and the buyer's the other way round. Two sales fall in between.
+#[test]
+fn reads_of_two_firms_do_not_show_two_sales_in_opposite_orders() {
+    let mut floor = Floor::open(Shape::new(3, 3, 1));
+    let split = call(&floor.buyer, "split", Value::Null);
+    assert!(floor.stage.call(Node(NodeId(1)), split, None).ends_with("done"));
+    let nodes = [0, 1, 2].map(|kernel| floor.leader(kernel));
+    let slow = [(nodes[0], nodes[2]), (nodes[1], nodes[0])];
+    floor.stage.world.network.delays.extend(slow.map(|link| (link, ms(8))));
+    let mut seen = BTreeSet::new();
+    for turn in 0..30 {
+        floor.stage.wait(ms(500));
+        let (stage, before) = (&mut floor.stage, 1_100 * turn as i64);
+        let reads = [(&floor.firm, 0), (&floor.buyer, 1)].map(|(firm, kernel)| {
+            let read = Operation::Read(call(firm, "cash", Value::Null).view(), Freshness::Linearizable);
+            stage.world.ask(nodes[kernel], KernelId(kernel as u32), read, PATIENCE).unwrap()
+        });
+        let mut answers = BTreeMap::new();
+        let sales_at = stage.world.now() + ms(turn % 10);
+        while let Some((ticket, reply)) = stage.world.advance(sales_at) {
+            answers.insert(ticket, spell(reply.unwrap(), None));
+        }
+        for (sale, kernel) in [(floor.trades[0].clone(), 1), (floor.second_sale.clone(), 2)] {
+            let sale = stage.operation(sale, None);
+            stage.world.ask(nodes[kernel], KernelId(kernel as u32), sale, PATIENCE).unwrap();
+        }
+        while answers.len() < 4 {
+            answers.extend([floor.next_answer()]);
+        }
+        let [gained, lost] = reads.map(|it| (answers[&it].parse::<i64>().unwrap() - 1_000_000).abs() - before);
+        assert!(gained + lost != 1_100 || gained * lost == 0, "one gains {gained}, and the other loses {lost}");
+        seen.extend([gained, lost]);
+    }
+    assert!(seen.contains(&100) || seen.contains(&1_000), "no read came between the sales: {seen:?}");
+    floor.stage.world.audit();
+}
+
+#[test]
+fn a_read_of_a_whole_firm_needs_only_the_roots_of_its_open_parts_and_none_with_a_least_batch() {
+    let mut floor = Floor::open(Shape::new(4, 4, 1));
+    let merge = call(&floor.firm, "merge", Value::Null);
+    assert!(floor.stage.call(Node(NodeId(1)), merge, None).ends_with("done"));
+    let [home, root, bystander] = [0, 2, 3].map(|kernel| floor.leader(kernel));
+    floor.stage.world.stop(bystander, Death::Killed);
+    // Parts of kernels 1 and 2 come and go while the firm is read.
+    let (mut read, mut turn) = (floor.read(home), 0);
+    floor.trade(turn);
+    while turn < 100 {
+        let (ticket, answer) = floor.next_answer();
+        if ticket == read {
+            assert!(CASH.contains(&&*answer), "the cash is {answer}");
+            read = floor.read(home);
+        } else {
+            turn += 1;
+            floor.trade(turn);
+        }
+    }
+    (0..2).for_each(|_| _ = floor.next_answer());
+    floor.stage.wait(ms(100));
+
+    let link = [(home, root)].into();
+    floor.stage.world.cut(&link);
+    floor.trade(101);
+    floor.stage.wait(ms(100));
+    let view = call(&floor.firm, "cash", Value::Null).view();
+    let mut read = |freshness| {
+        let ticket = floor.stage.world.ask(home, HOME, Operation::Read(view.clone(), freshness), PATIENCE);
+        std::iter::repeat_with(|| floor.next_answer()).find(|it| Some(it.0) == ticket).unwrap().1
+    };
+    assert_eq!(read(Freshness::AtLeast(BatchIndex(1))), CASH[1]);
+    assert!(read(Freshness::Linearizable).starts_with("refused"));
 }
 
 #[test]

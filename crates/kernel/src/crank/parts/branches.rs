@@ -61,14 +61,21 @@ pub struct BranchResults {
 }
 
 impl BranchRead {
-    /// Whether its results serve for another read too.
-    pub fn covers(&self, other: &Self) -> bool {
-        self.view == other.view
-            && (self.argument == other.argument
-                || self.argument == EVERYTHING
-                || other.argument == NOTHING)
-            && self.branches >= other.branches
-            && (0..other.branches).all(|it| self.needs(it) || !other.needs(it))
+    /// Whether kernels are asked only what they have decided.
+    pub fn is_of_roots(&self) -> bool {
+        self.argument == NOTHING
+    }
+
+    /// What a view wants that asks for this first, and has asked for more in an earlier run. The roots of that time no longer matter.
+    pub fn with(&self, later: Self) -> Self {
+        if later.is_of_roots() {
+            return self.clone();
+        }
+        let is_same = self.is_of_roots() || self.argument == later.argument;
+        let argument = if is_same { later.argument } else { Bytes::from_static(EVERYTHING) };
+        let branches = self.branches.max(later.branches);
+        let only = self.only.as_ref().or(later.only.as_ref()).map(|_| (0..branches).collect());
+        Self { branches, view: later.view, argument, only }
     }
 
     /// Whether that kernel must be read.
@@ -82,6 +89,7 @@ pub(crate) struct Branches<'a> {
     given: Option<&'a BranchResults>,
     wanted: Cell<Option<BranchRead>>,
     was_asked: Cell<bool>,
+    asks_roots: bool,
     pub totals: Totals,
     pub overlay: Overlay,
     decided: OnceCell<BTreeMap<AttemptId, Dropped>>,
@@ -92,7 +100,16 @@ impl<'a> Branches<'a> {
     pub fn new(given: Option<&'a BranchResults>) -> Self {
         let fuel = if given.is_some() { SPLIT_VIEW_FUEL } else { CRANK_FUEL };
         let (wanted, was_asked, totals, overlay, decided) = Default::default();
-        Self { given, wanted, was_asked, totals, overlay, decided, fuel }
+        Self { given, wanted, was_asked, asks_roots: true, totals, overlay, decided, fuel }
+    }
+
+    /// For a view that shows only the commits that have reached this kernel.
+    pub fn without_roots() -> Self {
+        Self { asks_roots: false, ..Self::new(None) }
+    }
+
+    pub fn asks_roots(&self) -> bool {
+        self.asks_roots
     }
 
     /// The most that the run may spend.
@@ -134,43 +151,24 @@ impl<'a> Branches<'a> {
         Halt::violation("other kernels must be read first")
     }
 
-    /// Ends the run, unless these kernels have said what they have decided.
-    pub fn read_roots(
-        &self,
-        state: &State,
-        roots: impl Iterator<Item = KernelId>,
-    ) -> Result<(), Halt> {
-        let roots = BTreeSet::from_iter(roots.filter(|it| *it != state.id).map(|it| it.0));
-        let is_given = |root: &u32| {
-            self.given.is_some_and(|it| it.read.needs(*root) && (*root as usize) < it.results.len())
+    /// Whether these kernels have said what they have decided, as far as that matters.
+    pub fn has_roots(&self, state: &State, mut roots: impl Iterator<Item = KernelId>) -> bool {
+        let is_given = |KernelId(root)| {
+            self.given.is_some_and(|it| it.read.needs(root) && (root as usize) < it.results.len())
         };
-        if roots.iter().all(is_given) {
-            return Ok(());
-        }
-        if self.given.is_some() {
-            // Yet others could have parts here by the next time.
-            return Err(self.read_roots_again(state));
-        }
-        let (branches, argument) = (state.mail.slots.kernels, Bytes::from_static(NOTHING));
-        Err(self.want(BranchRead {
-            branches,
-            view: OWNED.into(),
-            argument,
-            only: Some(roots.into_iter().collect()),
-        }))
+        !self.asks_roots || roots.all(|it| it == state.id || is_given(it))
     }
 
-    /// Ends the run, and has all kernels read.
-    pub fn read_roots_again(&self, state: &State) -> Halt {
-        let argument =
-            self.given.map_or(Bytes::from_static(NOTHING), |it| it.read.argument.clone());
+    /// Ends the run, and has these kernels say what they have decided.
+    pub fn want_roots(&self, state: &State, roots: impl Iterator<Item = KernelId>) -> Halt {
         let branches = state.mail.slots.kernels;
-        self.want(BranchRead {
-            branches,
-            view: OWNED.into(),
-            argument,
-            only: Some((0..branches).collect()),
-        })
+        let (argument, only) = match self.given.filter(|it| !it.read.is_of_roots()) {
+            // The actor is split, and any kernel may have a part at a branch by the next time.
+            Some(given) => (given.read.argument.clone(), BTreeSet::from_iter(0..branches)),
+            None => (NOTHING.into(), roots.filter(|it| *it != state.id).map(|it| it.0).collect()),
+        };
+        let only = Some(only.into_iter().collect());
+        self.want(BranchRead { branches, view: OWNED.into(), argument, only })
     }
 
     /// The commits of this kernel and of those that were read.

@@ -90,7 +90,10 @@ impl<'a> Adder<'a> {
                 sums.add_branch(split, number, &part).ok_or_else(again)?;
             }
             if !open.is_empty() {
-                self.branches.read_roots(self.state, open.iter().map(|it| it.root(self.state)))?;
+                let roots = || open.iter().map(|it| it.root(self.state));
+                if !self.branches.has_roots(self.state, roots()) {
+                    return Err(self.branches.want_roots(self.state, roots()));
+                }
                 let decided = self.branches.decided(self.state)?;
                 open.iter().for_each(|it| it.add_to(&mut sums, decided));
                 *self.overhead += ASK_FUEL * open.len() as u64;

@@ -1,8 +1,8 @@
 //! What a client's read shows of the parts that are open at its actor.
 //!
 //! A part that has voted may be committed at its root, and its client may have the answer. So the read asks those roots, as it
-//! would ask branches: each kernel says which commits it has decided and not had acknowledged, and is then fenced until the home has
-//! been read. The view sees the state of that moment together with exactly those parts. It waits for no transaction, and holds none up.
+//! would ask branches: each kernel says which commits it has decided and not had acknowledged, while it and the home stand still.
+//! The view sees the state of that moment together with exactly those parts. It waits for no transaction.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -178,12 +178,23 @@ impl State {
             .voters(actor, Item::State)
             .chain(self.voters(actor, Item::Escrow).filter(has_locked));
         let (voters, mut overlay) = (Vec::from_iter(voters), Overlay::default());
-        branches.read_roots(self, voters.iter().map(|it| self.mail.slots.owner(it.id().vat)))?;
+        let root = |record: &Record| self.mail.slots.owner(record.id().vat);
+        // The view may go on to its amounts, and must then not have to ask a second time.
+        let ask_roots = || {
+            let all = self.voters(actor, Item::State).chain(self.voters(actor, Item::Escrow));
+            branches.want_roots(self, all.map(root))
+        };
+        if !branches.has_roots(self, voters.iter().copied().map(root)) {
+            return Err(ask_roots());
+        }
         for record in voters {
             let Some(dropped) = branches.decided(self)?.get(&record.terms.id) else { continue };
             if has_locked(&record) {
+                if !branches.asks_roots() {
+                    continue;
+                }
                 // It makes or destroys the actor, so its commit is on the way and nothing else is.
-                return Err(branches.read_roots_again(self));
+                return Err(ask_roots());
             }
             let writes = &record.prepared.writes;
             let end = start_of_dropped(&record.prepared.served, dropped)

@@ -16,7 +16,6 @@ use crate::context::Context;
 use crate::message::{ReleaseNotice, Response, Speech};
 use crate::replica::executor::Asker;
 use crate::replica::fences::Fences;
-use crate::replica::gate::Held;
 use crate::replica::listeners::Listeners;
 use crate::replica::progress::Standstill;
 use crate::replica::reads::Reads;
@@ -44,7 +43,7 @@ pub struct Lead {
     pub intake: Intake,
     pub backlog: Backlog,
     pub reads: Reads,
-    pub fences: Fences<Held>,
+    pub fences: Fences,
     pub listeners: Listeners,
     pub quorum: HashQuorum,
     pub streams: Streams,
@@ -125,7 +124,7 @@ impl Replica {
             intake: Intake::new(&cx.config.limits),
             backlog: Backlog::default(),
             reads: Reads::default(),
-            fences: Fences::new(),
+            fences: Fences::default(),
             listeners: Listeners::new(first),
             quorum: HashQuorum::new(cx.config.me, cx.config.build, &self.members),
             streams: Streams::new(self.id, term),
@@ -173,8 +172,7 @@ impl Replica {
         for origin in lead.intake.into_batched() {
             self.respond(cx, origin, Response::LostTrack);
         }
-        let mut askers = self.executor.drop_queries();
-        askers.extend(lead.fences.into_waiting().filter_map(Held::into_asker));
+        let askers = self.executor.drop_queries();
         self.disappoint(cx, askers);
     }
 
@@ -522,9 +520,7 @@ impl Replica {
         let Some(lead) = self.role.lead_mut() else { return };
         lead.quorum.count_checkpoints(self.keeper.kept(), self.keeper.sealed());
         self.archived = lead.quorum.held(self.keeper.held()).min(self.keeper.kept_batch());
-        // A peer could load a checkpoint that is kept, and show what a fence hides.
-        let agreed = lead.quorum.agreed_among(self.keeper.sealed());
-        if let Some(agreed) = agreed.filter(|it| it.batch <= lead.fences.limit()) {
+        if let Some(agreed) = lead.quorum.agreed_among(self.keeper.sealed()) {
             self.checkpoint_agreed(cx, agreed);
         }
     }
@@ -540,8 +536,7 @@ impl Replica {
         for index in 0..self.peers.len() {
             let peer = self.peers[index];
             let Some(lead) = self.role.lead_mut() else { return };
-            // A follower answers reads of whatever it is told is agreed on.
-            let through = self.gate.released().min(lead.fences.limit());
+            let through = self.gate.released();
             let follower = lead.quorum.follower(peer);
             let welcome = follower.said.eager || spoken_to.contains(&peer);
             if !(roll_call

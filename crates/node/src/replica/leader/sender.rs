@@ -29,6 +29,7 @@ impl Sender {
     pub fn of_view(query: &Query) -> Option<Self> {
         match query {
             Query::View { principal, .. }
+            | Query::StoredView { principal, .. }
             | Query::Combine { principal, .. }
             | Query::LastGuard { principal, .. }
                 if !principal.is_empty() =>
@@ -36,6 +37,7 @@ impl Sender {
                 Some(Self::named(principal))
             }
             Query::View { actor, .. }
+            | Query::StoredView { actor, .. }
             | Query::Combine { actor, .. }
             | Query::LastGuard { actor, .. }
             | Query::Branch { actor, .. } => Some(Self::named((&actor.actor_type, &actor.id))),

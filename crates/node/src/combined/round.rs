@@ -1,0 +1,275 @@
+//! One round: the fences that all waiting reads of one home share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crank_kernel::{ActorId, Answer, BranchRead, Code, KernelId, Query};
+
+use super::pace::Pace;
+use super::pass::{Heard, Outcome, Pass};
+use super::steps::Steps;
+use super::{Reader, ViewRead, overloaded};
+use crate::step::{Step, StepId};
+use crate::{Freshness, Instant, Position};
+
+/// A pass, and those who wait for it.
+pub struct Shared {
+    pub read: Arc<ViewRead>,
+    pub readers: Vec<Reader>,
+    pub pass: Pass,
+}
+
+/// What one kernel is asked: about which actor, and with which argument. A root tells all actors of a home the same, so it is asked about none.
+type Question = (KernelId, Option<ActorId>, Bytes);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// It raises fences.
+    Gathering,
+    /// Only the home's still stands.
+    Combining,
+    /// It has lifted that too.
+    Proving,
+}
+
+pub struct Round {
+    number: u64,
+    home: KernelId,
+    /// The last of the readers' deadlines.
+    deadline: Instant,
+    patience: Duration,
+    /// When it raised its first fence.
+    began: Option<Instant>,
+    phase: Phase,
+    passes: BTreeMap<usize, Shared>,
+    questions: BTreeMap<Question, usize>,
+    answers: Vec<(KernelId, Option<Heard>)>,
+    /// The fences that it has yet to lift.
+    fences: BTreeSet<(KernelId, Position)>,
+    kernels_stopped: usize,
+    /// The steps that this phase waits for, and all that have no reply.
+    awaited: usize,
+    unanswered: usize,
+    bytes: usize,
+    /// Whether the passes that a kernel has refused for load are to be made again.
+    may_retry: bool,
+    is_refused: bool,
+}
+
+impl Round {
+    pub fn start(
+        (number, home): (u64, KernelId),
+        passes: Vec<Shared>,
+        patience: Duration,
+        steps: &mut Steps,
+    ) -> Self {
+        let deadlines = passes.iter().flat_map(|it| &it.readers).map(|reader| reader.deadline);
+        let checks = Vec::from_iter(passes.iter().map(|it| ViewRead::clone(&it.read).into()));
+        let mut round = Self {
+            number,
+            home,
+            deadline: deadlines.max().expect("a round is for somebody"),
+            patience,
+            began: None,
+            phase: Phase::Gathering,
+            passes: passes.into_iter().enumerate().collect(),
+            questions: BTreeMap::new(),
+            answers: Vec::new(),
+            fences: BTreeSet::new(),
+            kernels_stopped: 0,
+            awaited: 0,
+            unanswered: 0,
+            bytes: 0,
+            may_retry: true,
+            is_refused: false,
+        };
+        for (place, check) in checks.into_iter().enumerate() {
+            round.ask(steps, (home, Step::Check(place)), check);
+        }
+        round
+    }
+
+    pub fn home(&self) -> KernelId {
+        self.home
+    }
+
+    /// The size of the results that it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_fencing(&self) -> bool {
+        self.phase != Phase::Proving
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.unanswered == 0
+    }
+
+    pub fn may_retry(&self) -> bool {
+        self.may_retry
+    }
+
+    /// When it stops waiting for answers.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.began.filter(|_| self.phase == Phase::Gathering).map(|began| began + self.patience)
+    }
+
+    /// Notes a fence that a step has raised.
+    pub fn note_fence(&mut self, fence: (KernelId, Position), now: Instant) {
+        self.began.get_or_insert(now);
+        self.fences.insert(fence);
+    }
+
+    /// Takes the reply to a step.
+    pub fn hear(&mut self, id: StepId, heard: Heard, now: Instant, pace: &mut Pace, steps: &mut Steps) {
+        self.unanswered -= 1;
+        self.is_refused |= heard.as_ref().is_err_and(|it| it.code == Code::Overloaded);
+        match (id.step, self.phase) {
+            (Step::Check(place), Phase::Gathering) => {
+                self.awaited -= 1;
+                self.hear_check(place, heard, steps);
+            }
+            (Step::Branch(place), Phase::Gathering) => {
+                self.awaited -= 1;
+                if let Ok((_, Answer::Branch(result))) = &heard {
+                    self.bytes += result.len();
+                }
+                self.answers[place].1 = Some(heard);
+            }
+            (Step::Check(_) | Step::Branch(_), _) if heard.is_ok() => {
+                pace.note_delay(self.patience, self.lasted(now))
+            }
+            (Step::Combine(place), _) => {
+                self.awaited -= 1;
+                if self.passes.get_mut(&place).is_some_and(|it| it.pass.hear_combination(heard)) {
+                    pace.note_delay(self.patience, self.patience);
+                }
+            }
+            (Step::Proof(at), _) => {
+                if heard.as_ref().is_err_and(|it| it.code == Code::Conflict) {
+                    pace.note_delay(self.patience, self.patience);
+                }
+                let passes = self.passes.values_mut();
+                passes.for_each(|it| it.pass.hear_proof((id.kernel, at), heard.is_ok()));
+            }
+            _ => {}
+        }
+        self.advance(now, pace, steps);
+    }
+
+    /// Goes on to the next phase, if this one is over.
+    pub fn advance(&mut self, now: Instant, pace: &mut Pace, steps: &mut Steps) {
+        let is_late = self.deadline().is_some_and(|deadline| deadline <= now);
+        if self.phase == Phase::Gathering && (self.awaited == 0 || is_late) {
+            if self.awaited == 0 {
+                pace.note_answers(self.lasted(now));
+            }
+            self.may_retry = pace.note_refusal(now, self.is_refused);
+            self.combine(steps);
+        }
+        if self.phase == Phase::Combining && self.awaited == 0 {
+            (self.phase, self.bytes) = (Phase::Proving, 0);
+            pace.end_round(now, self.kernels_stopped, self.lasted(now).min(self.lease()));
+        }
+        let (phase, home) = (self.phase, self.home);
+        let is_spare = |(kernel, _): &(KernelId, _)| match phase {
+            Phase::Gathering => false,
+            Phase::Combining => *kernel != home,
+            Phase::Proving => true,
+        };
+        for (kernel, at) in Vec::from_iter(self.fences.extract_if(.., is_spare)) {
+            let lift = Freshness::Lift { round: self.number, at };
+            self.send(steps, (kernel, Step::Tidy), Query::Ping, lift);
+        }
+    }
+
+    /// Gives the passes that have ended. They wait for the end of the gathering, which says whether to try again.
+    pub fn take_ended(&mut self) -> Vec<Shared> {
+        if self.phase == Phase::Gathering {
+            return Vec::new();
+        }
+        self.passes.extract_if(.., |_, it| it.pass.has_ended()).map(|(_, it)| it).collect()
+    }
+
+    /// Asks the kernels that a view wants, as far as no other pass has.
+    fn hear_check(&mut self, place: usize, heard: Heard, steps: &mut Steps) {
+        let Shared { read, pass, .. } = self.passes.get_mut(&place).expect("none has ended yet");
+        pass.hear_check(heard);
+        let Some((wanted, kernels)) = pass.wanted() else { return };
+        if let Some(&silent) = kernels.iter().find(|it| steps.is_silent(**it)) {
+            return pass.end(Outcome::Silent(silent));
+        }
+        if !wanted.is_of_roots() && !steps.have_room() {
+            return pass.end(Outcome::Reply(overloaded()));
+        }
+        let (actor, wanted) = (read.actor.clone(), wanted.clone());
+        for kernel in kernels {
+            let next = self.answers.len();
+            if *self.questions.entry(question(kernel, &actor, &wanted)).or_insert(next) == next {
+                self.answers.push((kernel, None));
+                let (view, argument) = (wanted.view.clone(), wanted.argument.clone());
+                let query = Query::Branch { actor: actor.clone(), view, argument };
+                self.ask(steps, (kernel, Step::Branch(next)), query);
+            }
+        }
+    }
+
+    /// This is the moment at which the round's reads take effect, if the proofs show that all their fences were standing.
+    fn combine(&mut self, steps: &mut Steps) {
+        (self.phase, self.awaited) = (Phase::Combining, 0);
+        self.kernels_stopped = self.fences.len();
+        let (questions, answers) = (std::mem::take(&mut self.questions), std::mem::take(&mut self.answers));
+        for (kernel, _) in answers.iter().filter(|(_, heard)| heard.is_none()) {
+            steps.note_silence(*kernel);
+        }
+        let mut views = Vec::new();
+        for (&place, Shared { read, pass, .. }) in &mut self.passes {
+            let heard = pass.wanted().map(|(wanted, kernels)| {
+                let place_of = |kernel| questions[&question(kernel, &read.actor, wanted)];
+                Vec::from_iter(kernels.into_iter().map(|it| (it, answers[place_of(it)].1.as_ref())))
+            });
+            let results = pass.gather(&heard.unwrap_or_default());
+            views.extend(results.map(|results| (place, read.with(results))));
+        }
+        for (kernel, at) in BTreeSet::from_iter(self.passes.values().flat_map(|it| it.pass.unproven())) {
+            // That the home has stood still shows in the batch of each view's second run.
+            let freshness = if kernel == self.home {
+                Freshness::InTerm(at.term)
+            } else {
+                self.fences.remove(&(kernel, at));
+                Freshness::Lift { round: self.number, at }
+            };
+            self.send(steps, (kernel, Step::Proof(at)), Query::Ping, freshness);
+        }
+        for (place, view) in views {
+            self.ask(steps, (self.home, Step::Combine(place)), view);
+        }
+    }
+
+    fn ask(&mut self, steps: &mut Steps, to: (KernelId, Step), query: Query) {
+        self.awaited += 1;
+        self.send(steps, to, query, Freshness::Fenced { round: self.number, lease: self.lease() });
+    }
+
+    fn send(&mut self, steps: &mut Steps, (kernel, step): (KernelId, Step), query: Query, freshness: Freshness) {
+        self.unanswered += 1;
+        // A fence is lifted even if its readers have given up.
+        let deadline = self.deadline + self.lease();
+        steps.send(StepId { round: self.number, kernel, step }, query, freshness, deadline);
+    }
+
+    fn lease(&self) -> Duration {
+        self.patience * 2
+    }
+
+    fn lasted(&self, now: Instant) -> Duration {
+        now - self.began.unwrap_or(now)
+    }
+}
+
+fn question(kernel: KernelId, actor: &ActorId, wanted: &BranchRead) -> Question {
+    (kernel, (!wanted.is_of_roots()).then(|| actor.clone()), wanted.argument.clone())
+}
