@@ -3,10 +3,10 @@
 //! ```text
 //! calls   = kind (1), attempt, terms, thread, number, side by side (1), count, call..
 //! replies = kind (1), attempt, thread, number, count, reply..
-//! commit  = kind (1), attempt, is leg (1), is at a branch (1), dropped
+//! commit  = kind (1), attempt, flags (1), is at a branch (1), dropped, decided
 //! attempt = vat (8), number, attempt
 //! terms   = began (8), now (8), seed (8), account (12), mark (4), fuel factor (1), flags (1), [rare]
-//! thread  = flags (1), calls, fuel, count, visited.., [branches (8)], [rare]
+//! thread  = flags (1), calls, fuel, count, visited.., [branches (8)], time readers (1), locked at, [rare]
 //! call    = caller's vat (8), written for (8), lineage (8), depth (1), is from a client (1), caller, envelope
 //! ```
 //!
@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 use super::{
     AttemptId, Call, Calls, Commit, Lessons, LogicalTime, Path, Placing, Replies, Terms, Thread,
-    TxnId, TxnMessage,
+    TimeReaders, TxnId, TxnMessage,
 };
 use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
@@ -39,6 +39,8 @@ const IS_FREE: u8 = 16;
 const HAS_SENT: u8 = 2;
 const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
+/// What format 7 has left on its way lacks this.
+const HAS_TIME: u8 = 16;
 
 impl<'a> TxnMessage<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
@@ -51,9 +53,10 @@ impl<'a> TxnMessage<'a> {
                 write_thread(bytes, thread);
                 append(bytes, &(number, replies));
             }
-            Self::Commit(Commit { id, dropped, is_leg, is_at_branch }) => {
+            Self::Commit(Commit { id, dropped, is_leg, is_at_branch, decided }) => {
                 write_attempt(bytes, COMMIT, *id);
-                append(bytes, &(is_leg, is_at_branch, dropped));
+                let flags = u8::from(*is_leg) | HAS_TIME;
+                append(bytes, &(flags, is_at_branch, dropped, decided));
             }
             other => append(bytes, other),
         }
@@ -114,8 +117,16 @@ impl<'a> Replies<'a> {
 impl Commit {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let rest = &mut Reader(bytes.strip_prefix(&[COMMIT])?);
-        let (id, (is_leg, is_at_branch, dropped)) = (read_attempt(rest)?, decode(rest.0)?);
-        Some(Self { id, dropped, is_leg, is_at_branch })
+        let (id, (flags, is_at_branch, dropped)) =
+            (read_attempt(rest)?, rest.value::<(u8, _, _)>()?);
+        let decided = if flags & HAS_TIME != 0 { rest.value()? } else { Time(u64::MAX) };
+        rest.0.is_empty().then_some(Self {
+            id,
+            dropped,
+            is_leg: flags & 1 != 0,
+            is_at_branch,
+            decided,
+        })
     }
 }
 
@@ -274,17 +285,21 @@ fn write_thread(bytes: &mut Vec<u8>, thread: &Thread) {
         deadline,
         has_sent,
         is_at_branch,
+        time_readers,
+        locked_at,
     } = thread;
     let has_rare = !dropped.0.is_empty() || *waits > 0 || deadline.is_some();
     let flags = (HAS_RARE * u8::from(has_rare))
         | (HAS_SENT * u8::from(*has_sent))
         | (IS_AT_BRANCH * u8::from(*is_at_branch))
-        | (HAS_BRANCHES * u8::from(*branches != 0));
-    write_within(bytes, 9 + (3 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
+        | (HAS_BRANCHES * u8::from(*branches != 0))
+        | HAS_TIME;
+    write_within(bytes, 10 + (4 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
         let pen =
             pen.byte(flags).number((*calls).into()).number(*fuel).number(visited.len() as u64);
         let pen = visited.iter().fold(pen, |pen, kernel| pen.number(kernel.0.into()));
-        if *branches == 0 { pen } else { pen.raw(&branches.to_le_bytes()) }
+        let pen = if *branches == 0 { pen } else { pen.raw(&branches.to_le_bytes()) };
+        pen.byte(*time_readers as u8).number(locked_at.0)
     });
     if has_rare {
         append(bytes, &(dropped, waits, deadline));
@@ -299,6 +314,8 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
         visited.push(KernelId(rest.value()?));
     }
     let branches = if flags & HAS_BRANCHES != 0 { read_word(rest)? } else { 0 };
+    let (time_readers, locked_at) =
+        if flags & HAS_TIME != 0 { rest.value()? } else { (TimeReaders::Parts, Time::default()) };
     let (dropped, waits, deadline) =
         if flags & HAS_RARE != 0 { rest.value()? } else { Default::default() };
     let (path, has_sent) = (Path { calls, dropped, branches, waits }, flags & HAS_SENT != 0);
@@ -309,6 +326,8 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
         deadline,
         has_sent,
         is_at_branch: flags & IS_AT_BRANCH != 0,
+        time_readers,
+        locked_at,
     })
 }
 
@@ -343,6 +362,8 @@ mod tests {
                 deadline: None,
                 has_sent: true,
                 is_at_branch: true,
+                time_readers: TimeReaders::Root,
+                locked_at: Time(1 << 41),
             };
             let terms = Terms { id, seed: 77, keeps_undos: true, placing, ..Terms::default() };
             let calls = [Caller::Actor(to), Caller::Client("ada")].map(call)[..].into();
@@ -350,7 +371,13 @@ mod tests {
             let replies =
                 [Ok(returned), Err(Failure::new(FailureKind::Error, "no"))].into_iter().collect();
             messages.extend([
-                TxnMessage::Commit(Commit { id, dropped, is_leg: true, is_at_branch: false }),
+                TxnMessage::Commit(Commit {
+                    id,
+                    dropped,
+                    is_leg: true,
+                    is_at_branch: false,
+                    decided: Time(9),
+                }),
                 TxnMessage::Replies(Replies { id, thread: thread.clone(), number: 1, replies }),
                 TxnMessage::Calls(Calls {
                     terms,
