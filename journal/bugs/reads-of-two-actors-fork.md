@@ -1,14 +1,21 @@
-# Reads of two actors show two transactions in opposite orders
+# Reads of two actors showed two transactions in opposite orders
 
-**Open.** An independent check on real nodes found it once in 5,900 reads. No amount is wrong, and the reads of each actor alone are linearizable.
+Reproduction: `two-reads-show-opposite-orders`
 
-Two transactions with different roots each move an amount from `a` to `b`. A read of `a` shows only the first, and a read of `b` at the same time shows only the second. Neither had been answered when the reads began.
-No one serial order explains both reads.
+An independent check on real nodes found it once in 5,900 reads, and then in a fifth of the pairs that it aimed at the decisions.
 
-**Cause,** by reading. A read takes each root's decisions as of some batch, and fences that kernel so that nobody can act on a later one. Another read may see past that fence, unless it is of the same actor (`replica/fences.rs`).
-So two passes can each be early at one root and late at the other. Changes to amounts commute, so no lock orders the two transactions.
+## How it showed
 
-**Ways out.** No reader could be let past any fence, but all reads of a cluster would then wait for each other. Or reads could go by the logical time that each `Commit` has, which needs no fence, but must keep or undo later changes. Neither was built.
-A [snapshot](../../docs/operations/closing.md) shows all actors at one moment.
+Two transactions with different roots each change `a` and `b`. A read of `a` showed only the first, and a read of `b` at the same time only the second. It held for amounts and for rows.
 
-**Test.** None. The oracle reads all kernels at one instant.
+## Cause
+
+A fence held a kernel's outputs while it ran on, and stopped only readers of the same actor. So two reads could each be early at one root and late at the other.
+
+## Fix
+
+A fence stops its leader from running batches, the home's too. See [the design](../reads-at-one-moment.md), which also has its cost.
+
+## Test
+
+The story `reads_of_two_firms_do_not_show_two_sales_in_opposite_orders` forces it. The simulator's judge now compares the batches of all combined reads, and not only those of one actor.

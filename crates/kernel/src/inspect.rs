@@ -17,13 +17,13 @@ pub mod views;
 use bytes::Bytes;
 use crank_abi::{Envelope, Manifest, VatId};
 
-use crate::crank::parts::branches::Branches;
 use crate::actors::shape::bare;
 use crate::actors::{ActorName, Place};
 use crate::api::id::InVat;
 use crate::api::objection::Objection;
 use crate::api::rules::{LOOK_UP_FUEL, REPEATED_BYTE_FUEL};
 use crate::apps::candidate::Candidate;
+use crate::crank::parts::branches::Branches;
 use crate::parts::rows::Rows;
 use crate::parts::rows::{is_escrows, shown_name, shown_value};
 use crate::{
@@ -165,7 +165,9 @@ impl Kernel {
         let state = &self.state;
         Ok(match query {
             Query::View { principal, actor, view, argument }
-| Query::StoredView { principal, actor, view, argument } if view == queued_key::VIEW => {
+            | Query::StoredView { principal, actor, view, argument }
+                if view == queued_key::VIEW =>
+            {
                 queued_key::answer(state, (principal, actor.address()), argument, fuel)?
             }
             Query::View { principal, actor, view, argument } => {

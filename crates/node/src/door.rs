@@ -17,13 +17,13 @@
 //! A leader says so when a call that it has saved runs for long. If its time is then up, the call ends as saved, and not as unknown.
 //!
 //! A view that needs other kernels goes on as one of the [`CombinedReads`] of the door
-//! beside its kernel's leader.
+//! beside its kernel's leader. One that asks only for a batch does without the roots of open transactions, if they do not answer.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_kernel::{Answer, Code, KernelId, Problem, Query};
+use crank_kernel::{Answer, BatchIndex, Code, KernelId, Problem, Query};
 use rustc_hash::FxHashMap;
 
 use crate::combined::{CombinedReads, Reader, StepRead, ViewRead, overloaded};
@@ -76,6 +76,16 @@ struct Pending {
     /// A leader's word that the call is saved.
     saved: Option<Box<Reply>>,
     tries: u32,
+    fallback: Option<Box<Fallback>>,
+}
+
+/// How a read that asks only for a batch is made if the roots that it has turned to do not answer. It asks them first, so
+/// that it shows no less than an earlier read of that batch.
+struct Fallback {
+    at: Instant,
+    batch: BatchIndex,
+    /// Whether this node's own replica can answer.
+    is_here: bool,
 }
 
 struct Sent {
@@ -229,6 +239,7 @@ impl Door {
             maybe_saved: false,
             saved: None,
             tries: 0,
+            fallback: None,
         };
         if here {
             pending.send(cx, kernel, id, &mut self.last_number, (cx.config.me, None, Way::Direct));
@@ -312,11 +323,20 @@ impl Door {
                 let detail = "the view asks for more branches than there are kernels";
                 pending.give_up(cx, kernel, Problem::new(Code::WrongKernel, detail))
             }
-            Response::Reply(Reply::Read(Answer::NeedsBranches(_), _))
+            Response::Reply(Reply::Read(Answer::NeedsBranches(wanted), _))
                 if let Some(combined) = pending.combined(cx) =>
             {
+                if let Some(fallback) = pending.fallback_from(cx) {
+                    pending.fallback = wanted.is_of_roots().then_some(fallback);
+                }
                 (pending.operation, pending.sent) = (Arc::new(combined), None);
                 pending.pursue(cx, kernel, slip.operation, &mut self.last_number)
+            }
+            Response::Reply(Reply::Refused(Problem {
+                code: Code::Unavailable | Code::Timeout,
+                ..
+            })) if pending.fallback.is_some() => {
+                pending.fall_back(cx, kernel, slip.operation, &mut self.last_number)
             }
             Response::Reply(saved @ Reply::Saved(..))
                 if matches!(*pending.operation, Operation::Call(_, Until::Finished)) =>
@@ -413,6 +433,9 @@ const CANCEL_WAITS: &str = "the cancel is not decided yet: it waits for a kernel
 impl Pending {
     fn pursue(&mut self, cx: &mut Context, kernel: KernelId, id: u64, numbers: &mut u64) -> bool {
         let now = cx.now.steady;
+        if self.fallback.as_ref().is_some_and(|it| now >= it.at) {
+            return self.fall_back(cx, kernel, id, numbers);
+        }
         if now >= self.deadline {
             self.abandon_try();
             let detail = match *self.operation {
@@ -450,6 +473,9 @@ impl Pending {
             }
             // This node's own replica has it, and needs no leader.
             None if self.sent.as_ref().is_some_and(|sent| sent.term.is_none()) => true,
+            None if cx.routes.is_hopeless(kernel, now) && self.fallback.is_some() => {
+                self.fall_back(cx, kernel, id, numbers)
+            }
             None if cx.routes.is_hopeless(kernel, now) && !self.may_take_effect() => {
                 let detail = format!(
                     "kernel {kernel} has no leader; retry when its nodes are up, or {REMEDY}"
@@ -554,12 +580,41 @@ impl Pending {
 
     /// A client's view, as a combined read.
     fn combined(&self, cx: &Context) -> Option<Operation> {
-        let (Waiter::Client(_), Operation::Read(query @ Query::View { .. }, _)) =
-            (self.waiter, &*self.operation)
+        let (Waiter::Client(_), Operation::Read(query, _)) = (self.waiter, &*self.operation) else {
+            return None;
+        };
+        let (Query::View { principal, actor, view, argument }
+        | Query::StoredView { principal, actor, view, argument }) = query.clone()
         else {
             return None;
         };
-        Some(Operation::Read(query.clone(), Freshness::Combined(self.deadline - cx.now.steady)))
+        let view = Query::View { principal, actor, view, argument };
+        Some(Operation::Read(view, Freshness::Combined(self.deadline - cx.now.steady)))
+    }
+
+    /// It waits long enough for a root to elect a leader.
+    fn fallback_from(&self, cx: &Context) -> Option<Box<Fallback>> {
+        let Operation::Read(_, Freshness::AtLeast(batch)) = *self.operation else { return None };
+        let wait = ((self.deadline - cx.now.steady) / 2).min(cx.config.timing.election * 2);
+        let is_here = self.sent.as_ref().is_some_and(|sent| sent.term.is_none());
+        Some(Box::new(Fallback { at: cx.now.steady + wait, batch, is_here }))
+    }
+
+    fn fall_back(
+        &mut self,
+        cx: &mut Context,
+        kernel: KernelId,
+        id: u64,
+        numbers: &mut u64,
+    ) -> bool {
+        if let (Some(it), Operation::Read(view, _)) = (self.fallback.take(), &*self.operation) {
+            let read = Operation::Read(view.clone().into_stored(), Freshness::AtLeast(it.batch));
+            (self.operation, self.sent) = (Arc::new(read), None);
+            if it.is_here {
+                self.send(cx, kernel, id, numbers, (cx.config.me, None, Way::Direct));
+            }
+        }
+        self.pursue(cx, kernel, id, numbers)
     }
 
     /// A command never does, since its door's deadline is what keeps it from being logged late.

@@ -148,7 +148,7 @@ pub enum Query {
 }
 
 impl Query {
-    /// The same question, for a reader who asks only for a batch of this kernel.
+    /// The same question, for a reader who must do without other kernels.
     pub fn into_stored(self) -> Self {
         match self {
             Self::View { principal, actor, view, argument } => {

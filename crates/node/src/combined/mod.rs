@@ -192,7 +192,10 @@ impl CombinedReads {
 
     fn plan_round(&mut self, cx: &Context, id: KernelId) {
         let (home, homes) = (&self.homes[&id], cx.config.placement.kernels().len());
-        if home.fencing.is_none() && !self.due.contains_key(&id) && home.queues.values().any(Queue::is_ready) {
+        if home.fencing.is_none()
+            && !self.due.contains_key(&id)
+            && home.queues.values().any(Queue::is_ready)
+        {
             self.due.insert(id, home.pace.next_start(cx.now, homes));
         }
     }
@@ -207,7 +210,8 @@ impl CombinedReads {
             readers: std::mem::take(&mut queue.readers),
             pass: Pass::new(id, queue.hint.clone()),
         }));
-        let refused = passes.split_off(most.saturating_sub(self.steps.unanswered()).min(passes.len()));
+        let refused =
+            passes.split_off(most.saturating_sub(self.steps.unanswered()).min(passes.len()));
         if !passes.is_empty() {
             cx.tally.passes += 1;
             self.last_round += 1;

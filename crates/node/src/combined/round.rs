@@ -124,7 +124,14 @@ impl Round {
     }
 
     /// Takes the reply to a step.
-    pub fn hear(&mut self, id: StepId, heard: Heard, now: Instant, pace: &mut Pace, steps: &mut Steps) {
+    pub fn hear(
+        &mut self,
+        id: StepId,
+        heard: Heard,
+        now: Instant,
+        pace: &mut Pace,
+        steps: &mut Steps,
+    ) {
         self.unanswered -= 1;
         self.is_refused |= heard.as_ref().is_err_and(|it| it.code == Code::Overloaded);
         match (id.step, self.phase) {
@@ -221,8 +228,10 @@ impl Round {
     fn combine(&mut self, steps: &mut Steps) {
         (self.phase, self.awaited) = (Phase::Combining, 0);
         self.kernels_stopped = self.fences.len();
-        let (questions, answers) = (std::mem::take(&mut self.questions), std::mem::take(&mut self.answers));
-        for (kernel, _) in answers.iter().filter(|(_, heard)| heard.is_none()) {
+        let (questions, answers) =
+            (std::mem::take(&mut self.questions), std::mem::take(&mut self.answers));
+        for (kernel, _) in answers.iter().filter(|(_, heard)| heard.as_ref().is_none_or(is_outage))
+        {
             steps.note_silence(*kernel);
         }
         let mut views = Vec::new();
@@ -234,7 +243,9 @@ impl Round {
             let results = pass.gather(&heard.unwrap_or_default());
             views.extend(results.map(|results| (place, read.with(results))));
         }
-        for (kernel, at) in BTreeSet::from_iter(self.passes.values().flat_map(|it| it.pass.unproven())) {
+        for (kernel, at) in
+            BTreeSet::from_iter(self.passes.values().flat_map(|it| it.pass.unproven()))
+        {
             // That the home has stood still shows in the batch of each view's second run.
             let freshness = if kernel == self.home {
                 Freshness::InTerm(at.term)
@@ -254,7 +265,13 @@ impl Round {
         self.send(steps, to, query, Freshness::Fenced { round: self.number, lease: self.lease() });
     }
 
-    fn send(&mut self, steps: &mut Steps, (kernel, step): (KernelId, Step), query: Query, freshness: Freshness) {
+    fn send(
+        &mut self,
+        steps: &mut Steps,
+        (kernel, step): (KernelId, Step),
+        query: Query,
+        freshness: Freshness,
+    ) {
         self.unanswered += 1;
         // A fence is lifted even if its readers have given up.
         let deadline = self.deadline + self.lease();
@@ -272,4 +289,8 @@ impl Round {
 
 fn question(kernel: KernelId, actor: &ActorId, wanted: &BranchRead) -> Question {
     (kernel, (!wanted.is_of_roots()).then(|| actor.clone()), wanted.argument.clone())
+}
+
+fn is_outage(heard: &Heard) -> bool {
+    heard.as_ref().is_err_and(|it| it.code == Code::Unavailable)
 }

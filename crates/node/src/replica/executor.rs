@@ -33,9 +33,7 @@ impl Asker {
     /// Whether its door has stopped waiting for this try.
     fn has_expired(&self, now: Instant) -> bool {
         match self {
-            Self::Client(origin) | Self::Fence(origin, _) => {
-                origin.until < now
-            }
+            Self::Client(origin) | Self::Fence(origin, _) => origin.until < now,
             Self::Streams { .. } => false,
         }
     }

@@ -94,7 +94,7 @@ impl Replica {
                     && !self.has_too_many_reads(cx, &query) =>
             {
                 let batch = if self.can_read_alone(cx, batch) { self.pin(cx) } else { batch };
-                return self.executor.ask(batch, query.into_stored(), Asker::Client(origin));
+                return self.executor.ask(batch, query, Asker::Client(origin));
             }
             (Some(term), _)
                 if term == self.register.term && !may_overtake && !self.register.is_new(origin) =>
@@ -253,7 +253,7 @@ impl Replica {
                 return Err(Problem::new(Code::BadArgument, "that query cannot be read so"));
             }
             Operation::Read(query, Freshness::AtLeast(batch)) if batch <= last => {
-                self.executor.ask(batch, query.into_stored(), Asker::Client(origin));
+                self.executor.ask(batch, query, Asker::Client(origin));
             }
             Operation::Read(query, Freshness::News(seen)) if seen <= last => {
                 self.listen(seen, cx.now.steady + cx.config.timing.listening(), query, origin);
@@ -274,10 +274,7 @@ impl Replica {
 
     /// There is room in reserve for those who are crowded out by somebody else.
     fn has_too_many_reads(&self, cx: &Context, query: &Query) -> bool {
-        let confirming = self
-            .role
-            .lead()
-            .map_or(0, |lead| lead.reads.len() + lead.listeners.len());
+        let confirming = self.role.lead().map_or(0, |lead| lead.reads.len() + lead.listeners.len());
         let waiting = confirming + self.executor.queries() + self.gate.answers_held();
         let limit = cx.config.limits.queued_requests;
         let reader = || Sender::of_view(query).unwrap_or_default();

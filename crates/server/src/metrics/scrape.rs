@@ -83,7 +83,7 @@ impl Scrape<'_> {
         );
         page.single(
             "crank_combined_passes_total",
-            "Passes over the branches for those reads.",
+            "Rounds of fences for those reads.",
             tally.passes,
         );
 

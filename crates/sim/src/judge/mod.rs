@@ -336,9 +336,10 @@ impl Judge {
             (Operation::Call(request, _), Reply::Finished(finished)) => {
                 (finished.batch, Statement::Finished(request, finished))
             }
-            (Operation::Read(query, crank_node::Freshness::AtLeast(_)), Reply::Read(answer, batch)) => {
-                (batch, Statement::Read(query.into_stored(), answer))
-            }
+            (
+                Operation::Read(query, crank_node::Freshness::AtLeast(_)),
+                Reply::Read(answer, batch),
+            ) => (batch, Statement::Read(query.into_stored(), answer)),
             (Operation::Read(query, _), Reply::Read(answer, batch)) => {
                 (batch, Statement::Read(query, answer))
             }

@@ -56,7 +56,13 @@ impl Floor {
         let second_sale = call(&contract, "settle", json!({"qty": 1, "price": 1_000}));
         must(&format!("firm/{firm}"), "split", Value::Null);
         stage.wait(ms(500));
-        Self { stage, firm: format!("firm/{firm}"), buyer: format!("firm/{buyer}"), second_sale, trades }
+        Self {
+            stage,
+            firm: format!("firm/{firm}"),
+            buyer: format!("firm/{buyer}"),
+            second_sale,
+            trades,
+        }
     }
 
     fn leader(&self, kernel: u32) -> NodeId {
@@ -143,7 +149,8 @@ fn reads_of_two_firms_do_not_show_two_sales_in_opposite_orders() {
         floor.stage.wait(ms(500));
         let (stage, before) = (&mut floor.stage, 1_100 * turn as i64);
         let reads = [(&floor.firm, 0), (&floor.buyer, 1)].map(|(firm, kernel)| {
-            let read = Operation::Read(call(firm, "cash", Value::Null).view(), Freshness::Linearizable);
+            let read =
+                Operation::Read(call(firm, "cash", Value::Null).view(), Freshness::Linearizable);
             stage.world.ask(nodes[kernel], KernelId(kernel as u32), read, PATIENCE).unwrap()
         });
         let mut answers = BTreeMap::new();
@@ -158,11 +165,18 @@ fn reads_of_two_firms_do_not_show_two_sales_in_opposite_orders() {
         while answers.len() < 4 {
             answers.extend([floor.next_answer()]);
         }
-        let [gained, lost] = reads.map(|it| (answers[&it].parse::<i64>().unwrap() - 1_000_000).abs() - before);
-        assert!(gained + lost != 1_100 || gained * lost == 0, "one gains {gained}, and the other loses {lost}");
+        let [gained, lost] =
+            reads.map(|it| (answers[&it].parse::<i64>().unwrap() - 1_000_000).abs() - before);
+        assert!(
+            gained + lost != 1_100 || gained * lost == 0,
+            "one gains {gained}, and the other loses {lost}"
+        );
         seen.extend([gained, lost]);
     }
-    assert!(seen.contains(&100) || seen.contains(&1_000), "no read came between the sales: {seen:?}");
+    assert!(
+        seen.contains(&100) || seen.contains(&1_000),
+        "no read came between the sales: {seen:?}"
+    );
     floor.stage.world.audit();
 }
 
@@ -195,7 +209,8 @@ fn a_read_of_a_whole_firm_needs_only_the_roots_of_its_open_parts_and_none_with_a
     floor.stage.wait(ms(100));
     let view = call(&floor.firm, "cash", Value::Null).view();
     let mut read = |freshness| {
-        let ticket = floor.stage.world.ask(home, HOME, Operation::Read(view.clone(), freshness), PATIENCE);
+        let ticket =
+            floor.stage.world.ask(home, HOME, Operation::Read(view.clone(), freshness), PATIENCE);
         std::iter::repeat_with(|| floor.next_answer()).find(|it| Some(it.0) == ticket).unwrap().1
     };
     assert_eq!(read(Freshness::AtLeast(BatchIndex(1))), CASH[1]);

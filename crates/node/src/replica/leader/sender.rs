@@ -85,6 +85,7 @@ pub fn flow_of(operation: &Operation) -> Flow {
     match operation {
         Operation::Call(request, _) => flow(request.principal(), request.address()),
         Operation::Read(Query::View { principal, actor, .. }, _)
+        | Operation::Read(Query::StoredView { principal, actor, .. }, _)
         | Operation::Read(Query::Combine { principal, actor, .. }, _) => {
             flow(principal, actor.address())
         }
