@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::api::rules::{
-    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX, TAPE_BYTES_MAX,
+    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CALLERS_BYTES_MAX, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX,
+    TAPE_BYTES_MAX,
 };
 use crate::apps::{Program, unknown_type};
 use crate::checkpoint::stored::Stored;
@@ -193,10 +194,12 @@ impl<'a> Writer<'a, '_> {
         let Work { effects, scope, .. } = self.crank.work;
         let (mut aside, frame) = (scope.spare.effects(), mem::take(&mut scope.run.frame));
         effects.swap_own(&mut aside);
+        scope.run.size.add_caller(frame.bytes);
         let outcome = call(self.crank);
         let Work { effects, scope, .. } = self.crank.work;
         effects.swap_own(&mut aside);
         scope.spare.keep_effects(aside);
+        scope.run.size.remove_caller(frame.bytes);
         (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
         outcome
     }
@@ -378,6 +381,10 @@ impl Crank<'_> {
             let words = named(&format!("is called inside more than {CALL_DEPTH_MAX} other calls"));
             return Err(self.fail_whole(FailureKind::Violation, words));
         }
+        if !self.work.scope.run.size.has_room_for_callee() {
+            let words = format!("is called inside calls that have over {CALLERS_BYTES_MAX} bytes");
+            return Err(self.fail_whole(FailureKind::Violation, named(&words)));
+        }
         let (program, role, vat) = match self.find_callee(call, left.is_some())? {
             // A deploy has changed the method since its request moved, so its own kernel must run it.
             found if call.depth == 0 && !matches!(found, Ok((_, Role::Atomic, _))) => {
@@ -402,8 +409,8 @@ impl Crank<'_> {
         let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
         self.pass_on_interrupt()?;
-        // A vat is parked so that it sends no more. Its messages' own handlers may have to call it before they can end.
-        if is_suspended && self.work.effects.messages.len() > sent {
+        // A vat is parked so that it sends no more. But its own messages may wait behind this very transaction.
+        if is_suspended && self.work.effects.messages.len() > sent && !self.may_hold_up(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
         match outcome {
@@ -420,6 +427,14 @@ impl Crank<'_> {
             }
             outcome => Ok(outcome),
         }
+    }
+
+    /// Whether the running transaction blocks a lane of a vat for which this one has messages waiting.
+    #[cold]
+    fn may_hold_up(&self, sender: VatId) -> bool {
+        let terms = &self.work.scope.record.terms;
+        let lane = Lane { to: terms.id.txn.vat, from: Sender::Vat(sender) };
+        terms.is_from_message && self.state.mail.oldest_in(lane).is_some()
     }
 
     fn find_callee(
@@ -556,7 +571,9 @@ impl Crank<'_> {
                 let slots = self.state.mail.slots;
                 let own = calls.iter().filter(|it| slots.owner(it.1) == kernel);
                 let &(first, vat) = own.clone().next().expect("it has a call");
-                self.vat = first.caller_vat;
+                // A moved request is called in the name of the side vat. Its reply must go there too, since that is never paused.
+                self.vat =
+                    if first.depth == 0 { side_vat(first.caller_vat) } else { first.caller_vat };
                 let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
                 let Work { scope, scratch, .. } = self.work;
                 let message = self.state.txn_message(lane, source, scratch, |bytes| {
