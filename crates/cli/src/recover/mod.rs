@@ -313,7 +313,8 @@ impl Options {
 impl Planned<'_> {
     /// Writes all that the nodes need, and tries whether they can load it.
     fn write(&self) -> Result<Written> {
-        let folder = tempfile::tempdir().context("cannot make a folder for the new history")?;
+        let folder =
+            crate::scratch::folder().context("cannot make a folder for the new history")?;
         let export = Arc::new(ObjectStore::create(folder.path())?);
         eprintln!("{}writing the new history, and loading it as a node would", self.phase);
         warn_of_gaps(self.recovery.write(export.clone())?.short);

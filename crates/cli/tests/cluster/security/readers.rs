@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::{Tls, Token, connect, document, refusal};
 use crate::events::{frames, perform, puppets};
+use crate::mishaps::{Mishap, Mishaps};
 use crate::stage::{CALM, body, crank, setup};
 
 fn start() -> Cluster {
@@ -186,6 +187,59 @@ fn each_actor_that_has_had_a_name_decides_about_its_own_events() {
         _ = std::fs::remove_dir_all(cluster.node(1).data_dir.join("index"));
         cluster.restart(&[1]).and_then(|()| cluster.wait_until_serving()).unwrap();
     }
+}
+
+#[test]
+fn a_scope_for_one_unguarded_actor_is_not_for_its_predecessors() {
+    let cluster = start_diaries(1);
+    let call = |method| Request::call("tray", "x", method);
+    let token = |scope| Token::new(&cluster, &format!("--principal reader --scope {scope}"));
+    let heard = |token: &Token, after: &str| {
+        let [feed, events] = ["feeds/tray/x?", "events?kernel=0&"].map(|path| {
+            let stream = token.get(&cluster, 1, &format!("/v1/{path}follow=false{after}")).body;
+            Value::from_iter(frames(&stream).iter().map(|event| event["data"].clone()))
+        });
+        assert_eq!(feed, events);
+        feed
+    };
+    let earlier = token("tray/x/*");
+    cluster.send(&call("take").args(&"ada").unwrap()).unwrap();
+    cluster.send(&call("leave")).unwrap();
+    assert_eq!(heard(&token("tray/x/*"), ""), json!(["ada"]));
+    cluster.send(&call("take").args(&"bob").unwrap()).unwrap();
+    let later = token("tray/x/*");
+    for _ in ["while the successor lives", "and afterwards"] {
+        for (token, after) in [(&later, ""), (&later, "&after=0"), (&earlier, "")] {
+            assert_eq!(heard(token, after), json!(["bob"]));
+        }
+        assert_eq!(heard(&earlier, "&after=0"), json!(["ada", "bob"]), "a follower has no gap");
+        assert_eq!(heard(&token("tray/*/*"), ""), json!(["ada", "bob"]));
+        cluster.send(&call("leave")).unwrap();
+    }
+}
+
+/// This is expected to fail. See `journal/bugs/next-owner-reads-earlier-events.md`.
+#[test]
+#[should_panic(expected = "the next owner has read the letter")]
+fn an_event_from_a_kernel_whose_clock_is_ahead_stays_with_its_owner() {
+    let app = crank_project::app_in("crates/cli/tests/cluster/security/diary");
+    let setup = setup(2, 2).shape(2, 2, 1).without_app().app(app).flags(["--secure"]);
+    let mut cluster = setup.start().unwrap();
+    let [slow, fast] = [0, 1].map(|kernel| {
+        let node = cluster.leader(kernel).unwrap();
+        Mishaps::of(&mut cluster, node)
+    });
+    let [locker, fan] =
+        [(0, "locker"), (1, "fan")].map(|(kernel, it)| cluster.id_on(kernel, it, "x").unwrap());
+    let call = |method| Request::call("locker", &locker, method);
+    cluster.send(&call("take").args(&"ada").unwrap()).unwrap();
+    fast.set(Mishap::ClockAheadSeconds, 120);
+    cluster.send(&Request::call("fan", &fan, "writeTo").args(&locker).unwrap()).unwrap();
+    cluster.send(&call("leave")).unwrap();
+    slow.set(Mishap::ClockAheadSeconds, 120);
+    cluster.send(&call("take").args(&"eve").unwrap()).unwrap();
+    let first = follow(&cluster, &format!("/v1/feeds/locker/{locker}")).next().unwrap();
+    assert_ne!(first, "letter", "the next owner has read the letter");
 }
 
 #[test]

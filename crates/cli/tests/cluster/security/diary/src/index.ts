@@ -50,6 +50,10 @@ export class Hall {
 
 @actor
 export class Fan {
+  @method writeTo(locker: string): void {
+    ctx.emitTo(Locker, [locker], "letter", null);
+  }
+
   @method cheer(): void {
     ctx.emit("cheered", null);
   }
@@ -113,5 +117,19 @@ export class Locker {
 
   @view authorize_feed(): boolean {
     return this.readers.has("principal" in ctx.caller ? ctx.caller.principal : "");
+  }
+}
+
+/** It has no guard. */
+@actor
+export class Tray {
+  owner = "";
+
+  @method take(owner: string): void {
+    ctx.emit("taken", (this.owner = owner));
+  }
+
+  @method leave(): void {
+    ctx.destroy();
   }
 }
