@@ -40,9 +40,9 @@ pub enum Unanswered {
     /// It lacks batches up to this time.
     #[error("some batches before {} are not indexed yet", rfc3339(*.0))]
     Gap(Time),
-    /// The history up to this time is in a format that had no index.
-    #[error("the batches before the upgrade of {} are not indexed", rfc3339(*.0))]
-    EarlierFormat(Time),
+    /// The history up to this place is in a format that had no index.
+    #[error("the batches before the upgrade of {} are not indexed", rfc3339(.0.time))]
+    EarlierFormat(Place),
     /// It no longer keeps the events up to this place.
     #[error("its events before {} are no longer kept", rfc3339(.0.time))]
     Expired(Place),
@@ -93,7 +93,7 @@ impl View {
         Ok(match found.or(search.finish().filter(|_| has_read_all)) {
             Some(state) => Ok(state),
             None if self.start.batch == BatchIndex(0) => Ok(KeyState::Unused),
-            None if self.starts_at_origin() => Err(Unanswered::EarlierFormat(self.start.time)),
+            None if self.starts_at_origin() => Err(Unanswered::EarlierFormat(self.start())),
             None => Err(Unanswered::Gap(self.start.time)),
         })
     }

@@ -5,11 +5,12 @@
 //! A restored cluster also keeps calling the old addresses. A node that comes back [waits for that news](crate::cluster::join::clearance),
 //! and seals itself. A drill does none of this.
 
+use std::mem;
 use std::sync::Arc;
 
 use crank_control::Map;
 use crank_node::NodeId;
-use crank_storage::{Liveness, ObjectStore, SharedStore, StoreError, Succession, Whereabouts};
+use crank_storage::{Liveness, ObjectStore, StoreError, Succession, Whereabouts};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -43,6 +44,7 @@ pub fn whereabouts(map: &Map, store: Option<String>) -> Whereabouts {
         generation: map.generation().number,
         store,
         peers: map.nodes().map(|(_, member)| member.profile.peer.clone()).collect(),
+        predecessors: restoring::predecessors(map),
     }
 }
 
@@ -65,7 +67,7 @@ pub fn ask_of(old: &Whereabouts, nodes: &[NodeId]) -> Result<Liveness, StoreErro
 }
 
 /// Ends the cluster that an export is from, and every one that has followed it since. Fails if one of them runs.
-/// Gives them all.
+/// Gives them all, and then those that they had ended.
 pub async fn take_over(
     settings: &Settings,
     first: Whereabouts,
@@ -110,9 +112,19 @@ pub async fn take_over(
                 move || succession_of(&before)?.map(|it| it.pass_on(&last, &own)).transpose();
             let _ = spawn_blocking(pass_on).await;
         }
-        return Ok(chain);
+        return Ok(with_predecessors(chain));
     }
     Err(format!("it has had over {SUCCESSORS_MAX} successors; restore a later export"))
+}
+
+fn with_predecessors(mut chain: Vec<Whereabouts>) -> Vec<Whereabouts> {
+    let earlier = Vec::from_iter(chain.iter_mut().flat_map(|it| mem::take(&mut it.predecessors)));
+    for cluster in earlier {
+        if !chain.contains(&cluster) {
+            chain.push(cluster);
+        }
+    }
+    chain
 }
 
 fn end_if_dead(old: &Whereabouts, successor: &Whereabouts) -> Result<Liveness, StoreError> {
@@ -126,11 +138,7 @@ fn end_if_dead(old: &Whereabouts, successor: &Whereabouts) -> Result<Liveness, S
 /// Nothing if the generation had no store. Fails if its store is not at its place.
 fn succession_of(old: &Whereabouts) -> Result<Option<Succession>, StoreError> {
     let Some(place) = &old.store else { return Ok(None) };
-    let shared = SharedStore::open(ObjectStore::on_demand(place.clone())?)?;
-    match shared.cluster() == old.cluster {
-        true => Ok(Some(Succession::at(shared))),
-        false => Err(StoreError::Failed(format!("{place} is the store of {}", shared.cluster()))),
-    }
+    Succession::of(&old.cluster, ObjectStore::on_demand(place.clone())?).map(Some)
 }
 
 /// Tells the stores of all earlier generations that they have ended, however long that takes.

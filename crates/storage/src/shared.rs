@@ -89,6 +89,21 @@ impl SharedStore {
         Ok(Self::new(store, cluster, settings))
     }
 
+    /// The cluster that archives in a store, in whatever format.
+    pub fn cluster_in(store: &dyn Store) -> Result<Option<String>, StoreError> {
+        #[derive(Deserialize)]
+        struct Named {
+            cluster: String,
+        }
+        #[derive(Deserialize)]
+        struct File {
+            owner: Named,
+        }
+        let damaged = |damage| StoreError::Failed(format!("{OWNER} is damaged: {damage}"));
+        let file = store.get(OWNER)?.map(|it| envelope::unwrap_json::<File>(&it));
+        Ok(file.transpose().map_err(damaged)?.map(|it| it.owner.cluster))
+    }
+
     /// Whether some cluster archives in a store.
     pub fn is_in(store: &dyn Store) -> Result<bool, StoreError> {
         Ok(store.get(OWNER)?.is_some())

@@ -10,6 +10,7 @@
 //! Each step replaces only the very file that was read. So a cluster that answers is never ended by that question.
 //! Nodes only read the file, and an idle cluster writes nothing.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crank_node::NodeId;
@@ -22,7 +23,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 /// The file of one generation's store. Every call blocks.
 pub struct Succession {
-    shared: SharedStore,
+    store: Arc<dyn Store>,
 }
 
 /// What came of a question.
@@ -51,7 +52,16 @@ impl Succession {
 
     /// That of a store.
     pub fn at(shared: SharedStore) -> Self {
-        Self { shared }
+        Self { store: Arc::new(shared.root()) }
+    }
+
+    /// That of a cluster's store, which may be in an earlier format. Fails if the store is not that cluster's.
+    pub fn of(cluster: &str, store: Arc<dyn Store>) -> Result<Self, StoreError> {
+        match SharedStore::cluster_in(&*store)? {
+            Some(owner) if owner == cluster => Ok(Self { store }),
+            Some(owner) => Err(StoreError::Failed(format!("it is the store of {owner}"))),
+            None => Err(StoreError::Failed("no cluster archives there".into())),
+        }
     }
 
     /// The generation that has taken this one's place, if any has. It writes nothing.
@@ -118,7 +128,7 @@ impl Succession {
 
     /// A damaged file says nothing, and is replaced like none.
     fn read(&self) -> Result<Option<Entry>, StoreError> {
-        Ok(self.shared.root().get(Self::FILE)?.and_then(|it| envelope::unwrap_json(&it).ok()))
+        Ok(self.store.get(Self::FILE)?.and_then(|it| envelope::unwrap_json(&it).ok()))
     }
 
     fn replace_if(
@@ -127,7 +137,7 @@ impl Succession {
         is_outdated: impl Fn(Option<&Entry>) -> bool,
     ) -> Result<(), StoreError> {
         let is_outdated = |file: &[u8]| is_outdated(envelope::unwrap_json(file).ok().as_ref());
-        self.shared.root().replace_if(Self::FILE, envelope::wrap_json(entry), &is_outdated)
+        self.store.replace_if(Self::FILE, envelope::wrap_json(entry), &is_outdated)
     }
 }
 
@@ -146,8 +156,6 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
     use crate::MemoryStore;
 
@@ -166,6 +174,7 @@ mod tests {
             generation: 0,
             store: None,
             peers: Vec::new(),
+            predecessors: Vec::new(),
         }
     }
 

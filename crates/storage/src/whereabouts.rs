@@ -18,6 +18,9 @@ pub struct Whereabouts {
     pub store: Option<String>,
     /// Its nodes' peer addresses.
     pub peers: Vec<String>,
+    /// The clusters whose place it has taken, each without its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predecessors: Vec<Whereabouts>,
 }
 
 impl Whereabouts {

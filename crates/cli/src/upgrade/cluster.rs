@@ -9,7 +9,7 @@ use crank_audit::{Export, History, ObjectStore, SnapshotCut};
 use crank_client::CredentialFlags;
 use crank_control::{Delta, Map};
 use crank_kernel::{Answer, NodeId, Optimize, Query};
-use crank_storage::Store;
+use crank_storage::{Store, Succession, Whereabouts};
 
 use super::exchange::{Attempt, Converted, Exchange, Phase, Registration, Roster, Seat};
 use super::handover::Handover;
@@ -82,14 +82,15 @@ fn attempt(
         roster(&registrations)
     })?;
     check_archives(job, &roster.map)?;
+    let generation = roster.map.generation().number;
+    let old_archive = job.old_archive.as_ref().map(|it| crank_server::store_of(it, generation));
+    old_archive.iter().try_for_each(|it| check_not_given_up(it, &roster.map))?;
     exchange.announce(id, Phase::Running(roster.clone()))?;
 
     let urls = roster.nodes.iter().map(|(&node, seat)| (node, seat.listeners.url.as_str()));
     let urls = urls.filter(|&(node, _)| roster.runs(node));
     let since = registrations.values().map(|it| it.time).min().expect("a cluster has a node");
     let handover = Handover::new(exchange.store(), id);
-    let generation = roster.map.generation().number;
-    let old_archive = job.old_archive.as_ref().map(|it| crank_server::store_of(it, generation));
     let cluster = OldCluster::new(urls, admin, since, watchdog)?;
     cluster.convert((job, old_archive.as_deref()), exchange.store(), &handover)?;
     if let Some(old) = old_archive {
@@ -163,6 +164,19 @@ fn check_archives(job: &Job, map: &Map) -> Result<()> {
         ensure!(files.is_empty(), "--archive {location} is not empty; choose another place");
     }
     Ok(())
+}
+
+/// The new store would not tell these nodes what the old one does.
+fn check_not_given_up(old_archive: &str, map: &Map) -> Result<()> {
+    let successor = ObjectStore::on_demand(old_archive.into())
+        .and_then(|store| Succession::of(&map.charter().to_string(), store)?.successor());
+    match successor.with_context(|| format!("cannot read {old_archive}"))? {
+        Some(Whereabouts { cluster, generation, .. }) => bail!(
+            "these nodes were given up, and generation {generation} of {cluster} has taken their \
+             place; upgrade that one"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// The map with all that the converted control kernel knows. Nodes may have been killed before they saved that.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use crank_audit::{ObjectStore, SnapshotCut};
 use crank_kernel::{Hash, KernelId, NodeId, Settings};
 use crank_storage::format7::FORMAT;
-use crank_storage::{Store, envelope};
+use crank_storage::{Store, Whereabouts, envelope};
 use serde::Deserialize;
 
 use super::Job;
@@ -69,5 +69,8 @@ fn convert(
     let cluster = OldCluster::new(urls.into_iter(), &Default::default(), since, &watchdog)?;
     let store = ObjectStore::open(destination.path())?;
     cluster.convert((job, job.old_archive.as_deref()), &store, &handover)?;
-    Ok(SnapshotCut::copy_all(&ObjectStore::open(source)?, &store)?)
+    let source = ObjectStore::open(source)?;
+    // By these, a restore ends the cluster that the export is from.
+    Whereabouts::read(&source)?.map(|it| it.write(&store)).transpose()?;
+    Ok(SnapshotCut::copy_all(&source, &store)?)
 }

@@ -50,7 +50,7 @@ fn until_in_store(cluster: &mut Cluster, store: &Path, file: &str, words: &str) 
 }
 
 /// Starts a node on other ports as an operator would, and not as `crank dev` does.
-fn begin_restore(export: &str, is_refused: bool) -> Cluster {
+pub fn begin_restore(export: &str, is_refused: bool) -> Cluster {
     let mut new = setup(1, 1).shape(1, 1, 1).without_app().start().unwrap();
     new.kill(&[1]).and_then(|()| new.wipe(1)).unwrap();
     new.set_flag(1, "--restore", export).and_then(|()| new.restart(&[1])).unwrap();
@@ -103,12 +103,17 @@ fn an_old_cluster_stops_once_a_store_that_was_away_during_the_restore_is_back() 
 }
 
 #[test]
-fn an_old_cluster_without_a_store_is_stopped_by_its_successors_call() {
+fn old_clusters_without_a_store_are_stopped_by_the_call_of_the_latest() {
     let mut old = setup(1, 1).shape(1, 1, 1).start().unwrap();
     let export = path(&old, "export");
     passes(&old, &["history", "export", &export]);
     old.kill(&[1]).unwrap();
-    let _new = begin_restore(&export, false);
+    let mut second = begin_restore(&export, false);
+    let later = path(&second, "export");
+    passes(&second, &["history", "export", &later]);
+    second.kill(&[1]).unwrap();
+    let _third = begin_restore(&later, false);
+    second.restart(&[1]).and_then(|()| second.wait_until_ended(1)).unwrap();
     old.restart(&[1]).and_then(|()| old.wait_until_ended(1)).unwrap();
     assert!(old.log(1).unwrap().contains("this cluster was restored as"));
 }

@@ -115,13 +115,18 @@ impl EarlierUse {
                     PastUse::No => Ok(false),
                     PastUse::Likely => Err(expired_with_its_answer_lost()),
                     PastUse::Unknown => {
-                        let detail = "nothing can tell whether this key was used, since history from \
-                                      before an upgrade is lost; use a UUIDv7 as the key";
+                        let detail = "nothing can tell whether this key was used, since history is \
+                                      lost and keys had expired before an upgrade; use a UUIDv7 as the key";
                         Err(Problem::new(Code::KeyExpired, detail))
                     }
                 }
             }
-            Err(Untold::EarlierFormat(_)) => Ok(false),
+            Err(Untold::EarlierFormat(_, until)) => {
+                match self.use_by(api, (key, until.batch), deadline).await? {
+                    PastUse::Likely => Err(expired_with_its_answer_lost()),
+                    PastUse::No | PastUse::Unknown => Ok(false),
+                }
+            }
             Err(Untold::Late(why)) => {
                 let detail =
                     format!("no index of kernel {kernel} says whether this key was used: {why}");
@@ -147,7 +152,7 @@ impl EarlierUse {
 
 fn expired_with_its_answer_lost() -> Problem {
     let detail = "this key seems to have been used longer ago than the key window, in batches that \
-                  the history has lost; a new call needs a new key";
+                  no index has; a new call needs a new key";
     Problem::new(Code::KeyExpired, detail)
 }
 

@@ -33,7 +33,7 @@ pub const INDEXES_MAX: usize = 4;
 /// Why no index has said what became of a key, with the words of the last.
 pub enum Untold {
     /// None has it, but its call may be from before the upgrade to format 6.
-    EarlierFormat(String),
+    EarlierFormat(String, Place),
     /// All have been asked, and each lacks batches up to this place that no history has.
     Lost(String, Place),
     Late(String),
@@ -80,11 +80,11 @@ async fn look_up(
     let mut request = Request::new(&principal, &given.key, actor.address(), "", &[]);
     let (latest, mut state) = (api.latest_batch(kernel).await?, Ok(KeyState::Unused));
     for key in given.quoted.into_iter().chain([given.key]) {
-        if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(_) | Untold::Lost(..)))
+        if matches!(state, Ok(KeyState::Unused) | Err(Untold::EarlierFormat(..) | Untold::Lost(..)))
         {
             request = request.with_key(&key);
             state = find(&api, (kernel, latest), (&principal, request.digest()), deadline).await;
-            if matches!(state, Err(Untold::EarlierFormat(_) | Untold::Lost(..))) {
+            if matches!(state, Err(Untold::EarlierFormat(..) | Untold::Lost(..))) {
                 let kept = api.kept_answer(kernel, &request, deadline).await?;
                 state = kept.map_or(state, |it| Ok(KeyState::Finished(it)));
             }
@@ -154,7 +154,7 @@ pub async fn ask_indexes<T>(
             Ok(Ok((node, Some(Err(unanswered))))) => {
                 why = unanswered.to_string();
                 match unanswered {
-                    Unanswered::EarlierFormat(_) => return Err(Untold::EarlierFormat(why)),
+                    Unanswered::EarlierFormat(until) => return Err(Untold::EarlierFormat(why, until)),
                     Unanswered::Lost(until) => {
                         lacking = [lacked, vec![node]].concat();
                         if lacking.len() >= INDEXES_MAX && api.indexes.are_most(kernel, &lacking) {
@@ -174,7 +174,7 @@ pub async fn ask_indexes<T>(
 impl Untold {
     pub fn into_error(self, kernel: KernelId) -> ApiError {
         match self {
-            Self::EarlierFormat(why) => {
+            Self::EarlierFormat(why, _) => {
                 let detail = format!(
                     "{why}, and no later one has this key; \
                      an auditor can search them with `crank trace SOURCE --actor TYPE/ID --key KEY`"

@@ -91,14 +91,20 @@ async fn revoke(State(api): Shared, by: Author, body: Body) -> Result<Json<Value
     tracing::info!("{} revoked {revoked:?}", by.pass.principal());
     let at_ms = revoked.time(&map).unwrap_or(now_ms);
     let answer = describe_revocation(&revoked, at_ms);
-    if let Some(store) = api.custody.store().map(SharedStore::root) {
-        let saving = spawn_blocking(move || stored_revocations::save(&store, &revoked, at_ms));
-        let saved = timeout(api.settings.request_timeout, saving).await;
-        if !matches!(saved, Ok(Ok(Ok(())))) {
-            let detail = "it is revoked, but the shared store has not saved that, so a recovery \
-                          could bring it back; revoke it again once the store works";
-            return Err(ApiError::unknown(Problem::new(Code::Unavailable, detail)));
+    let why = match api.custody.store().map(SharedStore::root) {
+        Some(store) => {
+            let saving = spawn_blocking(move || stored_revocations::save(&store, &revoked, at_ms));
+            let saved = timeout(api.settings.request_timeout, saving).await;
+            (!matches!(saved, Ok(Ok(Ok(()))))).then_some("once the store works")
         }
+        None => crate::has_shared_store(&map).then_some("at a node that has --archive"),
+    };
+    if let Some(when) = why {
+        let detail = format!(
+            "it is revoked, but the shared store has not saved that, so a recovery could bring it \
+             back; revoke it again {when}"
+        );
+        return Err(ApiError::unknown(Problem::new(Code::Unavailable, detail)));
     }
     Ok(Json(answer))
 }

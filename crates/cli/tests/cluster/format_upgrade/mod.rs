@@ -1,6 +1,7 @@
 //! `crank upgrade`, on what the last build of format 7 writes. That program is built from this repository's history.
 
 mod feeds;
+mod given_up;
 mod lost_calls;
 mod market;
 mod older;
@@ -59,6 +60,13 @@ fn upgrade(old: &Cluster, source: &Path, destination: &Path) -> Command {
     let mut command = with_old(old, &["upgrade"]);
     command.args(PATIENT).args([source, destination]);
     command
+}
+
+/// Waits until something waits for the one vat that is paused.
+#[track_caller]
+fn await_backlog(cluster: &mut Cluster) {
+    let backlog = |it: &Cluster| crank(it, &["vat", "list"])["paused"][0]["waiting"].as_u64();
+    cluster.wait_for("a backlog", |it| backlog(it).filter(|&count| count > 0)).unwrap();
 }
 
 #[track_caller]

@@ -34,6 +34,16 @@ pub(super) fn upgrade_to(format: u8, older: &Cluster) -> Cluster {
     setup(new.clone()).start_after(convert).unwrap()
 }
 
+/// As in an installed release, each program finds its own predecessor beside it. Gives the latest.
+fn install_old_programs(folder: &Path) -> PathBuf {
+    std::fs::create_dir(folder).unwrap();
+    for format in OldRelease::FORMATS {
+        std::fs::copy(release(format).crank(), folder.join(format!("crank-format-{format}")))
+            .unwrap();
+    }
+    folder.join("crank-format-7")
+}
+
 #[test]
 fn a_task_of_format_5_ends_after_three_upgrades_and_the_whole_history_replays() {
     let mut oldest = format_5().app(release(5).app("probe")).start().unwrap();
@@ -54,18 +64,22 @@ fn a_task_of_format_5_ends_after_three_upgrades_and_the_whole_history_replays() 
     let result = new.result::<Value>(&waiting).unwrap().to_string();
     assert!(result.contains('7') && result.contains("30"), "{result}");
 
-    // As in an installed release, each program finds its own predecessor beside it.
     let [export, programs] = ["export", "installed"].map(|name| new.folder().join(name));
-    std::fs::create_dir(&programs).unwrap();
-    for format in OldRelease::FORMATS {
-        std::fs::copy(release(format).crank(), programs.join(format!("crank-format-{format}")))
-            .unwrap();
-    }
     crank(&new, &["history", "export", export.to_str().unwrap()]);
     let mut replay = Command::new(NEW);
     new.enclose(&mut replay)
         .args(["replay", "--json", "--old"])
-        .arg(programs.join("crank-format-7"));
+        .arg(install_old_programs(&programs));
     let replayed = passes(replay.arg(export));
     assert!(replayed["kernels"].as_array().unwrap().iter().all(|it| it["from"] == 0), "{replayed}");
+}
+
+#[test]
+fn a_close_of_format_6_is_checked_by_its_own_program() {
+    let older = setup(release(6).crank()).app(release(6).app("tidewater")).start().unwrap();
+    let [close, programs] = ["close", "installed"].map(|name| older.folder().join(name));
+    crank(&older, &["snapshot", close.to_str().unwrap(), "--close"]);
+    let mut check = Command::new(NEW);
+    older.enclose(&mut check).args(["snapshot", "--check", "--json", "--old"]);
+    assert_eq!(passes(check.arg(install_old_programs(&programs)).arg(close))["ok"], true);
 }

@@ -13,7 +13,7 @@ use crate::sites::wait_for_sites;
 use crate::stage::crank;
 
 #[test]
-fn sites_and_standbys_carry_over_and_the_standbys_can_take_over() {
+fn sites_and_standbys_carry_over_and_the_sites_can_switch() {
     let mut old = old_setup("tidewater", 6, 2).flags(["--sites", "2", "--secure"]).start().unwrap();
     let market = Market::open(&old);
     crank(&old, &["policy", "--standby", "b"]);

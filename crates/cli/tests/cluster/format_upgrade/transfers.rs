@@ -6,7 +6,7 @@ use crank_client::Request;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use super::{new_setup, old_setup, passes, upgrade};
+use super::{await_backlog, new_setup, old_setup, passes, upgrade};
 use crate::stage::crank;
 
 const DAY_MS: u64 = 86_400_000;
@@ -109,10 +109,12 @@ fn one_that_waits_for_a_paused_party_ends_after_the_upgrade() {
     old.send(&request.clone().until_saved()).unwrap();
     crank(&old, &["vat", "pause", "ledger/payee"]);
     old.send(&run("deal", "opens", json!([{"Field": [1, false]}]))).unwrap();
+    await_backlog(&mut old);
     old.close().unwrap();
 
     let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let new = &mut new_setup(1, 2).start_after(prepare).unwrap();
+    await_backlog(new);
     await_books(new, "payee", (0, 0, 0));
     crank(new, &["vat", "resume", "ledger/payee"]);
     new.result::<Value>(&request).unwrap();

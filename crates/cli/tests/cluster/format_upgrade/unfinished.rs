@@ -7,7 +7,7 @@ use crank_harness::Cluster;
 use serde_json::{Value, json};
 
 use super::market::Market;
-use super::{new_setup, old_setup, passes, upgrade};
+use super::{await_backlog, new_setup, old_setup, passes, upgrade};
 use crate::events::perform;
 use crate::stage::{body, crank, post};
 
@@ -17,10 +17,12 @@ fn a_message_that_waits_for_a_branch_arrives_after_the_upgrade() {
     let market = Market::open(&old);
     crank(&old, &["vat", "pause", "firm/f1@branch-1"]);
     old.send(&Request::call("firm", "f1", "split")).unwrap();
+    await_backlog(&mut old);
     old.close().unwrap();
 
     let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let mut new = new_setup(1, 2).start_after(prepare).unwrap();
+    await_backlog(&mut new);
     crank(&new, &["vat", "resume", "firm/f1@branch-1"]);
     market.trade_during(&mut new, |new| market.await_answers(new, 100));
     market.check(&new);

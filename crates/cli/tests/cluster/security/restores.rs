@@ -35,6 +35,20 @@ fn a_restore_revives_no_token_even_if_it_was_revoked_after_the_export() {
 }
 
 #[test]
+fn a_node_without_its_clusters_store_says_that_a_revocation_is_not_saved_there() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut cluster = start(1, &["--archive", store.path().to_str().unwrap()]);
+    let stolen = Token::of_firm(&cluster, "a", "");
+    let is_claimed = |_: &_| fs::metadata(store.path().join("whereabouts.json")).ok();
+    cluster.wait_for("the store", is_claimed).unwrap();
+    cluster.terminate(&[1]).and_then(|()| cluster.remove_flag(1, "--archive")).unwrap();
+    cluster.restart(&[1]).and_then(|()| cluster.wait_until_serving()).unwrap();
+    let output = cluster.crank().args(["token", "revoke", &stolen.id]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("at a node that has --archive"), "{said}");
+}
+
+#[test]
 fn a_recovery_revives_no_token_that_was_revoked_while_its_survivor_was_away() {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     for (flags, others_status) in
