@@ -329,7 +329,9 @@ fn is_in_earlier_format(place: &str) -> bool {
         let file = ObjectStore::open(place).ok()?.get("index.json").ok()??;
         envelope::unwrap_json::<Value>(&file).ok()
     };
-    index().is_some_and(|index| index["format"].as_u64().is_some_and(|it| it <= format7::FORMAT.into()))
+    index().is_some_and(|index| {
+        index["format"].as_u64().is_some_and(|it| it <= format7::FORMAT.into())
+    })
 }
 
 fn read(file: &Path) -> Result<SnapshotCut> {

@@ -154,7 +154,9 @@ pub async fn ask_indexes<T>(
             Ok(Ok((node, Some(Err(unanswered))))) => {
                 why = unanswered.to_string();
                 match unanswered {
-                    Unanswered::EarlierFormat(until) => return Err(Untold::EarlierFormat(why, until)),
+                    Unanswered::EarlierFormat(until) => {
+                        return Err(Untold::EarlierFormat(why, until));
+                    }
                     Unanswered::Lost(until) => {
                         lacking = [lacked, vec![node]].concat();
                         if lacking.len() >= INDEXES_MAX && api.indexes.are_most(kernel, &lacking) {
