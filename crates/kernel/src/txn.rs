@@ -14,6 +14,7 @@
 
 pub mod crowds;
 pub mod decisions;
+pub mod doubts;
 pub mod flushes;
 mod holders;
 pub mod holds;
@@ -22,6 +23,7 @@ pub mod paces;
 pub mod prepared;
 pub mod record;
 pub mod scope;
+pub mod sends;
 pub mod spare;
 pub mod tape;
 pub mod time;
@@ -33,6 +35,7 @@ use crank_abi::VatId;
 
 use self::crowds::Crowds;
 use self::decisions::Decisions;
+use self::doubts::Doubts;
 use self::flushes::Flushes;
 use self::locks::{Age, Lock, Locks};
 use self::paces::Paces;
@@ -58,6 +61,7 @@ pub(crate) struct Transactions {
     pub times_ahead: Register<(), TimesAhead>,
     pub locks: Locks,
     pub decisions: Decisions,
+    pub doubts: Doubts,
     index: Index,
     /// The locks whose next claimant may be due, since the last crank.
     freed: Vec<Lock>,
@@ -100,12 +104,14 @@ impl Transactions {
             times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
+            doubts: Doubts::default(),
             index: Index::default(),
             freed: Vec::new(),
         };
         for record in all.records.values() {
             record.locks.iter().for_each(|&(lock, mode)| all.locks.add(lock, mode, record.age()));
             all.index.add(record, &mut all.locks);
+            all.doubts.add(record);
         }
         Ok(all)
     }
@@ -160,6 +166,7 @@ impl Transactions {
     pub fn take(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.records.remove(&txn)?;
         self.index.remove(&record, &mut self.locks);
+        self.doubts.remove(&record);
         if let Wait::Lock { lock, .. } = record.wait {
             self.freed.push(lock);
         }
@@ -171,6 +178,7 @@ impl Transactions {
 
     pub fn put(&mut self, record: Box<Record>) {
         self.index.add(&record, &mut self.locks);
+        self.doubts.add(&record);
         self.records.add(&record.id(), record);
     }
 
@@ -282,7 +290,9 @@ impl Index {
         self.bytes += record.bytes();
         match &record.wait {
             &Wait::Lock { lock, mode, .. } => locks.claim(lock, mode, record.claimant()),
-            &Wait::Messages(lane) => _ = self.behind_messages.insert((lane, record.age())),
+            Wait::Messages(_) | Wait::Lane(..) => {
+                self.behind_messages.extend(record.awaited_lane())
+            }
             Wait::Flush { batch, kernels, .. } => {
                 self.for_flushes.extend(kernels.last().map(|kernel| (*kernel, *batch, txn)))
             }
@@ -292,7 +302,8 @@ impl Index {
             | Wait::Wake
             | Wait::Turn
             | Wait::Moved(_)
-            | Wait::Time(_) => {}
+            | Wait::Time(_)
+            | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat() {
             let waiting = self.waiting_at.entry(vat).or_default();
@@ -308,7 +319,9 @@ impl Index {
         self.bytes -= record.bytes();
         match &record.wait {
             &Wait::Lock { lock, .. } => locks.drop_claim(lock, record.claimant()),
-            &Wait::Messages(lane) => _ = self.behind_messages.remove(&(lane, record.age())),
+            Wait::Messages(_) | Wait::Lane(..) => {
+                _ = record.awaited_lane().map(|it| self.behind_messages.remove(&it))
+            }
             Wait::Flush { batch, kernels, .. } => {
                 _ = kernels.last().map(|it| self.for_flushes.remove(&(*it, *batch, txn)))
             }
@@ -318,7 +331,8 @@ impl Index {
             | Wait::Wake
             | Wait::Turn
             | Wait::Moved(_)
-            | Wait::Time(_) => {}
+            | Wait::Time(_)
+            | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat()
             && let Some(Waiting { all, keeping }) = self.waiting_at.remove(&vat)
@@ -352,6 +366,7 @@ impl Part for Transactions {
             times_ahead,
             locks,
             decisions,
+            doubts,
             index,
             freed,
         } = self;
@@ -363,6 +378,7 @@ impl Part for Transactions {
         paces.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
+        listing.unsaved("Transactions::doubts", || doubts);
         listing.unsaved("Transactions::index", || (index, freed));
     }
 }

@@ -108,6 +108,11 @@ impl Generator {
     /// The next request.
     pub fn request(&mut self) -> Request {
         self.drawn += 1;
+        let mut draws = std::iter::repeat_with(|| self.any_request());
+        draws.find(|it| can_be_judged(&it.program)).expect("the draws never end")
+    }
+
+    fn any_request(&mut self) -> Request {
         self.calls_left = self.random.u8(1..=6);
         let actor = if self.has_purses() && self.one_in(4) { self.purse() } else { self.cell() };
         let place = |method, may_leave| Place { actor: &actor, method, depth: 0, may_leave };
@@ -361,4 +366,19 @@ impl Generator {
     fn one_in(&mut self, times: u8) -> bool {
         self.random.u8(..times) == 0
     }
+}
+
+/// A message is delivered within its transaction if a call to the same cell follows. The judge would then know nothing of its refusals,
+/// should that be dropped. And if the transaction is itself a message to that cell, the call may fail for what else is in that lane.
+fn can_be_judged(program: &Program) -> bool {
+    fn all_steps(program: &Program) -> Vec<&Step> {
+        program.0.iter().flat_map(|step| all_steps(&step.body).into_iter().chain([step])).collect()
+    }
+    let steps = all_steps(program);
+    steps.iter().all(|step| {
+        let Op::Send(cell) = &step.op else { return true };
+        let calls = |it: &&Step| matches!(&it.op, Op::Call(_, id) | Op::Forward(id) | Op::Open(id) if id == cell);
+        let is_hard = |it: &&Step| matches!(it.op, Op::Add(..) | Op::Transfer(..)) || it.op == step.op;
+        !steps.iter().any(calls) || !all_steps(&step.body).iter().any(is_hard)
+    })
 }

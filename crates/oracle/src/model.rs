@@ -1,6 +1,6 @@
 //! What programs do when they run one at a time, on one machine. A savepoint is a copy of everything.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
 use oracle_actors::{Job, Leg, Notes, Op, Program, SCAN_ROWS, Step, is_purse};
@@ -16,6 +16,8 @@ pub(crate) struct Model {
     purses: BTreeMap<String, i128>,
     /// By sender and receiver. None is empty.
     lanes: BTreeMap<(String, String), VecDeque<Job>>,
+    /// By path, how the messages have ended that were delivered within their own transactions, until they have a place in the order.
+    early: BTreeMap<String, String>,
     /// By path, each with its cell.
     timers: BTreeMap<String, (String, Job)>,
     /// By an undo's path, what it has to take back at each purse, or nothing once it has been made.
@@ -44,6 +46,8 @@ pub(crate) struct Run<'a> {
     pub refusals: Vec<Refusal>,
     /// The paths of the messages that its calls have passed in their lanes.
     pub passed: Vec<String>,
+    /// The same for its own messages.
+    pub overtaken: Vec<String>,
     before: &'a Model,
     /// The real run's notes. An escrow's refusal need not be true at the commit, so it is taken from these, and checked later.
     witness: &'a str,
@@ -88,12 +92,28 @@ impl Model {
 
     /// The paths of all messages and timers that wait.
     pub fn waiting(&self) -> impl Iterator<Item = &String> {
-        self.lanes.values().flatten().map(|job| &job.path).chain(self.timers.keys())
+        self.lanes
+            .values()
+            .flatten()
+            .map(|job| &job.path)
+            .chain(self.timers.keys())
+            .chain(self.early.keys())
     }
 
     /// The timers that wait, by path, each with its cell.
     pub fn timers(&self) -> &BTreeMap<String, (String, Job)> {
         &self.timers
+    }
+
+    pub fn is_early(&self, path: &str) -> bool {
+        self.early.contains_key(path)
+    }
+
+    /// The model without a message that was delivered within its own transaction, and how that has ended.
+    pub fn take_early(&self, path: &str) -> Option<(Self, Ending)> {
+        let (notes, mut rest) = (self.early.get(path)?.clone(), self.clone());
+        rest.early.remove(path);
+        Some((rest, Ending::Returned(notes)))
     }
 
     /// The model without this timer or message, and its cell and job. Nothing, unless it waits and may be delivered next.
@@ -118,8 +138,8 @@ impl Model {
 
 impl<'a> Run<'a> {
     pub fn new(before: &'a Model, witness: &'a str) -> Self {
-        let (events, refusals, passed) = Default::default();
-        Self { model: before.clone(), events, refusals, passed, before, witness }
+        let (events, refusals, passed, overtaken) = Default::default();
+        Self { model: before.clone(), events, refusals, passed, overtaken, before, witness }
     }
 
     /// Runs a step of a saga, and notes what this undo then owes. Gives nothing if that has been made already.
@@ -194,6 +214,9 @@ impl<'a> Run<'a> {
                 self.model.cells.remove(actor).ok_or(Stop::Fail)?;
                 self.model.timers.retain(|_, (cell, _)| cell != actor);
             }
+            Op::Open(id) if let Some(failed) = self.deliver_sends(actor, &[id]) => {
+                is_good = note_reply(notes, path, &failed);
+            }
             Op::Open(id) => {
                 is_good = self.cell(id).is_err();
                 self.model
@@ -209,8 +232,11 @@ impl<'a> Run<'a> {
                 is_good = note_reply(notes, path, &ending);
             }
             Op::Join | Op::Arms => {
+                let joined = step.body.0.iter().filter(|_| step.op == Op::Join);
+                let failed = self.deliver_sends(actor, &Vec::from_iter(joined.map(callee_of)));
                 for (path, call) in step.body.steps(path) {
-                    let ending = self.call(actor, call, &notes.job(&path, &call.body));
+                    let job = notes.job(&path, &call.body);
+                    let ending = failed.clone().unwrap_or_else(|| self.call(actor, call, &job));
                     is_good &= note_reply(notes, &path, &ending) || call.is_caught;
                 }
             }
@@ -250,11 +276,50 @@ impl<'a> Run<'a> {
     }
 
     fn call(&mut self, caller: &str, step: &Step, job: &Job) -> Ending {
-        let (Op::Call(_, id) | Op::Forward(id)) = &step.op else { unreachable!("that is no call") };
+        let id = callee_of(step);
+        if let Some(failed) = self.deliver_sends(caller, &[id]) {
+            return failed;
+        }
         let lane = self.before.lanes.get(&(caller.into(), id.clone()));
         let ahead = lane.into_iter().flatten().filter(|job| !may_be_passed(job));
         self.passed.extend(ahead.map(|job| job.path.clone()));
         self.method(id, job)
+    }
+
+    /// Delivers what this transaction has sent from a caller to its callees, one message for each at a time. If any fails, none is delivered.
+    fn deliver_sends(&mut self, caller: &str, callees: &[&String]) -> Option<Ending> {
+        let (mut savepoint, mut seen) = (None, BTreeSet::new());
+        let mut callees =
+            Vec::from_iter(callees.iter().filter(|it| **it != caller && seen.insert(**it)));
+        while !callees.is_empty() {
+            let mut jobs = Vec::new();
+            callees.retain(|id| {
+                let lane = (caller.to_owned(), (**id).clone());
+                let earlier = self.before.lanes.get(&lane).cloned().unwrap_or_default();
+                if self.model.lanes.get(&lane).is_none_or(|it| it.len() == earlier.len()) {
+                    return false;
+                }
+                savepoint.get_or_insert_with(|| (self.model.clone(), self.events.clone()));
+                let ahead = earlier.into_iter().filter(|job| !may_be_passed(job));
+                let own = self.before.lanes.get(&lane).map_or(0, VecDeque::len);
+                self.overtaken.extend(ahead.map(|job| job.path));
+                jobs.extend(
+                    self.model.lanes.get_mut(&lane).and_then(|it| Some((lane.1, it.remove(own)?))),
+                );
+                self.model.lanes.retain(|_, jobs| !jobs.is_empty());
+                true
+            });
+            for (id, job) in jobs {
+                match self.method(&id, &job) {
+                    Ending::Returned(notes) => _ = self.model.early.insert(job.path, notes),
+                    failed => {
+                        (self.model, self.events) = savepoint.expect("it was taken");
+                        return Some(failed);
+                    }
+                }
+            }
+        }
+        None
     }
 
     /// Makes all of the changes, or says why not and names the purse.
@@ -336,6 +401,11 @@ fn may_be_passed(message: &Job) -> bool {
         })
     }
     may_wait(&message.program.parse().expect("that is a program"))
+}
+
+fn callee_of(step: &Step) -> &String {
+    let (Op::Call(_, id) | Op::Forward(id)) = &step.op else { unreachable!("that is no call") };
+    id
 }
 
 fn reason(change: i128) -> &'static str {

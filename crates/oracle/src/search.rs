@@ -186,6 +186,13 @@ impl<'a> Search<'a> {
     /// Runs a transaction next, or says why it cannot come next.
     fn place(&self, index: usize, model: &Model) -> Result<Placed<'a>, String> {
         let transaction @ Transaction { path, work, ending, span, .. } = &self.transactions[index];
+        if let Some((model, expected)) = model.take_early(path) {
+            let (message, refusals, events) = Default::default();
+            let placed = Placed { transaction, message, model, refusals, events, changes: false };
+            return (expected == *ending)
+                .then_some(placed)
+                .ok_or_else(|| format!("has {ending}, but would have {expected}"));
+        }
         let delivered = match work {
             Work::Message => {
                 Some(model.deliver(path).ok_or("is not the next message of any lane")?)
@@ -206,7 +213,10 @@ impl<'a> Search<'a> {
         if expected != *ending {
             return Err(format!("has {ending}, but would have {expected}"));
         }
-        let Run { model: next, events, refusals, passed, .. } = run;
+        let Run { model: next, events, refusals, passed, overtaken, .. } = run;
+        if let Some(message) = overtaken.first() {
+            return Err(format!("would deliver a message of its own before {message}"));
+        }
         if let Some(event) = events.iter().find(|it| !self.events.contains(*it)) {
             return Err(format!("would emit {event}, which was never published"));
         }
@@ -219,7 +229,9 @@ impl<'a> Search<'a> {
         let kept = BTreeSet::from_iter(next.values());
         for value in model.values().filter(|it| !kept.contains(it)) {
             let mut readers = self.readers.get(&**value).into_iter().flatten();
-            if let Some(reader) = readers.find(|it| **it != index && !self.is_placed[**it]) {
+            let has_run =
+                |it: usize| self.is_placed[it] || next.is_early(&self.transactions[it].path);
+            if let Some(reader) = readers.find(|it| **it != index && !has_run(**it)) {
                 return Err(format!(
                     "would replace {value}, which {} has read",
                     self.transactions[*reader].path

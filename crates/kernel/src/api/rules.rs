@@ -95,6 +95,8 @@ pub(crate) const WAITS_BEFORE_LOCKING: u8 = 3;
 pub(crate) const CHECK_MS: u64 = 1_000;
 /// For how long the parties of a transfer may take to say whether they were short at its deadline.
 pub(crate) const LAST_TRY_MS: u64 = 1_000;
+/// A refusal that rests on open debits waits so long for them, before it bars younger ones. That is several round trips, even between sites.
+pub(crate) const DOUBT_MS: u64 = 250;
 
 /// The largest argument, result, event or stored value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;

@@ -326,6 +326,9 @@ impl Crank<'_> {
             if let (Some(trace), Some(message)) = (&mut self.trace, &message) {
                 trace.alarms.push(Alarm::of(due, message)?);
             }
+            if message.is_none() {
+                self.state.wake_cancelled_timer(alarm);
+            }
             self.state.alarms.set(alarm, message);
         }
         Ok(())

@@ -8,7 +8,9 @@
 //! | [`calls`] | A call: nested on this kernel, or by way of the tape |
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
+//! | [`refusals`] | Waiting until a refusal is certain |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
+//! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`time`] | Keeping the time that handlers read in the serial order |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
@@ -22,7 +24,9 @@ pub mod inbox;
 pub mod moves;
 pub mod part;
 pub mod reads;
+pub mod refusals;
 pub mod root;
+pub mod sends;
 pub mod time;
 pub mod timers;
 pub mod transfer;

@@ -278,6 +278,7 @@ impl<'a> Writer<'a, '_> {
         self.crank.work.effects.undos.note_effect();
         self.crank.work.effects.has_fallible_send = true;
         self.send(*message, Manner::OneWay);
+        self.note_send(message);
         Ok(EFFECT_FUEL)
     }
 

@@ -88,6 +88,15 @@ impl<'a, S: Store> Home<'a, S> {
         Decision::Done
     }
 
+    /// What would be left beside a change if nothing were set aside, provided that it fits only then.
+    pub fn slack_without_holds(&self, (asset, change): Change<'_>) -> Option<u64> {
+        let account = self.account(asset);
+        let (free, aside) = (account.home_rights(&self.status), account.set_aside());
+        let all = if change < 0 { [free.spend, aside.spend] } else { [free.room, aside.room] };
+        let slack = all.map(i128::from).iter().sum::<i128>() - i128::from(change).abs();
+        u64::try_from(slack).ok().filter(|_| !free.allow(change))
+    }
+
     /// Decides one change as [`Self::attempt`] would, but does not make it.
     pub(super) fn probe<'r>(self, change: Change<'r>, waited_ms: u64) -> Decision<'r> {
         let account = self.account(change.0);

@@ -73,11 +73,12 @@ impl<'a, S: Store> Line<'a, S> {
     /// Gives a change its place, moves that on or, with no turn, removes it.
     pub fn set(&mut self, birth: Birth, need: u64, turn: Option<Turn>) {
         let before = self.find(birth);
-        before.inspect(|&turn| self.store.set_place(self.asset, turn, birth, None));
+        before.inspect(|&(turn, _)| self.store.set_place(self.asset, turn, birth, None));
         turn.inspect(|&turn| self.store.set_place(self.asset, turn, birth, Some(need)));
-        let due = |turn| if turn == Some(Turn::Due) { u128::from(need) } else { 0 };
-        if due(before) != due(turn) {
-            let changed = |sum: u128| (sum + due(turn)).saturating_sub(due(before));
+        let due = |place| if let Some((Turn::Due, need)) = place { u128::from(need) } else { 0 };
+        let (before, after) = (due(before), due(turn.map(|turn| (turn, need))));
+        if before != after {
+            let changed = |sum: u128| (sum + after).saturating_sub(before);
             let total = changed(self.store.total_due(self.asset));
             self.store.set_total_due(self.asset, total);
             match self.store.subtotal(self.asset) {
@@ -173,9 +174,11 @@ impl<'a, S: Store> Line<'a, S> {
         self.store.places(self.asset, turn, Birth::default()).next()
     }
 
-    pub fn find(&self, birth: Birth) -> Option<Turn> {
-        let first = |turn| self.store.places(self.asset, turn, birth).next();
-        Turn::ALL.into_iter().find(|turn| first(*turn).is_some_and(|it| it.0 == birth))
+    /// A change's place, with what it needs. A transaction may have asked for another amount since.
+    pub fn find(&self, birth: Birth) -> Option<(Turn, u64)> {
+        let own =
+            |turn| self.store.places(self.asset, turn, birth).next().filter(|it| it.0 == birth);
+        Turn::ALL.into_iter().find_map(|turn| Some((turn, own(turn)?.1)))
     }
 }
 

@@ -89,6 +89,20 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         }
     }
 
+    /// Gives up its claims, since this deadline has come. Its places stay with a need of nothing, to say whether it was short then.
+    pub fn end_wait(&mut self, deadline_ms: u64) {
+        let Some(birth) = self.birth else { return };
+        for &(asset, _) in self.changes.iter().filter(|it| it.1 < 0) {
+            let Some((turn, _)) = Line::new(self.store, asset).find(birth) else { continue };
+            let funded_ms = self.store.funded_ms(asset, birth);
+            Line::new(self.store, asset).set(birth, 0, Some(Turn::Due));
+            if turn == Turn::Asleep || funded_ms >= Some(deadline_ms) {
+                self.store.note_funded(asset, birth, 0);
+            }
+            self.home().review_line(asset);
+        }
+    }
+
     pub fn leave_lines(&mut self) {
         let Some(birth) = self.birth else { return };
         for &(asset, change) in self.changes.iter().filter(|it| it.1 < 0) {

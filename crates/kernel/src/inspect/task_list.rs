@@ -171,10 +171,14 @@ impl State {
             TxnWait::Replies { missing, .. } => Awaited::Kernels(missing.to_vec()),
             TxnWait::Moved(vat) => Awaited::Decision(self.mail.slots.owner(*vat)),
             TxnWait::Decision => Awaited::Decision(self.mail.slots.owner(record.id().vat)),
-            TxnWait::Lock { .. } | TxnWait::Messages(_) | TxnWait::Turn | TxnWait::Time(_) => {
-                Awaited::Lock
+            TxnWait::Lock { .. }
+            | TxnWait::Messages(_)
+            | TxnWait::Lane(..)
+            | TxnWait::Turn
+            | TxnWait::Time(_) => Awaited::Lock,
+            TxnWait::Flush { .. } | TxnWait::Rights { .. } | TxnWait::Debits { .. } => {
+                Awaited::Escrow
             }
-            TxnWait::Flush { .. } | TxnWait::Rights { .. } => Awaited::Escrow,
         };
         let began = record.terms.began.time();
         Ok(Some(ListedTask {

@@ -218,6 +218,8 @@ pub(crate) struct Call<'a> {
     pub lineage: Lineage,
     /// How many handlers wait around it.
     pub depth: u8,
+    /// Whether it is a message that is [delivered within its transaction](crate::crank::txn::sends).
+    pub is_one_way: bool,
 }
 
 /// How it has ended. A callee that fails leaves nothing.
@@ -305,9 +307,16 @@ pub(crate) enum Setback {
     Failed(Failure),
     /// It has agreed to a cancel, and is woken if that is called off.
     StandsStill(Option<Box<Deadline>>),
+    /// A part has passed a limit, perhaps only because its root had read a stale value.
+    PartFailed(Failure),
 }
 
 impl Setback {
+    /// Whether its root then waits to be woken, which may take long.
+    pub fn puts_to_sleep(&self) -> bool {
+        matches!(self, Self::Stuck(..) | Self::Short(..) | Self::StandsStill(_))
+    }
+
     /// Whether a root that a request has moved to leaves this to the request's own kernel.
     pub fn is_for_first_root(&self) -> bool {
         matches!(self, Self::Stuck(..) | Self::Short(..) | Self::Late(_) | Self::Failed(_))
@@ -347,6 +356,8 @@ pub(crate) enum TxnMessage<'a> {
     LeaveLines(TxnId, Time, Need),
     /// To its own kernel: it is time to see whether its callees still answer, or its deadline has come.
     Check(TxnId),
+    /// To a party: the deadline of these places has come, which is the second time.
+    EndWait(TxnId, Time, Need, Time),
 
     // These have [layouts of their own](wire). They must stay last, or serde would number the others in two ways.
     #[serde(skip)]
@@ -398,7 +409,9 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
             Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
-            Self::LeaveLines(.., need) => write!(out, "wait no longer at {}", need.party),
+            Self::LeaveLines(.., need) | Self::EndWait(_, _, need, _) => {
+                write!(out, "wait no longer at {}", need.party)
+            }
             Self::Check(_) => out.write_str("check for silence and deadlines"),
         }
     }
@@ -417,7 +430,7 @@ impl fmt::Display for Setback {
             Self::Moves(_) => "it moves to the kernel of a crowded actor",
             Self::Short(..) => "it waits for funds",
             Self::Late(_) => "its deadline has passed",
-            Self::Failed(failure) => &failure.message,
+            Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",
         })
     }

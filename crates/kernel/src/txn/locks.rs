@@ -40,6 +40,8 @@ pub(crate) enum Item<'a> {
     Escrow,
     /// A part has a change to this asset. A recall of rights needs this alone, and a refusal asks who has it.
     Asset(&'a str),
+    /// A part has an event of this actor's. Whoever emits another asks who has it.
+    Events,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ impl Lock {
             Item::State => actor.wrapping_add(2),
             Item::Life => actor.wrapping_add(3),
             Item::Escrow => actor.wrapping_add(4),
+            Item::Events => actor.wrapping_add(9),
             Item::Map(map) => named(5, map.as_bytes()),
             Item::Row(map, key) => xxh3_64_with_seed(key, named(6, map.as_bytes())),
             Item::Timer(timer) => named(7, &timer.0.to_le_bytes()),
@@ -104,6 +107,11 @@ impl Lock {
     /// It is never held. A record notes with it that it has flushed this kernel.
     pub fn of_root(kernel: crate::KernelId) -> Self {
         Self(kernel.0.into())
+    }
+
+    /// Nor is this, with which a record notes something about the lock.
+    pub fn with_note(self, note: u64) -> Self {
+        Self(xxh3_64_with_seed(&self.0.to_le_bytes(), note))
     }
 
     /// A message that leaves only at the commit keeps its place in its lane with this.

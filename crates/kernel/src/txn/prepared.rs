@@ -33,6 +33,9 @@ pub(crate) struct Prepared {
     /// The actors that it has shown a time which had not come here.
     #[serde(deserialize_with = "format_7::added")]
     pub ahead: Vec<Lock>,
+    /// The places of the messages that were delivered within the transaction.
+    #[serde(deserialize_with = "format_7::added")]
+    pub delivered: Vec<usize>,
 }
 
 pub(crate) type Vats = SmallVec<[VatId; 2]>;
@@ -49,6 +52,8 @@ pub(crate) struct Savepoint {
     pub lives: usize,
     pub sums: usize,
     pub served: usize,
+    #[serde(deserialize_with = "format_7::added")]
+    pub delivered: usize,
 }
 
 /// Where the changes of the dropped calls begin. A handler that fails takes with it all that came after its start, so they are a tail.
@@ -70,6 +75,7 @@ impl Prepared {
         self.lives.truncate(end.lives);
         self.sums.truncate(end.sums);
         self.served.truncate(end.served);
+        self.delivered.truncate(end.delivered);
     }
 
     /// Its changes to amounts, each with the numbers of its call and its hold.

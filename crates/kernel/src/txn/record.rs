@@ -8,7 +8,7 @@ use crate::api::rules::WAITS_BEFORE_LOCKING;
 use crate::checkpoint::stored::Stored;
 use crate::import::format_7;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
-use crate::messages::txn::{Deadline, Need, Terms, TxnId};
+use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
@@ -39,7 +39,7 @@ pub(crate) struct Record {
     pub prepared: Prepared,
     /// The kernels that must hear of an abort from here.
     pub peers: Kernels,
-    /// The reasons for which it has flushed other roots, and the lanes whose locks it has waited for.
+    /// The reasons for which it has flushed other roots, the lanes whose locks it has waited for, and what it knows of refusals.
     pub flushed: Vec<Lock>,
     /// The earliest deadline of its transfers that is known here.
     pub deadline: Option<Box<Deadline>>,
@@ -79,6 +79,9 @@ pub(crate) struct Root {
     pub doom: Option<Box<Failure>>,
     /// The parties in whose lines it has places.
     pub needs: Vec<Need>,
+    /// When each of those ends, unless it has. One of format 7 lasts as long as its transaction.
+    #[serde(deserialize_with = "format_7::added")]
+    pub need_deadlines: Vec<(Need, Time)>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -105,6 +108,10 @@ pub(crate) enum Wait {
     Turn,
     /// At a root: until the time that its handlers were told has come.
     Time(Time),
+    /// For all messages in a lane, of which the oldest was sent at this time.
+    Lane(Lane, LogicalTime),
+    /// For the open debits of an asset, without which a change would have so much to spare.
+    Debits { lock: Lock, vat: VatId, slack: u64, until: Time },
 }
 
 /// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
@@ -182,6 +189,25 @@ impl Record {
         Age { began: self.terms.began, txn: self.id() }
     }
 
+    /// When it is to run again, even if nothing else has happened.
+    pub fn wakes_at(&self) -> Option<Time> {
+        match self.wait {
+            Wait::Time(at) | Wait::Debits { until: at, .. } => Some(at),
+            // It then gives up the claims of a wait that has ended.
+            Wait::Wake => self.root.as_ref()?.need_deadlines.iter().map(|it| it.1).min(),
+            _ => None,
+        }
+    }
+
+    /// The lane whose messages it waits for, as far as those are older than that age.
+    pub fn awaited_lane(&self) -> Option<(Lane, Age)> {
+        match self.wait {
+            Wait::Messages(lane) => Some((lane, self.age())),
+            Wait::Lane(lane, _) => Some((lane, Age { began: LogicalTime(u64::MAX), ..self.age() })),
+            _ => None,
+        }
+    }
+
     /// Whether it waits for a lock that it will keep.
     pub fn waits_to_keep(&self) -> bool {
         self.takes_locks && matches!(self.wait, Wait::Lock { .. })
@@ -233,7 +259,32 @@ impl Root {
     /// One that nobody waits for, and that has not waited yet.
     pub fn new(message: Message) -> Self {
         let (handle, blocks_lane, waits, crowded, doom, needs) = Default::default();
-        Self { message, handle, is_admitted: true, blocks_lane, waits, crowded, doom, needs }
+        let (is_admitted, need_deadlines) = (true, Vec::new());
+        Self {
+            message,
+            handle,
+            is_admitted,
+            blocks_lane,
+            waits,
+            crowded,
+            doom,
+            needs,
+            need_deadlines,
+        }
+    }
+
+    /// Notes that it has places until this time.
+    pub fn add_need(&mut self, need: Need, deadline: Time) {
+        self.need_deadlines.retain(|it| it.0 != need);
+        self.need_deadlines.push((need.clone(), deadline));
+        if !self.needs.contains(&need) {
+            self.needs.push(need);
+        }
+    }
+
+    /// The needs whose deadlines have come since it last asked, with those.
+    pub fn take_ended_needs(&mut self, now: Time) -> Vec<(Need, Time)> {
+        self.need_deadlines.extract_if(.., |it| it.1 <= now).collect()
     }
 }
 
@@ -246,10 +297,11 @@ impl Wait {
     /// The vat whose backlog it counts towards.
     pub fn vat(&self) -> Option<VatId> {
         match *self {
-            Self::Lock { vat, .. } | Self::Flush { vat, .. } | Self::Rights { vat, .. } => {
-                Some(vat)
-            }
-            Self::Messages(lane) => Some(lane.to),
+            Self::Lock { vat, .. }
+            | Self::Flush { vat, .. }
+            | Self::Rights { vat, .. }
+            | Self::Debits { vat, .. } => Some(vat),
+            Self::Messages(lane) | Self::Lane(lane, _) => Some(lane.to),
             Self::Replies { .. }
             | Self::Decision
             | Self::Wake

@@ -5,7 +5,7 @@ use crank_abi::TimerId;
 use crate::Time;
 use crate::actors::ActorName;
 use crate::messages::message::Message;
-use crate::messages::txn::{Setback, Thread};
+use crate::messages::txn::{Setback, Thread, TimeReaders};
 use crate::tasks::lives::CrankLife;
 use crate::tasks::undo::Undos;
 use crate::txn::crowds::Crowd;
@@ -13,6 +13,7 @@ use crate::txn::holds::Sums;
 use crate::txn::locks::Lock;
 use crate::txn::prepared::{Served, Vats};
 use crate::txn::record::{Kernels, Record, Wait};
+use crate::txn::sends::Sends;
 use crate::txn::spare::Spare;
 
 /// Invariant: between cranks it holds nothing but room.
@@ -67,6 +68,7 @@ pub(crate) struct RunState {
     pub outgoing: Vec<Message>,
 
     pub sums: Sums,
+    pub sends: Sends,
     /// What each handler has left of its actor's life, as it called or ended.
     pub lives: Vec<(ActorName, CrankLife)>,
     /// The calls from other kernels that have ended and still stand.
@@ -169,6 +171,12 @@ impl Scope {
 }
 
 impl RunState {
+    /// Whether any handler so far has read the time, on any kernel.
+    #[inline]
+    pub fn rests_on_time(&self) -> bool {
+        self.has_read_time || self.thread.time_readers != TimeReaders::Nobody
+    }
+
     /// Numbers an ask whose answer may be pinned.
     #[inline]
     pub fn next_ask(&mut self) -> u32 {
@@ -206,6 +214,7 @@ impl RunState {
             busiest,
             outgoing,
             sums,
+            sends,
             lives,
             served,
             asked,
@@ -226,6 +235,7 @@ impl RunState {
         callers.clear();
         outgoing.clear();
         sums.clear();
+        sends.roll_back_to(0, 0);
         lives.clear();
         served.clear();
         asked.clear();

@@ -1,7 +1,7 @@
 //! A transaction has happened once its root has decided, however late its `Commit` is.
 
 use crank_abi::FailureKind;
-use crank_kernel::{Answer, Command, Query, Subject};
+use crank_kernel::{Answer, Command, KernelId, Query, Subject};
 use deals_actors::Op::*;
 use deals_actors::Report;
 
@@ -79,4 +79,40 @@ fn a_pause_ends_the_attempts_that_have_voted_at_its_vat() {
     cluster.order_for_firm(&firm, Command::Resume);
     cluster.wait(request).bytes();
     assert_eq!(cluster.cash_of(&firm), 50);
+}
+
+#[test]
+fn its_event_comes_before_that_of_a_later_request() {
+    for later_root in 1..3 {
+        let (mut cluster, [shop, ada, other]) = firms(3, [0, 1, later_root]);
+        cluster.deal_with_late_commit(&shop, &ada, &[Emit("opened".into())]);
+        cluster.begin_deal(&other, &[call(&ada, &[Emit("closed".into())])]);
+        cluster.run_for(50);
+        cluster.free_links();
+        cluster.drain();
+        assert_eq!(Vec::from_iter(cluster.events().map(|it| &*it.topic)), ["opened", "closed"]);
+    }
+}
+
+#[test]
+fn its_message_comes_before_a_later_reply() {
+    let (mut cluster, [shop, ada, bob]) = firms(2, [0, 1, 1]);
+    cluster.deal_with_late_commit(&shop, &ada, &[Send(bob.clone(), vec![note("message")])]);
+    cluster.start(&name(&bob), "work", &[call(&ada, &[]), note("reply")]);
+    cluster.run_for(50);
+    cluster.free_links();
+    assert_eq!(cluster.notes_of(&bob), ["message", "reply"]);
+}
+
+#[test]
+fn whoever_sees_its_row_finds_the_actor_that_it_has_opened() {
+    let (mut cluster, [auditor, clerk, register]) = firms(3, [0, 0, 1]);
+    let (account, slow) = (cluster.id_on(0, "firm", "new"), cluster.id_on(2, "firm", "slow"));
+    cluster.call(&name(&slow), "open", &0).bytes();
+    cluster.network.stalled = Some((KernelId(0), KernelId(2)));
+    let script = [IsAbsent(account.clone()), call(&slow, &[]), call(&register, &[IsBooked(1)])];
+    let audit = cluster.begin_deal(&auditor, &script);
+    cluster.deal(&clerk, &[Open(account), call(&register, &[Book(1)])]);
+    cluster.free_links();
+    assert_eq!(cluster.wait(audit).result::<Report>().lines, ["false", "true"]);
 }

@@ -115,8 +115,9 @@ fn the_oracles_programs_that_were_open_at_the_upgrade_end() {
         for (request, outcome) in scene.play(Weather::Calm, &tokens).1 {
             // Only an undo that an escrow refuses may stall one of these programs.
             if let Outcome::Stalled(failure) = outcome {
-                let is_refusal =
-                    ["short", "overflow"].iter().any(|it| failure.message.contains(it));
+                let is_refusal = ["short", "too little", "overflow"]
+                    .iter()
+                    .any(|it| failure.message.contains(it));
                 assert!(is_refusal, "{request}: {failure}");
             }
         }

@@ -9,7 +9,7 @@ use crate::Fault;
 use crate::crank::Crank;
 use crate::messages::cancel::{Ballot, TooLate, Vote};
 use crate::messages::message::{Handle, Lane, Manner, Message};
-use crate::messages::txn::Setback;
+use crate::messages::txn::{Setback, TxnId};
 use crate::queue::mail::{Leg, Whereabouts};
 use crate::tasks::task::{Task, open_start};
 use crate::txn::record::Wait;
@@ -31,6 +31,9 @@ impl Crank<'_> {
         decides: bool,
     ) -> Result<Option<Vote>, Fault> {
         let callee = match self.state.txns.answering(ballot.call) {
+            Some(txn) if let Some(why) = self.objection_of_transaction(txn)? => {
+                return Ok(Some(Vote::Objects(why)));
+            }
             Some(txn) => txn.vat,
             None => match self.find_call(ballot.call)? {
                 Some(Queued { stand_in, .. }) if let Some(why) = self.objection(&stand_in)? => {
@@ -59,6 +62,11 @@ impl Crank<'_> {
 
     /// Fails such a call, if that leaves nothing of it. Says whether it has.
     pub(super) fn fail_call(&mut self, call: Handle, why: fn() -> Failure) -> Result<bool, Fault> {
+        if let Some(txn) = self.state.txns.answering(call)
+            && self.objection_of_transaction(txn)?.is_some()
+        {
+            return Ok(false);
+        }
         if !self.fail_transaction(call, why)? {
             let Some(Queued { mut stand_in, .. }) = self.find_call(call)? else { return Ok(false) };
             if self.objection(&stand_in)?.is_some() {
@@ -72,6 +80,18 @@ impl Crank<'_> {
         }
         self.release_call(call);
         Ok(true)
+    }
+
+    /// An open transaction leaves nothing itself, but a workflow that has forwarded to it may have passed the point of no return.
+    fn objection_of_transaction(&mut self, txn: TxnId) -> Result<Option<TooLate>, Fault> {
+        let root = self.state.txns.get(txn).and_then(|it| it.root.as_ref());
+        let Some(message) = root.map(|it| it.message.clone()) else { return Ok(None) };
+        let start = open_start(&message)?;
+        if start.may_be_dropped() {
+            return Ok(None);
+        }
+        let stand_in = self.new_task(&message, &start, None);
+        self.objection(&stand_in)
     }
 
     fn find_call(&mut self, call: Handle) -> Result<Option<Queued>, Fault> {

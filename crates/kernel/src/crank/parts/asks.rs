@@ -187,7 +187,10 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
                 let (recovery, waited_ms) = (home.recovery(), now_ms.saturating_sub(since_ms));
                 match home.attempt(Request { action, changes: &changes, wants: None, waited_ms }) {
                     Decision::Done => self.store.writer().crank.work.effects.claims.note_change(),
-                    Decision::Refused(refusal) => return Ok(progress_of(refusal)),
+                    Decision::Refused(refusal) => {
+                        self.check_refusal(refusal, &changes, false);
+                        return Ok(progress_of(refusal));
+                    }
                     Decision::Wait(change) => {
                         let (call, since) =
                             (self.wait(change, Purpose::EscrowChange)?, crate::Time(since_ms));

@@ -195,7 +195,10 @@ impl Part<'_, '_, '_> {
         let waited_ms = this.waited_ms(self.store().now_ms());
         Ok(match self.home().attempt(Request { waited_ms, ..request }) {
             Decision::Done => Some(Ruling::Done),
-            Decision::Refused(refusal) => Some(Ruling::Refused(refusal.into_owned())),
+            Decision::Refused(refusal) => {
+                self.check_refusal(refusal, request.changes, false);
+                Some(Ruling::Refused(refusal.into_owned()))
+            }
             Decision::Wait(change) => self.wait(change, Purpose::EscrowChange).map(|_| None)?,
         })
     }

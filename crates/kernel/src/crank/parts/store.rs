@@ -25,6 +25,7 @@ use crate::parts::rows::{
 };
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
+use crate::txn::locks::Item;
 use crate::{DeliveryId, Fault, KernelId, Source, Time};
 
 /// In a ticket, this stands in a call's place if it is a transaction that waits.
@@ -418,7 +419,7 @@ impl Store for PartStore<'_, '_, '_> {
     }
 
     fn note_refusal(&mut self, asset: &str) {
-        self.writer.crank.check_refusal(self.writer.name, asset);
+        self.writer.crank.flush_holders(self.writer.name, Item::Asset(asset));
     }
 
     #[inline]

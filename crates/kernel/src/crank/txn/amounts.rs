@@ -32,7 +32,7 @@ use crate::messages::txn::{Deadline, Setback};
 use crate::parts::ESCROW;
 use crate::parts::rows::Rows;
 use crate::txn::holds::{Holds, Sums};
-use crate::txn::locks::{Item, Mode};
+use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::Wait;
 use crate::txn::scope::Interrupt;
 use crate::txn::tape::Pin;
@@ -528,12 +528,26 @@ impl Part<'_, '_, '_> {
                 .attempt(action, changes)
                 .map(|()| Decision::Done);
         }
+        let decision = self.attempt_at_home(action, changes, manner);
+        // One that waits for funds is woken when a hold is freed.
+        if let (Decision::Refused(refusal), false) = (decision, manner.lines == Lines::Waits) {
+            self.check_refusal(refusal, changes, manner.lines != Lines::Passes);
+        }
+        Ok(decision)
+    }
+
+    fn attempt_at_home<'n>(
+        &mut self,
+        action: Action,
+        changes: &[Change<'n>],
+        manner: Manner<'_>,
+    ) -> Decision<'n> {
         if let (Lines::LastTry(Some((place, deadline))), Some(birth)) = (manner.lines, manner.birth)
             && let Some(&(asset, ..0)) = changes.get(place)
             && self.store().funded_ms(asset, birth).is_some_and(|ms| ms >= deadline.0)
         {
             self.store().note_refusal(asset);
-            return Ok(Decision::Refused(Refusal::Short(asset)));
+            return Decision::Refused(Refusal::Short(asset));
         }
         if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
             if let Lines::LastTry(_) = manner.lines {
@@ -541,12 +555,12 @@ impl Part<'_, '_, '_> {
                 let writer = self.store().writer();
                 writer.crank.check_places(writer.name, &places);
             }
-            return Ok(Decision::Refused(Refusal::Short(asset)));
+            return Decision::Refused(Refusal::Short(asset));
         }
         let writer = self.store().writer();
         let (record, now) = (&writer.crank.work.scope.record, writer.crank.state.head.time);
         let waited_ms = now.0.saturating_sub(record.terms.now.0);
-        Ok(self.home().attempt(Request { action, changes, wants: manner.wants, waited_ms }))
+        self.home().attempt(Request { action, changes, wants: manner.wants, waited_ms })
     }
 }
 
@@ -600,6 +614,12 @@ impl Crank<'_> {
         }
         let held =
             SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
+        if !self.state.txns.doubts.is_empty() {
+            for &(actor, asset, hold) in held.iter().filter(|it| sums.of(it.2) < 0) {
+                let lock = Lock::of(actor, Item::Asset(asset));
+                self.state.txns.doubts.spend(lock, sums.of(hold).unsigned_abs());
+            }
+        }
         for of_one in held.chunk_by(|a, b| a.0 == b.0) {
             self.with_part(of_one[0].0, TaskId(0), |part| {
                 let ends =

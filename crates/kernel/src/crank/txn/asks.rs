@@ -1,6 +1,6 @@
 //! What a handler may ask in its role, and the locks that each ask takes.
 
-use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Location, parse_branch_id};
+use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Location, VatId, parse_branch_id};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::VALUE_BYTES_MAX;
@@ -9,7 +9,7 @@ use crate::api::rules::EFFECT_FUEL;
 use crate::collections::encoding::{append, encode};
 use crate::crank::writer::Writer;
 use crate::guest::{Halt, answered_twice, check_size};
-use crate::messages::message::{Lane, Sender};
+use crate::messages::message::{Handle, Lane, Sender, Waiter};
 use crate::tasks::task::Phase;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::scope::Role;
@@ -82,23 +82,30 @@ impl Writer<'_, '_> {
         }))
     }
 
-    /// Every run of an attempt finds an actor where the first did.
+    /// Every run of an attempt finds an actor's nearest part where the first did. Whether one on this kernel exists is a read like any other.
     #[inline(never)]
     fn locate_once(&mut self, actor: Address<'_>) -> Result<Location, Halt> {
         let hash = |seed, name: &str| xxh3_64_with_seed(name.as_bytes(), seed);
         let what = hash(hash(self.name.vat().0, actor.actor_type), actor.id);
         let ask = self.next_ask();
-        if let Some(Pin::Location(location)) = self.crank.work.scope.record.tape.pinned(ask, what) {
-            return Ok(*location);
-        }
-        let location = self.locate(actor)?;
-        if location == Location::Absent
-            && let Some(vat) = self.crank.state.apps.vat_of(actor)
-        {
-            self.crank.lock(&ActorName::new(vat, actor), Item::Existence, Mode::Shared)?;
-        }
-        self.crank.work.scope.record.tape.pin(ask, what, Pin::Location(location));
-        Ok(location)
+        let location = match self.crank.work.scope.record.tape.pinned(ask, what) {
+            Some(Pin::Location(location)) => *location,
+            _ => {
+                let location = self.locate(actor)?;
+                self.crank.work.scope.record.tape.pin(ask, what, Pin::Location(location));
+                if !self.crank.minds_locks() {
+                    return Ok(location);
+                }
+                location
+            }
+        };
+        let is_local = matches!(location, Location::Here | Location::Absent);
+        let Some(vat) = is_local.then(|| self.crank.state.apps.vat_of(actor)).flatten() else {
+            return Ok(location);
+        };
+        let name = &ActorName::new(vat, actor);
+        self.crank.lock(name, Item::Existence, Mode::Shared)?;
+        Ok(if self.crank.state.actors.exists(name) { Location::Here } else { Location::Absent })
     }
 
     /// Whoever is told that number may cancel the timer before this part has its `Commit`, so it is locked.
@@ -221,21 +228,30 @@ impl Writer<'_, '_> {
                 }
             }
             Ask::CancelTimer(timer) => self.lock(Item::Timer(timer), Mode::Exclusive),
+            Ask::Emit { .. } | Ask::EmitTo { .. } => {
+                self.lock(Item::Events, Mode::Partial)?;
+                self.crank.flush_holders(self.name, Item::Events);
+                self.crank.pass_on_interrupt()
+            }
+            Ask::Return(_) => match self.task.handle {
+                Some(Handle { vat, waiter: Waiter::Task(..) }) => self.lock_lane(vat),
+                _ => Ok(()),
+            },
             Ask::Escrow(EscrowAsk::Transfer(..)) => Ok(()),
             Ask::Escrow(_) => self.lock(Item::Escrow, Mode::Shared),
+            // It is a call, which has its own rule.
+            Ask::Forward(_) if self.crank.work.scope.run.is_atomic => Ok(()),
             Ask::Send(message) | Ask::Call { message, .. } | Ask::Forward(message) => {
-                let Some(to) = self.crank.state.apps.vat_of(message.to) else { return Ok(()) };
-                let lane = Lane { to, from: Sender::Vat(self.name.vat()) };
-                match ask {
-                    // It is a call, which has its own rule.
-                    Ask::Forward(_) if self.crank.work.scope.run.is_atomic => Ok(()),
-                    _ => {
-                        self.crank.take_lock(Lock::of_lane(lane), Mode::Exclusive, self.name.vat())
-                    }
-                }
+                self.crank.state.apps.vat_of(message.to).map_or(Ok(()), |to| self.lock_lane(to))
             }
             _ => Ok(()),
         }
+    }
+
+    /// Keeps a message from passing one that a part has yet to send.
+    fn lock_lane(&mut self, to: VatId) -> Result<(), Halt> {
+        let lane = Lane { to, from: Sender::Vat(self.name.vat()) };
+        self.crank.take_lock(Lock::of_lane(lane), Mode::Exclusive, self.name.vat())
     }
 
     /// Ends the handler's run. Whoever has run it then drops its changes.

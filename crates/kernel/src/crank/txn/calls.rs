@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::{mem, slice};
 
 use crank_abi::{
-    Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
+    Address, Ask, CallId, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState,
+    VatId,
 };
 use smallvec::SmallVec;
 
 use crate::actors::ActorName;
+use crate::api::id::TaskId;
 use crate::api::rules::{
     BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX, TAPE_BYTES_MAX,
 };
@@ -23,7 +25,9 @@ use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
-use crate::messages::message::{Handover, Lane, Letter, Manner, Message, Sender, Start};
+use crate::messages::message::{
+    Handle, Handover, Lane, Letter, Manner, Message, Sender, Start, Waiter,
+};
 use crate::messages::txn::wire::write_calls;
 use crate::messages::txn::{
     Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
@@ -182,6 +186,7 @@ impl<'a> Writer<'a, '_> {
             written_for: apps.written_for(active.flatten().unwrap_or(self.program), envelope.to),
             lineage: lineage.next_message(envelope.method, earlier, &mut effects.offspring),
             depth: scope.run.frame.depth.saturating_add(1),
+            is_one_way: false,
         }
     }
 
@@ -319,6 +324,9 @@ impl Crank<'_> {
     pub(super) fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
         let vats = SmallVec::<[_; 2]>::from_iter(calls.iter().map(|it| self.vat_of_callee(it)));
         self.consider_move(&vats)?;
+        if let Some(failure) = self.deliver_sends(calls)? {
+            return Ok(calls.iter().map(|_| Err(failure.clone())).collect());
+        }
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
         let bytes = || calls.iter().map(|it| it.envelope.argument.len() + 256).sum::<usize>();
@@ -345,6 +353,9 @@ impl Crank<'_> {
 
     #[inline(always)]
     fn call_in(&mut self, call: &Call<'_>, vat: VatId) -> Result<Outcome, Halt> {
+        if let Some(failure) = self.deliver_sends(slice::from_ref(call))? {
+            return Ok(Err(failure));
+        }
         match self.kernel_of(vat) == self.state.id {
             true => self.call_here(call, None),
             false if self.work.scope.run.is_leaf => Err(self.set_back(Setback::NotALeaf)),
@@ -357,6 +368,10 @@ impl Crank<'_> {
         let (mut near, mut far) = (Vec::new(), Vec::new());
         self.work.scope.run.is_leaf = true;
         for (call, &vat) in calls.iter().zip(vats) {
+            // An earlier callee has called back, and a message which was sent there must come between the two.
+            if self.has_sends_before(slice::from_ref(call)) {
+                return Err(self.set_back(Setback::NotALeaf));
+            }
             match self.kernel_of(vat) == self.state.id {
                 true => near.push(self.call_here(call, None)?),
                 false => far.push((*call, vat)),
@@ -396,8 +411,14 @@ impl Crank<'_> {
         if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
-        if self.is_past_tape() {
-            self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, left)?;
+        let lane = Lane { to: vat, from: Sender::Vat(call.caller_vat) };
+        if self.is_past_tape() && !call.is_one_way {
+            self.follow_messages(lane, left)?;
+        } else if call.is_one_way
+            && (self.is_past_tape() || !self.work.scope.record.takes_locks)
+            && let Err(failure) = self.follow_whole_lane(lane)?
+        {
+            return Ok(Err(failure));
         }
         let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
@@ -408,7 +429,9 @@ impl Crank<'_> {
         }
         match outcome {
             Err(Failure { kind: FailureKind::Migration, message }) => {
-                Err(self.fail_whole(FailureKind::Error, named(&format!("cannot run: {message}"))))
+                // The transaction's own message is then held back, or its request refused.
+                Err(self
+                    .fail_whole(FailureKind::Migration, named(&format!("cannot run: {message}"))))
             }
             _ if self.fuel_left() == 0
                 || matches!(&outcome, Err(it) if it.kind == FailureKind::OutOfFuel) =>
@@ -428,7 +451,11 @@ impl Crank<'_> {
         is_from_afar: bool,
     ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
-        let start = Start::new(call.caller, call.envelope, Manner::OneWay);
+        // Its caller reads the result, so a version that stands in for another must give the same.
+        let nobody =
+            Handle { vat: call.caller_vat, waiter: Waiter::Task(TaskId(0), CallId(0).into()) };
+        let manner = if call.is_one_way { Manner::OneWay } else { Manner::Call(nobody) };
+        let start = Start::new(call.caller, call.envelope, manner);
         let start = Start { written_for: call.written_for, ..start };
         if let (true, Caller::Actor(caller)) = (is_from_afar, call.caller)
             && self.state.lacks_code(caller, &start).is_some()
@@ -458,6 +485,9 @@ impl Crank<'_> {
                     MethodKind::Transaction { .. } => Role::Atomic,
                     MethodKind::View if !program.is_old => Role::View,
                     MethodKind::Update if !program.is_old => Role::Plain,
+                    _ if call.is_one_way => {
+                        return Err(Failure::new(FailureKind::Violation, "it starts a workflow"));
+                    }
                     _ => return Err(not_a_transaction(to, method)),
                 };
                 Ok((program.clone(), role, target.vat))
@@ -531,8 +561,12 @@ impl Crank<'_> {
     ) -> Result<Outcomes, Halt> {
         let mut kernels = Kernels::new();
         for &(call, vat) in calls {
-            if self.is_past_tape() {
-                self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, None)?;
+            let lane = Lane { to: vat, from: Sender::Vat(call.caller_vat) };
+            match (self.is_past_tape(), call.is_one_way) {
+                (true, false) => self.follow_messages(lane, None)?,
+                // Only the callee's kernel can find that it never could.
+                (true, true) => _ = self.follow_whole_lane(lane)?,
+                (false, _) => {}
             }
             self.work.effects.located.push(vat);
             if !kernels.contains(&self.kernel_of(vat)) {

@@ -8,6 +8,7 @@ use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX, VatId};
 use crate::collections::encoding::Reader;
 use crate::crank::Crank;
 use crate::crank::txn::calls::actor_id;
+use crate::crank::txn::transfer::Move;
 use crate::messages::message::{Manner, Message, Start};
 use crate::messages::txn::{
     AttemptId, Call, Calls, Obstacle, Path, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
@@ -59,10 +60,13 @@ impl Crank<'_> {
             TxnMessage::Pressed(id) => self.take_strife(sender, id, false),
             TxnMessage::Blocked(id) => self.take_strife(sender, id, true),
             TxnMessage::JoinLines(txn, since, need) => {
-                self.change_places((txn, since), &need, true)
+                self.change_places((txn, since), &need, Move::Join)
             }
             TxnMessage::LeaveLines(txn, since, need) => {
-                self.change_places((txn, since), &need, false)
+                self.change_places((txn, since), &need, Move::Leave)
+            }
+            TxnMessage::EndWait(txn, since, need, deadline) => {
+                self.change_places((txn, since), &need, Move::End(deadline))
             }
             TxnMessage::Check(txn) => self.check(txn),
         }
@@ -235,13 +239,6 @@ impl Crank<'_> {
             return Ok(());
         }
         let record = &mut self.work.scope.record;
-        if matches!(record.wait, Wait::Time(at) if at <= now) {
-            let mut record = self.work.scope.take_record();
-            record.wait = Wait::Turn;
-            self.keep_record(record, false);
-            self.state.wake(txn);
-            return Ok(());
-        }
         let missing = if let Wait::Replies { missing, .. } = &record.wait {
             missing.clone()
         } else {
@@ -256,6 +253,8 @@ impl Crank<'_> {
         let why = match (deadline, callee.filter(|_| gone.is_some())) {
             (Some(deadline), _) if deadline.ends_at() <= now => Setback::Late(deadline),
             (deadline, Some((_, vat))) => Setback::Stuck(Obstacle { vat, code: None }, deadline),
+            _ if self.goes_on_by_itself() => return Ok(()),
+            _ if matches!(self.work.scope.record.wait, Wait::Lane(..)) => Setback::Wounded,
             // The older one has waited long enough.
             _ if self.work.scope.record.strife.is_pressed => Setback::Wounded,
             _ => {

@@ -116,7 +116,15 @@ impl Crank<'_> {
         self.begin_pass();
         let Start { caller, envelope, written_for, .. } = *start;
         let (caller_vat, lineage) = (side_vat(self.vat), task.lineage);
-        let call = Call { caller, caller_vat, envelope, written_for, lineage, depth: 0 };
+        let call = Call {
+            caller,
+            caller_vat,
+            envelope,
+            written_for,
+            lineage,
+            depth: 0,
+            is_one_way: false,
+        };
         let vat = self.vat;
         let end = match self.call_all(&[call]) {
             Ok(mut outcomes) => outcomes.remove(0).map(drop),

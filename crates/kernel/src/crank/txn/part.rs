@@ -98,6 +98,8 @@ impl Crank<'_> {
     pub(super) fn give_up_part(&mut self, why: Setback) -> Result<(), Fault> {
         self.end_attempt()?;
         let id = self.work.scope.take_record().terms.id;
+        let why =
+            if let Setback::Failed(failure) = why { Setback::PartFailed(failure) } else { why };
         self.signal(id.txn.vat, &TxnMessage::Report(id, why))
     }
 

@@ -125,7 +125,7 @@ impl Crank<'_> {
     }
 
     /// Gives the transaction a number, unless it has one.
-    pub(super) fn name_transaction(&mut self) {
+    pub fn name_transaction(&mut self) {
         let txn = &mut self.work.scope.record.terms.id.txn;
         if txn.number == 0 {
             txn.number = self.state.head.next_number();
@@ -148,7 +148,7 @@ impl Crank<'_> {
                         (handle, is_admitted) =
                             (Some(Handle { vat: message.lane.to, waiter }), false);
                     }
-                    Manner::Call(own) if start.may_be_dropped() => handle = Some(own),
+                    Manner::Call(own) if start.is_optional() => handle = Some(own),
                     _ => {}
                 }
             }
@@ -211,11 +211,18 @@ impl Crank<'_> {
     #[cold]
     fn hold_back_again(&mut self) -> Result<(), Fault> {
         let pause = self.held_back.take().expect("it is held back");
-        let message = self.work.scope.record.root.as_ref().expect("it is a root").message.clone();
+        let root = self.work.scope.record.root.as_ref().expect("it is a root");
+        let (message, is_reported) = (root.message.clone(), root.doom.is_some());
         if let Sender::Client(_) = message.lane.from {
             return self.start_again(Setback::Failed(Failure::new(FailureKind::Error, pause.note)));
         }
-        self.state.mail.put_in_front(message);
+        // If the migration is another kernel's, a first delivery would not meet it.
+        if !(is_reported && self.state.set_aside(&message, &pause)?) {
+            self.state.mail.put_in_front(message);
+            if is_reported {
+                self.state.mail.pause(*pause);
+            }
+        }
         self.end_transaction()
     }
 
@@ -283,6 +290,12 @@ impl Crank<'_> {
 
     /// Ends the attempt of the root in the scope, learns from that, and has it run again when it can.
     pub(super) fn start_again(&mut self, why: Setback) -> Result<(), Fault> {
+        let why = match why {
+            Setback::PartFailed(failure) if self.work.scope.record.takes_locks => {
+                Setback::Failed(failure)
+            }
+            why => why,
+        };
         self.end_attempt()?;
         let mut record = self.work.scope.take_record();
         if let (Placing::MovedFrom(first), true) = (record.terms.placing, why.is_for_first_root()) {
@@ -293,6 +306,14 @@ impl Crank<'_> {
         (terms.id.attempt, terms.now) = (terms.id.attempt.saturating_add(1), Time::default());
         // Whoever's turn it is, a root's messages leave from its side vat, whose lanes keep their order and are never blocked.
         let turn = mem::replace(&mut self.vat, txn.vat);
+        if why.puts_to_sleep() {
+            // This comes first, since a new place at the same party and asset has the same name.
+            let since = lessons.in_line_since.unwrap_or_default();
+            for (need, deadline) in root.take_ended_needs(self.state.head.time) {
+                let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
+                self.signal(vat, &TxnMessage::EndWait(txn, since, need, deadline))?;
+            }
+        }
         let mut keep_deadline = |deadline: &Deadline| {
             lessons.deadlines.retain(|it| it.wait != deadline.wait);
             lessons.deadlines.push(deadline.clone());
@@ -302,7 +323,7 @@ impl Crank<'_> {
             // It was cancelled while it was away.
             Setback::Stuck(..) | Setback::Short(..) if root.doom.is_some() => {}
             Setback::Wounded => {}
-            Setback::Diverged => record.takes_locks = true,
+            Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::NotALeaf => lessons.calls_in_turn = true,
             Setback::YoungerAhead(lane) => {
@@ -331,6 +352,7 @@ impl Crank<'_> {
             }
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
+                let at = deadline.at;
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
                 terms.placing = Placing::Fixed;
                 // The message that brings the funds may be the next in its lane.
@@ -341,9 +363,7 @@ impl Crank<'_> {
                 for need in needs {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
                     self.signal(vat, &TxnMessage::JoinLines(txn, since, need.clone()))?;
-                    if !root.needs.contains(&need) {
-                        root.needs.push(need);
-                    }
+                    root.add_need(need, at);
                 }
             }
         }
@@ -456,6 +476,7 @@ impl Crank<'_> {
         }
         let ahead = self.take_actors_ahead();
         self.keep_time(ahead);
+        self.drop_delivered(self.work.scope.run.sends.delivered());
         let effects = &self.work.effects;
         let goes_on = self.work.scope.run.thread.has_sent
             || effects.has_fallible_send

@@ -109,8 +109,7 @@ impl Crank<'_> {
     /// Interrupts a root that is about to end, unless its time is right.
     #[inline]
     pub(super) fn check_time(&mut self) {
-        let run = &self.work.scope.run;
-        if run.has_read_time || run.thread.time_readers != TimeReaders::Nobody {
+        if self.work.scope.run.rests_on_time() {
             self.check_time_that_was_read();
         }
     }
@@ -168,8 +167,7 @@ impl Crank<'_> {
     #[inline]
     pub(super) fn take_actors_ahead(&mut self) -> Vec<Lock> {
         let run = &mut self.work.scope.run;
-        let is_read = run.has_read_time || run.thread.time_readers != TimeReaders::Nobody;
-        if is_read { std::mem::take(&mut run.ahead) } else { Vec::new() }
+        if run.rests_on_time() { std::mem::take(&mut run.ahead) } else { Vec::new() }
     }
 
     /// Has them do so, as it commits.

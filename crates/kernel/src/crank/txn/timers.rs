@@ -5,11 +5,14 @@
 
 use crank_abi::{Address, Envelope, TimerId, branch_id, home_id, parse_branch_id};
 
+use crate::api::id::{Due, InVat};
 use crate::collections::encoding::{decode, encode};
 use crate::crank::txn::amounts::{Asker, HomeChange, Lines, Ruling};
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
+use crate::messages::txn::{Setback, TxnId, TxnMessage};
 use crate::parts::ESCROW;
+use crate::state::State;
 use crate::txn::locks::{Item, Mode};
 
 impl Writer<'_, '_> {
@@ -46,5 +49,15 @@ impl Writer<'_, '_> {
         self.enter()?;
         self.lock(Item::Timer(timer), Mode::Exclusive)?;
         Ok(if self.cancel_timer(timer)? { Ruling::Done } else { Ruling::Absent })
+    }
+}
+
+impl State {
+    /// Follows the cancel of a timer. If that has fired and its transaction waits, it runs again, and finds that it is over.
+    pub fn wake_cancelled_timer(&mut self, InVat((_, number), vat): InVat<Due>) {
+        if let Some(record) = self.txns.get(TxnId { vat, number }) {
+            let report = TxnMessage::Report(record.terms.id, Setback::Wounded);
+            self.signal_for(record.source(), vat, &report);
+        }
     }
 }

@@ -31,6 +31,15 @@ pub(in crate::crank) enum Outcome {
     Late(ActorId),
 }
 
+/// What a transaction does in a party's lines.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Move {
+    Join,
+    /// This deadline has come, and the transaction has yet to hear how it stood then.
+    End(Time),
+    Leave,
+}
+
 impl Writer<'_, '_> {
     /// Makes all of the legs or none, and gives the ask's fuel.
     pub(super) fn transfer_now(
@@ -146,7 +155,7 @@ impl Writer<'_, '_> {
         }
     }
 
-    /// The deadline of the wait that is being asked for. A handler may compute it from the time, so an earlier attempt's counts.
+    /// The deadline of the wait that is being asked for. If it may have been computed from the time, an earlier attempt's counts.
     ///
     /// That attempt may have taken another path. So a wait is known by its parties and assets too, and what was lacking counts only
     /// for the same amounts.
@@ -171,7 +180,8 @@ impl Writer<'_, '_> {
         let (name, amounts) = (xxh3_64(&name) as u32, xxh3_64(&amounts) as u32);
         let wait = u64::from(amounts) << u32::BITS | u64::from(name);
         let mut earlier = scope.record.terms.lessons.deadlines.iter().rev();
-        Ok(match earlier.find(|it| it.wait as u32 == name && it.at <= asked) {
+        let stands = |at| at == asked || at < asked && scope.run.rests_on_time();
+        Ok(match earlier.find(|it| it.wait as u32 == name && stands(it.at)) {
             Some(same) if same.wait == wait => same.clone(),
             other => {
                 let at = other.map_or(asked, |it| it.at);
@@ -224,12 +234,12 @@ impl Crank<'_> {
         terms.lessons.in_line_since.map_or(newest, |since| birth_of(terms.id.txn, since))
     }
 
-    /// Takes a transaction's places at a party or, if it `joins` none, gives them up.
+    /// Takes a transaction's places at a party, or gives them up.
     pub(super) fn change_places(
         &mut self,
         (txn, since): (TxnId, Time),
         need: &Need,
-        joins: bool,
+        change: Move,
     ) -> Result<(), Fault> {
         let party = need.party.address();
         let is_valid = party.id.len() <= NAME_BYTES_MAX
@@ -246,17 +256,23 @@ impl Crank<'_> {
         // Another's commit would overwrite a new place. The transaction then runs again, and waits for that lock.
         let may_join =
             !self.state.txns.locks.is_held_against(Lock::of(name, Item::Escrow), Mode::Shared, txn);
-        let sleeps = self.with_part(name, TaskId(0), |part| match joins {
-            true => may_join && part.side(changes, birth).join_lines(),
-            false => {
-                part.side(changes, birth).leave_lines();
-                false
+        let sleeps = self.with_part(name, TaskId(0), |part| {
+            let mut side = part.side(changes, birth);
+            match change {
+                Move::Join => return may_join && side.join_lines(),
+                Move::End(deadline) => side.end_wait(deadline.0),
+                Move::Leave => side.leave_lines(),
             }
+            false
         })? == Some(true);
         // A refusal is no answer here, so nothing need be asked of other roots.
         self.work.scope.run.interrupt = None;
         self.commit_effects()?;
-        if joins && !sleeps { self.signal(txn.vat, &TxnMessage::Wake(txn)) } else { Ok(()) }
+        if change == Move::Join && !sleeps {
+            self.signal(txn.vat, &TxnMessage::Wake(txn))
+        } else {
+            Ok(())
+        }
     }
 }
 

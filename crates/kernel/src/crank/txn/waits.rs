@@ -95,7 +95,7 @@ impl Crank<'_> {
         }
     }
 
-    fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
+    pub(super) fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
         match self.state.txns.locks.is_held_against(lock, mode, self.work.scope.record.id()) {
             true if self.work.scope.run.is_tentative && lock.is_of_data() => {
                 let wait = Wait::Lock { lock, mode, vat, is_woken: false };
@@ -153,16 +153,16 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Precedes the refusal of a change. Another part's credit or hold may have been decided at its root already, and its
-    /// client may be the one who asks now. So those roots are asked first.
-    pub fn check_refusal(&mut self, home: &ActorName, asset: &str) {
+    /// Precedes the refusal of a change, or an event. Another part that shares this lock may have been decided at its root
+    /// already, and its client may be the one who asks now. So those roots are asked first.
+    pub fn flush_holders(&mut self, actor: &ActorName, item: Item<'_>) {
         if self.state.txns.locks.is_empty() {
             return;
         }
-        let (asset, record) = (Lock::of(home, Item::Asset(asset)), &self.work.scope.record);
-        if !record.flushed.contains(&asset) {
-            let roots = self.state.txns.locks.roots_of_others(asset, record.age());
-            self.flush(roots, asset, home.vat());
+        let (lock, record) = (Lock::of(actor, item), &self.work.scope.record);
+        if !record.flushed.contains(&lock) {
+            let roots = self.state.txns.locks.roots_of_others(lock, record.age());
+            self.flush(roots, lock, actor.vat());
         }
     }
 
@@ -208,7 +208,10 @@ impl Crank<'_> {
             _ => {}
         }
         let is_news = !matches!(record.wait, Wait::Lock { .. });
-        let is_behind = matches!(wait, Wait::Lock { .. } | Wait::Messages(_) | Wait::Rights { .. });
+        let is_behind = matches!(
+            wait,
+            Wait::Lock { .. } | Wait::Messages(_) | Wait::Lane(..) | Wait::Rights { .. }
+        );
         if record.root.is_none() && is_behind && is_news {
             self.signal(record.id().vat, &TxnMessage::Blocked(record.terms.id))?;
         }
@@ -233,13 +236,29 @@ impl Crank<'_> {
     /// Puts a record back that waits, with a check for its deadline and perhaps for its callees' silence.
     pub(super) fn keep_record(&mut self, mut record: Box<Record>, checks_callees: bool) {
         let deadline = record.deadline.as_ref().map(|it| it.ends_at());
-        let deadline = if let Wait::Time(at) = record.wait { Some(at) } else { deadline };
+        let deadline = deadline.into_iter().chain(record.wakes_at()).min();
+        let checks_callees = checks_callees || matches!(record.wait, Wait::Lane(..));
         let soon = (checks_callees || record.told_root == Told::Due && record.root.is_none())
             .then(|| self.state.next_check());
         (record.check_at, record.last_crank) =
             (deadline.into_iter().chain(soon).min(), Some(self.id));
         self.observe(|trace| trace.leaves_open = true);
         self.state.put_record(record);
+    }
+
+    /// Has the record in the scope run again, and says so, if its time has come or the lane that it waits for has moved.
+    pub(super) fn goes_on_by_itself(&mut self) -> bool {
+        let (record, now) = (&self.work.scope.record, self.state.head.time);
+        let has_moved = matches!(record.wait, Wait::Lane(lane, oldest) if self.state.mail.oldest_in(lane) != Some(oldest));
+        let goes_on = has_moved || record.wakes_at().is_some_and(|at| at <= now);
+        if goes_on {
+            let mut record = self.work.scope.take_record();
+            (record.check_at, record.last_crank) = (None, Some(self.id));
+            let txn = record.id();
+            self.state.put_record(record);
+            self.state.wake(txn);
+        }
+        goes_on
     }
 
     /// Presses the younger holders of a lock. Any part that is still here at its next check asks whether its attempt is open.

@@ -41,6 +41,7 @@ impl Crank<'_> {
             lives: run.lives.len(),
             sums: run.sums.len(),
             served: run.served.len(),
+            delivered: run.sends.delivered_count(),
         }
     }
 
@@ -53,6 +54,7 @@ impl Crank<'_> {
         run.lives.truncate(savepoint.lives);
         run.sums.truncate(savepoint.sums);
         run.served.truncate(savepoint.served);
+        run.sends.roll_back_to(savepoint.messages, savepoint.delivered);
     }
 
     /// The running handler's undos, in program order. Those that it has registered itself join them only here, or as its step ends.
@@ -142,12 +144,13 @@ impl Crank<'_> {
             served: mem::take(&mut run.served),
             vats: mem::take(&mut run.vats),
             ahead,
+            delivered: run.sends.delivered(),
         })
     }
 
     /// Makes such a copy the write set of this crank.
     pub(super) fn redo(&mut self, prepared: Prepared) -> Result<(), Fault> {
-        let Prepared { writes, messages, alarms, events, lives, sums, served: _, vats: _, ahead } =
+        let Prepared { writes, messages, alarms, events, lives, sums, ahead, delivered, .. } =
             prepared;
         self.keep_time(ahead);
         for (actor, place, value) in writes {
@@ -171,6 +174,7 @@ impl Crank<'_> {
             effects.events.add_encoded(self.id.position, event.read()?, is_addressed);
         }
         (run.lives, run.sums) = (lives, sums);
+        self.drop_delivered(delivered);
         Ok(())
     }
 

@@ -7,7 +7,7 @@
 //! attempt = vat (8), number, attempt
 //! terms   = began (8), now (8), seed (8), account (12), mark (4), fuel factor (1), flags (1), [rare]
 //! thread  = flags (1), calls, fuel, count, visited.., [branches (8)], time readers (1), locked at, [rare]
-//! call    = caller's vat (8), written for (8), lineage (8), depth (1), is from a client (1), caller, envelope
+//! call    = caller's vat (8), written for (8), lineage (8), depth (1), flags (1), caller, envelope
 //! ```
 //!
 //! Every transaction across kernels sends these three. Whatever has no size here is postcard, and so is any other message.
@@ -36,6 +36,8 @@ const IS_FROM_MESSAGE: u8 = 2;
 const KEEPS_UNDOS: u8 = 4;
 const IS_UNDO: u8 = 8;
 const IS_FREE: u8 = 16;
+const IS_CLIENTS: u8 = 1;
+const IS_ONE_WAY: u8 = 2;
 const HAS_SENT: u8 = 2;
 const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
@@ -132,12 +134,13 @@ impl Commit {
 
 impl<'a> Call<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        let Self { caller, caller_vat, envelope, written_for, lineage, depth } = self;
+        let Self { caller, caller_vat, envelope, written_for, lineage, depth, is_one_way } = self;
         let Envelope { to, method, argument } = envelope;
         let names = caller_bytes(caller) + to.actor_type.len() + to.id.len() + method.len();
-        let is_clients = u8::from(matches!(caller, Caller::Client(_)));
+        let flags = (IS_CLIENTS * u8::from(matches!(caller, Caller::Client(_))))
+            | (IS_ONE_WAY * u8::from(*is_one_way));
         write_within(bytes, 26 + 6 * NUMBER_BYTES_MAX + names + argument.len(), |pen| {
-            let pen = put!(pen, 26: caller_vat.0.to_le_bytes(), written_for.0, lineage.to_bytes(), [*depth, is_clients]);
+            let pen = put!(pen, 26: caller_vat.0.to_le_bytes(), written_for.0, lineage.to_bytes(), [*depth, flags]);
             write_caller(pen, caller).text(to.actor_type).text(to.id).text(method).bytes(argument)
         });
     }
@@ -145,8 +148,8 @@ impl<'a> Call<'a> {
     #[inline]
     pub fn read(rest: &mut Reader<'a>) -> Option<Self> {
         let (caller_vat, written_for) = (VatId(read_word(rest)?), ModuleTag(rest.fixed()?));
-        let (lineage, [depth, is_clients]) = (Lineage::from_bytes(rest.fixed()?), rest.fixed()?);
-        let caller = match is_clients {
+        let (lineage, [depth, flags]) = (Lineage::from_bytes(rest.fixed()?), rest.fixed()?);
+        let caller = match flags & IS_CLIENTS {
             0 => Caller::Actor(read_address(rest)?),
             _ => Caller::Client(rest.text().ok()?),
         };
@@ -157,6 +160,7 @@ impl<'a> Call<'a> {
             written_for,
             lineage,
             depth,
+            is_one_way: flags & IS_ONE_WAY != 0,
         })
     }
 }
@@ -184,8 +188,8 @@ pub(crate) fn first_callee(bytes: &[u8]) -> Option<Address<'_>> {
     (flags & HAS_RARE == 0).then_some(())?;
     read_thread(rest)?;
     rest.value::<(u32, bool, u32)>()?;
-    let [.., is_clients] = rest.fixed::<26>()?;
-    for _ in 0..if is_clients == 0 { 2 } else { 1 } {
+    let [.., flags] = rest.fixed::<26>()?;
+    for _ in 0..if flags & IS_CLIENTS == 0 { 2 } else { 1 } {
         rest.bytes().ok()?;
     }
     read_address(rest)
@@ -349,6 +353,7 @@ mod tests {
             written_for: ModuleTag([3; 8]),
             lineage: Lineage::from_bytes([9; 8]),
             depth: 4,
+            is_one_way: true,
         };
         let mut messages = vec![TxnMessage::Abort(id), TxnMessage::Check(id.txn)];
         for (placing, dropped) in [(Placing::Free, vec![]), (Placing::MovedFrom(id), vec![(1, 3)])]

@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::time::Duration;
 
-use crankworks::{Answer, Context, Leg, Map, Result, Timer, bail};
+use crankworks::{Answer, Context, Leg, Location, Map, Result, Timer, bail};
 
 /// One step of a script. Each that reads something adds a line to the answer.
 #[crankworks::data]
@@ -25,6 +25,14 @@ pub enum Op {
     BookTimeUndoably,
     /// Has a firm note this one's time.
     PassTime(String),
+    /// Publishes an event with this topic.
+    Emit(String),
+    /// Reads whether a firm on this kernel is absent.
+    IsAbsent(String),
+    /// Opens a firm.
+    Open(String),
+    /// Pays so much by the time in the firm's last note.
+    PayWhenDue(i64),
     /// Changes the firm's cash.
     Apply(i64),
     /// The same, with an undo.
@@ -176,6 +184,15 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             ctx.undo_by(ctx.me().free(ctx.now_ms()));
         })?,
         Op::PassTime(id) => ctx.actor::<Firm>(&id).note(ctx.now_ms().to_string()).await?,
+        Op::Emit(topic) => ctx.emit(&topic, &()),
+        Op::IsAbsent(id) => {
+            report.lines.push((ctx.nearest::<Firm>(&id).location == Location::Absent).to_string())
+        }
+        Op::Open(id) => ctx.actor::<Firm>(&id).open(0).await?,
+        Op::PayWhenDue(cash) => {
+            let due = ctx.read(|firm| firm.notes.last().and_then(|it| it.parse().ok()))?;
+            ctx.escrow().until(due.unwrap_or(0)).apply([("cash", -cash)]).await?
+        }
         Op::Apply(change) => ctx.escrow().apply([("cash", change)]).await?,
         Op::ApplyUndoable(change) => ctx.escrow().apply_undoable([("cash", change)]).await?,
         Op::ApplyUntil(change, deadline_ms) => {

@@ -151,6 +151,18 @@ macro_rules! purse {
                 Ok([ctx.with(|purse| purse.add(-2))?, one?, other?].concat())
             }
 
+            /// Has another purse add a coin, in one transaction with this one.
+            #[public]
+            async fn give(ctx: Context<Self>, to: String) -> Result<()> {
+                ctx.actor::<Purse>(&to).add(1).await.map(drop)
+            }
+
+            /// The same, by a timer.
+            #[public]
+            fn give_later(ctx: Context<Self>, order: (u64, String)) {
+                ctx.after(Duration::from_millis(order.0), |me| me.give(order.1));
+            }
+
             /// Has another purse add a coin with an undo, and then fails.
             #[public]
             #[overlapping]

@@ -70,7 +70,18 @@ macro_rules! version {
 version!(plain, [#[internal]], Round, u64, (retired(add)),);
 version!(guarded, [#[internal(Purse)]], Round, u64, (retired(add)),);
 version!(wider, [#[internal]], WiderRound, u64, (retired(add)),);
-version!(terse, [#[internal]], Round, u8, (retired(add)),);
+version! {
+    terse, [#[internal]], Round, u8, (retired(add)),
+    #[public]
+    fn poke_later(ctx: Context<Self>) {
+        ctx.after(Duration::from_secs(1), |me| me.poke());
+    }
+
+    #[internal]
+    async fn poke(ctx: Context<Self>) -> crankworks::Result<u8> {
+        ctx.me().tick(Default::default()).await
+    }
+}
 version! {
     granting, [#[internal] #[grant("probe")]], Round, u64, (),
     #[internal]

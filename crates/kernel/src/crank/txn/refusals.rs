@@ -1,0 +1,107 @@
+//! An escrow refuses a change only for debits that happen.
+//!
+//! A change may be short only because of what open transactions have reserved, and those may yet fail. It then waits for the asset's lock like any
+//! other crank. That bars younger ones, and lets the older of two go first. A busy asset cannot stand still for each refusal, so there it first waits and bars nobody:
+//!
+//! - Once debits have been committed that leave too little even without the open ones, the refusal stands.
+//! - Once no other transaction is open at that asset, it runs again, and gets a certain answer.
+//! - If neither has happened within [`DOUBT_MS`], it waits for the lock after all.
+
+use crate::Time;
+use crate::actors::ActorName;
+use crate::api::rules::DOUBT_MS;
+use crate::crank::Crank;
+use crate::crank::parts::asks::Part;
+use crate::crank::writer::Writer;
+use crate::escrow::{Change, Refusal};
+use crate::state::State;
+use crate::txn::locks::{Item, Lock, Mode};
+use crate::txn::record::Wait;
+
+/// With more open transactions than this, an asset is busy.
+const QUIET_HOLDERS_MAX: usize = 4;
+
+/// What a record notes of a refusal, beside the lock of its asset.
+const HAS_WAITED: u64 = 1;
+const STANDS: u64 = 2;
+
+impl Part<'_, '_, '_> {
+    /// Interrupts the run if the home's refusal of one of these changes may not stand. One whose deadline has come `is_urgent`.
+    pub fn check_refusal(
+        &mut self,
+        refusal: Refusal<&str>,
+        changes: &[Change<'_>],
+        is_urgent: bool,
+    ) {
+        let (Refusal::Short(asset) | Refusal::Overflow(asset)) = refusal;
+        if !self.store().writer().crank.state.txns.locks.is_empty()
+            && let Some(&change) = changes.iter().find(|it| it.0 == asset)
+            && let Some(slack) = self.home().slack_without_holds(change)
+        {
+            let Writer { crank, name, .. } = self.store().writer();
+            crank.doubt_refusal(name, change, slack, is_urgent);
+        }
+    }
+}
+
+impl Crank<'_> {
+    fn doubt_refusal(
+        &mut self,
+        home: &ActorName,
+        (asset, change): Change<'_>,
+        slack: u64,
+        is_urgent: bool,
+    ) {
+        let (lock, vat) = (Lock::of(home, Item::Asset(asset)), home.vat());
+        let (is_interrupted, record) =
+            (self.work.scope.is_interrupted(), &mut self.work.scope.record);
+        if is_interrupted
+            || !self.state.txns.locks.is_held_against(lock, Mode::Exclusive, record.id())
+            || record.flushed.contains(&lock.with_note(STANDS))
+        {
+            return;
+        }
+        let own = record.holds.iter().find(|it| it.0 == home && it.1 == asset);
+        let own = own.map_or(0, |(.., hold)| if change < 0 { hold.lowest } else { hold.highest });
+        let Some(slack) = slack.checked_sub(own.unsigned_abs()) else { return };
+        let locks = &self.state.txns.locks;
+        let is_busy = locks.unordered_holders(lock).nth(QUIET_HOLDERS_MAX).is_some()
+            || locks.has_claims_on(lock, 1);
+        if change > 0
+            || is_urgent
+            || !is_busy
+            || record.flushed.contains(&lock.with_note(HAS_WAITED))
+        {
+            _ = self.pass_lock(lock, Mode::Exclusive, vat);
+            return;
+        }
+        record.flushed.push(lock.with_note(HAS_WAITED));
+        // What this batch has spent so far is in that figure, and will be taken off again at its end.
+        let slack = slack.saturating_add(self.state.txns.doubts.spent(lock));
+        let until = Time(self.state.head.time.0.saturating_add(DOUBT_MS));
+        self.wait(Wait::Debits { lock, vat, slack, until });
+    }
+}
+
+impl State {
+    /// Ends a batch. Wakes those whose refusals are no longer in doubt.
+    pub fn review_refusals(&mut self) {
+        for (lock, txn, spent) in self.txns.doubts.take_news() {
+            let is_alone = !self.txns.locks.is_held_against(lock, Mode::Exclusive, txn);
+            if spent == 0 && !is_alone {
+                continue;
+            }
+            let mut record = self.txns.take(txn).expect("it waits");
+            let Wait::Debits { slack, .. } = &mut record.wait else {
+                unreachable!("it waits for that")
+            };
+            let stands = spent > *slack;
+            *slack = slack.saturating_sub(spent);
+            record.flushed.extend(stands.then(|| lock.with_note(STANDS)));
+            self.txns.put(record);
+            if stands || is_alone {
+                self.wake(txn);
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! A call follows the one-way messages that its own transaction has sent to the same actor.
+//!
+//! Those would leave only at the commit. So they are delivered first, within the transaction, as calls whose results nobody gets.
+//! Each follows in turn all that is in its lane, whose lock keeps more from coming. If one cannot be delivered so, or its handler fails,
+//! the call is not made, and fails with that cause. The message then leaves at the commit after all.
+
+use std::collections::BTreeSet;
+
+use crank_abi::{Caller, Envelope, Failure, FailureKind};
+
+use crate::crank::Crank;
+use crate::crank::work::Work;
+use crate::crank::writer::Writer;
+use crate::guest::Halt;
+use crate::messages::message::{Lane, Sender, Start};
+use crate::messages::txn::{Call, Setback};
+use crate::parts::ESCROW;
+use crate::tasks::task::open_start;
+use crate::txn::record::Wait;
+use crate::txn::sends::Pair;
+
+impl Writer<'_, '_> {
+    /// Follows the sending of a one-way message.
+    #[inline]
+    pub(in crate::crank) fn note_send(&mut self, message: &Envelope<'_>) {
+        let (effects, run) = (&self.crank.work.effects, &mut self.crank.work.scope.run);
+        if let Some(pair) = run.is_atomic.then(|| Pair::of(self.actor, message.to)).flatten() {
+            run.sends.add(pair, effects.messages.len() - 1);
+        }
+    }
+}
+
+impl Call<'_> {
+    /// Its two actors, if it must follow messages between them.
+    fn pair(&self) -> Option<Pair> {
+        let Caller::Actor(caller) = self.caller else { return None };
+        Pair::of(caller, self.envelope.to)
+            .filter(|_| !self.is_one_way && self.envelope.method != ESCROW)
+    }
+}
+
+impl Crank<'_> {
+    /// Precedes calls of one handler. Gives the failure that they all end with, if they cannot be made.
+    #[inline(always)]
+    pub(super) fn deliver_sends(&mut self, calls: &[Call<'_>]) -> Result<Option<Failure>, Halt> {
+        if self.has_sends_before(calls) { self.deliver_waiting_sends(calls) } else { Ok(None) }
+    }
+
+    #[inline(always)]
+    pub(super) fn has_sends_before(&self, calls: &[Call<'_>]) -> bool {
+        let sends = &self.work.scope.run.sends;
+        sends.has_waiting()
+            && calls.iter().filter_map(Call::pair).any(|it| sends.next(it).is_some())
+    }
+
+    #[inline(never)]
+    fn deliver_waiting_sends(&mut self, calls: &[Call<'_>]) -> Result<Option<Failure>, Halt> {
+        let (beginning, mut seen, first) = (self.beginning(), BTreeSet::new(), calls[0]);
+        let mut pairs =
+            Vec::from_iter(calls.iter().filter_map(Call::pair).filter(|it| seen.insert(*it)));
+        // One for each receiver at a time, so that those on other kernels can travel side by side.
+        loop {
+            let (Work { effects, scope, .. }, mut messages) = (&mut *self.work, Vec::new());
+            pairs.retain(|pair| {
+                let next = scope.run.sends.deliver_next(*pair);
+                messages.extend(next.map(|place| effects.messages[place].clone()));
+                next.is_some()
+            });
+            if messages.is_empty() {
+                return Ok(None);
+            }
+            let mut calls = Vec::new();
+            for message in &messages {
+                let Start { caller, envelope, written_for, lineage, .. } = open_start(message)?;
+                let caller_vat =
+                    if let Sender::Vat(vat) = message.lane.from { vat } else { first.caller_vat };
+                let (depth, is_one_way) = (first.depth, true);
+                calls.push(Call {
+                    caller,
+                    caller_vat,
+                    envelope,
+                    written_for,
+                    lineage,
+                    depth,
+                    is_one_way,
+                });
+            }
+            let outcomes = self.call_all(&calls)?;
+            if let Some((call, why)) =
+                calls.iter().zip(outcomes).find_map(|it| Some((it.0, it.1.err()?)))
+            {
+                self.drop_since(beginning);
+                return Ok(Some(cannot_follow(call.envelope, why)));
+            }
+        }
+    }
+
+    /// Has a message that is delivered within its transaction follow all others in its lane, as far as this kernel has those.
+    #[cold]
+    pub(super) fn follow_whole_lane(&mut self, lane: Lane) -> Result<Result<(), Failure>, Halt> {
+        let (record, mail) = (&self.work.scope.record, &self.state.mail);
+        let is_local = self.kernel_of(lane.to) == self.state.id;
+        if record.root.as_ref().is_some_and(|it| it.blocks_lane && it.message.lane == lane) {
+            let words = "earlier messages from the same sender wait for this transaction to end";
+            let first = mail.queued_in(lane).next();
+            return Ok(first.map_or(Ok(()), |_| Err(Failure::new(FailureKind::Error, words))));
+        }
+        let oldest = mail.oldest_in(lane);
+        if !record.takes_locks && (oldest.is_some() || !is_local) {
+            return Err(self.begin_locking());
+        }
+        let Some(oldest) = oldest else { return Ok(Ok(())) };
+        if record.terms.is_from_message && record.root.is_none() && record.id().vat == lane.to {
+            // Only a root with a record knows whether this is the lane that it blocks.
+            return Err(self.set_back(Setback::Wounded));
+        }
+        Err(self.wait(Wait::Lane(lane, oldest)))
+    }
+
+    /// Precedes the commit of a write set. Takes the messages in these places out of it.
+    #[inline]
+    pub(super) fn drop_delivered(&mut self, places: Vec<usize>) {
+        if places.is_empty() {
+            return;
+        }
+        let (effects, places, mut all) = (&mut self.work.effects, BTreeSet::from_iter(places), 0..);
+        effects.messages.retain(|_| all.next().is_some_and(|place| !places.contains(&place)));
+        effects.sent_before_answer -= places.range(..effects.sent_before_answer).count();
+    }
+}
+
+#[cold]
+fn cannot_follow(Envelope { to, method, .. }: Envelope<'_>, why: Failure) -> Failure {
+    let words = format!(
+        "a call must follow the message `{method}` that its transaction has sent to {}/{}, which could not be \
+         delivered first; send that after the call: {}",
+        to.actor_type, to.id, why.message
+    );
+    let is_handlers = matches!(why.kind, FailureKind::Error | FailureKind::Panic);
+    Failure::new(if is_handlers { FailureKind::Error } else { FailureKind::Violation }, words)
+}
