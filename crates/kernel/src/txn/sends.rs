@@ -12,7 +12,7 @@ pub(crate) struct Pair(u64);
 /// Each message goes by its place in the write set.
 ///
 /// Invariant: `waiting` is `sent` without `delivered`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Sends {
     sent: Vec<(Pair, usize)>,
     /// In the order of their delivery.

@@ -4,15 +4,14 @@ use std::sync::Arc;
 use std::{mem, slice};
 
 use crank_abi::{
-    Address, Ask, CallId, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState,
-    VatId,
+    Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
 };
 use smallvec::SmallVec;
 
 use crate::actors::ActorName;
-use crate::api::id::TaskId;
 use crate::api::rules::{
-    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX, TAPE_BYTES_MAX,
+    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CALLERS_BYTES_MAX, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX,
+    TAPE_BYTES_MAX,
 };
 use crate::apps::{Program, unknown_type};
 use crate::checkpoint::stored::Stored;
@@ -25,9 +24,7 @@ use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
-use crate::messages::message::{
-    Handle, Handover, Lane, Letter, Manner, Message, Sender, Start, Waiter,
-};
+use crate::messages::message::{Handover, Lane, Letter, Manner, Message, Sender, Start};
 use crate::messages::txn::wire::write_calls;
 use crate::messages::txn::{
     Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
@@ -198,10 +195,12 @@ impl<'a> Writer<'a, '_> {
         let Work { effects, scope, .. } = self.crank.work;
         let (mut aside, frame) = (scope.spare.effects(), mem::take(&mut scope.run.frame));
         effects.swap_own(&mut aside);
+        scope.run.size.add_caller(frame.bytes);
         let outcome = call(self.crank);
         let Work { effects, scope, .. } = self.crank.work;
         effects.swap_own(&mut aside);
         scope.spare.keep_effects(aside);
+        scope.run.size.remove_caller(frame.bytes);
         (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
         outcome
     }
@@ -393,6 +392,10 @@ impl Crank<'_> {
             let words = named(&format!("is called inside more than {CALL_DEPTH_MAX} other calls"));
             return Err(self.fail_whole(FailureKind::Violation, words));
         }
+        if !self.work.scope.run.size.has_room_for_callee() {
+            let words = format!("is called inside calls that have over {CALLERS_BYTES_MAX} bytes");
+            return Err(self.fail_whole(FailureKind::Violation, named(&words)));
+        }
         let (program, role, vat) = match self.find_callee(call, left.is_some())? {
             // A deploy has changed the method since its request moved, so its own kernel must run it.
             found if call.depth == 0 && !matches!(found, Ok((_, Role::Atomic, _))) => {
@@ -423,8 +426,8 @@ impl Crank<'_> {
         let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
         self.pass_on_interrupt()?;
-        // A vat is parked so that it sends no more. Its messages' own handlers may have to call it before they can end.
-        if is_suspended && self.work.effects.messages.len() > sent {
+        // A vat is parked so that it sends no more. But its own messages may wait behind this very transaction.
+        if is_suspended && self.work.effects.messages.len() > sent && !self.may_hold_up(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
         match outcome {
@@ -445,17 +448,21 @@ impl Crank<'_> {
         }
     }
 
+    /// Whether the running transaction blocks a lane of a vat for which this one has messages waiting.
+    #[cold]
+    fn may_hold_up(&self, sender: VatId) -> bool {
+        let terms = &self.work.scope.record.terms;
+        let lane = Lane { to: terms.id.txn.vat, from: Sender::Vat(sender) };
+        terms.is_from_message && self.state.mail.oldest_in(lane).is_some()
+    }
+
     fn find_callee(
         &mut self,
         call: &Call<'_>,
         is_from_afar: bool,
     ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
-        // Its caller reads the result, so a version that stands in for another must give the same.
-        let nobody =
-            Handle { vat: call.caller_vat, waiter: Waiter::Task(TaskId(0), CallId(0).into()) };
-        let manner = if call.is_one_way { Manner::OneWay } else { Manner::Call(nobody) };
-        let start = Start::new(call.caller, call.envelope, manner);
+        let start = Start::new(call.caller, call.envelope, Manner::OneWay);
         let start = Start { written_for: call.written_for, ..start };
         if let (true, Caller::Actor(caller)) = (is_from_afar, call.caller)
             && self.state.lacks_code(caller, &start).is_some()
@@ -590,7 +597,9 @@ impl Crank<'_> {
                 let slots = self.state.mail.slots;
                 let own = calls.iter().filter(|it| slots.owner(it.1) == kernel);
                 let &(first, vat) = own.clone().next().expect("it has a call");
-                self.vat = first.caller_vat;
+                // A moved request is called in the name of the side vat. Its reply must go there too, since that is never paused.
+                self.vat =
+                    if first.depth == 0 { side_vat(first.caller_vat) } else { first.caller_vat };
                 let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
                 let Work { scope, scratch, .. } = self.work;
                 let message = self.state.txn_message(lane, source, scratch, |bytes| {

@@ -86,9 +86,7 @@ impl Crank<'_> {
         }
         self.work.scope.record.prepared = self.prepare()?;
         if self.work.scope.record.bytes() > PART_BYTES_MAX {
-            let words = format!(
-                "a transaction may change at most {PART_BYTES_MAX} bytes on a kernel where it has not begun"
-            );
+            let words = crate::txn::run_size::too_many_changes();
             return Ok(Err(Failure::new(FailureKind::Violation, words)));
         }
         Ok(Ok(()))
@@ -96,6 +94,7 @@ impl Crank<'_> {
 
     /// Drops the part in the scope, and tells its root why.
     pub(super) fn give_up_part(&mut self, why: Setback) -> Result<(), Fault> {
+        self.blame_for(&why);
         self.end_attempt()?;
         let id = self.work.scope.take_record().terms.id;
         let why =

@@ -1,8 +1,6 @@
 //! An upgrade concerns a transaction's callee as it does any other handler.
 
 use super::*;
-use crate::in_flight::build;
-use crate::replaced_code::after;
 
 #[test]
 fn its_failed_migration_holds_a_timer_back_until_it_is_mended() {
@@ -25,15 +23,4 @@ fn its_failed_migration_holds_a_timer_back_until_it_is_mended() {
         cluster.assert_no_incidents();
         cluster.assert_replays(1);
     }
-}
-
-/// The older version's result is wider, so the newer one might not be able to read it.
-#[test]
-fn after_a_rollback_it_runs_on_a_version_whose_result_its_caller_can_take() {
-    let (plain, terse) = (b'U', b'X');
-    let mut cluster = after(&[plain, terse]);
-    cluster.call("purse/p", "poke_later", &()).bytes();
-    cluster.deploy(&build(plain, 0)).unwrap();
-    cluster.pass_time(1000);
-    assert_eq!(cluster.view::<String>("purse/p", "last", &()), "terse");
 }
