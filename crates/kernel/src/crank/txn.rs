@@ -22,6 +22,7 @@
 pub mod amounts;
 pub mod asks;
 pub mod calls;
+pub mod forwards;
 pub mod inbox;
 pub mod letting_go;
 pub mod moves;

@@ -433,7 +433,7 @@ async fn a_connection_at_rest_pings_seldom_and_lasts() {
 #[tokio::test]
 async fn a_frame_that_arrives_slowly_is_reported_before_it_is_whole() {
     let (mut near, far) = sockets().await;
-    let ((far, reading), reported) = (connection(far), Notify::new());
+    let ((far, reading), reported) = (connection(far), tokio::sync::Notify::new());
     let mut bytes = bytes::BytesMut::new();
     frame::append(&mut bytes, &vec![0_u8; 10_000]).unwrap();
     let trickle = async {
