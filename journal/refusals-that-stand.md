@@ -14,7 +14,7 @@ The first three were judged by argument, and not built.
 | Let go of everything, wait for the open ones, and run again | Newer ones are open by then. Two that wait for each other would both let go, and could meet again |
 | Wait for the open ones, and then refuse whatever it finds | Beside a stream of transactions that fail, that is the same wrong answer |
 | Always wait until enough debits have been committed, and take the lock only if that does not happen | This was built first. Two transfers that were short for each other then stood still for 250 ms, on an idle cluster |
-| **The same, but take the lock at once if few are open** | |
+| **The same, but take the lock at once if few are open, or once only younger ones are left and stand still** | |
 
 At a busy firm nearly all debits commit, so a refusal stands after about a round trip, and has barred nobody. The lock brings the rule of ages with it, so there is no new way to deadlock or starve.
 
@@ -25,4 +25,4 @@ At a busy firm nearly all debits commit, so a refusal stands after about a round
 
 ## Cost
 
-A refusal in doubt takes about a round trip longer. At a busy asset, two transactions that are short for each other may wait 250 ms. One that is short for a long transaction waits until that ends.
+A refusal in doubt takes about a round trip longer. One that is short for a long transaction waits until that ends.

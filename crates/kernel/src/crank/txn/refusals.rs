@@ -5,7 +5,7 @@
 //!
 //! - Once debits have been committed that leave too little even without the open ones, the refusal stands.
 //! - Once no other transaction is open at that asset, it runs again, and gets a certain answer.
-//! - If neither has happened within [`DOUBT_MS`], it waits for the lock after all.
+//! - If only younger ones are left and none of them ends, or after [`DOUBT_MS`], it waits for the lock after all.
 
 use crate::Time;
 use crate::actors::ActorName;
@@ -88,7 +88,12 @@ impl State {
     pub fn review_refusals(&mut self) {
         for (lock, txn, spent) in self.txns.doubts.take_news() {
             let is_alone = !self.txns.locks.is_held_against(lock, Mode::Exclusive, txn);
-            if spent == 0 && !is_alone {
+            let age = self.txns.get(txn).expect("it waits").age();
+            let holders = || self.txns.locks.unordered_holders(lock);
+            // The oldest of some that wait for each other comes to this.
+            let is_still = spent == 0 || holders().nth(QUIET_HOLDERS_MAX).is_none();
+            let is_first = is_alone || is_still && holders().all(|it| it >= age);
+            if spent == 0 && !is_first {
                 continue;
             }
             let mut record = self.txns.take(txn).expect("it waits");
@@ -99,7 +104,7 @@ impl State {
             *slack = slack.saturating_sub(spent);
             record.flushed.extend(stands.then(|| lock.with_note(STANDS)));
             self.txns.put(record);
-            if stands || is_alone {
+            if stands || is_first {
                 self.wake(txn);
             }
         }

@@ -216,7 +216,11 @@ impl Crank<'_> {
         let is_news = !matches!(record.wait, Wait::Lock { .. });
         let is_behind = matches!(
             wait,
-            Wait::Lock { .. } | Wait::Messages(_) | Wait::Lane(..) | Wait::Rights { .. }
+            Wait::Lock { .. }
+                | Wait::Messages(_)
+                | Wait::Lane(..)
+                | Wait::Rights { .. }
+                | Wait::Debits { .. }
         );
         if record.root.is_none() && is_behind && is_news {
             self.signal(record.id().vat, &TxnMessage::Blocked(record.terms.id))?;
