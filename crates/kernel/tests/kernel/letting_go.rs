@@ -1,6 +1,6 @@
 //! A transaction holds nothing while it waits for what is paused or down, and one that is only slow keeps what it has.
 
-use crank_kernel::Command;
+use crank_kernel::{Answer, Command, Query};
 
 use crate::cluster::{Cluster, Ticket, cramped};
 use crate::fate::Fate;
@@ -131,7 +131,11 @@ fn a_call_that_takes_seconds_ends_beside_requests_that_change_what_it_has_read()
 fn a_parked_sender_serves_the_calls_of_its_own_messages_though_they_send() {
     let mut cluster = Cluster::with_settings(&cramped(2), &["mill"], Calm, 0);
     let [sender, receiver] = cluster.accounts([0, 1]);
-    cluster.ask(&sender, "invoice", &(&receiver, 600));
+    cluster.ask(&sender, "invoice", &(&receiver, 2_000));
+    // Messages that leave for a blocked lane free their sender in the end, but only up to millions.
+    cluster.run_for_ms(12);
+    assert!(matches!(cluster.query(0, &Query::Parked), Answer::Parked(vats) if vats.len() == 1));
+    assert!(cluster.posts("receipts") > 0);
     cluster.drain();
-    assert_eq!(cluster.posts("receipts"), 600);
+    assert_eq!(cluster.posts("receipts"), 2_000);
 }

@@ -87,6 +87,21 @@ impl Account {
         (0..50).for_each(|_| ctx.emit("large", &text));
     }
 
+    /// Makes so many calls that each use about half of a crank's fuel.
+    #[public]
+    #[atomic(fuel = 64)]
+    async fn compute(ctx: Context<Self>, calls: u32) -> Result<()> {
+        for _ in 0..calls {
+            ctx.me().spin().await?;
+        }
+        Ok(())
+    }
+
+    #[internal]
+    fn spin(&self) {
+        (0..20_000_000).for_each(|turn| _ = black_box(turn));
+    }
+
     /// Nests so many further calls, each of which keeps so many MiB meanwhile.
     #[public]
     #[atomic(fuel = 64)]
