@@ -8,7 +8,10 @@ mod method;
 mod notes;
 mod plain;
 mod returned;
+mod roll_back;
+mod secrets;
 mod shape;
+mod tokens;
 
 use proc_macro::TokenStream;
 use syn::parse::Nothing;
