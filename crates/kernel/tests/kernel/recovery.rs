@@ -241,7 +241,10 @@ fn check_lost(before: &Cluster, survive: usize, report: &Report) {
         };
         let has_settled = matches!(&outcome, Outcome::Returned(it) if crate::cluster::decode::<Value>(it)["status"] == "settled");
         if has_settled && (is_far("buyer") || is_far("seller")) {
-            assert!(named[&start].calls.iter().all(|it| it.actor.actor_type == "firm"));
+            // A run of the request itself survives if it has met a lock before it was admitted.
+            let calls = named[&start].calls.iter();
+            let mut calls = calls.filter(|it| it.caller.is_some() || it.actor != request.actor());
+            assert!(calls.all(|it| it.actor.actor_type == "firm"));
         }
     }
 }
