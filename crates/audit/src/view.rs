@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 
 use crate::legend::Legend;
 
-/// A value as JSON text, so that no integer loses a digit. Bytes that are not CBOR are `{"$hex": ".."}`.
+/// A value as JSON text, so that no integer loses a digit. Bytes that are not CBOR, and each part that JSON cannot hold, are `{"$hex": ".."}`.
 #[derive(Debug, Clone, Serialize)]
 pub struct Json(Box<RawValue>);
 
@@ -201,7 +201,7 @@ impl Json {
     /// A value that an actor stored or sent. No bytes at all are `null`.
     pub fn of(cbor: &[u8]) -> Self {
         let mut text = Vec::with_capacity(2 * cbor.len());
-        let written = crank_json::write_json(&mut text, cbor).ok();
+        let written = crank_json::write_json_with_hex(&mut text, cbor).ok();
         let text = written.and_then(|()| String::from_utf8(text).ok());
         match text.and_then(|text| RawValue::from_string(text).ok()) {
             Some(value) => Self(value),

@@ -8,32 +8,62 @@ use minicbor::Decoder;
 use minicbor::data::Type;
 use minicbor::decode::Error;
 
-use super::{DEPTH_MAX, write_integer, write_string};
+use super::{DEPTH_MAX, write_hex, write_integer, write_string};
 
 const TAG_BIG_UNSIGNED: u64 = 2;
 const TAG_BIG_NEGATIVE: u64 = 3;
 
+// The ways to treat what JSON cannot hold.
+const EXACT: u8 = 0;
+const LOSSY: u8 = 1;
+const WITH_HEX: u8 = 2;
+
 /// Appends one CBOR value as JSON, or nothing if that is not what `cbor` holds.
 pub fn write_json(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
-    whole::<true>(out, cbor)
+    whole::<EXACT>(out, cbor)
 }
 
 /// The same, but with null for a float that is not finite. Kernels' results depend on what this writes.
 pub fn write_lossy_json(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
-    whole::<false>(out, cbor)
+    whole::<LOSSY>(out, cbor)
 }
 
-fn whole<const IS_EXACT: bool>(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
+/// The same, but with `{"$hex": its CBOR}` for each innermost value that JSON cannot hold.
+pub fn write_json_with_hex(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
+    whole::<WITH_HEX>(out, cbor)
+}
+
+fn whole<const MODE: u8>(out: &mut Vec<u8>, cbor: &[u8]) -> Result<(), Error> {
     let start = out.len();
     let mut decoder = Decoder::new(cbor);
-    let mut written = value::<IS_EXACT>(out, &mut decoder, 0);
+    let mut written = value::<MODE>(out, &mut decoder, 0);
     if written.is_ok() && decoder.position() < cbor.len() {
         written = Err(Error::message("bytes follow the value"));
     }
     written.inspect_err(|_| out.truncate(start))
 }
 
-fn value<const IS_EXACT: bool>(
+fn value<const MODE: u8>(
+    out: &mut Vec<u8>,
+    cbor: &mut Decoder<'_>,
+    depth: usize,
+) -> Result<(), Error> {
+    let (start, first) = (out.len(), cbor.position());
+    let written = plain_value::<MODE>(out, cbor, depth);
+    if MODE != WITH_HEX || written.is_ok() {
+        return written;
+    }
+    out.truncate(start);
+    cbor.set_position(first);
+    cbor.skip()?;
+    out.extend_from_slice(br#"{"$hex":""#);
+    write_hex(out, &cbor.input()[first..cbor.position()]);
+    out.extend_from_slice(br#""}"#);
+    Ok(())
+}
+
+#[inline(always)]
+fn plain_value<const MODE: u8>(
     out: &mut Vec<u8>,
     cbor: &mut Decoder<'_>,
     depth: usize,
@@ -52,7 +82,7 @@ fn value<const IS_EXACT: bool>(
             write_integer(out, i128::from(cbor.int()?));
         }
         Type::F16 | Type::F32 | Type::F64 => match cbor.f64()? {
-            float if IS_EXACT && !float.is_finite() => {
+            float if MODE != LOSSY && !float.is_finite() => {
                 return Err(Error::message("a float is not finite"));
             }
             float => write_serialized(out, float),
@@ -64,14 +94,14 @@ fn value<const IS_EXACT: bool>(
         }
         Type::Array | Type::ArrayIndef => {
             let length = cbor.array()?;
-            items(out, cbor, length, *b"[]", |out, cbor| value::<IS_EXACT>(out, cbor, depth + 1))?;
+            items(out, cbor, length, *b"[]", |out, cbor| value::<MODE>(out, cbor, depth + 1))?;
         }
         Type::Map | Type::MapIndef => {
             let length = cbor.map()?;
             items(out, cbor, length, *b"{}", |out, cbor| {
-                key::<IS_EXACT>(out, cbor, depth + 1)?;
+                key::<MODE>(out, cbor, depth + 1)?;
                 out.push(b':');
-                value::<IS_EXACT>(out, cbor, depth + 1)
+                value::<MODE>(out, cbor, depth + 1)
             })?;
         }
         Type::Tag => match cbor.tag()?.as_u64() {
@@ -79,7 +109,7 @@ fn value<const IS_EXACT: bool>(
             TAG_BIG_NEGATIVE => {
                 write_integer(out, !i128::try_from(big_integer(cbor)?).map_err(Error::message)?);
             }
-            _ => value::<IS_EXACT>(out, cbor, depth + 1)?,
+            _ => value::<MODE>(out, cbor, depth + 1)?,
         },
         other => return Err(Error::type_mismatch(other)),
     }
@@ -109,13 +139,13 @@ fn items(
     Ok(())
 }
 
-fn key<const IS_EXACT: bool>(
+fn key<const MODE: u8>(
     out: &mut Vec<u8>,
     cbor: &mut Decoder<'_>,
     depth: usize,
 ) -> Result<(), Error> {
     let start = out.len();
-    value::<IS_EXACT>(out, cbor, depth)?;
+    value::<MODE>(out, cbor, depth)?;
     match out[start] {
         b'"' => {}
         // Quoting these would double their escapes at every level of nesting.

@@ -8,7 +8,7 @@ mod from_cbor;
 mod long_integers;
 mod to_cbor;
 
-pub use from_cbor::{write_json, write_lossy_json};
+pub use from_cbor::{write_json, write_json_with_hex, write_lossy_json};
 pub use to_cbor::Argument;
 
 /// How deeply arrays and objects may nest. Both translations recurse, and so do most decoders in

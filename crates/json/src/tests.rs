@@ -18,6 +18,21 @@ fn json_of(hex: &str) -> Option<String> {
 }
 
 #[test]
+fn only_the_value_that_json_cannot_hold_is_shown_in_hex() {
+    let shown = |field: &[u8]| {
+        let (cbor, mut out) = ([b"\xa2\x61a", field, b"\x61b\x20"].concat(), Vec::new());
+        write_json_with_hex(&mut out, &cbor).map(|()| String::from_utf8(out).unwrap()).ok()
+    };
+    let infinity = r#"{"a":[1,{"$hex":"f97c00"}],"b":-1}"#;
+    assert_eq!(shown(b"\x82\x01\xf9\x7c\x00").unwrap(), infinity);
+    let pair_as_key = r#"{"a":{"$hex":"a182010203"},"b":-1}"#;
+    assert_eq!(shown(b"\xa1\x82\x01\x02\x03").unwrap(), pair_as_key);
+    let too_deep = [[0x81; 100].as_slice(), &[0]].concat();
+    assert!(shown(&too_deep).unwrap().ends_with(r#"]],"b":-1}"#));
+    assert_eq!(shown(b"\x85"), None);
+}
+
+#[test]
 fn values_take_their_shortest_form_and_come_back_exactly() {
     for (json, cbor) in [
         ("23", "17"),
