@@ -50,7 +50,10 @@ impl DuckDb {
         flags: &[&str],
     ) -> Result<String> {
         let folder = folder.display().to_string().replace('\'', "''");
-        let view = |name| format!("create view \"{name}\" as from '{folder}/{name}/*.parquet';");
+        // DuckDB would take the folder's name for a pattern, and `NAME=VALUE` in it for a column.
+        let literal = folder.replace('[', "[[]").replace('*', "[*]").replace('?', "[?]");
+        let files = |name| format!("'{literal}/{name}/*.parquet', hive_partitioning = false");
+        let view = |name| format!("create view \"{name}\" as from read_parquet({});", files(name));
         // Without these, a large query would spill into the user's folder, and dates would depend on the machine.
         let settings = format!("set temp_directory = '{folder}/spill'; set timezone = 'UTC';");
         let prelude = String::from_iter(names.iter().map(view).chain([settings]));
@@ -86,5 +89,19 @@ mod tests {
         let results = results_in("[]\n[{]\n[{\"a\":\"[{]\"}]\n").unwrap();
         assert_eq!(results.iter().map(Vec::len).collect::<Vec<_>>(), [0, 0, 1]);
         assert_eq!(results[2][0].get(), r#"{"a":"[{]"}"#);
+    }
+
+    #[test]
+    fn the_name_of_the_folder_is_no_data() {
+        let duckdb = DuckDb(crank_forge::duckdb_programs().unwrap().join("duckdb"));
+        let scratch = tempfile::tempdir().unwrap();
+        for name in ["kernel=7", "day=1", "job[1]", "j*", "day=?"] {
+            let folder = &scratch.path().join(name);
+            std::fs::create_dir_all(folder.join("t")).unwrap();
+            let write = format!("copy (select 1 as kernel) to '{}/t/0.parquet'", folder.display());
+            duckdb.csv(Tables { folder, names: &[] }, &write).unwrap();
+            let read = duckdb.csv(Tables { folder, names: &["t"] }, "from t").unwrap();
+            assert_eq!(Vec::from_iter(read.lines()), ["kernel", "1"], "{name}");
+        }
     }
 }
