@@ -12,9 +12,21 @@ The kernel cannot tell an amount in a field from a counter, so it cannot add fie
 | Wait for every task | One reminder that sleeps for a month would end all closes |
 | Wait for every message, call and reply between actors | Built. They take milliseconds unless their receiver is paused or flooded, and no stored bit is needed. It covers a handler that has changed nothing but carries another's half, since its own call is in flight |
 
-A workflow that changes a field without an undo, sleeps, and only then makes the other half, looks like any long-lived task. The close passes, and its report says that such work was not checked.
-
 `every_close_adds_up_amounts_that_workflows_keep_in_fields_and_rows` takes cuts as closely as it can under six shapes of trade, and adds the fields up at each that would be a close.
+
+## Timers and sleepers
+
+A workflow that changes a field without an undo, sleeps, and only then makes the other half, looks like any long-lived task. So does a timer.
+
+| Option | Verdict |
+|---|---|
+| Fail beside any timer, or any sleeper that has changed something | It is sound, but every app with a reminder would pass a flag at each close, and lose the check of its escrows with it |
+| Fail only if the step that set the timer has changed a field | A reminder stores its own handle. And a timer that a callee or a message sets is missed |
+| Fail only if that step has lowered a number | A guess, with a scan of values at each commit |
+| Name the work, and claim nothing about it | Built |
+| Also exit with 1 if no escrow holds anything | Built. Such a close has checked no sum at all, and the flag that accepts it gives up nothing |
+
+An app that has escrows, and moves other amounts between fields by a timer, still gets exit status 0, with the names.
 
 ## Lists, details and streams that end
 

@@ -20,7 +20,7 @@ pub struct WhatIf {
     /// In how many it did something else.
     pub different: u64,
     /// How many it could not play, because they went on with a task that began before the period or in which it
-    /// had differed already, or because only one of the two modules has the method as a transaction.
+    /// had differed already, or because only one of the two modules has the method, or has it as a transaction.
     pub skipped: u64,
     /// The earliest that differ.
     pub differences: Vec<Difference>,

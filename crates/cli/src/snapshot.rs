@@ -34,7 +34,7 @@ pub struct Options {
     /// Keep new requests waiting until no trade is open, for 300 ms at most, so that the books balance
     #[arg(long, conflicts_with_all = ["id", "check"])]
     close: bool,
-    /// Close although the changes since the last close do not add up, because the difference was paid in or out
+    /// Close although the changes since the last close are not known to add up, as when the difference was paid in or out
     #[arg(long, requires = "close")]
     accept_difference: bool,
     /// Close although messages between actors remain, as in a flood, because they carry no amounts
@@ -89,18 +89,20 @@ impl Options {
             || format!("snapshot {id} is taken, but not written; run this again with --id {id}");
         let (rows, export) = self.write(&snapshot, &place, &runtime).with_context(unwritten)?;
         let SnapshotRows { balances, actors, rows: map_rows, in_flight, .. } = rows;
-        let verdict = verdict(*close, rows);
+        let verdict = verdict(*close, &rows);
         let words = format!(
             "{} {id}: wrote {balances} balances, {actors} actors, {map_rows} rows and {in_flight} \
              in flight to {folder}\n{verdict}",
             if *close { "close" } else { "snapshot" }
         );
         let is_whole = export.is_whole();
+        // With no escrow, a close has no sum by which to tell a reminder from half of a trade.
+        let is_in_doubt = self.close && !accept_difference && balances == 0 && rows.unchecked > 0;
         let unchecked = || format!("snapshot {id} is written, but nothing is asserted");
         let breaches =
             assertions.check(&self.machine, || Ok(export), &snapshot).with_context(unchecked)?;
         let json = json!({
-            "ok": is_whole && breaches.is_empty(), "id": id, "time_ms": time_ms, "close": close,
+            "ok": is_whole && !is_in_doubt && breaches.is_empty(), "id": id, "time_ms": time_ms, "close": close,
             "tables": rows, "breaches": breaches,
         });
         report.result(&json, words);
@@ -108,6 +110,13 @@ impl Options {
         if !is_whole {
             bail!(CheckFailed(format!(
                 "the tables are written, but the history lacks batches; `crank replay {place}` names them"
+            )));
+        }
+        if is_in_doubt {
+            bail!(CheckFailed(format!(
+                "the tables are written, but they are not known to add up: no escrow holds anything, and \
+                 these may owe an amount to a field: {}. If none does, close with --accept-difference",
+                name_unchecked(&rows)
             )));
         }
         Ok(())
@@ -228,23 +237,46 @@ fn require_none(breaches: &[Breach]) -> Result<()> {
 }
 
 /// Says how much the tables prove, and no more.
-fn verdict(is_close: bool, rows: SnapshotRows) -> String {
-    let SnapshotRows { in_flight, open_trades, undelivered, .. } = rows;
+fn verdict(is_close: bool, rows: &SnapshotRows) -> String {
+    let SnapshotRows { in_flight, open_trades, undelivered, unchecked, late_commits, .. } = *rows;
+    let mut lines = Vec::new();
     if open_trades > 0 {
-        "Trades were open, so the balances need not add up. --close waits for them.".into()
-    } else if in_flight == 0 {
-        "No trade was open.".into()
-    } else if !is_close {
-        "Work was unfinished, so the balances need not add up. --close checks that they do.".into()
-    } else if undelivered > 0 {
-        format!(
+        lines.push(
+            "Trades were open, so the balances need not add up. --close waits for them.".into(),
+        );
+    } else if !is_close && in_flight > 0 {
+        lines.push(
+            "Work was unfinished, so the balances need not add up. --close checks that they do."
+                .into(),
+        );
+    } else if undelivered == 0 && unchecked == 0 {
+        lines.push("No trade was open.".into());
+    }
+    if is_close && undelivered > 0 {
+        lines.push(format!(
             "An operator has accepted {undelivered} undelivered messages, which in_flight lists. \
-             No trade was open, unless one of those has its other half."
-        )
-    } else {
-        "No trade was open. What is in flight had not begun, or waited for a time, a condition or \
-         funds. Whether it owes an amount to a field is not checked."
-            .into()
+             Any of them may have the other half of a trade."
+        ));
+    }
+    if is_close && unchecked > 0 {
+        lines.push(format!(
+            "It is not checked whether these owe an amount to a field: {}.",
+            name_unchecked(rows)
+        ));
+    }
+    if late_commits > 0 {
+        lines.push(format!(
+            "The tables have {late_commits} commits that were on their way. The history ends before them."
+        ));
+    }
+    lines.join("\n")
+}
+
+fn name_unchecked(SnapshotRows { unchecked, some_unchecked, .. }: &SnapshotRows) -> String {
+    let named = some_unchecked.join("; ");
+    match unchecked - some_unchecked.len() as u64 {
+        0 => named,
+        more => format!("{named}; and {more} more timers and tasks, which in_flight lists"),
     }
 }
 

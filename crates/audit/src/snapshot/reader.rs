@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 
 use crank_kernel::{
     ActorId, Answer, BranchBooks, BranchRead, BranchResults, Kernel, KernelId, Query, Sandbox,
+    Subject,
 };
 use crank_node::{Combined, Reply};
 
@@ -38,13 +39,54 @@ impl SnapshotReader {
         (home, query): (KernelId, &Query),
         indexed: impl Fn(&ActorId, u32) -> Vec<Option<BranchBooks>>,
     ) -> Result<Reply, AuditError> {
+        if let Some(reply) = self.combine(origin, snapshot, (home, query), &indexed)? {
+            return Ok(reply);
+        }
+        // A node would wait for a commit that makes or destroys the actor. At a snapshot that never comes.
+        if let Query::View { actor, .. } = query {
+            self.commit_parts(origin, snapshot, (home, actor))?;
+        }
+        let words = "the actor's parts cannot be added up at this snapshot";
+        self.combine(origin, snapshot, (home, query), &indexed)?
+            .ok_or_else(|| AuditError::Absent(words.into()))
+    }
+
+    /// Commits the parts at an actor whose roots had decided so, as a snapshot's tables do.
+    fn commit_parts(
+        &mut self,
+        origin: &dyn Origin,
+        snapshot: &SnapshotCut,
+        (home, actor): (KernelId, &ActorId),
+    ) -> Result<(), AuditError> {
+        let query = Query::Roots(Subject::Actor(actor.clone()));
+        let Answer::Roots(roots) = self.ask(origin, snapshot, home, &query)? else { return Ok(()) };
+        let mut decisions = Vec::new();
+        for root in roots {
+            let kernel = self.take(origin, snapshot, root)?;
+            decisions.push(kernel.decisions());
+            self.kernels.push_back(((snapshot.id.clone(), root), kernel));
+        }
+        let kernel = self.take(origin, snapshot, home)?.with_decisions(&decisions, &mut |_| {});
+        let kernel = kernel.map_err(|it| Finding::in_file(home, snapshot.batch(home), "", it))?;
+        self.kernels.push_back(((snapshot.id.clone(), home), kernel));
+        Ok(())
+    }
+
+    /// Nothing if the view asks for other kernels again and again.
+    fn combine(
+        &mut self,
+        origin: &dyn Origin,
+        snapshot: &SnapshotCut,
+        (home, query): (KernelId, &Query),
+        indexed: impl Fn(&ActorId, u32) -> Vec<Option<BranchBooks>>,
+    ) -> Result<Option<Reply>, AuditError> {
         let mut ask = |kernel, query: &Query| self.ask(origin, snapshot, kernel, query);
         let (mut answer, batch) = (ask(home, query)?, snapshot.batch(home));
         for _ in 0..PASSES_MAX {
             let (Answer::NeedsBranches(read), Query::View { principal, actor, view, argument }) =
                 (answer.clone(), query.clone())
             else {
-                return Ok(Reply::Read(answer, batch));
+                return Ok(Some(Reply::Read(answer, batch)));
             };
             let (kernels, mut results) = ((0..read.branches).map(KernelId), Vec::new());
             let mut known = indexed(&actor, read.branches).into_iter();
@@ -65,17 +107,17 @@ impl SnapshotReader {
                 let BranchRead { view, argument, .. } = read.clone();
                 match ask(kernel, &Query::Branch { actor: actor.clone(), view, argument })? {
                     Answer::Branch(result) => results.push(result),
-                    failure => return Ok(Reply::Read(failure, batch)),
+                    failure => return Ok(Some(Reply::Read(failure, batch))),
                 }
             }
             let branches = Box::new(BranchResults { read, results });
             answer = ask(home, &Query::Combine { principal, actor, view, argument, branches })?;
             if let Answer::View(result) = answer {
                 let branches = kernels.map(|kernel| snapshot.batch(kernel)).collect();
-                return Ok(Reply::Combined(Combined { result, batch, branches }));
+                return Ok(Some(Reply::Combined(Combined { result, batch, branches })));
             }
         }
-        Err(AuditError::Absent("the actor's parts cannot be added up at this snapshot".into()))
+        Ok(None)
     }
 
     fn ask(
@@ -85,24 +127,24 @@ impl SnapshotReader {
         id: KernelId,
         query: &Query,
     ) -> Result<Answer, AuditError> {
-        let name = (snapshot.id.clone(), id);
-        let kept = self.kernels.iter().position(|(other, _)| *other == name);
-        let kernel = match kept.and_then(|place| self.kernels.remove(place)) {
-            Some((_, kernel)) => kernel,
-            None => self.replay(origin, snapshot, id)?,
-        };
+        let kernel = self.take(origin, snapshot, id)?;
         let answer =
             kernel.query(query).map_err(|it| Finding::in_file(id, kernel.batch(), "", it))?;
-        self.kernels.push_back((name, kernel));
+        self.kernels.push_back(((snapshot.id.clone(), id), kernel));
         Ok(answer)
     }
 
-    fn replay(
+    /// Takes a kernel out of those that are kept, or else replays it.
+    fn take(
         &mut self,
         origin: &dyn Origin,
         snapshot: &SnapshotCut,
         id: KernelId,
     ) -> Result<Kernel, AuditError> {
+        let kept = self.kernels.iter().position(|((of, own), _)| *of == snapshot.id && *own == id);
+        if let Some((_, kernel)) = kept.and_then(|place| self.kernels.remove(place)) {
+            return Ok(kernel);
+        }
         let (history, progress) = (&Live::open_at(origin, id)?, &Progress::default());
         let budget = Budget { jobs: NonZeroUsize::MAX, memory_bytes: self.memory_bytes };
         let auditor = Auditor { history, sandbox: &self.sandbox, progress, budget };

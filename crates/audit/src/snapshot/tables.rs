@@ -10,8 +10,8 @@ use std::sync::Mutex;
 
 use crank_abi::{home_id, parse_branch_id};
 use crank_kernel::{
-    ActorId, BatchIndex, Bearing, Delivery, Holdings, InFlight, Kernel, KernelId, Source,
-    StreamPosition, Time,
+    ActorId, BatchIndex, Bearing, Delivery, Holdings, InFlight, InFlightKind, Kernel, KernelId,
+    Source, StreamPosition, Time,
 };
 use parquet::file::serialized_reader::SerializedFileReader;
 use serde::Serialize;
@@ -40,9 +40,11 @@ const TABLES: [(&str, &str); 4] = [
     ),
 ];
 const ACROSS_KERNELS: &str = "across";
+/// How many timers and tasks are named.
+const NAMED_MAX: usize = 10;
 
 /// How many rows each table has.
-#[derive(Debug, Clone, Copy, Default, Serialize)]
+#[derive(Debug, Clone, Default, Serialize)]
 #[allow(missing_docs, reason = "the tables' names")]
 pub struct SnapshotRows {
     pub balances: u64,
@@ -53,6 +55,12 @@ pub struct SnapshotRows {
     pub open_trades: u64,
     /// Those that are other messages between actors.
     pub undelivered: u64,
+    /// Those that are other timers and tasks. Any of them may owe an amount to a field.
+    pub unchecked: u64,
+    /// Some of these, in words.
+    pub some_unchecked: Vec<String>,
+    /// The parts of transactions that are in the tables, though the history ends before their commits.
+    pub late_commits: u64,
 }
 
 /// What has been written of a cut.
@@ -81,8 +89,8 @@ struct Files {
     /// The others may be left short.
     is_wanted: [bool; 4],
     folder: PathBuf,
-    open_trades: u64,
-    undelivered: u64,
+    /// All but the tables' lengths.
+    rows: SnapshotRows,
 }
 
 impl Auditor<'_> {
@@ -159,8 +167,11 @@ impl Auditor<'_> {
         let (counts, mut remainders): (Vec<_>, Vec<Remainder>) =
             written.collect::<Result<_, _>>()?;
         let time = remainders.iter().map(|it| it.time).max().unwrap_or_default();
-        let late_commits = remainders.iter_mut().flat_map(|it| it.late_commits.drain(..)).collect();
+        let late_commits =
+            Vec::from_iter(remainders.iter_mut().flat_map(|it| it.late_commits.drain(..)));
         let mut files = Files::create(folder, ACROSS_KERNELS, wanted)?;
+        files.rows.late_commits =
+            late_commits.iter().filter(|it| !it.resumed.is_empty()).count() as u64;
         files.add_remainders(remainders)?;
         let rows = counts.into_iter().fold(files.close()?, SnapshotRows::plus);
         Ok(State { rows, time, late_commits })
@@ -206,6 +217,7 @@ fn have_same_rows(one: &Path, other: &Path) -> Option<()> {
 
 impl SnapshotRows {
     fn plus(self, other: Self) -> Self {
+        let some_unchecked = self.some_unchecked.into_iter().chain(other.some_unchecked);
         Self {
             balances: self.balances + other.balances,
             actors: self.actors + other.actors,
@@ -213,6 +225,24 @@ impl SnapshotRows {
             in_flight: self.in_flight + other.in_flight,
             open_trades: self.open_trades + other.open_trades,
             undelivered: self.undelivered + other.undelivered,
+            unchecked: self.unchecked + other.unchecked,
+            some_unchecked: some_unchecked.take(NAMED_MAX).collect(),
+            late_commits: self.late_commits + other.late_commits,
+        }
+    }
+
+    fn count(&mut self, InFlight { kind, invocation, bearing, .. }: &InFlight) {
+        match (bearing, kind, invocation) {
+            (Bearing::OpenTrade, ..) => self.open_trades += 1,
+            (Bearing::Undelivered, ..) => self.undelivered += 1,
+            (_, InFlightKind::Timer | InFlightKind::Task, Some(call)) => {
+                self.unchecked += 1;
+                if self.some_unchecked.len() < NAMED_MAX {
+                    let (kind, actor, method) = (kind.name(), &call.actor, &call.method);
+                    self.some_unchecked.push(format!("{kind} {actor} {method}"));
+                }
+            }
+            _ => {}
         }
     }
 }
@@ -235,8 +265,7 @@ impl Files {
             tables: [balances?, actors?, rows?, in_flight?],
             is_wanted: TABLES.map(|(table, _)| wanted.contains(&table)),
             folder: folder.into(),
-            open_trades: 0,
-            undelivered: 0,
+            rows: SnapshotRows::default(),
         })
     }
 
@@ -340,8 +369,7 @@ impl Files {
             Cell::OptionalNumber(work.time.map(|time| time.0)),
             u64::from(work.bearing == Bearing::OpenTrade).into(),
         ];
-        self.open_trades += u64::from(work.bearing == Bearing::OpenTrade);
-        self.undelivered += u64::from(work.bearing == Bearing::Undelivered);
+        self.rows.count(work);
         self.add(Self::IN_FLIGHT, call.map(|call| &call.actor), &cells)
     }
 
@@ -360,7 +388,6 @@ impl Files {
         let [balances, actors, rows, in_flight] =
             self.tables.map(|table| table.close().map_err(|it| unwritable(&self.folder, it)));
         let (balances, actors, rows, in_flight) = (balances?, actors?, rows?, in_flight?);
-        let Self { open_trades, undelivered, .. } = self;
-        Ok(SnapshotRows { balances, actors, rows, in_flight, open_trades, undelivered })
+        Ok(SnapshotRows { balances, actors, rows, in_flight, ..self.rows })
     }
 }

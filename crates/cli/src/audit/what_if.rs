@@ -75,7 +75,7 @@ fn comparison(WhatIf { same, different, skipped, differences }: &WhatIf) -> Stri
     if *skipped > 0 {
         text += &format!(
             " It skipped {skipped}: of tasks that it had not begun or had differed in, or of methods \
-             that are transactions in only one of the modules."
+             that only the candidate has, or that are transactions in only one of the modules."
         );
     }
     text

@@ -268,6 +268,26 @@ fn a_message_that_remains_is_named_and_fails_a_close_unless_it_is_accepted() {
 }
 
 #[test]
+fn a_close_names_the_timers_that_it_cannot_check_and_with_no_escrow_they_fail_it() {
+    let cluster = puppets(1, 1).shape(1, 1, 1).flags(CALM).start().unwrap();
+    let close = |day, more: &[&str]| {
+        let folder = path(&cluster, day);
+        let ran =
+            cluster.crank().args(["snapshot", &folder, "--close"]).args(more).output().unwrap();
+        (ran.status.success(), String::from_utf8(ran.stdout).unwrap())
+    };
+    let (has_passed, said) = close("idle", &[]);
+    assert!(has_passed && said.contains("No trade was open"), "{said}");
+    let pay = json!([{"Add": -100}, {"After": [36_000_000, [{"Add": 100}]]}]);
+    cluster.send(&perform("a", pay)).unwrap();
+    for (day, flags) in [("refused", &[][..]), ("accepted", &["--accept-difference"])] {
+        let (has_passed, said) = close(day, flags);
+        assert_eq!(has_passed, !flags.is_empty(), "{said}");
+        assert!(said.contains("timer puppet/a") && !said.contains("No trade was open"), "{said}");
+    }
+}
+
+#[test]
 fn a_check_finds_a_hidden_table_and_a_false_date() {
     let cluster = setup(1, 1).shape(1, 1, 1).flags(CALM).start().unwrap();
     let [folder, next, history] = ["day", "next", "history"].map(|it| path(&cluster, it));
@@ -351,7 +371,7 @@ fn the_first_close_after_a_restore_does_not_take_the_books_for_known() {
     let old = lone().app(crank_forge::app_path("probe")).start().unwrap();
     body(&post(&old, 1, "puppet/a/perform", &[], r#"[{"After": [36000000, []]}]"#), 200);
     let day = path(&old, "day");
-    crank(&old, &["snapshot", &day, "--close"]);
+    crank(&old, &["snapshot", &day, "--close", "--accept-difference"]);
     let new = lone().flags(["--restore", &day]).start().unwrap();
     let close = |order| new.http(1, (Method::POST, "/v1/snapshots"), &[], order).unwrap();
     assert_eq!(problem(&close(r#"{"close": true}"#), 409, Refused).code, "trades_open");

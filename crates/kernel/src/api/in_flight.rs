@@ -34,6 +34,8 @@ pub enum Bearing {
     Undelivered,
     /// It is part of a trade that is half made. No close has any.
     OpenTrade,
+    /// A whole transaction has been decided, and one of its parts has yet to hear that. The history up to the cut lacks that part.
+    Committing,
 }
 
 impl InFlight {
@@ -54,7 +56,7 @@ impl InFlight {
 pub enum InFlightKind {
     /// A handler that waits.
     Task,
-    /// A client's request that has not had its first crank.
+    /// A client's request that has not had its first crank, or whose transaction is undecided.
     Request,
     /// A call from an actor.
     Call,
@@ -113,9 +115,15 @@ impl CutEnd {
         Self::work_at(ends).filter(|work| work.bearing == Bearing::Undelivered)
     }
 
-    /// Likewise, all work but the open trades, since any may complete a trade.
+    /// Likewise, the commits of whole transactions that are on their way.
+    pub fn commits(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
+        Self::work_at(ends).filter(|work| work.bearing == Bearing::Committing)
+    }
+
+    /// Likewise, all other work but the open trades, since any may complete a trade.
     pub fn suspects(ends: &[Self]) -> impl Iterator<Item = &InFlight> {
-        Self::work_at(ends).filter(|work| work.bearing != Bearing::OpenTrade)
+        Self::work_at(ends)
+            .filter(|work| matches!(work.bearing, Bearing::Suspect | Bearing::Undelivered))
     }
 
     /// Whether amounts are unaccounted for since the last close, which unfinished work may be about to put right.

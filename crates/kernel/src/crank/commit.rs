@@ -80,7 +80,7 @@ impl Crank<'_> {
         };
         let end = Writer { crank: self, task, program, actor, name }.run_as_root(cause, memory)?;
         let run = Run { actor, name, program, end, prospect: Prospect::None };
-        if rehearsal.is_none() && !self.may_lack_room() || self.work.scope.is_interrupted() {
+        if rehearsal.is_none() && (!self.may_lack_room() || self.work.scope.is_interrupted()) {
             Ok(run)
         } else {
             self.examine(task, run, rehearsal)
@@ -95,12 +95,15 @@ impl Crank<'_> {
         mut run: Run<'a>,
         rehearsal: Option<Box<Rehearsal>>,
     ) -> Result<Run<'a>, Fault> {
+        if let Some(rehearsal) = rehearsal {
+            self.compare(task, *rehearsal, &run.end)?;
+        }
+        if self.work.scope.is_interrupted() {
+            return Ok(run);
+        }
         if matches!(run.end, Ok(Some(_))) && !self.state.holds_little(0) {
             // Quotas go by the exact size of its image.
             run.end = run.end.map(|paused| paused.map(|it| it.into_image().into()));
-        }
-        if let Some(rehearsal) = rehearsal {
-            self.compare(task, *rehearsal, &run.end)?;
         }
         if let Some(shortage) =
             run.end.as_ref().ok().and_then(|image| self.shortage(task, image.as_ref()))

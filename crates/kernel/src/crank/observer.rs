@@ -121,6 +121,9 @@ impl Crank<'_> {
     pub fn note_resumed(&mut self, record: &Record) {
         self.observe(|trace| {
             trace.attempt = record.terms.id.attempt;
+            if record.root.is_some() {
+                trace.handlers_vat = record.id().vat;
+            }
             trace.resumed.extend(record.last_crank);
         });
     }

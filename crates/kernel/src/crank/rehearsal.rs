@@ -8,14 +8,15 @@
 //! Each difference therefore stands alone. It is what the candidate would have done there, had
 //! everything before gone as it really did.
 //!
-//! A transaction's root is played in the crank that ends it, with the replies that other kernels gave. Each other part is played in
-//! every crank in which it replies or calls on. The candidate takes no lock, and what it reserves of an amount is free again at once.
+//! A transaction's root is played in the crank that ends it, with the replies that other kernels gave. It may never get that far, so
+//! each time that it calls another kernel, the candidate must make the same call. Each other part is played in every crank in which it
+//! replies, calls on or fails the whole. The candidate takes no lock, and what it reserves of an amount is free again at once.
 
 use bytes::Bytes;
 use crank_abi::{Address, Ask, Cause, Envelope, Failure, FailureKind, Manifest, MethodKind};
 use crank_sandbox::{Image, Paused};
 
-use crate::actors::ActorName;
+use crate::actors::{ActorName, Place, Written};
 use crate::api::id::InVat;
 use crate::apps::Program;
 use crate::checkpoint::stored::Stored;
@@ -23,8 +24,10 @@ use crate::collections::encoding::decode;
 use crate::crank::Crank;
 use crate::crank::lens::Lens;
 use crate::crank::writer::Writer;
+use crate::guest::Halt;
 use crate::messages::message::{Body, Start, Waiter};
 use crate::messages::txn::{Setback, TxnMessage};
+use crate::parts::rows::STATUS;
 use crate::tasks::format_6::bare_result;
 use crate::tasks::isolation::Isolation;
 use crate::tasks::task::{Phase, Task, open_start};
@@ -38,7 +41,7 @@ use crate::{ActorId, Alarm, Event, Fault, Invocation, Sent, Time, Write};
 pub enum Trial {
     /// It did the same, fuel and log lines aside.
     Same,
-    /// It could not play this step: it had not begun the task, had played it differently, or has another kind of method.
+    /// It could not play this step: it had not begun the task, had played it differently, or has another kind of method or a new one.
     Skipped,
     /// It did something else.
     Differs {
@@ -99,8 +102,16 @@ pub(crate) struct Rehearsal {
     /// Nothing if it could not play.
     conduct: Option<Conduct>,
     image: Option<Image>,
-    /// What a part has left its kernel with, as its tape has it.
-    left_with: Option<Stored>,
+    /// How control has left the kernel, if it has.
+    exit: Option<Exit>,
+}
+
+/// The calls or replies with which control leaves a kernel.
+struct Exit {
+    /// As the tape has them.
+    bytes: Stored,
+    /// The last of them.
+    ending: Option<Ending>,
 }
 
 const OTHER_CALLS: &str =
@@ -130,27 +141,42 @@ impl Crank<'_> {
         if image.is_none() && !is_new || !can_play {
             return Ok(plays_root.then(Box::default));
         }
-        self.taking_back(|crank| {
+        self.rehearse_root(task, |crank| {
             crank.work.scope.run.has_tried_candidate = plays_root;
             let refusal = match task.phase {
                 Phase::New if plays_root => crank.refusal(program, &open_start(&task.start)?),
                 _ => None,
             };
             let writer = Writer { crank, task, program, actor, name };
-            let end = match refusal {
-                Some(failure) => Err(failure),
-                None => writer.run_as_root(cause, image.map(Paused::from))?,
-            };
-            let end = match crank.work.scope.run.interrupt {
-                None => end,
-                Some(
-                    Interrupt::Setback(Setback::Diverged) | Interrupt::Wait(Wait::Replies { .. }),
-                ) => Err(Failure::new(FailureKind::Error, OTHER_CALLS)),
+            match refusal {
+                Some(failure) => Ok(Err(failure)),
+                None => writer.run_as_root(cause, image.map(Paused::from)),
+            }
+        })
+    }
+
+    /// The same for any run of a root. One that is only to fail runs no code, and what has caused that was tried where it ran.
+    #[cold]
+    pub(super) fn rehearse_root(
+        &mut self,
+        task: &Task,
+        run: impl FnOnce(&mut Self) -> Result<Result<Option<Paused>, Failure>, Fault>,
+    ) -> Result<Option<Box<Rehearsal>>, Fault> {
+        let is_doomed = self.work.scope.record.root.as_ref().is_some_and(|it| it.doom.is_some());
+        if self.state.candidate.is_none() || is_doomed {
+            return Ok(None);
+        }
+        self.taking_back(|crank| {
+            let end = run(crank)?;
+            let other_calls = || Err(Failure::new(FailureKind::Error, OTHER_CALLS));
+            let (end, exit) = match crank.work.scope.run.interrupt {
+                None => (end, None),
+                Some(Interrupt::Wait(Wait::Replies { .. })) => (other_calls(), crank.exit()?),
+                Some(Interrupt::Setback(Setback::Diverged)) => (other_calls(), None),
                 Some(_) => return Ok(Rehearsal::default()),
             };
             let conduct = Some(crank.conduct(task, &end)?);
-            let image = end.ok().flatten().map(Paused::into_image);
-            Ok(Rehearsal { conduct, image, left_with: None })
+            Ok(Rehearsal { conduct, image: end.ok().flatten().map(Paused::into_image), exit })
         })
     }
 
@@ -162,19 +188,10 @@ impl Crank<'_> {
         }
         self.taking_back(|crank| {
             let failure = crank.serve_all().into_failure()?;
-            let failure = match &crank.work.scope.run.interrupt {
-                Some(Interrupt::Wait(Wait::Decision | Wait::Replies { .. })) => {
-                    return crank.conduct_of_part();
-                }
-                None => failure,
-                Some(Interrupt::Setback(Setback::Failed(failure))) => failure.clone(),
-                Some(Interrupt::Setback(Setback::Diverged)) => {
-                    Failure::new(FailureKind::Error, OTHER_CALLS)
-                }
-                Some(_) => return Ok(Rehearsal::default()),
-            };
-            let conduct = Conduct { ending: Some(Ending::Failed(failure)), ..Conduct::default() };
-            Ok(Rehearsal { conduct: Some(conduct), ..Rehearsal::default() })
+            if let Some(Interrupt::Setback(Setback::Diverged)) = crank.work.scope.run.interrupt {
+                return Ok(Rehearsal::failing(Failure::new(FailureKind::Error, OTHER_CALLS)));
+            }
+            crank.conduct_of_part(&failure)
         })
     }
 
@@ -186,13 +203,13 @@ impl Crank<'_> {
         // With the same next number, its timers and timeouts get the names that the real ones will.
         let before = (self.trace.take(), self.fuel, self.vat, self.state.head.clone());
         let (clock, scope) = (self.state.txns.clock(), &mut self.work.scope);
-        let (record, fresh) = (scope.record.clone(), scope.run.fresh_copy());
+        let saved = (scope.record.clone(), scope.run.clone());
         scope.run.is_rehearsal = true;
         let rehearsal = run(self)?;
         let has_played = self.work.scope.run.has_tried_candidate;
         self.roll_back();
         (self.trace, self.fuel, self.vat, *self.state.head) = before;
-        (self.work.scope.record, self.work.scope.run) = (record, fresh);
+        (self.work.scope.record, self.work.scope.run) = saved;
         self.state.txns.set_clock(clock);
         Ok(has_played.then(|| rehearsal.into()))
     }
@@ -202,9 +219,16 @@ impl Crank<'_> {
     pub fn compare(
         &mut self,
         task: &Task,
-        Rehearsal { conduct, image, .. }: Rehearsal,
+        Rehearsal { conduct, image, exit }: Rehearsal,
         end: &Result<Option<Paused>, Failure>,
     ) -> Result<(), Fault> {
+        match self.work.scope.run.interrupt {
+            None => {}
+            Some(Interrupt::Wait(Wait::Replies { .. })) => {
+                return self.compare_calls(conduct, exit);
+            }
+            Some(_) => return Ok(()),
+        }
         let recorded = self.conduct(task, end)?;
         let trial = conduct.map_or(Trial::Skipped, |conduct| Trial::of(recorded, conduct));
         if let Some(candidate) = &mut self.state.candidate {
@@ -214,13 +238,32 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// The same for a part that has just replied, or called on.
+    /// The same for a root that has just called another kernel. If the candidate does so too, the root's last run is what counts.
+    fn compare_calls(&mut self, conduct: Option<Conduct>, exit: Option<Exit>) -> Result<(), Fault> {
+        let real = self.exit()?;
+        if Exit::are_alike(&real, &exit)? {
+            return Ok(());
+        }
+        let only = |exit: Exit| Conduct { ending: exit.ending, ..Conduct::default() };
+        let (recorded, calls) = (real.map(only).unwrap_or_default(), exit.map(only));
+        let candidate = calls.filter(|it| *it != recorded).or(conduct);
+        let trial = candidate.map_or(Trial::Skipped, |it| Trial::of(recorded, it));
+        self.observe(|trace| trace.trial = Some(trial));
+        Ok(())
+    }
+
+    /// The same for the run of a part, which has just stopped with this failure. A run that must be repeated does not count.
     #[cold]
-    pub(super) fn compare_part(&mut self, rehearsal: Rehearsal) -> Result<(), Fault> {
-        let real = self.conduct_of_part()?;
-        let bytes = |it: &Rehearsal| it.left_with.as_ref().map(|it| it.read().cloned()).transpose();
-        let leaves_alike = bytes(&real)? == bytes(&rehearsal)?;
-        let trial = real.conduct.zip(rehearsal.conduct).map(|(recorded, mut candidate)| {
+    pub(super) fn compare_part(
+        &mut self,
+        rehearsal: Rehearsal,
+        failure: &Failure,
+    ) -> Result<(), Fault> {
+        let Rehearsal { conduct: Some(recorded), exit, .. } = self.conduct_of_part(failure)? else {
+            return Ok(());
+        };
+        let leaves_alike = Exit::are_alike(&exit, &rehearsal.exit)?;
+        let trial = rehearsal.conduct.map(|mut candidate| {
             // An ending shows only the last of several replies or calls.
             if recorded == candidate && !leaves_alike {
                 candidate.ending =
@@ -258,6 +301,37 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// Whether the candidate would let a message start that the deployed modules have no method for, or forbid.
+    #[cold]
+    pub fn would_candidate_take(&self, start: &Start<'_>) -> bool {
+        let program = self.state.candidate.as_ref().map(|it| it.program());
+        program.is_some_and(|it| {
+            kind_of(it, start.envelope).is_some() && self.refusal(it, start).is_none()
+        })
+    }
+
+    /// Follows a failure to find the code for a message. No rehearsal precedes that.
+    #[cold]
+    pub fn skip_unrouted(&mut self, start: &Start<'_>) {
+        if self.would_candidate_take(start) {
+            self.observe(|trace| trace.trial = Some(Trial::Skipped));
+        }
+    }
+
+    /// Precedes a call in a rehearsal. Gives the candidate's refusal of it, if any. If only the deployed modules refuse it, the rehearsal ends.
+    #[cold]
+    pub(super) fn rehearse_access(&mut self, start: &Start<'_>) -> Result<Option<Failure>, Halt> {
+        let candidate = self.state.candidate.as_ref().filter(|it| it.plays(start.envelope.to));
+        let Some(candidate) = candidate else { return Ok(None) };
+        let refusal = self.refusal(candidate.program(), start);
+        self.work.scope.run.has_tried_candidate = true;
+        if self.would_candidate_take(start) && self.state.route(start, &mut 0).is_err() {
+            self.work.scope.interrupt(Interrupt::Again);
+            return Err(Halt::violation("only the candidate takes this call"));
+        }
+        Ok(refusal)
+    }
+
     /// Why the kernel would not let a message start on the candidate, were that active.
     fn refusal(&self, candidate: &Program, start: &Start<'_>) -> Option<Failure> {
         let (Manifest { name: app, .. }, to) = (&*candidate.manifest, start.envelope.to);
@@ -266,8 +340,26 @@ impl Crank<'_> {
         self.state.apps.check_access(caller, app, to, method).err()
     }
 
-    /// What the run of a part has done, as control leaves it.
-    fn conduct_of_part(&self) -> Result<Rehearsal, Fault> {
+    /// What the run of a part has done, if control leaves it or it fails the whole transaction.
+    fn conduct_of_part(&self, failure: &Failure) -> Result<Rehearsal, Fault> {
+        Ok(match &self.work.scope.run.interrupt {
+            Some(Interrupt::Wait(Wait::Decision | Wait::Replies { .. })) => {
+                let exit = self.exit()?;
+                let ending = exit.as_ref().and_then(|it| it.ending.clone());
+                Rehearsal {
+                    conduct: Some(Conduct { ending, ..self.changes()? }),
+                    image: None,
+                    exit,
+                }
+            }
+            None => Rehearsal::failing(failure.clone()),
+            Some(Interrupt::Setback(Setback::Failed(it))) => Rehearsal::failing(it.clone()),
+            Some(_) => Rehearsal::default(),
+        })
+    }
+
+    /// With what control is leaving.
+    fn exit(&self) -> Result<Option<Exit>, Fault> {
         let scope = &self.work.scope;
         let opened = scope.run.outgoing.last().map(|message| message.open()).transpose()?;
         let message = opened.and_then(|letter| match letter.body {
@@ -285,21 +377,22 @@ impl Crank<'_> {
             }
             _ => None,
         };
-        let left_with = match scope.record.tape.get(scope.run.cursor.saturating_sub(1)) {
-            Some(Entry::Left(bytes)) => Some(bytes.clone()),
+        Ok(match scope.record.tape.get(scope.run.cursor.saturating_sub(1)) {
+            Some(Entry::Left(bytes)) => Some(Exit { bytes: bytes.clone(), ending }),
             _ => None,
-        };
-        Ok(Rehearsal {
-            conduct: Some(Conduct { ending, ..self.changes()? }),
-            image: None,
-            left_with,
         })
     }
 
     /// What the run has done that would outlast it.
     fn changes(&self) -> Result<Conduct, Fault> {
         let (mut conduct, effects) = (Conduct::default(), &self.work.effects);
-        let writes = self.state.actors.written().filter_map(|it| Write::of(&it).transpose());
+        // Beside holds, a real run keeps an escrow's status apart from its writes.
+        let is_apart = |it: &Written<'_>| {
+            self.work.scope.holds_amounts()
+                && matches!(&it.place, Place::Row(row) if row.map() == STATUS)
+        };
+        let written = self.state.actors.written().filter(|it| !is_apart(it));
+        let writes = written.filter_map(|it| Write::of(&it).transpose());
         conduct.writes = Write::net(writes.collect::<Result<Vec<_>, _>>()?);
         let scope = &self.work.scope;
         for (actor, asset, hold) in scope.record.holds.iter() {
@@ -368,6 +461,20 @@ pub(super) fn kind_of(
     Envelope { to, method, .. }: Envelope<'_>,
 ) -> Option<MethodKind> {
     Some(program.manifest.actor_type(to.actor_type)?.method(method)?.kind)
+}
+
+impl Rehearsal {
+    fn failing(failure: Failure) -> Self {
+        let conduct = Conduct { ending: Some(Ending::Failed(failure)), ..Conduct::default() };
+        Self { conduct: Some(conduct), ..Self::default() }
+    }
+}
+
+impl Exit {
+    fn are_alike(one: &Option<Self>, other: &Option<Self>) -> Result<bool, Fault> {
+        let [one, other] = [one, other].map(|it| it.as_ref().map(|it| it.bytes.read()).transpose());
+        Ok(one? == other?)
+    }
 }
 
 impl Trial {

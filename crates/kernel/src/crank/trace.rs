@@ -124,6 +124,8 @@ pub struct Delivery {
     pub source: Source,
     /// The vat whose turn it was.
     pub vat: VatId,
+    /// That of its handler. It differs if a root runs again, since that is a turn of the vat's transactions.
+    pub handlers_vat: VatId,
     /// What was delivered.
     pub content: Content,
     /// Who asked for it, if it starts a method: `type/id`, or a client's principal.
@@ -199,6 +201,7 @@ impl Delivery {
             source: letter.source,
             caller,
             vat: message.lane.to,
+            handlers_vat: message.lane.to,
             content: Content::of(message)?,
             admitted: None,
             handler: None,

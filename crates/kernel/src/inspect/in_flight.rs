@@ -4,12 +4,13 @@
 //!
 //! - **A workflow is an open trade** while it has undos or holds, while it has changed anything and waits for another actor, and once it
 //!   has stalled. If it has changed or held an amount in an escrow, so is all that it causes from then on, until that has ended.
-//! - **Any other message between actors is undelivered,** be it one-way, a call, a reply or a dead letter. Its sender may have made one half
-//!   of a trade, and ended.
+//! - **Any other message between actors is undelivered,** be it one-way, a call or a reply, and so is every dead letter. Its sender may have
+//!   made one half of a trade, and ended.
 //! - **All else is suspect.** Nothing in a timer says whether it is a reminder or a credit. So it stands in the way of a close only if the
 //!   [imbalance](crate::Imbalance) has changed since the last.
 //!
-//! A transaction is whole at every cut, since its parts count by their root's decision. Until that decision, it is the message that began it.
+//! A transaction is whole at every cut, since its parts count by their root's decision. Until that decision, it is the message that began it,
+//! and has sent nothing. Its commits on their way are no work to list, but a close waits for them.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +22,7 @@ use crate::crank::parts::holds::abandoned_task;
 use crate::messages::message::{
     Body, Handle, Handover, Manner, Message, Sender, Start, Verdict, Waiter,
 };
-use crate::messages::txn::{Commit, TxnMessage};
+use crate::messages::txn::{Commit, Placing, TxnMessage};
 use crate::outside::restores::Withholding;
 use crate::parts::ESCROW;
 use crate::state::State;
@@ -88,7 +89,6 @@ impl State {
                 sent: None,
                 bearing: match is_open_trade || is_of_a_loss(incident) {
                     true => Bearing::OpenTrade,
-                    false if incident.is_timer => Bearing::Suspect,
                     false => Bearing::Undelivered,
                 },
             });
@@ -97,7 +97,10 @@ impl State {
         let short_of_funds = roots.filter(|it| !it.needs.is_empty());
         let short_of_funds = BTreeSet::from_iter(short_of_funds.filter_map(|it| it.handle));
         let mut show = |message: &Message, time, sent| {
-            let work = self.describe_message(message, &short_of_funds)?;
+            let work = match commit_in(message)? {
+                Some(commit) => (wanted == Wanted::ForClose).then_some(commit),
+                None => self.describe_message(message, &short_of_funds)?,
+            };
             work.into_iter().for_each(|work| visit(InFlight { time, sent, ..work }));
             Ok::<_, Fault>(())
         };
@@ -123,10 +126,11 @@ impl State {
         visit: &mut impl FnMut(&Message, Option<(KernelId, u64)>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         self.mail.waiting().try_for_each(|message| visit(message, None))?;
-        // An open transaction has not taken in its own message yet, and a part may be told to send those that it has saved.
-        for Record { root, prepared, .. } in self.txns.sorted() {
-            let own = root.as_ref().map(|root| &root.message);
-            own.into_iter().chain(&prepared.messages).try_for_each(|it| visit(it, None))?;
+        // An open transaction has not taken in its own message yet. A request that has moved is shown by its own kernel.
+        for Record { root, terms, .. } in self.txns.sorted() {
+            if let (Some(root), false) = (root, matches!(terms.placing, Placing::MovedFrom(_))) {
+                visit(&root.message, None)?;
+            }
         }
         for stream in self.mail.streams.positions() {
             for (number, message) in self.mail.streams.unacknowledged_messages(stream.peer)? {
@@ -151,15 +155,8 @@ impl State {
         message: &Message,
         short_of_funds: &BTreeSet<Handle>,
     ) -> Result<Option<InFlight>, Fault> {
-        let letter = message.open()?;
+        let (letter, mut request) = (message.open()?, None);
         let (kind, envelope, is_open_trade, is_undelivered) = match letter.body {
-            // Its part has yet to count its amounts towards the imbalance.
-            Body::Txn(_, bytes)
-                if let Some(TxnMessage::Commit(Commit { is_leg: true, .. })) =
-                    TxnMessage::read(bytes) =>
-            {
-                (InFlightKind::Message, None, true, false)
-            }
             Body::Wake(..) | Body::Cancel(_) | Body::Txn(..) => return Ok(None),
             Body::Start(start) if start.is_between_parts() && abandoned_task(start).is_none() => {
                 return Ok(None);
@@ -167,7 +164,11 @@ impl State {
             Body::Start(start) if start.is_escrows() && start.manner.is_timer() => return Ok(None),
             Body::Start(start) => {
                 let kind = match start.manner {
-                    Manner::Request(..) => InFlightKind::Request,
+                    Manner::Request(_, claim, _) => {
+                        let waiter = Waiter::Client(claim.digest);
+                        request = self.request_of(Some(Handle { vat: message.lane.to, waiter }));
+                        InFlightKind::Request
+                    }
                     Manner::Call(_) => InFlightKind::Call,
                     Manner::OneWay => InFlightKind::Message,
                     Manner::Timer(..) | Manner::BranchTimer(_) => InFlightKind::Timer,
@@ -209,7 +210,7 @@ impl State {
             (false, false) => Bearing::Suspect,
         };
         let (invocation, source) = (envelope.map(Into::into), letter.source);
-        let (request, time, sent) = Default::default();
+        let (time, sent) = Default::default();
         Ok(Some(InFlight { kind, invocation, source, request, time, sent, bearing }))
     }
 
@@ -217,6 +218,20 @@ impl State {
         one_way.is_escrows()
             || matches!(one_way.caller, Caller::Actor(from) if one_way.is_for_another_actor() && self.has_escrow(from))
     }
+}
+
+/// What a message means for a close, if it is a transaction's commit.
+fn commit_in(message: &Message) -> Result<Option<InFlight>, Fault> {
+    let letter = message.open()?;
+    let Body::Txn(_, bytes) = letter.body else { return Ok(None) };
+    let Some(TxnMessage::Commit(Commit { is_leg, .. })) = TxnMessage::read(bytes) else {
+        return Ok(None);
+    };
+    // A leg's part has yet to count its amounts towards the imbalance.
+    let bearing = if is_leg { Bearing::OpenTrade } else { Bearing::Committing };
+    let (kind, source) = (InFlightKind::Message, letter.source);
+    let (invocation, request, time, sent) = Default::default();
+    Ok(Some(InFlight { kind, invocation, source, request, time, sent, bearing }))
 }
 
 /// A change that a branch has asked its home for counts from the moment of asking.

@@ -138,7 +138,7 @@ pub(crate) struct Thread {
     pub fuel: u64,
     /// The earliest deadline of its transfers. The root does not commit after that.
     pub deadline: Option<Box<Deadline>>,
-    /// Whether a part has a message or a timer to send at the commit.
+    /// Whether a part has a message, a timer or perhaps a waiting task's wake to send at the commit.
     pub has_sent: bool,
     /// Whether a part other than the root holds amounts at a branch.
     pub is_at_branch: bool,

@@ -25,7 +25,7 @@ pub(crate) struct Scope {
 }
 
 /// What one run through the tape builds up.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RunState {
     /// Whether it has left anything here or in the record. Most cranks of workflows have not.
     pub is_used: bool,
@@ -86,7 +86,7 @@ pub(crate) struct RunState {
 }
 
 /// Why a run stops and is rolled back, although no handler has failed.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) enum Interrupt {
     /// Its record has changed, and it is to run again at once.
     Again,
@@ -97,7 +97,7 @@ pub(crate) enum Interrupt {
 }
 
 /// One handler of a transaction.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Frame {
     pub role: Role,
     pub depth: u8,
@@ -174,12 +174,6 @@ impl RunState {
     pub fn next_ask(&mut self) -> u32 {
         self.asks = self.asks.saturating_add(1);
         self.asks
-    }
-
-    /// A copy of one whose first handler has yet to run.
-    pub fn fresh_copy(&self) -> Self {
-        let frame = Frame { role: self.frame.role, ..Frame::default() };
-        Self { is_used: self.is_used, is_atomic: self.is_atomic, frame, ..Self::default() }
     }
 
     /// Forgets everything, but keeps the buffers that most transactions need.

@@ -1,7 +1,7 @@
 //! A cut is a close only if the books add up, however a trade's legs are arranged, and a reminder does not stand in its way.
 
 use bank_actors::{End, Op, Target};
-use crank_kernel::{Command, CutEnd, Imbalance, InFlightKind};
+use crank_kernel::{Command, CutEnd, Imbalance, InFlightKind, Input};
 use rand::RngExt;
 
 use crate::cluster::Cluster;
@@ -104,6 +104,40 @@ fn a_debit_of_one_step_keeps_the_day_open_until_the_task_that_it_woke_has_credit
     cluster.pass_time(1000);
     cluster.run_ops(&a, &[reminder()]);
     assert!(cluster.can_close());
+}
+
+#[test]
+fn so_does_a_transaction_that_wakes_a_task_on_another_kernel() {
+    let (mut cluster, [a, b, c]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&b, &[Op::Until(1, MONTH_MS), Op::Sleep(200), leg(1, &c, 1), reminder()]);
+    cluster.call(&format!("ledger/{a}"), "pay_for", &(&b, 1)).bytes();
+    cluster.drain();
+    assert!(cluster.cash(&a) + cluster.cash(&c) == 199 && !cluster.can_close());
+    cluster.pass_time(1000);
+    assert!(cluster.cash(&a) + cluster.cash(&c) == 200 && cluster.can_close());
+}
+
+#[test]
+fn a_cut_shows_the_commit_of_a_whole_transaction_while_that_is_on_its_way() {
+    let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+    let ticket = cluster.start(&format!("ledger/{a}"), "credit", &([&b], 1));
+    cluster.wait(ticket).bytes();
+    cluster.submit_to(1, Input::Command(Command::Cut { number: 1 }));
+    let (ends, _) = cluster.counted_cut(1);
+    assert!(CutEnd::commits(&ends).count() == 1 && is_quiet(&ends));
+    assert_eq!(CutEnd::suspects(&ends).count(), 0);
+    cluster.drain();
+    assert_eq!(CutEnd::commits(&cluster.counted_cut(2).0).count(), 0);
+}
+
+#[test]
+fn the_dead_letter_of_a_timer_is_undelivered() {
+    let (mut cluster, [a, ..]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[Op::Field(-10, false), Op::Later(10, vec![Op::Refuse])]);
+    cluster.pass_time(100);
+    let (ends, _) = cluster.counted_cut(1);
+    let kinds = Vec::from_iter(CutEnd::undelivered(&ends).map(|it| it.kind));
+    assert_eq!(kinds, [InFlightKind::DeadLetter]);
 }
 
 #[test]

@@ -438,6 +438,11 @@ impl Crank<'_> {
                 self.state.apps.vat_of(to).unwrap_or(self.state.mail.slots.vat_on(self.state.id));
             return Err(self.stuck_at(Obstacle { vat, code }, to));
         }
+        if self.work.scope.run.is_rehearsal
+            && let Some(refusal) = self.rehearse_access(&start)?
+        {
+            return Ok(Err(refusal));
+        }
         let found = match method {
             ESCROW => {
                 let program = self.state.apps.with_escrow(to.actor_type).cloned();
@@ -447,10 +452,9 @@ impl Crank<'_> {
                     .ok_or_else(|| unknown_type(to.actor_type))
             }
             _ => self.state.route(&start, &mut self.fuel).and_then(|target| {
-                let run = &mut self.work.scope.run;
+                let run = &self.work.scope.run;
                 let understudy =
                     self.state.candidate.as_ref().filter(|it| run.is_rehearsal && it.plays(to));
-                run.has_tried_candidate |= understudy.is_some();
                 // If it lacks the method, its guest says so.
                 let kind = understudy.and_then(|it| kind_of(it.program(), call.envelope));
                 let program = understudy.map_or(target.program, |it| it.program());
@@ -678,11 +682,12 @@ impl Crank<'_> {
         for call in &calls {
             outcomes.push(self.call_here(call, Some(message.sent()))?);
         }
+        let may_wake = self.may_wake_waiters();
         let (effects, run) = (&self.work.effects, &mut self.work.scope.run);
         run.is_leaf = false;
         run.served.truncate(savepoint.served);
         run.served.push((number, savepoint));
-        run.thread.has_sent |= effects.messages.len() + effects.alarms.len() > 0;
+        run.thread.has_sent |= may_wake || effects.messages.len() + effects.alarms.len() > 0;
 
         let results = |bytes: &mut Vec<u8>| {
             for outcome in &outcomes {

@@ -7,8 +7,10 @@
 //! transaction fails or must wait, the new root reports that to the first record, which goes on as if it had never moved.
 
 use crank_abi::{Failure, MethodKind, VatId};
+use crank_sandbox::Paused;
 
 use crate::Fault;
+use crate::actors::ActorName;
 use crate::api::rules::CROWD_MIN;
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
@@ -117,13 +119,11 @@ impl Crank<'_> {
         let Start { caller, envelope, written_for, .. } = *start;
         let (caller_vat, lineage) = (side_vat(self.vat), task.lineage);
         let call = Call { caller, caller_vat, envelope, written_for, lineage, depth: 0 };
-        let vat = self.vat;
-        let end = match self.call_all(&[call]) {
-            Ok(mut outcomes) => outcomes.remove(0).map(drop),
-            Err(halt) => Err(halt.into_failure()?),
-        };
-        self.vat = vat;
-        let end = self.end_as_root(end).and_then(|()| {
+        let run = |crank: &mut Self| crank.call_moved(call);
+        let rehearsal = if self.trace.is_some() { self.rehearse_root(&task, run)? } else { None };
+        let end = run(self)?;
+        rehearsal.map_or(Ok(()), |it| self.compare(&task, *it, &end))?;
+        let end = end.and_then(|_| {
             let lacks_room = !self.work.scope.is_interrupted() && self.may_lack_room();
             lacks_room
                 .then(|| self.shortage(&task, None))
@@ -142,6 +142,17 @@ impl Crank<'_> {
         self.decide_to_commit(&mut task, None, true)?;
         self.count_footprint(&task)?;
         self.commit_effects()
+    }
+
+    /// Makes such a root's only call.
+    fn call_moved(&mut self, call: Call<'_>) -> Result<Result<Option<Paused>, Failure>, Fault> {
+        let vat = self.vat;
+        let end = match self.call_all(&[call]) {
+            Ok(mut outcomes) => outcomes.remove(0).map(|_| None),
+            Err(halt) => Err(halt.into_failure()?),
+        };
+        self.vat = vat;
+        Ok(self.end_as_root(end))
     }
 
     /// Has the request in the scope fail if it comes back, and asks the root that it has moved to for that.
@@ -184,7 +195,12 @@ impl Crank<'_> {
         let account = record.terms.origin.account;
         let Some(first) = self.state.take_record(first.txn) else { return Ok(()) };
         self.observe(|trace| trace.resumed.extend(first.last_crank));
-        let Some(handle) = first.root.and_then(|it| it.handle) else { return Ok(()) };
+        let Some(Root { handle: Some(handle), message, .. }) = first.root else { return Ok(()) };
+        if self.trace.is_some() {
+            let envelope = open_start(&message)?.envelope;
+            self.observe(|trace| trace.handler = Some(envelope.into()));
+            self.note_root(&ActorName::new(handle.vat, envelope.to))?;
+        }
         if let (true, Waiter::Client(key)) = (answer.has_rolled_back, handle.waiter) {
             self.work.rolled_back.push(key);
         }

@@ -31,11 +31,11 @@ impl Crank<'_> {
             self.work.scope.run.is_atomic = true;
             let rehearsal = if self.trace.is_some() { self.rehearse_part()? } else { None };
             let failure = self.serve_all().into_failure()?;
+            rehearsal.map_or(Ok(()), |it| self.compare_part(*it, &failure))?;
             let interrupt = self.work.scope.run.interrupt.take();
             let interrupt = match interrupt.unwrap_or(Interrupt::Setback(Setback::Failed(failure)))
             {
                 Interrupt::Wait(wait @ (Wait::Decision | Wait::Replies { .. })) => {
-                    rehearsal.map_or(Ok(()), |it| self.compare_part(*it))?;
                     match self.save_changes()? {
                         Ok(()) => Interrupt::Wait(wait),
                         Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
@@ -113,8 +113,9 @@ impl Crank<'_> {
         record.peers.clear();
         self.redo(prepared)?;
         self.work.scope.run.decided = Some(*decided);
-        let may_wake = self.settle_callees(None)?;
-        if *is_leg || may_wake {
+        self.settle_callees(None)?;
+        // Only the root may say so, since all parts must count or none.
+        if *is_leg {
             self.add_to_imbalance()?;
         }
         let task = self.callee_task(self.vat, origin, Default::default());

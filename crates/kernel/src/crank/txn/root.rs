@@ -460,7 +460,8 @@ impl Crank<'_> {
         let goes_on = self.work.scope.run.thread.has_sent
             || effects.has_fallible_send
             || !effects.alarms.is_empty();
-        let is_leg = self.settle_callees(own)? || goes_on || !is_alone;
+        self.settle_callees(own)?;
+        let is_leg = goes_on || !is_alone || self.may_wake_waiters();
         self.work.scope.run.committed_as_leg = Some(is_leg);
         if is_leg { self.add_to_imbalance() } else { Ok(()) }
     }

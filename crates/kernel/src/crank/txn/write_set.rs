@@ -5,7 +5,7 @@ use std::mem;
 
 use crank_abi::{Address, Caller, Envelope, VatId};
 
-use crate::actors::ActorName;
+use crate::actors::{ActorName, Written};
 use crate::api::id::{InVat, TaskId};
 use crate::api::origin::Origin;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
@@ -174,11 +174,21 @@ impl Crank<'_> {
         Ok(())
     }
 
+    /// Whether the run has written an actor at which a task waits for a condition.
+    #[inline]
+    pub(super) fn may_wake_waiters(&self) -> bool {
+        let conditions = &self.state.conditions;
+        let is_awaited = |it: Written<'_>| {
+            conditions.count_at(&it.actor) > 0 && Topic::of_write(&it.place).into_iter().count() > 0
+        };
+        !conditions.is_empty() && self.state.actors.written().any(is_awaited)
+    }
+
     /// Precedes the commit of a transaction's write set. Makes the changes that were held, and tells the workflows at each
-    /// actor of its writes. Says whether any of them may go on because of that.
+    /// actor of its writes.
     ///
     /// The life of the actor that has begun it is left to the crank's own commit.
-    pub fn settle_callees(&mut self, own: Option<&ActorName>) -> Result<bool, Fault> {
+    pub fn settle_callees(&mut self, own: Option<&ActorName>) -> Result<(), Fault> {
         self.settle_holds()?;
         if !self.work.scope.run.lives.is_empty() {
             let lives = BTreeMap::from_iter(mem::take(&mut self.work.scope.run.lives));
@@ -187,16 +197,14 @@ impl Crank<'_> {
             }
         }
         if self.state.conditions.is_empty() && !self.state.tasks.write_counters().watch_any() {
-            return Ok(false);
+            return Ok(());
         }
         let mut by_actor = BTreeMap::<_, BTreeSet<_>>::new();
         for written in self.state.actors.written() {
             by_actor.entry(written.actor).or_default().extend(Topic::of_write(&written.place));
         }
-        let mut may_wake = false;
         for (actor, topics) in by_actor.iter().filter(|it| !it.1.is_empty()) {
             self.state.tasks.write_counters_mut().count_write(actor);
-            may_wake |= self.state.conditions.count_at(actor) > 0;
             for due in self.state.conditions.take_readers(actor, topics) {
                 self.fuel += ASK_FUEL;
                 // Its timeout may have rung already.
@@ -205,7 +213,7 @@ impl Crank<'_> {
                 }
             }
         }
-        Ok(may_wake)
+        Ok(())
     }
 }
 

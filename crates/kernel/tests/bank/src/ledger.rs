@@ -114,6 +114,21 @@ impl Ledger {
         run_all(ctx, ops).await
     }
 
+    /// A transaction that takes an amount out of its escrow, and notes that in another ledger's field.
+    #[public]
+    async fn pay_for(ctx: Context<Self>, (id, amount): (String, i64)) -> Result<()> {
+        ctx.escrow().apply([("cash", -amount)]).await?;
+        ctx.actor::<Ledger>(&id).add_to_field((amount, false)).await
+    }
+
+    /// A transaction that has each of these ledgers in turn put an amount into its escrow.
+    #[public]
+    async fn credit(ctx: Context<Self>, (mut others, amount): (Vec<String>, i64)) -> Result<()> {
+        ctx.escrow().apply([("cash", amount)]).await?;
+        let Some(next) = others.pop() else { return Ok(()) };
+        ctx.actor::<Ledger>(&next).credit((others, amount)).await
+    }
+
     #[internal]
     fn relay(ctx: Context<Self>, (amount, to, ops): (i64, Target, Vec<Op>)) -> Result<Answer<()>> {
         ctx.with(|ledger| ledger.add_to_row(ctx, (amount, true)))?;

@@ -1,5 +1,5 @@
 //! Has all kernels take a cut. For a close, their leaders keep new requests waiting, and cuts are taken one after
-//! another until one finds no trade open, no message undelivered, and the books in no doubt.
+//! another until one finds no trade open, no message undelivered, the books in no doubt, and if possible no commit on its way.
 //!
 //! Whether a cut is a close follows from what the kernels held at it. So a leader that fails, or lets requests go too early, can
 //! only make a close fail.
@@ -91,10 +91,12 @@ pub async fn cut(api: &ApiState, close: Option<Terms>) -> Result<Cut, ApiError> 
         };
         let Some(terms) = close else { break Ok(cut) };
         let strict = Terms { accepts_difference: false, accepts_messages: false, ..terms };
-        if cut.objection(strict).is_none() {
+        // The history up to a cut has whole transactions only if no commit is on its way.
+        let has_commits = |cut: &Cut| CutEnd::commits(&cut.ends).next().is_some();
+        let rank = |cut: &Cut| (cut.objection(terms), cut.objection(strict), has_commits(cut));
+        if rank(&cut) == (None, None, false) {
             break Ok(cut);
         }
-        let rank = |cut: &Cut| (cut.objection(terms), cut.objection(strict));
         let cut = best.take().filter(|best| rank(best) < rank(&cut)).unwrap_or(cut);
         // Nothing is accepted until all that was about to end has had its time.
         if Instant::now() >= deadline {
