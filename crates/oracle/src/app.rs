@@ -36,6 +36,11 @@ impl App {
         Self(sandbox)
     }
 
+    /// The only one in which a story's batches can run.
+    pub fn sandbox(&self) -> &Sandbox {
+        &self.0
+    }
+
     /// The two steps of the deploy that has so many before it.
     pub(crate) fn deploy(number: usize) -> [Command; 2] {
         let module = Bytes::from_static(TOKENS[number % TOKENS.len()]);

@@ -45,6 +45,8 @@ pub(crate) struct Cluster<'a> {
 
 struct Member {
     kernel: Kernel,
+    /// The batches that it has run since its actors were opened.
+    log: Vec<Batch>,
     /// The same as a replica that had just restarted would have it.
     twin: Option<Kernel>,
     /// Each input with the time from which a batch may take it.
@@ -61,17 +63,26 @@ struct Member {
 pub(crate) fn populate(app: &App, kernels: usize, population: &Population) -> Vec<Kernel> {
     let populated = |index| {
         let mut kernel = app.kernel(index, kernels);
-        let own = population.openings().filter(|(actor, _)| home(actor, kernels) == index);
-        let openings = own.map(|(actor, argument)| input("open", actor, "open", &argument));
-        let commands = [Command::AdoptRules { rules: RULES }].into_iter().chain(App::deploy(0));
-        for inputs in [commands.map(Input::Command).collect(), openings.collect()] {
-            let batch = Batch { time: START, fuel: AMPLE_FUEL, inputs, ..Batch::default() };
+        for batch in first_batches(index, kernels, population) {
             let notices = kernel.run(&batch).expect("a new kernel is sound").notices;
             assert!(!notices.iter().any(|it| matches!(it, Notice::Refused(..))), "{notices:?}");
         }
         kernel
     };
     (0..kernels).map(populated).collect()
+}
+
+/// They deploy the app on one kernel, and open its actors.
+fn first_batches(index: usize, kernels: usize, population: &Population) -> [Batch; 2] {
+    let own = population.openings().filter(|(actor, _)| home(actor, kernels) == index);
+    let openings = own.map(|(actor, argument)| input("open", actor, "open", &argument));
+    let commands = [Command::AdoptRules { rules: RULES }].into_iter().chain(App::deploy(0));
+    [commands.map(Input::Command).collect(), openings.collect()].map(|inputs| Batch {
+        time: START,
+        fuel: AMPLE_FUEL,
+        inputs,
+        ..Batch::default()
+    })
 }
 
 impl<'a> Cluster<'a> {
@@ -94,6 +105,7 @@ impl<'a> Cluster<'a> {
             } else {
                 0
             },
+            log: Vec::new(),
             twin: None,
             down_until: 0,
             last_dead_letter: 0,
@@ -118,7 +130,7 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    pub fn play(mut self, story: &Story) -> Result<(), Violation> {
+    pub fn play(&mut self, story: &Story) -> Result<(), Violation> {
         let mut actions = story.actions.iter().peekable();
         loop {
             while let Some((_, action)) = actions.next_if(|action| action.0 <= self.now) {
@@ -143,8 +155,21 @@ impl<'a> Cluster<'a> {
             }
             self.step(story)?;
         }
+        Ok(())
+    }
+
+    pub fn judge(self) -> Result<(), Violation> {
         let kernels = Vec::from_iter(self.members.iter().map(|it| &it.kernel));
         self.recorder.judge(&kernels, 2 * self.now)
+    }
+
+    /// All batches of each kernel.
+    pub fn into_logs(self, story: &Story) -> Vec<Vec<Batch>> {
+        let log = |(index, member): (_, Member)| {
+            let first = first_batches(index, story.kernels, &story.population);
+            first.into_iter().chain(member.log).collect()
+        };
+        self.members.into_iter().enumerate().map(log).collect()
     }
 
     /// In the history, clients act at even times, and batches run at the odd ones between.
@@ -249,6 +274,7 @@ impl<'a> Cluster<'a> {
         if story.has(Feature::Restores) {
             self.check_twin(index, &batch, &outputs)?;
         }
+        self.members[index].log.push(batch);
 
         outputs.packets.into_iter().for_each(|packet| self.network.send(packet, now));
         resends.extend(self.overdue(index));

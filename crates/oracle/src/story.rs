@@ -14,6 +14,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::str::FromStr;
 
 use anyhow::{Context, anyhow, bail};
+use crank_kernel::Batch;
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
@@ -90,12 +91,21 @@ impl Story {
 
     /// Runs it until the kernels are at rest, and judges what was seen. It may print each batch's deliveries.
     pub fn run(&self, app: &App, is_traced: bool) -> Result<(), Violation> {
-        let run = || Cluster::new(app, self, is_traced).play(self);
+        let run = || {
+            let mut cluster = Cluster::new(app, self, is_traced);
+            cluster.play(self).and_then(|()| cluster.judge())
+        };
         catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default().into();
             Err(Violation { rule: "something has panicked", detail })
         })
+    }
+
+    /// Runs it likewise, judges nothing, and gives each kernel's batches.
+    pub fn record(&self, app: &App) -> Result<Vec<Vec<Batch>>, Violation> {
+        let mut cluster = Cluster::new(app, self, false);
+        cluster.play(self).map(|()| cluster.into_logs(self))
     }
 
     /// A comment that says on which kernel each actor lives.

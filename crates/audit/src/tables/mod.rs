@@ -4,16 +4,16 @@
 //! as `'DEST/deliveries/*.parquet'`. Values are JSON. `docs/operations/auditing.md` describes the columns.
 
 pub(crate) mod file;
-mod keys;
+mod requests;
 
 use std::path::Path;
 
 use crank_abi::{home_id, parse_branch_id};
-use crank_kernel::{BatchIndex, Delivery, KernelId};
+use crank_kernel::{BatchIndex, Content, Delivery, Invocation, KernelId, Request};
 use serde::Serialize;
 
 use self::file::{Cell, Table};
-use self::keys::WaitingKeys;
+use self::requests::OpenRequests;
 use crate::legend::Legend;
 use crate::sweep::Stint;
 use crate::{AuditError, Auditor, DeliveryView, Json, MessageView, OutcomeView, Period};
@@ -125,21 +125,31 @@ impl Auditor<'_> {
     ) -> Result<[u64; 3], AuditError> {
         let mut cursor = self.cursor(stint.start.kernel, stint.start.from)?;
         let (mut legend, mut rows, mut seen) = (Legend::of(&cursor.kernel), [0; 3], Vec::new());
-        let mut keys = WaitingKeys::new(self.history, cursor.id);
+        let mut requests = OpenRequests::new(self.history, cursor.id);
         for leg in stint {
             let mut files =
                 Files::create(folder, &format!("{:04}-{:016}", leg.kernel.0, leg.from.next().0))?;
             while cursor.batch() < leg.until {
                 let index = cursor.batch().next();
-                cursor.peek()?.into_iter().for_each(|batch| keys.add(index, batch));
+                cursor.peek()?.into_iter().for_each(|batch| requests.add(index, batch));
                 let outputs = cursor.step(Some(&mut |delivery| seen.push(delivery)))?;
-                for delivery in seen.drain(..) {
+                let notices = outputs.map(|it| it.notices).unwrap_or_default();
+                requests.note_saved(&notices);
+                for mut delivery in seen.drain(..) {
                     legend.learn(&delivery, &cursor.kernel);
-                    let key = if scope == Scope::All { keys.of(&delivery)? } else { None };
-                    let added = files.add(delivery, key.as_deref(), &legend, scope);
-                    added.map_err(|error| unwritable(folder, error))?;
+                    let id =
+                        delivery.admitted.or(delivery.finished).filter(|_| scope == Scope::All);
+                    let request = id.map(|it| requests.get(it)).transpose()?.flatten();
+                    let answer = request.as_ref().and_then(|it| name_answer(&mut delivery, it));
+                    for row in [delivery].into_iter().chain(answer) {
+                        let is_its = row.admitted.or(row.finished).is_some();
+                        let key =
+                            request.as_ref().filter(|_| is_its).map(|it| it.key().to_string());
+                        let added = files.add(row, key.as_deref(), &legend, scope);
+                        added.map_err(|error| unwritable(folder, error))?;
+                    }
                 }
-                outputs.iter().for_each(|outputs| keys.forget_answered(&outputs.notices));
+                requests.forget_answered(&notices);
             }
             rows.iter_mut().zip(files.close(folder)?).for_each(|(rows, more)| *rows += more);
         }
@@ -250,6 +260,22 @@ impl Files {
         }
         Ok(())
     }
+}
+
+/// Sees to it that the row which answers a request names that request's actor, method and argument.
+///
+/// A forwarded request is answered by a reply that runs no handler. If its last callee is in the same vat there is no such crank, and this
+/// gives a row in its place.
+fn name_answer(delivery: &mut Delivery, request: &Request) -> Option<Delivery> {
+    let (handler, _) = (Invocation::from(request.envelope()), delivery.finished?);
+    if *delivery.handler.get_or_insert_with(|| handler.clone()) == handler {
+        return None;
+    }
+    let mut answer = delivery.clone();
+    (answer.content, answer.handler) = (Content::Reply(answer.outcome.clone()?), Some(handler));
+    (answer.writes, answer.events, answer.caller, answer.fuel) = Default::default();
+    delivery.finished = None;
+    Some(answer)
 }
 
 /// The columns that name an actor, from its type and id.

@@ -116,13 +116,16 @@ impl Lead {
             Self::new(cause, from, delivery.vat, awaited, way)
         });
         let alarms = delivery.alarms.iter().map(|alarm| {
-            let (awaited, way) =
-                (Awaited::Message(alarm.content.clone()), Way::Alarm(batch, alarm.clone()));
-            Self::new(cause, from, delivery.vat, awaited, way)
+            // A transaction's news is taken in before a batch's alarms ring, so one that is due may ring in this very batch.
+            let is_news = matches!(delivery.content, Content::Transaction(_) | Content::Signal(_));
+            let may_ring_early = alarm.may_ring_early || is_news && alarm.due <= delivery.time;
+            let way = Way::Alarm(batch, Alarm { may_ring_early, ..alarm.clone() });
+            let awaited = Awaited::Message(alarm.content.clone());
+            Self::new(cause, from, alarm.vat, awaited, way)
         });
         let answers = delivery.fetches.iter().map(|fetch| {
             let (awaited, way) = (Awaited::Answer(fetch.clone()), Way::Outside(batch, fetch.key));
-            Self::new(cause, from, delivery.vat, awaited, way)
+            Self::new(cause, from, delivery.handlers_vat, awaited, way)
         });
         // A message that was held back is still to be delivered, and keeps its cause.
         let again = match delivery.source {

@@ -39,7 +39,7 @@ pub enum Subject {
 /// A request's causal tree.
 #[derive(Debug, Clone, Serialize)]
 pub struct Trace {
-    /// The request. None if the first delivery here did not admit one.
+    /// The request. None if no delivery here has admitted one.
     pub request: Option<String>,
     /// What its client was told, if it has ended, or what an operator has decided since.
     pub outcome: Option<OutcomeView>,
@@ -175,13 +175,13 @@ impl<'a> Auditor<'a> {
         search.follow_all(limit)?;
         // No delivery leads to a cancel, and to look for one reads the rest of the kernel's history.
         if search.leads.is_empty()
-            && let Some(cancels) = Lead::cancels_of(&search.found[0])
+            && let Some(cancels) = search.admission().and_then(Lead::cancels_of)
         {
             search.leads.push(cancels);
             search.round(1)?;
             search.follow_all(limit)?;
         }
-        let request = request.or(search.found[0].admitted);
+        let request = request.or_else(|| search.admission()?.admitted);
         let decision =
             request.and_then(|it| search.scouts.get(&it.kernel)?.decision_on(it)).map(Into::into);
         // A large kernel takes a while to free.
@@ -228,6 +228,12 @@ impl<'a> Auditor<'a> {
 }
 
 impl Search<'_> {
+    /// The crank that has admitted the request. It is not the first if that has met a lock.
+    fn admission(&self) -> Option<&Delivery> {
+        let first = &self.found[0];
+        self.found.iter().find(|it| it.admitted.is_some() && it.handler == first.handler)
+    }
+
     fn follow_all(&mut self, limit: usize) -> Result<(), AuditError> {
         while !self.leads.is_empty() && self.found.len() < limit {
             self.round(limit - self.found.len())?;

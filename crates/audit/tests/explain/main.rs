@@ -24,6 +24,8 @@ mod proofs;
 mod receipts;
 mod record;
 mod shortfalls;
+mod snapshots;
+mod stories;
 mod tables;
 mod traces;
 mod upgrades;

@@ -22,6 +22,7 @@ pub const SEGMENT: usize = 10;
 
 pub struct Record {
     settings: Settings,
+    sandbox: Sandbox,
     kernels: Vec<Kept>,
     /// Kernel by kernel, each kernel's in order.
     pub deliveries: Vec<Delivery>,
@@ -48,9 +49,13 @@ impl Record {
 
     /// Runs the batches and records what comes of them, as a forger could.
     pub fn run(logs: &[Vec<Batch>], settings: Settings) -> Self {
+        Self::run_in(SANDBOX.clone(), logs, settings)
+    }
+
+    pub fn run_in(sandbox: Sandbox, logs: &[Vec<Batch>], settings: Settings) -> Self {
         let (mut kernels, mut deliveries) = (Vec::new(), Vec::new());
         for (id, log) in (0..).map(KernelId).zip(logs) {
-            let mut kernel = Kernel::new(id, settings.clone(), SANDBOX.clone());
+            let mut kernel = Kernel::new(id, settings.clone(), sandbox.clone());
             let (mut kept, mut sum, mut summary) = <(Kept, RootSum, Summary)>::default();
             for (number, batches) in log.chunks(SEGMENT).enumerate() {
                 let run = |batch: &Batch| {
@@ -69,12 +74,13 @@ impl Record {
             }
             kernels.push(kept);
         }
-        Self { settings, kernels, deliveries, progress: Progress::default(), restores: 0.into() }
+        let (progress, restores) = Default::default();
+        Self { settings, sandbox, kernels, deliveries, progress, restores }
     }
 
     pub fn auditor(&self, jobs: usize) -> Auditor<'_> {
         let budget = Budget { jobs: NonZeroUsize::new(jobs).unwrap(), ..Budget::default() };
-        Auditor { history: self, sandbox: &SANDBOX, progress: &self.progress, budget }
+        Auditor { history: self, sandbox: &self.sandbox, progress: &self.progress, budget }
     }
 
     /// Gives a checkpoint the records and the root of another history's.
