@@ -23,7 +23,7 @@ wrong=$(books 'select count(*) from suspects')
 [ $(books 'select count(*) from trades') -gt 2000 ]
 [ $(books "select count(*) from balances where asset = 'cash'") -ge $FIRMS ]
 [ "$(books 'from discrepancies')" = "$(suspect firm)|cash|$wrong" ]
-[ $(books 'select count(*) from deliveries where (request is null) != (idempotency_key is null)') = 0 ]
+[ $(books 'select count(*) from deliveries where (coalesce(request, answered) is null) != (idempotency_key is null)') = 0 ]
 crank what-if $WORK/history target/apps/tidewater-five.wasm --json | grep "\"different\":$wrong,"
 crank what-if $WORK/history target/apps/tidewater-faulty.wasm --check
 # Its trade is a transaction, so it cannot play the workflow's deliveries.
