@@ -23,6 +23,7 @@ use crate::api::id::InVat;
 use crate::api::objection::Objection;
 use crate::api::rules::{LOOK_UP_FUEL, REPEATED_BYTE_FUEL};
 use crate::apps::candidate::Candidate;
+use crate::crank::parts::branches::Branches;
 use crate::parts::rows::Rows;
 use crate::parts::rows::{is_escrows, shown_name, shown_value};
 use crate::{
@@ -163,12 +164,19 @@ impl Kernel {
     fn answer(&self, query: &Query, fuel: &mut u64) -> Result<Answer, Fault> {
         let state = &self.state;
         Ok(match query {
-            Query::View { principal, actor, view, argument } if view == queued_key::VIEW => {
+            Query::View { principal, actor, view, argument }
+            | Query::StoredView { principal, actor, view, argument }
+                if view == queued_key::VIEW =>
+            {
                 queued_key::answer(state, (principal, actor.address()), argument, fuel)?
             }
             Query::View { principal, actor, view, argument } => {
                 let envelope = Envelope { to: actor.address(), method: view, argument };
-                state.view(principal, envelope, None, fuel)?
+                state.view(principal, envelope, Branches::new(None), fuel)?
+            }
+            Query::StoredView { principal, actor, view, argument } => {
+                let envelope = Envelope { to: actor.address(), method: view, argument };
+                state.view(principal, envelope, Branches::without_roots(), fuel)?
             }
             Query::Branch { actor, view, argument } => {
                 state.view_branch(Envelope { to: actor.address(), method: view, argument }, fuel)?

@@ -52,8 +52,9 @@ impl Answers for Writer<'_, '_> {
     }
 
     #[inline(always)]
-    fn note_fuel_left(&mut self, left: u64) {
-        self.crank.work.scope.run.frame.fuel_left = left;
+    fn note_usage(&mut self, usage: crank_sandbox::Usage) {
+        let frame = &mut self.crank.work.scope.run.frame;
+        (frame.fuel_left, frame.bytes) = (usage.fuel_left, usage.bytes);
     }
 
     /// A task that can meet no conflict, and has no condition, needs no check before each of the usual asks.
@@ -362,7 +363,9 @@ impl<'a> Writer<'a, '_> {
         for map in maps.into_iter().filter(|map| !is_escrows(map)) {
             check_new_map(self.lens(), map, converted)?;
         }
-        let events = (&mut self.crank.work.effects.events, self.crank.id.position);
+        let effects = &mut self.crank.work.effects;
+        effects.own_end = Some(effects.events.len());
+        let events = (&mut effects.events, self.crank.id.position);
         let end_fuel = LastState::emit(self.crank.state, (self.actor, self.name), events)?;
         Ok(end_fuel + self.remove_all()?)
     }

@@ -13,6 +13,7 @@ use crate::txn::holds::Sums;
 use crate::txn::locks::Lock;
 use crate::txn::prepared::{Served, Vats};
 use crate::txn::record::{Kernels, Record, Wait};
+use crate::txn::run_size::RunSize;
 use crate::txn::spare::Spare;
 
 /// Invariant: between cranks it holds nothing but room.
@@ -31,6 +32,8 @@ pub(crate) struct RunState {
     pub is_used: bool,
     /// Whether a transaction's handler runs, which may call others. Otherwise it is one handler's crank.
     pub is_atomic: bool,
+    /// Whether the root is a forwarder that has been seen to lead to a workflow, and so is no transaction.
+    pub ends_at_workflow: bool,
     pub interrupt: Option<Interrupt>,
     /// Once the root has committed: whether that may be one leg of a longer trade.
     pub committed_as_leg: Option<bool>,
@@ -44,6 +47,7 @@ pub(crate) struct RunState {
     pub has_tried_candidate: bool,
 
     pub frame: Frame,
+    pub size: RunSize,
     /// The actors of the handlers that wait around it, and whether each has been called back.
     pub callers: Vec<(ActorName, bool)>,
     pub thread: Thread,
@@ -107,6 +111,8 @@ pub(crate) struct Frame {
     pub fuel_given: u64,
     pub fuel_left: u64,
     pub fuel_counted: u64,
+    /// The growth of its memory and the weight of its frames, at its latest ask.
+    pub bytes: u64,
     /// The result with which it has dropped its changes.
     pub rolled_back: Option<Vec<u8>>,
 }
@@ -181,6 +187,7 @@ impl RunState {
         let Self {
             is_used,
             is_atomic,
+            ends_at_workflow,
             interrupt,
             committed_as_leg,
             decided,
@@ -188,6 +195,7 @@ impl RunState {
             is_rehearsal,
             has_tried_candidate,
             frame,
+            size,
             callers,
             thread,
             cursor,
@@ -212,10 +220,12 @@ impl RunState {
         (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
         (*cursor, *new_locks, *asks, *busiest, *timer, *decided) = Default::default();
+        *ends_at_workflow = false;
         *interrupt = None;
         *awaited = None;
         *passed_lock = None;
         *frame = Frame::default();
+        *size = RunSize::default();
         *thread = Thread::default();
         callers.clear();
         outgoing.clear();

@@ -10,11 +10,12 @@ use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::api::rules::{
-    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX, TAPE_BYTES_MAX,
+    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CALLERS_BYTES_MAX, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX,
+    TAPE_BYTES_MAX,
 };
 use crate::apps::{Program, unknown_type};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{append, decode, encode};
+use crate::collections::encoding::{append, encode};
 use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;
@@ -23,7 +24,7 @@ use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
-use crate::messages::message::{Handover, Lane, Letter, Manner, Message, Sender, Start};
+use crate::messages::message::{Handover, Lane, Letter, Message, Sender, Start};
 use crate::messages::txn::wire::write_calls;
 use crate::messages::txn::{
     Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
@@ -133,7 +134,7 @@ impl<'a> Writer<'a, '_> {
 
     /// Precedes calls that may come back to this actor. For the rules of undos and of old code, that is like an await.
     #[inline(always)]
-    fn leave_for_guests(&mut self) -> Result<(), Halt> {
+    pub(super) fn leave_for_guests(&mut self) -> Result<(), Halt> {
         self.end_stretch()?;
         self.crank.work.scope.run.callers.push((self.name.clone(), false));
         Ok(())
@@ -141,7 +142,7 @@ impl<'a> Writer<'a, '_> {
 
     /// Follows them, and says whether any has come back.
     #[inline(always)]
-    fn return_from_guests(&mut self, outcomes: &[Outcome]) -> bool {
+    pub(super) fn return_from_guests(&mut self, outcomes: &[Outcome]) -> bool {
         let (_, is_touched) = self.crank.work.scope.run.callers.pop().expect("it was pushed");
         self.crank.work.effects.life = self.crank.work.scope.life_of(self.name);
         self.crank.state.actors.begin_stretch();
@@ -151,7 +152,7 @@ impl<'a> Writer<'a, '_> {
 
     /// Makes a call, and leaves its undos to the caller of this.
     #[inline(always)]
-    fn call_one(&mut self, envelope: Envelope<'_>) -> Result<Outcome, Halt> {
+    pub(super) fn call_one(&mut self, envelope: Envelope<'_>) -> Result<Outcome, Halt> {
         let call = self.next_call(envelope);
         self.with_handler_aside(|crank| {
             let vat = crank.vat_of_callee(&call);
@@ -193,10 +194,12 @@ impl<'a> Writer<'a, '_> {
         let Work { effects, scope, .. } = self.crank.work;
         let (mut aside, frame) = (scope.spare.effects(), mem::take(&mut scope.run.frame));
         effects.swap_own(&mut aside);
+        scope.run.size.add_caller(frame.bytes);
         let outcome = call(self.crank);
         let Work { effects, scope, .. } = self.crank.work;
         effects.swap_own(&mut aside);
         scope.spare.keep_effects(aside);
+        scope.run.size.remove_caller(frame.bytes);
         (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
         outcome
     }
@@ -252,20 +255,6 @@ impl<'a> Writer<'a, '_> {
             Err(halt) => return Ok(self.crank.take_back(beginning, halt.into_failure()?)),
         }
         Ok(Ok(()))
-    }
-
-    /// A forward is a last call.
-    #[inline(never)]
-    fn pass_on_forward(&mut self) -> Result<(), Halt> {
-        let answer = mem::take(&mut self.crank.work.effects.answer);
-        let Some(Ask::Forward(envelope)) = decode(&answer) else {
-            return Err(Halt::violation("a transaction must return a result or forward"));
-        };
-        self.leave_for_guests()?;
-        let outcome = self.call_one(envelope)?;
-        self.return_from_guests(slice::from_ref(&outcome));
-        self.crank.answer_instead(&outcome.map_err(Halt::Failure)?.result);
-        Ok(())
     }
 }
 
@@ -378,6 +367,10 @@ impl Crank<'_> {
             let words = named(&format!("is called inside more than {CALL_DEPTH_MAX} other calls"));
             return Err(self.fail_whole(FailureKind::Violation, words));
         }
+        if !self.work.scope.run.size.has_room_for_callee() {
+            let words = format!("is called inside calls that have over {CALLERS_BYTES_MAX} bytes");
+            return Err(self.fail_whole(FailureKind::Violation, named(&words)));
+        }
         let (program, role, vat) = match self.find_callee(call, left.is_some())? {
             // A deploy has changed the method since its request moved, so its own kernel must run it.
             found if call.depth == 0 && !matches!(found, Ok((_, Role::Atomic, _))) => {
@@ -402,8 +395,8 @@ impl Crank<'_> {
         let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
         self.pass_on_interrupt()?;
-        // A vat is parked so that it sends no more. Its messages' own handlers may have to call it before they can end.
-        if is_suspended && self.work.effects.messages.len() > sent {
+        // A vat is parked so that it sends no more. But its own messages may wait behind this very transaction.
+        if is_suspended && self.work.effects.messages.len() > sent && !self.may_hold_up(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
         match outcome {
@@ -422,14 +415,21 @@ impl Crank<'_> {
         }
     }
 
+    /// Whether the running transaction blocks a lane of a vat for which this one has messages waiting.
+    #[cold]
+    fn may_hold_up(&self, sender: VatId) -> bool {
+        let terms = &self.work.scope.record.terms;
+        let lane = Lane { to: terms.id.txn.vat, from: Sender::Vat(sender) };
+        terms.is_from_message && self.state.mail.oldest_in(lane).is_some()
+    }
+
     fn find_callee(
         &mut self,
         call: &Call<'_>,
         is_from_afar: bool,
     ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
-        let start = Start::new(call.caller, call.envelope, Manner::OneWay);
-        let start = Start { written_for: call.written_for, ..start };
+        let start = Start::nested(call.caller, call.envelope, call.written_for);
         if let (true, Caller::Actor(caller)) = (is_from_afar, call.caller)
             && self.state.lacks_code(caller, &start).is_some()
         {
@@ -462,6 +462,7 @@ impl Crank<'_> {
                     MethodKind::Transaction { .. } => Role::Atomic,
                     MethodKind::View if !program.is_old => Role::View,
                     MethodKind::Update if !program.is_old => Role::Plain,
+                    MethodKind::Forwarder => Role::Plain,
                     _ => return Err(not_a_transaction(to, method)),
                 };
                 Ok((program.clone(), role, target.vat))
@@ -560,7 +561,9 @@ impl Crank<'_> {
                 let slots = self.state.mail.slots;
                 let own = calls.iter().filter(|it| slots.owner(it.1) == kernel);
                 let &(first, vat) = own.clone().next().expect("it has a call");
-                self.vat = first.caller_vat;
+                // A moved request is called in the name of the side vat. Its reply must go there too, since that is never paused.
+                self.vat =
+                    if first.depth == 0 { side_vat(first.caller_vat) } else { first.caller_vat };
                 let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
                 let Work { scope, scratch, .. } = self.work;
                 let message = self.state.txn_message(lane, source, scratch, |bytes| {
