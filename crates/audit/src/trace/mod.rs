@@ -108,11 +108,23 @@ impl FromStr for Subject {
 impl<'a> Auditor<'a> {
     /// Finds up to `limit` of the deliveries that a request caused.
     pub fn trace(&self, subject: Subject, limit: usize) -> Result<Trace, AuditError> {
-        let Subject::Delivery(id) = subject else { return self.trace_from(subject, None, limit) };
+        match subject {
+            Subject::Request(_) => self.trace_from(subject, None, limit),
+            Subject::Delivery(id) => self.trace_back(id, None, limit),
+        }
+    }
+
+    /// The trace from a delivery's first cause on.
+    fn trace_back(
+        &self,
+        id: DeliveryId,
+        request: Option<RequestId>,
+        limit: usize,
+    ) -> Result<Trace, AuditError> {
         let mut causes = self.causes(id)?;
         loop {
             let first = causes.pop().expect("a delivery is among its own causes");
-            let trace = self.trace_from(Subject::Delivery(first), None, limit)?;
+            let trace = self.trace_from(Subject::Delivery(first), request, limit)?;
             // The name of a lost delivery goes to another, which has not caused what that one did. And a
             // repair may name a delivery that knew nothing of its incident, which a forced recovery opened.
             let is_found =
@@ -128,11 +140,11 @@ impl<'a> Auditor<'a> {
     /// `request` is the one that led to the first delivery, if that did not admit it.
     fn trace_from(
         &self,
-        first: Subject,
+        subject: Subject,
         request: Option<RequestId>,
         limit: usize,
     ) -> Result<Trace, AuditError> {
-        let (kernel, batch, redo) = match first {
+        let (kernel, batch, redo) = match subject {
             Subject::Request(id) => (
                 id.kernel,
                 id.batch,
@@ -140,7 +152,7 @@ impl<'a> Auditor<'a> {
             ),
             Subject::Delivery(id) => (id.kernel, id.batch, None),
         };
-        let batch = match (first, redo) {
+        let batch = match (subject, redo) {
             (Subject::Request(id), Some((_, Redo { outcome: Some(outcome), .. }))) => {
                 let (request, outcome, (deliveries, pending)) =
                     (Some(id.to_string()), Some((&outcome).into()), Default::default());
@@ -149,7 +161,7 @@ impl<'a> Auditor<'a> {
             (Subject::Request(id), Some((redone, _))) => self.admission_of(id, redone)?,
             _ => batch,
         };
-        let is_first = |delivery: &Delivery| match first {
+        let is_first = |delivery: &Delivery| match subject {
             Subject::Request(id) => delivery.admitted == Some(id),
             Subject::Delivery(id) => delivery.id == id,
         };
@@ -158,12 +170,17 @@ impl<'a> Auditor<'a> {
         let mut scout = Scout::new(*self, kernel);
         let (first, others) = std::thread::scope(|scope| {
             let most = seats.min(self.budget.jobs.get()) - 1;
-            let others = scope.spawn(move || self.send_ahead(first, &outline, most));
+            let others = scope.spawn(move || self.send_ahead(subject, &outline, most));
             (scout.find_in(batch, is_first), others.join().unwrap_or_else(|it| resume_unwind(it)))
         });
         let first = first?.ok_or_else(|| {
             self.absent(format!("batch {batch} of kernel {kernel} admitted no such request"))
         })?;
+        if let (Subject::Request(id), Source::Delivery(_)) = (subject, first.delivery.source) {
+            // Earlier runs have waited or called other kernels before it was admitted.
+            drop((scout, others));
+            return self.trace_back(first.delivery.id, Some(id), limit);
+        }
         let mut search = Search {
             auditor: *self,
             scouts: others.into_iter().flatten().chain([(kernel, scout)]).collect(),

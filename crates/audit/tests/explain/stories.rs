@@ -195,6 +195,7 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
                 assert!(trace.outcome.is_some(), "{name}: {subject:?}");
                 assert!(trace.pending.is_empty(), "{name}: {subject:?}: {:?}", trace.pending);
                 let found = BTreeSet::from_iter(trace.deliveries.iter().map(|it| it.delivery.id));
+                assert_eq!(trace.deliveries.first().map(|it| it.delivery.id), first, "{name}");
                 let has_effects = |it: &&Delivery| !it.events.is_empty() || !it.alarms.is_empty();
                 for it in deliveries.iter().filter(has_effects) {
                     let is_right = found.contains(&it.id) == (first_cause(it) == first);
