@@ -7,7 +7,7 @@ use crank_abi::Ask;
 
 use crate::api::rules::{CALLERS_BYTES_MAX, PART_BYTES_MAX, VALUE_ENTRY_BYTES};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RunSize {
     /// What its handlers have asked to store, send and emit, whether or not a savepoint has dropped that since.
     changed_bytes: u64,
