@@ -27,7 +27,7 @@ pub(crate) struct Scope {
 }
 
 /// What one run through the tape builds up.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RunState {
     /// Whether it has left anything here or in the record. Most cranks of workflows have not.
     pub is_used: bool,
@@ -92,7 +92,7 @@ pub(crate) struct RunState {
 }
 
 /// Why a run stops and is rolled back, although no handler has failed.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) enum Interrupt {
     /// Its record has changed, and it is to run again at once.
     Again,
@@ -103,7 +103,7 @@ pub(crate) enum Interrupt {
 }
 
 /// One handler of a transaction.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Frame {
     pub role: Role,
     pub depth: u8,
@@ -188,12 +188,6 @@ impl RunState {
     pub fn next_ask(&mut self) -> u32 {
         self.asks = self.asks.saturating_add(1);
         self.asks
-    }
-
-    /// A copy of one whose first handler has yet to run.
-    pub fn fresh_copy(&self) -> Self {
-        let frame = Frame { role: self.frame.role, ..Frame::default() };
-        Self { is_used: self.is_used, is_atomic: self.is_atomic, frame, ..Self::default() }
     }
 
     /// Forgets everything, but keeps the buffers that most transactions need.
