@@ -74,6 +74,16 @@ impl Crank<'_> {
                 let Start { caller, envelope, written_for, lineage, .. } = open_start(message)?;
                 let caller_vat =
                     if let Sender::Vat(vat) = message.lane.from { vat } else { first.caller_vat };
+                // A candidate's calls are compared with those that the active module has made.
+                let apps = &self.state.apps;
+                let active = match caller {
+                    Caller::Actor(it) if self.work.scope.run.is_rehearsal => {
+                        apps.active_for(it.actor_type)
+                    }
+                    _ => None,
+                };
+                let written_for =
+                    active.map_or(written_for, |it| apps.written_for(it, envelope.to));
                 let (depth, is_one_way) = (first.depth, true);
                 calls.push(Call {
                     caller,
