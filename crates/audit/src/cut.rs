@@ -10,7 +10,8 @@
 //! The kernels as they stood when the survey began are such a cut, so nobody steps back beyond that.
 
 use crank_kernel::{Batch, BatchIndex, KernelId, Time};
-use crank_storage::segment::Segment;
+use crank_node::archive::Recorded;
+use crank_storage::segment::{Segment, Span};
 use crank_storage::{Moment, Summary};
 use rayon::prelude::*;
 
@@ -205,23 +206,37 @@ impl Segments for Until<'_> {
 }
 
 impl Prefix<'_> {
-    /// Searches the segments by halves.
+    /// Searches the segments by halves, for the first batch that is later.
     fn last_batch_by(&self, time: Time) -> Result<BatchIndex, Finding> {
         let Outline { spans, seam, .. } = &self.outline;
-        let (mut spans, mut last) = (&spans[spans.partition_point(|it| it.last <= *seam)..], *seam);
-        while let Some(&span) = spans.get(spans.len() / 2) {
-            let batches = self.segment(span.first)?.batches();
-            let batches = batches.map_err(|_| self.missing(span.first))?;
-            let count = batches
-                .partition_point(|it| Batch::decode(&it.batch).is_ok_and(|it| it.time <= time));
-            last = batches[..count].last().map_or(last, |it| it.index);
-            spans = match count {
-                0 => &spans[..spans.len() / 2],
-                _ if last == span.last => &spans[spans.len() / 2 + 1..],
-                _ => &[],
+        let mut spans = &spans[spans.partition_point(|it| it.last <= *seam)..];
+        let mut last = spans.last().map_or(*seam, |it| it.last);
+        while !spans.is_empty() {
+            let middle = spans.len() / 2;
+            // A new leader's first batches have no time, and may fill a segment.
+            let mut place = middle;
+            let times = loop {
+                let times = self.times_in(spans[place])?;
+                if place == 0 || times.iter().any(|it| it.1 != Time(0)) {
+                    break times;
+                }
+                place -= 1;
             };
+            match times.iter().find(|it| it.1 > time) {
+                Some((later, _)) => (last, spans) = (BatchIndex(later.0 - 1), &spans[..place]),
+                None => spans = &spans[middle + 1..],
+            }
         }
         Ok(last)
+    }
+
+    fn times_in(&self, span: Span) -> Result<Vec<(BatchIndex, Time)>, Finding> {
+        let batches = self.segment(span.first)?.batches().map_err(|_| self.missing(span.first))?;
+        let time = |it: &Recorded| {
+            let batch = Batch::decode(&it.batch).map_err(|_| self.missing(it.index))?;
+            Ok((it.index, batch.time))
+        };
+        batches.iter().map(time).collect()
     }
 }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use crank_audit::{Json, Page, Paging, Period};
-use crank_kernel::{BatchIndex, Delivery, DeliveryId, KernelId, Settings};
+use crank_kernel::{BatchIndex, Delivery, DeliveryId, KernelId, Settings, Time};
 
 use crate::cluster::actor;
 use crate::network::Weather;
-use crate::record::{Record, tangle};
+use crate::record::{Record, logs, tangle};
 
 fn changes(delivery: &Delivery, name: &str) -> bool {
     delivery.handler.as_ref().is_some_and(|it| it.actor == actor(name))
@@ -52,6 +52,22 @@ fn pages_hold_every_delivery_once_in_either_direction() {
             changed
         );
         assert_eq!(read(latest, limit, |it| auditor.deliveries(KernelId(2), it).unwrap()), ran);
+    }
+}
+
+#[test]
+fn a_time_is_found_though_a_new_leaders_first_batches_have_none() {
+    let mut logs = logs(&tangle(&Settings::new(1), Weather::Calm, 4));
+    let without_time = |place: usize| place.is_multiple_of(7) || (40..70).contains(&(place % 100));
+    for (_, batch) in logs[0].iter_mut().enumerate().filter(|it| it.0 > 9 && without_time(it.0)) {
+        batch.time = Time(0);
+    }
+    let record = Record::run(&logs, Settings::new(1));
+    for time in logs[0].iter().step_by(13).map(|it| it.time).filter(|it| it.0 > 0) {
+        let paging =
+            Paging { period: Period::default(), until_time: Some(time), limit: 1, latest: true };
+        let last = logs[0].iter().take_while(|it| it.time <= time).count() as u64;
+        assert_eq!(record.auditor(1).deliveries(KernelId(0), paging).unwrap().until.0, last);
     }
 }
 
