@@ -102,3 +102,20 @@ fn a_difference_is_found_where_only_a_part_of_a_transaction_runs() {
     };
     assert!(differences.as_array().unwrap().iter().any(is_in_a_part), "{differences}");
 }
+
+#[test]
+fn a_call_of_a_method_that_only_the_candidate_has_is_not_passed() {
+    let mut deployed = crank_forge::app("probe").to_vec();
+    for place in Vec::from_iter(memchr::memmem::find_iter(&deployed, "start")) {
+        deployed[place..][..5].copy_from_slice(b"begin");
+    }
+    let mut cluster = Cluster::new(1, &[], Weather::Calm, 0);
+    cluster.deploy(&deployed).unwrap();
+    let candidate = Candidate::load(&SANDBOX, &crank_forge::app("probe")).unwrap();
+    for (method, skipped) in [("nothing", 0), ("start", 1)] {
+        cluster.tell("a", &[probe_actors::Step::Blind("gossip".into(), method.into())]);
+        let record = Record::of(&cluster);
+        let tried = record.auditor(1).what_if(&candidate, None, Period::default(), 3).unwrap();
+        assert_eq!((tried.different, tried.skipped), (0, skipped), "{tried:?}");
+    }
+}

@@ -17,23 +17,29 @@ use crate::network::Weather::Calm;
 use crate::record::Record;
 
 #[test]
-fn the_row_that_answered_a_forwarded_request_has_its_status() {
+fn the_row_that_answered_a_forwarded_request_has_its_status_and_its_own_call() {
     let mut cluster = Cluster::new(1, &["probe"], Calm, 0);
-    [Count, Panic]
-        .into_iter()
-        .for_each(|it| _ = cluster.perform("a", &[Forward("b".into(), vec![it])]));
+    for (callee, step) in [("b", Count), ("b", Panic), ("a", Count)] {
+        cluster.perform("a", &[Forward(callee.into(), vec![step])]);
+    }
     let (record, folder) = (Record::of(&cluster), tempfile::tempdir().unwrap());
     record.auditor(1).tabulate(None, folder.path()).unwrap();
-    let mut statuses = Vec::new();
+    let (mut statuses, mut callees) = (Vec::new(), 0);
     for file in fs::read_dir(folder.path().join("deliveries")).unwrap() {
         for row in SerializedFileReader::new(File::open(file.unwrap().path()).unwrap()).unwrap() {
             let row = row.unwrap();
             let cell = |name| row.get_column_iter().find(|it| it.0 == name).unwrap().1.to_string();
-            statuses.extend((cell("answered") != "null").then(|| cell("status")));
+            let is_request = cell("argument").contains("Forward");
+            callees += u32::from(!is_request);
+            if cell("answered") != "null" {
+                assert!(is_request && cell("actor_id") == r#""a""#, "{row}");
+                statuses.push(cell("status"));
+            }
         }
     }
     statuses.sort();
-    assert_eq!(statuses, [r#""failed""#, r#""returned""#]);
+    assert_eq!(statuses, [r#""failed""#, r#""returned""#, r#""returned""#]);
+    assert_eq!(callees, 3);
 }
 
 /// Writes a table of work in flight whose one row is like that of `file`, but for its argument.
