@@ -107,6 +107,8 @@ pub(crate) const RESTARTS_MAX: u64 = 4096;
 pub(crate) const OWN_RESTARTS_MIN: u64 = 128;
 /// For how long a party of a transfer that is paused or down may take to say whether it was short at the deadline.
 pub(crate) const LAST_TRY_MS: u64 = 1_000;
+/// A refusal that rests on open debits waits so long for them, before it bars younger ones. That is several round trips, even between sites.
+pub(crate) const DOUBT_MS: u64 = 250;
 
 /// The largest argument, result, event or stored value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
