@@ -8,3 +8,5 @@ the method answers with that very value, and calls nothing in between. Any other
 Ending the handler at once was rejected, since the helper's value need not be of the method's type. A savepoint for each function would need a new ask before every call of a helper.
 
 `a_helper_that_rolls_back_fails_the_method_unless_that_answers_with_its_value` shows it in each language. Each call of a transaction tests one more flag.
+
+An independent check of this fix found that Rust took all from an `async` block to the next `;` for a helper, and so failed a method's own roll-back in an `else`. A block now ends with its braces: `only_a_methods_own_calls_are_signed`.

@@ -16,3 +16,5 @@ A follower must have no gap, so that does not hold for an end after its stream b
 | A `destroy` has every kernel note a border, and the name stays vacant until all have | It is exact. It costs a message to each kernel for each `destroy`, and no name can be taken again while any kernel is down. Not built |
 
 `an_event_from_a_kernel_whose_clock_is_ahead_stays_with_its_owner` shows it, and is expected to fail. An app avoids it by calling a method of the recipient that emits the event.
+
+An independent check also found that an issuer's token counts as a minute older than it is. So one from the minute after a `destroy` reads the predecessor's events, with `after=0`. That is open too.

@@ -1,8 +1,8 @@
-# A loop through `then` overflowed the stack after about 100 turns
+# A loop through `then` overflows the stack after about 100 turns
 
-An independent check of the promises found it. In a transaction `then` calls its listener at once, so `price().then(() => next(left - 1))` nested four frames a turn.
+**Open.** An independent check of the promises found it. In a transaction `then` calls its listener at once, so `price().then(() => next(left - 1))` nests four frames a turn. The handler fails, and leaves nothing.
 
-Once 24 listeners are nested, one whose code is already running is put off until the others have returned, and the outermost `then` goes on with it. That cannot be told apart while those only return its promise.
-If one of them begins other work first, as another arm would, the handler fails and says to use `await`. Always putting listeners off, as JavaScript does, would let arms take turns again.
+A fix was built and undone. Once 24 listeners were nested, it put off one whose code was already running until the others had returned. An independent check then read a field after such a loop, and got 23 for 30, with a 200.
+A wrong answer is worse than a failure. To put every listener off, as JavaScript does, would let arms take turns again.
 
-`a_loop_through_then_does_not_grow_the_stack` shows it. Each listener costs a push and a pop.
+`a_loop_through_then_does_not_grow_the_stack` is expected to fail, and `each_turn_of_a_loop_through_then_runs_at_once` guards against that fix.

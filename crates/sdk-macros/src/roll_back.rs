@@ -1,6 +1,6 @@
 //! Tells the SDK which method a `ctx.roll_back(..)` stands in. Its `roll_back.rs` has the rule.
 
-use proc_macro2::{TokenStream, TokenTree};
+use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use syn::{FnArg, Ident, ImplItemFn, Pat, Type, parse_quote};
 
@@ -34,12 +34,12 @@ pub fn sign_calls(actor: &Type, function: &mut ImplItemFn) {
 
 /// Nothing, if there is no such call. Closures, `async` blocks and inner functions are helpers like any other.
 fn sign(text: TokenStream, context: &Ident, path: &str) -> Option<TokenStream> {
-    let (mut tokens, mut is_signed, mut is_in_helper) = (Vec::from_iter(text), false, false);
+    let (mut tokens, mut is_signed, mut helper) = (Vec::from_iter(text), false, None);
     for place in 0..tokens.len() {
         let (before, [token, ..]) = tokens.split_at_mut(place) else { break };
-        // Where a closure ends is not known, but its statement does.
-        is_in_helper = begins_helper(before.last(), token) || is_in_helper && !is_punct(token, ';');
-        let (TokenTree::Group(group), false) = (token, is_in_helper) else { continue };
+        let was_in_helper = helper.is_some();
+        helper = Helper::after(helper, before.last(), token);
+        let (TokenTree::Group(group), false) = (token, was_in_helper) else { continue };
         let mut inside = sign(group.stream(), context, path);
         if let [.., TokenTree::Ident(owner), dot, TokenTree::Ident(name)] = before
             && owner == context
@@ -57,9 +57,43 @@ fn sign(text: TokenStream, context: &Ident, path: &str) -> Option<TokenStream> {
     is_signed.then(|| tokens.into_iter().collect())
 }
 
-fn begins_helper(before: Option<&TokenTree>, token: &TokenTree) -> bool {
-    let begins_value = before.is_none_or(|it| is_punct(it, ',') || is_punct(it, '='));
-    let is_keyword =
-        matches!(token, TokenTree::Ident(it) if it == "async" || it == "move" || it == "fn");
-    is_keyword || begins_value && is_punct(token, '|')
+/// Code in a method's body that is not the method's own.
+#[derive(Clone, Copy)]
+enum Helper {
+    /// An `async` block or an inner function, which ends with its braces.
+    Block,
+    /// Where it ends is not known, but its statement does.
+    Closure,
+}
+
+impl Helper {
+    /// The one that is open after a token.
+    fn after(open: Option<Self>, before: Option<&TokenTree>, token: &TokenTree) -> Option<Self> {
+        let is_word = |it: &TokenTree, word| matches!(it, TokenTree::Ident(it) if it == word);
+        let begins_value = before.is_none_or(|it| {
+            is_punct(it, ',') || is_punct(it, '=') || is_word(it, "async") || is_word(it, "move")
+        });
+        match (open, token) {
+            _ if is_punct(token, ';') => None,
+            _ if begins_value && is_punct(token, '|') => Some(Self::Closure),
+            (Some(Self::Block), TokenTree::Group(it)) if it.delimiter() == Delimiter::Brace => None,
+            (None, _) if is_word(token, "async") || is_word(token, "fn") => Some(Self::Block),
+            _ => open,
+        }
+    }
+}
+
+#[test]
+fn only_a_methods_own_calls_are_signed() {
+    let is_signed = |text| sign(text, &parse_quote!(ctx), "A::b").is_some();
+    assert!(is_signed(quote!(let Ok(n) = async { 1 }.await else { return ctx.roll_back(1) };)));
+    assert!(is_signed(quote!(
+        fn one() -> u8 {
+            1
+        },
+        ctx.roll_back(one())
+    )));
+    assert!(!is_signed(quote!(async move { ctx.roll_back(1) }.await)));
+    assert!(!is_signed(quote!(let it = move || if a { 1 } else { ctx.roll_back(1) };)));
+    assert!(!is_signed(quote!(let it = async |a| if a { 1 } else { ctx.roll_back(1) };)));
 }

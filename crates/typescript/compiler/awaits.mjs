@@ -1,6 +1,6 @@
 // Leads each `await` through `sdk/runtime/awaits.ts`, so that in a transaction it does not yield to other code.
 //
-// Packages await too, so this works on the bundled script. The bundler has turned `for await`, `await using` and async generators into awaits and `then`s.
+// Packages await too, so this works on the bundled script. The bundler has turned `for await` and `await using` into plain awaits.
 
 import ts from "typescript";
 import { within } from "./syntax.mjs";

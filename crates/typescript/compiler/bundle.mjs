@@ -42,8 +42,7 @@ export async function bundle(actors, rewritten) {
       // A path that leaves the project would make the script depend on where the project lies.
       preserveSymlinks: true,
       target: "es2023",
-      // The engine's own would wait where `awaits.mjs` sees no `await`.
-      supported: { "for-await": false, "async-generator": false },
+      supported: { "for-await": false },
       outfile: "script.js",
       sourcemap: "external",
       sourcesContent: false,

@@ -26,11 +26,13 @@ struct Unescaped {
 
 impl Spellings {
     pub fn of(secret: &str) -> Self {
-        // Of `Bearer TOKEN`, `user:password` or the base64 of that, a server may quote only the end.
-        let last_word = |text: &str| text.rsplit([' ', ':']).next().unwrap_or(text).to_owned();
-        let decoded = BASE64_STANDARD.decode(last_word(secret)).ok();
+        let token = secret.rsplit(' ').next().unwrap_or(secret);
+        let decoded = BASE64_STANDARD.decode(token).ok();
         let decoded = decoded.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
-        let values = [secret.to_owned(), last_word(secret), last_word(&decoded), decoded];
+        // Of `user:password` a server may quote only one half. But one may be a word that its responses have anyway.
+        let halves = token.split(':').chain(decoded.split(':')).filter(|it| !is_word(it));
+        let values = [secret, token, &decoded].into_iter().chain(halves);
+        let values = Vec::from_iter(values.map(str::to_owned));
         let mut spellings = Vec::new();
         for value in values.iter().filter(|it| it.len() >= VALUE_BYTES_MIN) {
             let hex = value.bytes().map(|byte| format!("{byte:02x}")).collect();
@@ -68,6 +70,10 @@ pub fn replace(text: &str, secrets: &[(String, &Spellings)]) -> String {
         passed = passed.max(trim_breaks(&text[..range.end]).len());
     }
     replaced + &text[passed..]
+}
+
+fn is_word(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_lowercase() || b"-_".contains(&byte))
 }
 
 fn trim_breaks(mut text: &str) -> &str {
@@ -205,5 +211,7 @@ mod tests {
         assert_eq!(hide("bad key sk_live_4eC39", &["Bearer sk_live_4eC39"]), "bad key <0>");
         let basic = format!("Basic {}", BASE64_STANDARD.encode("ada:hunter2hunter2"));
         assert_eq!(hide("hunter2hunter2 is not ada's", &[&basic]), "<0> is not ada's");
+        let basic = format!("Basic {}", BASE64_STANDARD.encode("1971800d4d82:api_token"));
+        assert_eq!(hide("api_token: 1971800d4d82", &[&basic]), "api_token: <0>");
     }
 }

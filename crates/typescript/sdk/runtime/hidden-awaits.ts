@@ -1,9 +1,10 @@
 // The awaits that `compiler/awaits.mjs` would not see, at which the arms of a transaction would take turns.
 //
-// The one built-in function that awaits is written out here, and so is compiled like any other. Code that is made from text can
-// await only if a workflow makes it, since it then ends with that handler.
+// The one built-in function that awaits is written out here, and so is compiled like any other. An async generator makes each step
+// at once. Code that is made from text can await only if a workflow makes it, since it then ends with that handler.
 
-import { isWorkflow } from "./transaction.ts";
+import { PromiseState, promiseState, runJob } from "./engine.ts";
+import { isTransaction, isWorkflow } from "./transaction.ts";
 
 Array.fromAsync = async function (this: unknown, items: any, map?: Function, owner?: unknown): Promise<any> {
   if (map !== undefined && typeof map !== "function") throw new TypeError("the second argument of `Array.fromAsync` must be a function");
@@ -17,6 +18,16 @@ Array.fromAsync = async function (this: unknown, items: any, map?: Function, own
   list.length = length;
   return list;
 };
+
+const asyncGenerators = Object.getPrototypeOf(async function* () {}).prototype;
+for (const name of ["next", "return", "throw"]) {
+  const begin: Function = asyncGenerators[name];
+  asyncGenerators[name] = function (this: unknown, value: unknown): Promise<unknown> {
+    const step = begin.call(this, value);
+    if (isTransaction) while (promiseState(step) === PromiseState.Pending && runJob());
+    return step;
+  };
+}
 
 const AWAITS = /\bawait\b|\basync\b[^]*\byield\b/;
 
@@ -34,10 +45,9 @@ function withoutAwaits<Run extends Function>(run: Run, opening: string): Run {
   });
 }
 
-// The bundler would rewrite an async generator that stood here.
-for (const opening of ["function", "function*", "async function", "async function*"]) {
-  // oxlint-disable-next-line no-eval -- It is the only way to the constructors.
-  const prototype = Object.getPrototypeOf(globalThis.eval(`(${opening} () {})`));
+const KINDS = { "function": () => {}, "function*": function* () {}, "async function": async () => {}, "async function*": async function* () {} };
+for (const [opening, example] of Object.entries(KINDS)) {
+  const prototype = Object.getPrototypeOf(example);
   Object.defineProperty(prototype, "constructor", { value: withoutAwaits(prototype.constructor, opening) });
 }
 globalThis.Function = Function.prototype.constructor as FunctionConstructor;

@@ -61,7 +61,7 @@ const ARMS: Record<string, (it: Teller, call: () => Call<number>) => PromiseLike
   loops(it, call) {
     const old = it.cash;
     const next = (left: number): Promise<void> => (left === 0 ? Promise.resolve() : Promise.resolve().then(() => next(left - 1)));
-    return call().then(() => next(200)).then(() => (it.cash = old + 1));
+    return call().then(() => next(20)).then(() => (it.cash = old + 1));
   },
   async joins(it, call) {
     const old = it.cash;
@@ -226,18 +226,25 @@ export class Teller {
   }
 
   /** Adds one so many times, by a `then` that recurs. */
-  @method async chain([way, turns]: [string, number]): Promise<number> {
-    const turn = (left: number) => teller(ctx.id).add(1).then(() => next(left - 1));
-    const WAYS: Record<string, (left: number) => Promise<unknown>> = {
-      bare: turn,
-      caught: (left) => turn(left).catch(() => -1),
-      async: (left) => teller(ctx.id).add(1).then(async () => next(left - 1)),
-      busy: (left) => (void Promise.resolve().then(() => this.drawer.coins++), turn(left)),
-      forked: (left) => Promise.all([turn(left), teller(ctx.id).add(0)]),
-    };
-    const next = (left: number): Promise<unknown> => (left === 0 ? Promise.resolve() : WAYS[way](left));
-    await next(turns);
+  @method async chain(turns: number): Promise<number> {
+    const next = (left: number): Promise<unknown> => (left === 0 ? Promise.resolve() : teller(ctx.id).add(1).then(() => next(left - 1)));
+    void next(turns);
     return this.cash;
+  }
+
+  /** Leaves a generator early that has awaited often, and whose `finally` awaits twice. */
+  @method async leaveEarly(other: string): Promise<number> {
+    async function* steps() {
+      try {
+        for (let turn = 0; turn < 30; turn++) await teller(other).add(1);
+        yield;
+      } finally {
+        await teller(other).add(100);
+        await teller(other).add(1000);
+      }
+    }
+    for await (const _ of steps()) break;
+    return await teller(other).add(0);
   }
 
   @method async descend([other, depth]: [string, number]): Promise<number> {
