@@ -21,6 +21,9 @@ The kernel that has found a peer silent sends the `Probe`. If the root did, a li
 
 Silence took one to six seconds to notice, and now takes 0.8 s. It is judged at two batches, so a kernel's own stall is not taken for its peers'. A peer whose last two round trips were slow is given four times as long, up to 5 s.
 
+**A second wrong guess:** that a kernel which is only slow still acknowledges. It does not while it runs one call of two seconds, so such a transaction let go, was woken, and ran again for ever. An independent check found that.
+Each attempt that follows a silence now bears the next for longer: 2 s, then 6 s, and so on. To remember it for the peer instead would make everybody wait after a real outage.
+
 ## Restarts
 
 Roots that wait with nothing held start again within a window: 4,096 for the cluster, and at least 128 for a kernel (`txn/restarts.rs`). A rate would not do, since what takes memory is the number under way.
@@ -50,3 +53,4 @@ A first run shows only its first call to another kernel.
 | **Put the method on trial** | Chosen. While the queue is full, such a request keeps its key unspent until its last run, and is refused where it meets the queue |
 
 A request on trial gets its 202 only with its result, and does not move to a crowd. Its refusal takes three batches in place of one.
+A pause keeps its queue full with no load, which at first kept a method on trial for hours. Such a trial now ends 2 s after the last transaction has been held up.

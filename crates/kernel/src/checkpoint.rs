@@ -93,6 +93,7 @@ pub(crate) enum Section {
     RunningRestarts = 203,
     Followers = 204,
     FollowersOfRights = 205,
+    HeldUpAt = 206,
     ToldFull = 75,
     Blamed = 76,
     HeardFull = 77,

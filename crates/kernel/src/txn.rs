@@ -57,6 +57,8 @@ pub(crate) struct Transactions {
     clock: Register<(), LogicalTime>,
     pub crowds: Register<(), Crowds>,
     pub flushes: Register<(), Flushes>,
+    /// When a root here has last been held up while some queue was full.
+    pub held_up_at: Register<(), Time>,
     pub restarts: Restarts,
     pub followers: Followers,
     pub times_ahead: Register<(), TimesAhead>,
@@ -101,12 +103,14 @@ impl Transactions {
         let clock = saved.take::<(), _>(Section::LogicalClock)?.remove(&());
         let crowds = saved.take::<(), _>(Section::Crowds)?.remove(&());
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
+        let held_up_at = saved.take::<(), _>(Section::HeldUpAt)?.remove(&());
         let times_ahead = saved.take::<(), _>(Section::TimesAhead)?.remove(&());
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
             crowds: Register::new(Section::Crowds, (), crowds),
             flushes: Register::new(Section::Flushes, (), flushes),
+            held_up_at: Register::new(Section::HeldUpAt, (), held_up_at),
             restarts: Restarts::restore(saved, slots.kernels)?,
             followers: Followers::restore(saved)?,
             times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
@@ -412,6 +416,7 @@ impl Part for Transactions {
         self.clock.checkpoint(delta);
         self.crowds.checkpoint(delta);
         self.flushes.checkpoint(delta);
+        self.held_up_at.checkpoint(delta);
         self.restarts.checkpoint(delta);
         self.followers.checkpoint(delta);
         self.times_ahead.checkpoint(delta);
@@ -423,6 +428,7 @@ impl Part for Transactions {
             clock,
             crowds,
             flushes,
+            held_up_at,
             restarts,
             followers,
             times_ahead,
@@ -435,6 +441,7 @@ impl Part for Transactions {
         clock.list(listing);
         crowds.list(listing);
         flushes.list(listing);
+        held_up_at.list(listing);
         restarts.list(listing);
         followers.list(listing);
         times_ahead.list(listing);

@@ -113,10 +113,10 @@ impl Backpressure {
         self.heard.contains(&(Some(trail.method), teller, queue))
     }
 
-    /// Whether any has, for a queue that is still full.
-    pub fn is_on_trial(&self, trail: Trail) -> bool {
+    /// The queues that are still full, and for which any has.
+    pub fn causes_of_trial(&self, trail: Trail) -> impl Iterator<Item = Queue> {
         let first = (Some(trail.method), KernelId(0), Queue::Vat(VatId(0)));
-        self.heard.range(first..).next().is_some_and(|(found, ())| found.0 == first.0)
+        self.heard.range(first..).map_while(move |(it, ())| (it.0 == first.0).then_some(it.2))
     }
 
     /// A queue has drained. Returns the kernels that must be told.

@@ -39,8 +39,11 @@ enum Standing {
     /// Since then.
     Owes(Time),
     Overdue(Time),
-    /// With the time at which those that wait for it are next looked at.
-    Silent(Time),
+    /// Those that wait for it are looked at again at `next`.
+    Silent {
+        since: Time,
+        next: Time,
+    },
 }
 
 /// What is to be done about a peer that somebody waits for.
@@ -62,10 +65,15 @@ impl Liveness {
         self.0.get(peer.0 as usize)
     }
 
-    /// How far a peer had acknowledged when it fell silent, if it was at the end of the last batch.
+    /// When a peer fell silent and how far it had acknowledged, if it was so at the end of the last batch.
     #[inline]
-    pub fn silent_after(&self, peer: KernelId) -> Option<u64> {
-        self.peer(peer).filter(|it| matches!(it.standing, Standing::Silent(_))).map(|it| it.acked)
+    pub fn silence(&self, peer: KernelId) -> Option<(Time, u64)> {
+        let peer = self.peer(peer)?;
+        if let Standing::Silent { since, .. } = peer.standing {
+            Some((since, peer.acked))
+        } else {
+            None
+        }
     }
 
     /// What a round trip takes when nothing queues, or 0 if none has been timed.
@@ -94,7 +102,9 @@ impl Liveness {
             _ if acked != before => Standing::Owes(now),
             Standing::OwesNothing => Standing::Owes(now),
             Standing::Owes(_) if peer.next_look() <= now => Standing::Overdue(now),
-            Standing::Overdue(_) if peer.next_look() <= now => Standing::Silent(now),
+            Standing::Overdue(_) if peer.next_look() <= now => {
+                Standing::Silent { since: now, next: now }
+            }
             same => same,
         };
         acked.saturating_sub(before)
@@ -111,7 +121,7 @@ impl Liveness {
         let is_due = peer.next_look() <= now;
         match &mut peer.standing {
             Standing::OwesNothing if is_due => Some(Duty::Ping),
-            Standing::Silent(next) if is_due => {
+            Standing::Silent { next, .. } if is_due => {
                 *next = Time(now.0.saturating_add(CHECK_MS));
                 Some(Duty::LetGo)
             }
@@ -129,7 +139,7 @@ impl Peer {
                 (since, round_trip_ms.saturating_mul(4).clamp(SILENCE_MS, LAPSE_MS))
             }
             Standing::Overdue(since) => (since, SILENCE_MS),
-            Standing::Silent(next) => (next, 0),
+            Standing::Silent { next, .. } => (next, 0),
         };
         Time(since.0.saturating_add(wait_ms))
     }
@@ -164,7 +174,7 @@ mod tests {
         let (mut liveness, peer) = (Liveness::restore(&mut Saved::default()).unwrap(), KernelId(1));
         batches.map(|(ms, sent, acked)| {
             liveness.review(&StreamPosition { peer, sent, acked, received: 0 }, Time(ms));
-            liveness.silent_after(peer).is_some()
+            liveness.silence(peer).is_some()
         })
     }
 

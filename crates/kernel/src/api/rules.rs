@@ -102,6 +102,12 @@ pub(crate) const WAITS_BEFORE_LOCKING: u8 = 3;
 pub(crate) const CHECK_MS: u64 = 1_000;
 /// For how long a call waits behind older messages, before its transaction lets go of everything.
 pub(crate) const FOLLOW_MS: u64 = 300;
+/// A kernel is silent too while it runs one very large call. So an attempt bears silence for this much longer if an earlier one
+/// has let go for it, and twice as much more each further time, up to so many.
+pub(crate) const PATIENCE_MS: u64 = 2_000;
+pub(crate) const SILENCES_MAX: u8 = 7;
+/// Requests stay on trial because of a pause or an outage for this long after the last transaction has met one.
+pub(crate) const TRIAL_MS: u64 = 2_000;
 /// How many [restarts](crate::txn::restarts) all kernels together may have under way, and how many each may in any case.
 pub(crate) const RESTARTS_MAX: u64 = 4096;
 pub(crate) const OWN_RESTARTS_MIN: u64 = 128;

@@ -147,6 +147,8 @@ pub(crate) struct Thread {
     pub time_readers: TimeReaders,
     /// When a part has last taken a lock.
     pub locked_at: Time,
+    /// How many earlier attempts have let go of a kernel that was silent.
+    pub silences: u8,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).

@@ -30,6 +30,9 @@ pub(crate) struct Record {
     pub last_crank: Option<DeliveryId>,
     /// A root takes none until a rerun has differed, or it has had to wait repeatedly.
     pub takes_locks: bool,
+    /// How many of its attempts have let go of a kernel that was silent.
+    #[serde(deserialize_with = "format_7::added")]
+    pub silences: u8,
 
     // The rest is of the present attempt.
     pub tape: Tape,
@@ -135,7 +138,7 @@ impl Record {
         self.end_attempt();
         self.locks.clear();
         self.holds.clear();
-        (self.terms, self.root, self.wait) = Default::default();
+        (self.terms, self.root, self.wait, self.silences) = Default::default();
         (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
     }
 
@@ -153,6 +156,7 @@ impl Record {
             check_at: _,
             last_crank: _,
             takes_locks: _,
+            silences: _,
             locks: _,
             holds: _,
             tape,

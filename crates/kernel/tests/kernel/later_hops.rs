@@ -1,8 +1,8 @@
 //! Work that meets a full queue only after its request's first run is refused too, and other work is not.
 
-use crank_kernel::{KernelId, Settings};
+use crank_kernel::{Command, KernelId, Settings};
 
-use crate::cluster::{Cluster, Ticket};
+use crate::cluster::{Cluster, Ticket, cramped};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 
@@ -79,4 +79,22 @@ fn requests_are_refused_whose_messages_wait_for_busy_actors() {
     assert!(cluster.time.0 - ended < 4_000, "{} ms of work waited", cluster.time.0 - ended);
     let accepted = count(&cluster, &tickets, |it| !it.is_overloaded()) as u64;
     assert_eq!(cluster.posts(&pair[1]), accepted);
+}
+
+#[test]
+fn a_trial_because_of_a_pause_ends_once_no_more_requests_meet_that() {
+    let mut cluster = Cluster::with_settings(&cramped(3), &["mill"], Calm, 0);
+    let [desk, broker, firm, frozen] = cluster.accounts([0, 1, 2, 2]);
+    cluster.pull(&format!("account/{frozen}"), Command::Pause);
+    let is_saved_at_once = |cluster: &mut Cluster, last: &str| {
+        let ticket = cluster.ask(&desk, "post_chain", &[&broker, last]);
+        cluster.run_until(|it| *it.fate(ticket) != Fate::Unheard);
+        let is_saved = matches!(cluster.fate(ticket), Fate::Saved(_));
+        cluster.drain();
+        is_saved
+    };
+    let saved = (0..120).filter(|_| is_saved_at_once(&mut cluster, &frozen)).count();
+    assert!((40..70).contains(&saved), "{saved} wait");
+    cluster.pass_time(3_000);
+    assert!(is_saved_at_once(&mut cluster, &firm));
 }

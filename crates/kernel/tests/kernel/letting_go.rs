@@ -1,6 +1,6 @@
 //! A transaction holds nothing while it waits for what is paused or down, and one that is only slow keeps what it has.
 
-use crank_kernel::{Answer, Command, Query};
+use crank_kernel::{Answer, Command, Packet, Query};
 
 use crate::cluster::{Cluster, Ticket, cramped};
 use crate::fate::Fate;
@@ -138,4 +138,26 @@ fn a_parked_sender_serves_the_calls_of_its_own_messages_though_they_send() {
     assert!(cluster.posts("receipts") > 0);
     cluster.drain();
     assert_eq!(cluster.posts("receipts"), 2_000);
+}
+
+#[test]
+fn a_call_ends_though_its_kernel_is_silent_for_seconds_whenever_it_runs() {
+    let mut cluster = mill(2);
+    let [desk, book] = cluster.accounts([0, 1]);
+    let close = cluster.ask(&desk, "post_each", &[&book]);
+    let sent = |cluster: &Cluster| cluster.streams(0).iter().map(|it| it.sent).sum::<u64>();
+    // Its kernel is quick with all else. It takes four seconds over each batch that follows one of the root's attempts.
+    let is_attempt = |cluster: &Cluster| {
+        let (_, outputs) = cluster.members[0].log.last().unwrap();
+        let is_call = |it: &Packet| it.messages.windows(book.len()).any(|it| it == book.as_bytes());
+        outputs.packets.iter().any(is_call)
+    };
+    for _ in 0..5 {
+        let before = sent(&cluster);
+        cluster.run_until(|it| !it.fate(close).is_open() || sent(it) > before && is_attempt(it));
+        cluster.stopped = Some(1);
+        cluster.run_for_ms(4_000);
+        cluster.stopped = None;
+    }
+    cluster.fate(close).bytes();
 }

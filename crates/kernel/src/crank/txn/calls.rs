@@ -566,6 +566,7 @@ impl Crank<'_> {
                     if first.depth == 0 { side_vat(first.caller_vat) } else { first.caller_vat };
                 let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
                 let Work { scope, scratch, .. } = self.work;
+                scope.run.thread.silences = scope.record.silences;
                 let message = self.state.txn_message(lane, source, scratch, |bytes| {
                     let control = (&scope.record.terms, &scope.run.thread);
                     write_calls(bytes, control, (number, are_side_by_side), own.map(|it| &it.0))

@@ -155,6 +155,7 @@ impl Crank<'_> {
     fn note_arrival(&mut self, message: &Message, thread: &Thread) {
         let record = &mut self.work.scope.record;
         record.tape.push(Entry::Arrived(message.clone()));
+        record.silences = record.silences.max(thread.silences);
         if record.root.is_some() {
             thread.visited.iter().for_each(|kernel| record.add_peer(*kernel));
         }

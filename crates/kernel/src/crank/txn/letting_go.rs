@@ -8,12 +8,12 @@
 //! | Rights that a home has recalled | After a second, likewise | The home's kernel |
 //!
 //! Whoever waits for a transaction that has let go can go on, so no chain of waits needs to be followed. One that is only slow
-//! keeps what it has. Messages are finitely many, since a retry keeps its age, and recalled rights stay at the home for a while, so none starves.
+//! keeps what it has, and one whose own calls keep a kernel silent is more patient in each attempt. Messages are finitely many, since a retry keeps its age, and recalled rights stay at the home for a while, so none starves.
 
 use crank_abi::VatId;
 
 use crate::admission::liveness::Duty;
-use crate::api::rules::FOLLOW_MS;
+use crate::api::rules::{FOLLOW_MS, PATIENCE_MS};
 use crate::collections::encoding::Reader;
 use crate::crank::Crank;
 use crate::crank::txn::calls::actor_id;
@@ -156,7 +156,12 @@ impl State {
         wait: &Wait,
         deadline: Option<&Deadline>,
     ) -> Option<KernelId> {
-        let is_silent = |kernel: &KernelId| self.mail.is_silent(*kernel);
+        let is_silent = |kernel: &KernelId| {
+            self.mail.silent_since(*kernel).is_some_and(|since| {
+                let patience_ms = PATIENCE_MS * ((1 << record.silences) - 1);
+                self.head.time.0 >= since.0.saturating_add(patience_ms)
+            })
+        };
         match wait {
             _ if !record.holds_any() && deadline.is_none() => None,
             Wait::Lock { lock, .. } => {

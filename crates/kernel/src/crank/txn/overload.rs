@@ -10,7 +10,8 @@
 use crank_abi::VatId;
 
 use crate::admission::backpressure::Queue;
-use crate::api::origin::Origin;
+use crate::api::origin::{Origin, Trail};
+use crate::api::rules::TRIAL_MS;
 use crate::crank::Crank;
 use crate::messages::message::Manner;
 use crate::messages::txn::{Barrier, Placing, Setback};
@@ -25,9 +26,16 @@ impl Crank<'_> {
         match origin.trail {
             // A recovery redoes transactions in an order of its own.
             _ if self.state.restores.is_redoing => Placing::Fixed,
-            Some(trail) if self.state.mail.backpressure.is_on_trial(trail) => Placing::OnTrial,
+            Some(trail) if self.needs_trial(trail) => Placing::OnTrial,
             _ => Placing::Free,
         }
+    }
+
+    /// A queue that stands still stays full when nothing comes any more, so that alone is no reason.
+    fn needs_trial(&self, trail: Trail) -> bool {
+        let (mail, now) = (&self.state.mail, self.state.head.time);
+        let is_fed = now.0 < self.state.txns.held_up_at.0.saturating_add(TRIAL_MS);
+        mail.backpressure.causes_of_trial(trail).any(|queue| is_fed || !mail.stands_still(queue))
     }
 
     /// Why a request must not run beside a copy that is on trial, if there is one. It could be refused for what that holds.
@@ -86,6 +94,9 @@ impl Crank<'_> {
     /// Refuses the request of the root in the scope, if it is on trial and has met this. Says whether it has.
     pub(super) fn end_trial(&mut self, why: &mut Setback) -> Result<bool, Fault> {
         let record = &mut self.work.scope.record;
+        if record.terms.origin.trail.is_some() && vat_in_the_way(why).is_some() {
+            *self.state.txns.held_up_at = self.state.head.time;
+        }
         let Some(root) = record.root.as_ref().filter(|_| record.is_on_trial()) else {
             return Ok(false);
         };

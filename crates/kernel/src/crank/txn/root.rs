@@ -9,14 +9,14 @@ use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
 use crate::api::origin::Origin;
-use crate::api::rules::OPEN_BYTES_MAX;
+use crate::api::rules::{OPEN_BYTES_MAX, SILENCES_MAX};
 use crate::crank::Crank;
 use crate::crank::txn::time::Catching;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
 use crate::messages::txn::{
-    Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
+    Barrier, Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
 };
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
@@ -346,6 +346,9 @@ impl Crank<'_> {
             Setback::Behind(kernel, barrier, deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));
                 (record.wait, record.deadline) = (Wait::Wake, deadline);
+                if let Barrier::Silence(_) = barrier {
+                    record.silences = (record.silences + 1).min(SILENCES_MAX);
+                }
                 self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
             }
             Setback::Short(needs, deadline) => {

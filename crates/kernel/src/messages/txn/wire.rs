@@ -41,6 +41,8 @@ const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
 /// What format 7 has left on its way lacks this.
 const HAS_TIME: u8 = 16;
+/// The rest of a thread's flags are its count of silences.
+const SILENCES_SHIFT: u32 = 5;
 
 impl<'a> TxnMessage<'a> {
     pub fn write(&self, bytes: &mut Vec<u8>) {
@@ -287,12 +289,14 @@ fn write_thread(bytes: &mut Vec<u8>, thread: &Thread) {
         is_at_branch,
         time_readers,
         locked_at,
+        silences,
     } = thread;
     let has_rare = !dropped.0.is_empty() || *waits > 0 || deadline.is_some();
     let flags = (HAS_RARE * u8::from(has_rare))
         | (HAS_SENT * u8::from(*has_sent))
         | (IS_AT_BRANCH * u8::from(*is_at_branch))
         | (HAS_BRANCHES * u8::from(*branches != 0))
+        | (silences << SILENCES_SHIFT)
         | HAS_TIME;
     write_within(bytes, 10 + (4 + visited.len()) * NUMBER_BYTES_MAX, |pen| {
         let pen =
@@ -328,6 +332,7 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
         is_at_branch: flags & IS_AT_BRANCH != 0,
         time_readers,
         locked_at,
+        silences: flags >> SILENCES_SHIFT,
     })
 }
 
@@ -364,6 +369,7 @@ mod tests {
                 is_at_branch: true,
                 time_readers: TimeReaders::Root,
                 locked_at: Time(1 << 41),
+                silences: crate::api::rules::SILENCES_MAX,
             };
             let terms = Terms { id, seed: 77, keeps_undos: true, placing, ..Terms::default() };
             let calls = [Caller::Actor(to), Caller::Client("ada")].map(call)[..].into();

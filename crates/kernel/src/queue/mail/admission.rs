@@ -121,8 +121,23 @@ impl Mail {
     /// Whether a peer has [long owed](crate::admission::liveness) an answer.
     #[inline]
     pub fn is_silent(&self, peer: KernelId) -> bool {
-        let silent_after = self.liveness.silent_after(peer);
-        silent_after.is_some_and(|acked| acked == self.streams.position_with(peer).acked)
+        self.silent_since(peer).is_some()
+    }
+
+    #[inline]
+    pub fn silent_since(&self, peer: KernelId) -> Option<Time> {
+        let (since, acked) = self.liveness.silence(peer)?;
+        (acked == self.streams.position_with(peer).acked).then_some(since)
+    }
+
+    /// Whether a full queue will not drain until a pause or an outage ends.
+    pub fn stands_still(&self, queue: Queue) -> bool {
+        match queue {
+            Queue::Kernel(kernel) => self.is_silent(kernel),
+            Queue::Vat(vat) | Queue::Share(vat, _) | Queue::Pause(vat) => {
+                self.knows_of_pause(vat) || self.is_silent(self.slots.owner(vat))
+            }
+        }
     }
 
     /// The queue of one of this kernel's vats, if that is full.
