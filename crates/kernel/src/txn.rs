@@ -14,6 +14,7 @@
 
 pub mod crowds;
 pub mod decisions;
+pub mod doubts;
 pub mod flushes;
 pub mod followers;
 mod holders;
@@ -24,6 +25,7 @@ pub mod record;
 pub mod restarts;
 pub mod run_size;
 pub mod scope;
+pub mod sends;
 pub mod spare;
 pub mod tape;
 pub mod time;
@@ -35,6 +37,7 @@ use crank_abi::VatId;
 
 use self::crowds::Crowds;
 use self::decisions::Decisions;
+use self::doubts::Doubts;
 use self::flushes::Flushes;
 use self::followers::Followers;
 use self::locks::{Age, Lock, Locks};
@@ -64,6 +67,7 @@ pub(crate) struct Transactions {
     pub times_ahead: Register<(), TimesAhead>,
     pub locks: Locks,
     pub decisions: Decisions,
+    pub doubts: Doubts,
     index: Index,
     /// The locks whose next claimant may be due, since the last crank.
     freed: Vec<Lock>,
@@ -116,12 +120,14 @@ impl Transactions {
             times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
+            doubts: Doubts::default(),
             index: Index { awaited: vec![0; slots.kernels as usize], ..Index::default() },
             freed: Vec::new(),
         };
         for record in all.records.values() {
             record.locks.iter().for_each(|&(lock, mode)| all.locks.add(lock, mode, record.age()));
             all.index.add(record, &mut all.locks);
+            all.doubts.add(record);
         }
         Ok(all)
     }
@@ -176,6 +182,7 @@ impl Transactions {
     pub fn take(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.records.remove(&txn)?;
         self.index.remove(&record, &mut self.locks);
+        self.doubts.remove(&record);
         if let Wait::Lock { lock, .. } = record.wait {
             self.freed.push(lock);
         }
@@ -184,6 +191,7 @@ impl Transactions {
 
     pub fn put(&mut self, record: Box<Record>) {
         self.index.add(&record, &mut self.locks);
+        self.doubts.add(&record);
         self.records.add(&record.id(), record);
     }
 
@@ -350,7 +358,9 @@ impl Index {
         self.bytes += record.bytes();
         match &record.wait {
             &Wait::Lock { lock, mode, .. } => locks.claim(lock, mode, record.claimant()),
-            &Wait::Messages(lane) => _ = self.behind_messages.insert((lane, record.age())),
+            Wait::Messages(_) | Wait::Lane(..) => {
+                self.behind_messages.extend(record.awaited_lane())
+            }
             Wait::Flush { batch, kernels, .. } => {
                 self.for_flushes.extend(kernels.last().map(|kernel| (*kernel, *batch, txn)))
             }
@@ -360,7 +370,8 @@ impl Index {
             | Wait::Wake
             | Wait::Turn
             | Wait::Moved(_)
-            | Wait::Time(_) => {}
+            | Wait::Time(_)
+            | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat() {
             let waiting = self.waiting_at.entry(vat).or_default();
@@ -381,7 +392,9 @@ impl Index {
         self.bytes -= record.bytes();
         match &record.wait {
             &Wait::Lock { lock, .. } => locks.drop_claim(lock, record.claimant()),
-            &Wait::Messages(lane) => _ = self.behind_messages.remove(&(lane, record.age())),
+            Wait::Messages(_) | Wait::Lane(..) => {
+                _ = record.awaited_lane().map(|it| self.behind_messages.remove(&it))
+            }
             Wait::Flush { batch, kernels, .. } => {
                 _ = kernels.last().map(|it| self.for_flushes.remove(&(*it, *batch, txn)))
             }
@@ -391,7 +404,8 @@ impl Index {
             | Wait::Wake
             | Wait::Turn
             | Wait::Moved(_)
-            | Wait::Time(_) => {}
+            | Wait::Time(_)
+            | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat()
             && let Some(Waiting { all, keeping }) = self.waiting_at.remove(&vat)
@@ -434,6 +448,7 @@ impl Part for Transactions {
             times_ahead,
             locks,
             decisions,
+            doubts,
             index,
             freed,
         } = self;
@@ -447,6 +462,7 @@ impl Part for Transactions {
         times_ahead.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
+        listing.unsaved("Transactions::doubts", || doubts);
         listing.unsaved("Transactions::index", || (index, freed));
     }
 }

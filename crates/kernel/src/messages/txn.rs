@@ -222,6 +222,8 @@ pub(crate) struct Call<'a> {
     pub lineage: Lineage,
     /// How many handlers wait around it.
     pub depth: u8,
+    /// Whether it is a message that is [delivered within its transaction](crate::crank::txn::sends).
+    pub is_one_way: bool,
 }
 
 /// How it has ended. A callee that fails leaves nothing.
@@ -324,9 +326,16 @@ pub(crate) enum Setback {
     Behind(KernelId, Barrier, Option<Box<Deadline>>),
     /// It is on trial, and would have to wait at this vat, which is full.
     Overloaded(VatId),
+    /// A part has passed a limit, perhaps only because its root had read a stale value.
+    PartFailed(Failure),
 }
 
 impl Setback {
+    /// Whether its root then waits to be woken, which may take long.
+    pub fn puts_to_sleep(&self) -> bool {
+        matches!(self, Self::Stuck(..) | Self::Behind(..) | Self::Short(..) | Self::StandsStill(_))
+    }
+
     /// Whether a root that a request has moved to leaves this to the request's own kernel.
     pub fn is_for_first_root(&self) -> bool {
         use Setback::{Behind, Failed, Late, Short, Stuck};
@@ -369,6 +378,8 @@ pub(crate) enum TxnMessage<'a> {
     Check(TxnId),
     /// From a root to the kernel that has met a barrier. It is answered with a `Wake` once that has gone.
     Watch(TxnId, Barrier),
+    /// To a party: the deadline of these places has come, which is the second time.
+    EndWait(TxnId, Time, Need, Time),
 
     // These have [layouts of their own](wire). They must stay last, or serde would number the others in two ways.
     #[serde(skip)]
@@ -420,7 +431,9 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
             Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
-            Self::LeaveLines(.., need) => write!(out, "wait no longer at {}", need.party),
+            Self::LeaveLines(.., need) | Self::EndWait(_, _, need, _) => {
+                write!(out, "wait no longer at {}", need.party)
+            }
             Self::Watch(..) => out.write_str("say when the way is clear"),
             Self::Check(_) => out.write_str("check for silence and deadlines"),
         }
@@ -444,7 +457,7 @@ impl fmt::Display for Setback {
             Self::Moves(_) => "it moves to the kernel of a crowded actor",
             Self::Short(..) => "it waits for funds",
             Self::Late(_) => "its deadline has passed",
-            Self::Failed(failure) => &failure.message,
+            Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",
         })
     }

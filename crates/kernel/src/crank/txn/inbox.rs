@@ -6,6 +6,7 @@
 use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
 
 use crate::crank::Crank;
+use crate::crank::txn::transfer::Move;
 use crate::messages::message::{Manner, Message, Start};
 use crate::messages::txn::{
     AttemptId, Calls, Obstacle, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
@@ -61,10 +62,13 @@ impl Crank<'_> {
             TxnMessage::Pressed(id) => self.take_strife(sender, id, false),
             TxnMessage::Blocked(id) => self.take_strife(sender, id, true),
             TxnMessage::JoinLines(txn, since, need) => {
-                self.change_places((txn, since), &need, true)
+                self.change_places((txn, since), &need, Move::Join)
             }
             TxnMessage::LeaveLines(txn, since, need) => {
-                self.change_places((txn, since), &need, false)
+                self.change_places((txn, since), &need, Move::Leave)
+            }
+            TxnMessage::EndWait(txn, since, need, deadline) => {
+                self.change_places((txn, since), &need, Move::End(deadline))
             }
             TxnMessage::Check(txn) => self.check(txn),
         }

@@ -118,7 +118,15 @@ impl Crank<'_> {
         self.begin_pass();
         let Start { caller, envelope, written_for, .. } = *start;
         let (caller_vat, lineage) = (side_vat(self.vat), task.lineage);
-        let call = Call { caller, caller_vat, envelope, written_for, lineage, depth: 0 };
+        let call = Call {
+            caller,
+            caller_vat,
+            envelope,
+            written_for,
+            lineage,
+            depth: 0,
+            is_one_way: false,
+        };
         let run = |crank: &mut Self| crank.call_moved(call);
         let rehearsal = if self.trace.is_some() { self.rehearse_root(&task, run)? } else { None };
         let end = run(self)?;

@@ -97,6 +97,8 @@ impl Crank<'_> {
         self.blame_for(&why);
         self.end_attempt()?;
         let id = self.work.scope.take_record().terms.id;
+        let why =
+            if let Setback::Failed(failure) = why { Setback::PartFailed(failure) } else { why };
         self.signal(id.txn.vat, &TxnMessage::Report(id, why))
     }
 
