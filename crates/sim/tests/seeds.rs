@@ -72,23 +72,14 @@ fn transfers_keep_the_books_whatever_fails_while_they_wait() {
 }
 
 /// Requires that all seeds pass, and that some reach each of these probes.
-///
-/// Any change to a kernel's packets draws every seed anew, and some probes are reached by one in forty. So while one is
-/// unreached, up to three times as many further seeds are run, which must pass too.
 fn assert_pass_and_reach(simulator: &Simulator, seeds: std::ops::Range<u64>, probes: &[&str]) {
-    let (mut unreached, count) = (probes.to_vec(), seeds.end - seeds.start);
-    for first in (0..4).map(|round| seeds.start + round * count) {
-        let sweep = simulator.sweep(first..first + count, 2, 1, |_| {});
-        if let Some(report) = sweep.failed.first() {
-            panic!("seed {}: {}", report.seed, report.failure.as_ref().expect("it failed"));
-        }
-        unreached
-            .retain(|probe| !sweep.probes.counts().any(|it| it.0.ends_with(probe) && it.1 > 0));
-        if unreached.is_empty() {
-            return;
-        }
+    let sweep = simulator.sweep(seeds, 2, 1, |_| {});
+    if let Some(report) = sweep.failed.first() {
+        panic!("seed {}: {}", report.seed, report.failure.as_ref().expect("it failed"));
     }
-    panic!("no seed has reached {unreached:?}");
+    for probe in probes {
+        assert!(sweep.probes.counts().any(|it| it.0.ends_with(probe) && it.1 > 0), "{probe}");
+    }
 }
 
 /// Few drawn clusters have followers that lead nothing. With the higher limit, carrying begins and ends with the load.
