@@ -884,7 +884,7 @@ This covers eee49915..08b87b90. An independent check read these changes, and ran
 - The planted bug `forgotten-undo-called-failed` survived 5,000 seeds. A crank now hands its mark over in two places, and the patch took out only one. It now takes out both.
 - `checks/promises` waited for the other replicas of a node that had none. Its independent reader mended that, and the maintainers judge it as strict.
 
-## Probes that few seeds reach
+## A retraction is forced, and no longer left to a seed
 
-`assert_pass_and_reach` in `sim/tests/seeds.rs` demanded each probe of a fixed range of seeds. Five seeds in 200 retract events in a recovery, and after kernels began to ping their peers, none was among the first 100.
-It now runs up to three further ranges while a probe is unreached, and all of their seeds must pass too. Nobody else has read that.
+`a_recovery_leaves_whole_books_and_keeps_or_lists_every_answer` in `sim/tests/seeds.rs` demanded that one of its 100 seeds retracts an event. Five seeds in 200 do, and after kernels began to ping their peers, none was among the first 100.
+It keeps its seeds, its judges and its other probes. `stories/retractions.rs` now forces a retraction, has the same `World::recover` judge it, and demands that probe. Nobody else has read that.

@@ -103,13 +103,8 @@ fn a_loss_that_no_disk_of_its_group_shows_keeps_the_kernel_shut() {
 #[test]
 fn a_recovery_leaves_whole_books_and_keeps_or_lists_every_answer() {
     let simulator = Simulator { forced: [Fault::MajorityWipe].into(), ..SIMULATOR.clone() };
-    let probes = [
-        "requests_redone",
-        "answers_changed",
-        "events_retracted",
-        "recovered_books_judged",
-        "judged_after_recovery",
-    ];
+    let probes =
+        ["requests_redone", "answers_changed", "recovered_books_judged", "judged_after_recovery"];
     assert_pass_and_reach(&simulator, 0..100, &probes);
 }
 

@@ -7,6 +7,7 @@ mod gaps;
 mod keys_on_disk;
 mod links;
 mod outages;
+mod retractions;
 mod sites;
 mod sleepers;
 mod slow_links;
