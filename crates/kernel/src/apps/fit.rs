@@ -45,7 +45,8 @@ impl Apps {
                 is.inspect(|is| compare_state(was, is, &mut found));
                 is.inspect(|is| self.compare_retired_methods(was, is, &mut found));
                 if kept.role == Role::Active {
-                    compare_interface(was, is, &mut found);
+                    compare_interface(&kept.program, was, is, &mut found);
+                    is.inspect(|is| compare_constructors(&kept.program, was, is, &mut found));
                     is.inspect(|is| self.compare_retired_maps(was, is, &mut found));
                 }
             }
@@ -104,7 +105,8 @@ impl Apps {
 }
 
 /// Whether a message that was written for one method may run on another. That one must admit the same callers, read
-/// the whole argument, and give a result that they can read, with every field that they know.
+/// the whole argument, and give a result that they can read, with every field that they know. A workflow stands in only
+/// for a workflow, since no transaction can call it.
 ///
 /// It is transitive, which lets a module's heir answer for it.
 pub(super) fn stands_in(method: &Method, wanted: &Method) -> bool {
@@ -114,10 +116,15 @@ pub(super) fn stands_in(method: &Method, wanted: &Method) -> bool {
     };
     let agree = |old, new, demand| compare(old, new, demand).next().is_none();
     method.kind.is_view() == wanted.kind.is_view()
+        && !becomes_workflow(wanted, method)
         && admits
         && wanted.grants.iter().all(|app| method.grants.contains(app))
         && agree(&wanted.argument_schema, &method.argument_schema, Demand::NoNarrower)
         && agree(&wanted.result_schema, &method.result_schema, Demand::NoWiderAndWhole)
+}
+
+pub(super) fn becomes_workflow(old: &Method, new: &Method) -> bool {
+    old.kind != MethodKind::Workflow && new.kind == MethodKind::Workflow
 }
 
 fn name_place(of: &ActorType, map: Option<&str>) -> String {
@@ -165,7 +172,27 @@ fn compare_state(was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
     }
 }
 
-fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<String>) {
+/// An actor that has only amounts has no stored fields, so code with a constructor takes it for absent. A rollback is not
+/// checked, so a constructor cannot be removed either.
+fn compare_constructors(old: &Program, was: &ActorType, is: &ActorType, found: &mut Vec<String>) {
+    // Format 5 did not list constructors.
+    let Some((before, after)) = was.escrow.zip(is.escrow).filter(|_| !old.is_old) else { return };
+    if before.has_constructor != after.has_constructor {
+        let change = if after.has_constructor { "gains a" } else { "loses its" };
+        found.push(format!(
+            "{} has an escrow and {change} constructor, but an actor that has only amounts does \
+             not exist for a version with one; keep it as it was, or use a new type",
+            is.name
+        ));
+    }
+}
+
+fn compare_interface(
+    active: &Program,
+    was: &ActorType,
+    is: Option<&ActorType>,
+    found: &mut Vec<String>,
+) {
     let of = &was.name;
     let Some(is) = is else {
         return found
@@ -185,12 +212,7 @@ fn compare_interface(was: &ActorType, is: Option<&ActorType>, found: &mut Vec<St
         if old.kind.is_view() != new.kind.is_view() {
             found.push(format!("{of}.{name} was a {:?}, and is now a {:?}", old.kind, new.kind));
         }
-        if !old.grants.is_empty()
-            && matches!(
-                (old.kind, new.kind),
-                (MethodKind::Transaction { .. }, MethodKind::Workflow)
-            )
-        {
+        if !old.grants.is_empty() && becomes_workflow(old, new) && active.lists_workflows() {
             let advice = "other apps' transactions could no longer call it; add the workflow under a new name";
             found.push(format!("{of}.{name} is now a workflow, so {advice}"));
         }

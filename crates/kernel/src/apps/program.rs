@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use crank_abi::{
-    Access, ActorType, Manifest, Method, REPORTS_TIME, Splitting, VERSION, split_version,
+    Access, ActorType, Manifest, Method, MethodKind, REPORTS_TIME, Splitting, VERSION,
+    split_version,
 };
 use crank_format_5::guest::VERSION as OLD_VERSION;
 use crank_sandbox::{LoadError, Module, Sandbox};
@@ -80,6 +81,13 @@ impl Program {
     #[inline]
     pub fn splitting(&self, actor_type: &str) -> Option<Splitting> {
         self.manifest.actor_type(actor_type)?.escrow
+    }
+
+    /// Whether it is known to mark its workflows. Modules from before transactions list them as updates.
+    pub fn lists_workflows(&self) -> bool {
+        let mut methods = self.manifest.types.iter().flat_map(|it| &it.methods);
+        self.reports_time
+            || methods.any(|it| !matches!(it.kind, MethodKind::Update | MethodKind::View))
     }
 
     /// Whether its code for a type uses this map.

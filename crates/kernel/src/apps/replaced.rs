@@ -6,6 +6,7 @@
 
 use crank_abi::{Caller, Envelope, Failure, Method};
 
+use super::fit::becomes_workflow;
 use super::resolve::unknown_method;
 use super::schema::{Demand, compare, takes_value};
 use super::{Apps, Program, Role, Target};
@@ -71,6 +72,7 @@ impl Apps {
             }
         };
         own.kind.is_view() == wanted.kind.is_view()
+            && !(start.is_nested() && becomes_workflow(wanted, own))
             && (program.has_escrow(to.actor_type) || !addressee.has_escrow(to.actor_type))
             && caller.is_none_or(|caller| self.check_access(caller, app, to, own).is_ok())
             && (!matches!(start.manner, Manner::Call(_))

@@ -155,6 +155,8 @@ pub(crate) struct Life(pub Lineage);
 
 impl<'a> Start<'a> {
     /// A message for the active module, which comes after no effects and from no request.
+    const NOBODY: Handle = Handle { vat: VatId(0), waiter: Waiter::Client(KeyDigest([0; 16])) };
+
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
         let (lineage, handover, written_for, origin) = Default::default();
         Self { caller, envelope, manner, handover, lineage, written_for, origin, premise: None }
@@ -162,8 +164,11 @@ impl<'a> Start<'a> {
 
     /// A call of a transaction's, as it is routed. It has no handle, but only a module whose result its caller can read may take it.
     pub fn nested(caller: Caller<'a>, envelope: Envelope<'a>, written_for: ModuleTag) -> Self {
-        let nobody = Handle { vat: VatId(0), waiter: Waiter::Client(KeyDigest([0; 16])) };
-        Self { written_for, ..Self::new(caller, envelope, Manner::Call(nobody)) }
+        Self { written_for, ..Self::new(caller, envelope, Manner::Call(Self::NOBODY)) }
+    }
+
+    pub fn is_nested(&self) -> bool {
+        matches!(self.manner, Manner::Call(handle) if handle == Self::NOBODY)
     }
 
     /// Whether one actor sends it to another, and not to a part of itself.

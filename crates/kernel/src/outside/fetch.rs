@@ -24,7 +24,7 @@ use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::encode;
 use crate::messages::message::{Handle, Waiter};
 use crate::outside::servers::Servers;
-use crate::{BatchIndex, Fault, Fetch, FetchKey};
+use crate::{BatchIndex, Fault, Fetch, FetchKey, Requester};
 
 /// The calls that have no answer yet, each with who waits for it.
 pub(crate) struct Fetches {
@@ -192,9 +192,10 @@ impl Fetches {
         while let Some(turn) = self.next_turn()
             && self.waiting.get(&turn).is_some_and(|(of, call)| self.has_room_for(*of, call))
         {
-            let (_, call) = self.leave_line(turn);
+            let (origin, call) = self.leave_line(turn);
             let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
-            let fetch = Fetch { key: self.unused(fetch.key), opened: batch, ..fetch };
+            let requester = Requester(Some(origin.account.request));
+            let fetch = Fetch { key: self.unused(fetch.key), opened: batch, requester, ..fetch };
             let call = Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter)));
             self.open(fetch, call, opened);
         }

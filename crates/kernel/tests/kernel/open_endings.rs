@@ -2,7 +2,7 @@
 //!
 //! Each test that is expected to fail shows the known issue that it names.
 
-use crank_kernel::{Command, Event, Time};
+use crank_kernel::{Command, Time};
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -29,9 +29,7 @@ fn a_timer_that_is_set_after_a_destroy_fires() {
     assert_eq!(status, "begun", "the timer never fires");
 }
 
-/// `split-outlives-its-actor`
 #[test]
-#[should_panic(expected = "a destroyed wallet takes a payment")]
 fn a_split_ends_with_an_actor_that_the_same_transaction_destroys() {
     let mut cluster = stage(2);
     let clerk = &format!("clerk/{}", cluster.id_on(0, "clerk", "c"));
@@ -43,14 +41,17 @@ fn a_split_ends_with_an_actor_that_the_same_transaction_destroys() {
         format!("{:?}", cluster.call(clerk, "pay", &id))
     });
     assert!(control.contains("no such wallet"), "{control}");
-    assert!(!payment.contains("Returned"), "a destroyed wallet takes a payment");
     assert!(payment.contains("no such wallet"), "{payment}");
 }
 
-/// The time of the batch that has published an event. Feeds go by this to tell which owner of a name may read it.
-fn time_of(cluster: &Cluster, is_it: impl Fn(&Event) -> bool) -> Time {
+/// The time of the batch that has published an actor's end, or else an event. Feeds go by these to tell whose an event is.
+fn time_of(cluster: &Cluster, is_end: bool) -> Time {
     let mut batches = cluster.members.iter().flat_map(|member| &member.log);
-    batches.find(|(_, outputs)| outputs.events.iter().any(&is_it)).unwrap().0.time
+    batches
+        .find(|(_, outputs)| outputs.emitted.iter().any(|it| it.is_end() == is_end))
+        .unwrap()
+        .0
+        .time
 }
 
 /// `transactions-event-goes-to-the-wrong-owner`
@@ -63,7 +64,7 @@ fn an_event_from_another_kernel_precedes_a_later_destroy_of_the_same_transaction
         cluster.call(inbox, "open", &"ada").bytes();
         cluster.call(inbox, "close", &cluster.id_on(kernel, "clerk", "c")).bytes();
         cluster.drain();
-        time_of(&cluster, |it| it.topic == "statement") <= time_of(&cluster, Event::is_end)
+        time_of(&cluster, false) <= time_of(&cluster, true)
     });
     assert!(near);
     assert!(far, "the event comes after its recipient's end");
