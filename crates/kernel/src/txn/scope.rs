@@ -5,7 +5,7 @@ use crank_abi::TimerId;
 use crate::Time;
 use crate::actors::ActorName;
 use crate::messages::message::Message;
-use crate::messages::txn::{Setback, Thread};
+use crate::messages::txn::{Setback, Thread, TimeReaders};
 use crate::tasks::lives::CrankLife;
 use crate::tasks::undo::Undos;
 use crate::txn::crowds::Crowd;
@@ -14,6 +14,7 @@ use crate::txn::locks::Lock;
 use crate::txn::prepared::{Served, Vats};
 use crate::txn::record::{Kernels, Record, Wait};
 use crate::txn::run_size::RunSize;
+use crate::txn::sends::Sends;
 use crate::txn::spare::Spare;
 
 /// Invariant: between cranks it holds nothing but room.
@@ -26,7 +27,7 @@ pub(crate) struct Scope {
 }
 
 /// What one run through the tape builds up.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RunState {
     /// Whether it has left anything here or in the record. Most cranks of workflows have not.
     pub is_used: bool,
@@ -71,6 +72,7 @@ pub(crate) struct RunState {
     pub outgoing: Vec<Message>,
 
     pub sums: Sums,
+    pub sends: Sends,
     /// What each handler has left of its actor's life, as it called or ended.
     pub lives: Vec<(ActorName, CrankLife)>,
     /// The calls from other kernels that have ended and still stand.
@@ -90,7 +92,7 @@ pub(crate) struct RunState {
 }
 
 /// Why a run stops and is rolled back, although no handler has failed.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) enum Interrupt {
     /// Its record has changed, and it is to run again at once.
     Again,
@@ -101,7 +103,7 @@ pub(crate) enum Interrupt {
 }
 
 /// One handler of a transaction.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Frame {
     pub role: Role,
     pub depth: u8,
@@ -175,17 +177,17 @@ impl Scope {
 }
 
 impl RunState {
+    /// Whether any handler so far has read the time, on any kernel.
+    #[inline]
+    pub fn rests_on_time(&self) -> bool {
+        self.has_read_time || self.thread.time_readers != TimeReaders::Nobody
+    }
+
     /// Numbers an ask whose answer may be pinned.
     #[inline]
     pub fn next_ask(&mut self) -> u32 {
         self.asks = self.asks.saturating_add(1);
         self.asks
-    }
-
-    /// A copy of one whose first handler has yet to run.
-    pub fn fresh_copy(&self) -> Self {
-        let frame = Frame { role: self.frame.role, ..Frame::default() };
-        Self { is_used: self.is_used, is_atomic: self.is_atomic, frame, ..Self::default() }
     }
 
     /// Forgets everything, but keeps the buffers that most transactions need.
@@ -214,6 +216,7 @@ impl RunState {
             busiest,
             outgoing,
             sums,
+            sends,
             lives,
             served,
             asked,
@@ -236,6 +239,7 @@ impl RunState {
         callers.clear();
         outgoing.clear();
         sums.clear();
+        sends.roll_back_to(0, 0);
         lives.clear();
         served.clear();
         asked.clear();
