@@ -63,6 +63,13 @@ impl Auditor<'_> {
         Ok(consistent(&self.prefixes()?)?.iter().map(|end| end.batch).collect())
     }
 
+    /// The same among the batches up to these.
+    pub(crate) fn latest_cut_by(&self, ends: &[BatchIndex]) -> Result<Vec<BatchIndex>, Finding> {
+        let mut prefixes = self.prefixes()?;
+        prefixes.iter_mut().zip(ends).for_each(|(prefix, &end)| prefix.end = end.min(prefix.end));
+        Ok(consistent(&prefixes)?.iter().map(|end| end.batch).collect())
+    }
+
     /// A consistent cut through one kernel's batch, with the other kernels as near to its time as they can be.
     pub(crate) fn cut_through(
         &self,

@@ -63,7 +63,17 @@ impl Kernel {
         self.handler_log().next_moment(time.0)
     }
 
-    /// Ends that.
+    /// How far it has come in numbering tasks, timers and incidents, and the timers of branches.
+    pub fn last_numbers(&self) -> [u64; 2] {
+        [self.state.head.number, self.state.head.branch_timers.count()]
+    }
+
+    /// By how much one batch can age the keys.
+    pub fn key_step_ms(&self) -> u64 {
+        self.state.keys.step_ms()
+    }
+
+    /// Has it keep no handler log any more.
     pub fn drop_handler_log(&mut self) {
         self.state.handler_log = None;
     }

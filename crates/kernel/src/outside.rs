@@ -4,3 +4,4 @@ pub mod feed;
 pub mod fetch;
 pub mod restores;
 mod servers;
+pub mod turns;

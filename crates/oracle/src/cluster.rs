@@ -45,6 +45,8 @@ pub(crate) struct Cluster<'a> {
 
 struct Member {
     kernel: Kernel,
+    /// Its batches since its actors were opened.
+    log: Vec<Batch>,
     /// The same as a replica that had just restarted would have it.
     twin: Option<Kernel>,
     /// Each input with the time from which a batch may take it.
@@ -94,6 +96,7 @@ impl<'a> Cluster<'a> {
             } else {
                 0
             },
+            log: Vec::new(),
             twin: None,
             down_until: 0,
             last_dead_letter: 0,
@@ -119,6 +122,18 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn play(mut self, story: &Story) -> Result<(), Violation> {
+        self.run_to_rest(story)?;
+        let kernels = Vec::from_iter(self.members.iter().map(|it| &it.kernel));
+        self.recorder.judge(&kernels, 2 * self.now)
+    }
+
+    /// Plays a story, and gives each kernel's batches.
+    pub fn logs(mut self, story: &Story) -> Result<Vec<Vec<Batch>>, Violation> {
+        self.run_to_rest(story)?;
+        Ok(self.members.into_iter().map(|it| it.log).collect())
+    }
+
+    fn run_to_rest(&mut self, story: &Story) -> Result<(), Violation> {
         let mut actions = story.actions.iter().peekable();
         loop {
             while let Some((_, action)) = actions.next_if(|action| action.0 <= self.now) {
@@ -143,8 +158,7 @@ impl<'a> Cluster<'a> {
             }
             self.step(story)?;
         }
-        let kernels = Vec::from_iter(self.members.iter().map(|it| &it.kernel));
-        self.recorder.judge(&kernels, 2 * self.now)
+        Ok(())
     }
 
     /// In the history, clients act at even times, and batches run at the odd ones between.
@@ -250,6 +264,7 @@ impl<'a> Cluster<'a> {
             self.check_twin(index, &batch, &outputs)?;
         }
 
+        self.members[index].log.push(batch);
         outputs.packets.into_iter().for_each(|packet| self.network.send(packet, now));
         resends.extend(self.overdue(index));
         for (to, after) in resends {

@@ -1,12 +1,9 @@
 //! The latest consistent cut.
 
-use crank_kernel::{BatchIndex, KernelId, RequestId, Time};
+use crank_kernel::{BatchIndex, KernelId, Moment, Time};
 
 use crate::first_run::{FirstRun, Heard, Ran};
 use crate::{ClientRecord, Error};
-
-/// How far the cut steps back for one request.
-const STEP_MS_MAX: u64 = 1000;
 
 /// About as many as a busy kernel makes in a day.
 const LOST_BATCHES_MAX: u64 = 1 << 24;
@@ -32,7 +29,7 @@ pub struct Ends {
 
 impl Cut {
     /// The last batch of each kernel, such that none has taken in a packet from beyond another's.
-    pub fn latest(runs: Vec<FirstRun>) -> Self {
+    pub fn latest(runs: Vec<FirstRun>, by: impl Fn(KernelId) -> BatchIndex) -> Self {
         let mut ends = Vec::from_iter(runs.iter().map(|run| {
             let committed = run.after(run.floor).iter().rfind(|ran| ran.is_committed);
             let certain = committed.map_or(run.floor, |ran| ran.index);
@@ -55,6 +52,9 @@ impl Cut {
             } else if run.is_whole && ends.known == run.end() {
                 ends.certain = ends.published;
             }
+            if by(run.id) < ends.cut {
+                ends.cut = run.outside_recoveries(by(run.id).max(run.floor));
+            }
         }
         let mut cut = Self { runs, ends };
         cut.make_consistent();
@@ -64,10 +64,13 @@ impl Cut {
     /// Takes note that a client has had an answer from a batch, whose number must then not be used again.
     pub fn hear_of(&mut self, ClientRecord { id, batch, .. }: &ClientRecord) -> Result<(), Error> {
         let kernel = id.kernel.0 as usize;
-        let ends = self.ends.get_mut(kernel).ok_or(Error::Record(*id, "it has no such kernel"))?;
+        let ends = self
+            .ends
+            .get_mut(kernel)
+            .ok_or_else(|| Error::Record(*id, "this cluster has no such kernel".into()))?;
         let run = &self.runs[kernel];
         if batch.0 > run.end().0 + LOST_BATCHES_MAX || run.is_whole && *batch > ends.known {
-            return Err(Error::Record(*id, "its kernel has never reached that batch"));
+            return Err(Error::Record(*id, "its kernel has never reached that batch".into()));
         }
         ends.known = ends.known.max(*batch);
         Ok(())
@@ -76,22 +79,6 @@ impl Cut {
     /// The time of the last batch that survives.
     pub fn time(&self) -> Time {
         self.runs.iter().map(|run| run.time).max().unwrap_or_default()
-    }
-
-    /// Moves back to before some requests were admitted, which must be after the floors.
-    pub fn step_back(&mut self, requests: &[RequestId]) {
-        for request in requests {
-            let cut = &mut self.ends[request.kernel.0 as usize].cut;
-            *cut = BatchIndex(request.batch.0 - 1).min(*cut);
-        }
-        self.make_consistent();
-    }
-
-    /// Whether a request was admitted after the floor, and so shortly before the cut that little more is redone with it.
-    pub fn is_just_after(&self, request: RequestId) -> bool {
-        let (run, cut) = (&self.runs[request.kernel.0 as usize], self.ends(request.kernel).cut);
-        request.batch > run.floor
-            && run.time_of(cut).0 <= run.time_of(request.batch).0 + STEP_MS_MAX
     }
 
     fn make_consistent(&mut self) {
@@ -105,7 +92,7 @@ impl Cut {
             let earlier = runs.iter().zip(&*ends).map(|(run, ends)| {
                 let first =
                     run.through(ends.cut).iter().find(|ran| ran.heard.iter().any(is_from_beyond));
-                first.map(|ran| BatchIndex(ran.index.0 - 1))
+                first.map(|ran| run.outside_recoveries(BatchIndex(ran.index.0 - 1)))
             });
             let earlier = Vec::from_iter(earlier);
             if earlier.iter().all(Option::is_none) {
@@ -131,6 +118,19 @@ impl Cut {
     /// Those of all kernels.
     pub fn all_beyond(&self) -> impl Iterator<Item = &Ran> {
         self.runs.iter().flat_map(|run| self.beyond(run.id))
+    }
+
+    /// Whether all was logged that is known to have run beyond the cut, or for a transaction that was decided there.
+    pub fn has_every_run(&self) -> bool {
+        let mut parts = self.all_beyond().flat_map(|ran| &ran.log.decisions);
+        self.ends.iter().all(|it| it.known == it.published)
+            && parts.all(|it| it.voted != Moment::default())
+    }
+
+    /// When a kernel's lost batches began to run, if it may have lost any.
+    pub fn lost_from(&self, kernel: KernelId) -> Option<Moment> {
+        let run = self.runs.get(kernel.0 as usize)?;
+        self.may_have_lost(kernel).then(|| run.moment_after(self.ends(kernel).published))
     }
 
     /// Whether some of a kernel's committed batches may be lost.

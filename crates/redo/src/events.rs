@@ -10,7 +10,7 @@ use crank_kernel::{
     RecordedEvent, RecoveryInput, Time,
 };
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::cut::Cut;
@@ -66,7 +66,8 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
         let kernel = KernelId(kernel as u32);
         let echoed =
             cut.beyond(kernel).iter().filter(move |it| it.index <= cut.ends(kernel).certain);
-        let old = echoed.flat_map(|ran| ran.events.iter().map(|event| (Some(ran.index), event)));
+        let old = echoed.flat_map(|ran| ran.events.iter().map(|event| (ran.index, event)));
+        let old = standing(old.collect()).into_iter().map(|(batch, event)| (Some(batch), event));
         old.chain(muted.iter().map(|event| (None, event))).enumerate().map(
             move |(place, (batch, event))| {
                 let (content, request) =
@@ -95,6 +96,26 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
         corrections[kernel.0 as usize].push(correction(batch, event));
     }
     corrections
+}
+
+/// Some old events, less those that an earlier recovery has taken back among them, and less its retractions.
+fn standing(
+    mut events: Vec<(BatchIndex, EncodedEvent<'_>)>,
+) -> Vec<(BatchIndex, EncodedEvent<'_>)> {
+    let is_retraction = |it: &EncodedEvent<'_>| {
+        it.origin().0 == Event::NO_CRANK && it.decode().topic.starts_with(RETRACTED)
+    };
+    let mut retracted = FxHashMap::<_, usize>::default();
+    for (_, event) in events.extract_if(.., |it| is_retraction(&it.1)) {
+        *retracted.entry(xxh3_128(event.bytes())).or_default() += 1;
+    }
+    if !retracted.is_empty() {
+        events.retain(|&(batch, event)| {
+            let count = retracted.get_mut(&xxh3_128(&retraction(batch, event.decode())));
+            count.filter(|it| **it > 0).map(|it| *it -= 1).is_none()
+        });
+    }
+    events
 }
 
 /// A kernel's last batches may be a deposed leader's, so a reader who has passed them is told to take back whatever it has had there.

@@ -1,17 +1,16 @@
 //! What a kernel's surviving batches did the first time.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Era, EventLog, Fetch, FirstValues, Hash, Input, KernelId, KeyDigest, Mark,
-    Moment, Notice, RequestId, RequestTag, SeenCall, Time,
+    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, KernelId, LogEntries, Mark, Moment,
+    Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time, Version,
 };
 
 use crate::footprints::Observed;
 use crate::progress::Progress;
-use crate::script::Milestone;
+use crate::script::Repairs;
 use crate::{ClientRecord, Error, Survivors};
 
 /// One kernel's batches after its floor.
@@ -30,6 +29,10 @@ pub struct FirstRun {
     pub is_whole: bool,
     /// The requests that have not ended after the last of them.
     pub open: Vec<RequestId>,
+    /// The modules that it has then, and the numbers that it has given out.
+    pub versions: Vec<Version>,
+    pub last_numbers: [u64; 2],
+    floor_moment: Moment,
     batches: Vec<Ran>,
 }
 
@@ -44,15 +47,16 @@ pub struct Ran {
     pub time: Time,
     pub heard: Vec<Heard>,
     pub notices: Vec<Notice>,
-    /// The requests that have answered and dropped their changes.
-    pub rolled_back: Vec<KeyDigest>,
-    pub fetches: Vec<Fetch>,
     pub events: EventLog,
+    /// Its runs and amounts have gone into `observed`.
+    pub log: LogEntries,
     pub observed: Observed,
-    pub values: Vec<(RequestTag, FirstValues)>,
-    /// All that it has logged lies between these.
-    pub moments: Range<Moment>,
-    pub milestones: Vec<(RequestTag, Milestone)>,
+    /// Before and after all that it has logged.
+    pub moments: (Moment, Moment),
+    /// How far the incidents that its commands name had been repaired before it.
+    pub repairs: Vec<Repairs>,
+    /// Whether an earlier recovery has written it, and the next too.
+    is_amid_recovery: bool,
 }
 
 /// Where a packet came from.
@@ -68,11 +72,22 @@ impl FirstRun {
     pub fn of(survivors: &dyn Survivors, id: KernelId, progress: &Progress) -> Result<Self, Error> {
         let mut kernel = survivors.at_floor(id)?;
         let (start, mut batches) = (kernel.mark(), Vec::new());
-        kernel.handler_log();
+        let (floor_moment, mut is_amid_recovery) = (kernel.moment(Time::default()), false);
         for surviving in survivors.tail(id) {
             let index = kernel.batch().next();
             let fault = |fault| Error::Fault(id, index, fault);
             let batch = Batch::decode(&surviving.batch).map_err(fault)?;
+            let incidents = batch.inputs.iter().filter_map(|input| match input.command() {
+                Some(&Command::Resolve { incident, .. }) => Some(Repairs::of(&kernel, incident)),
+                _ => None,
+            });
+            let repairs = incidents.collect::<Result<_, _>>().map_err(fault)?;
+            for input in &batch.inputs {
+                if let Input::Recovery(input) = input {
+                    is_amid_recovery =
+                        !matches!(**input, RecoveryInput::End { .. } | RecoveryInput::Publish(_));
+                }
+            }
             let start = kernel.moment(batch.time);
             let outputs = kernel.run(&batch).map_err(fault)?;
             if surviving.hash.is_some_and(|recorded| recorded != outputs.hash) {
@@ -82,10 +97,9 @@ impl FirstRun {
                 Input::Packet(it) => Some(Heard { from: it.from, batch: it.batch, hash: it.hash }),
                 _ => None,
             });
-            let (time, moments) = (kernel.mark().time, start..kernel.moment(batch.time));
-            let (log, mut observed) = (kernel.handler_log(), Observed::default());
-            let milestones = Milestone::all_in(log, time);
-            observed.add(log);
+            let (time, moments) = (kernel.mark().time, (start, kernel.moment(batch.time)));
+            let (mut log, mut observed) = (kernel.handler_log().take(), Observed::default());
+            observed.take_from(&mut log);
             batches.push(Ran {
                 index,
                 bytes: surviving.batch.clone(),
@@ -94,15 +108,13 @@ impl FirstRun {
                 time,
                 heard: heard.collect(),
                 notices: outputs.notices,
-                rolled_back: outputs.rolled_back,
-                fetches: outputs.fetches,
                 events: outputs.emitted,
+                log,
                 observed,
-                values: log.values.clone(),
                 moments,
-                milestones,
+                repairs,
+                is_amid_recovery,
             });
-            log.clear();
             progress.advance(1);
         }
         let (end, era) = (kernel.mark(), kernel.pressure().era);
@@ -111,12 +123,27 @@ impl FirstRun {
             survivors.records().iter().filter(|it| it.id.kernel == id)
         {
             if kernel.locate(&request.actor()).is_some_and(|(_, home)| home != id) {
-                return Err(Error::Record(*own, "its actor lives on another kernel"));
+                return Err(Error::Record(*own, "its actor lives on another kernel".into()));
             }
         }
         let (is_whole, open) = (survivors.is_whole(id), kernel.open_requests());
         let Mark { time, hash, .. } = end;
-        Ok(Self { id, floor, era, feed_era, floor_time, time, hash, is_whole, open, batches })
+        let (versions, last_numbers) = (kernel.versions(), kernel.last_numbers());
+        Ok(Self {
+            id,
+            floor,
+            era,
+            feed_era,
+            floor_time,
+            time,
+            hash,
+            is_whole,
+            open,
+            versions,
+            last_numbers,
+            floor_moment,
+            batches,
+        })
     }
 
     /// Runs the batches again, as far as these requests have any part in them, and describes their calls.
@@ -132,9 +159,7 @@ impl FirstRun {
         for ran in &self.batches[..=last] {
             let outputs = Batch::decode(&ran.bytes).and_then(|batch| kernel.run(&batch));
             outputs.map_err(|fault| Error::Fault(self.id, ran.index, fault))?;
-            let log = kernel.handler_log();
-            calls.extend(log.calls.drain(..).map(|call| (ran.time, call)));
-            log.clear();
+            calls.extend(kernel.handler_log().take().calls.into_iter().map(|it| (ran.time, it)));
         }
         Ok(calls)
     }
@@ -163,6 +188,17 @@ impl FirstRun {
     /// The time of a batch that is not before the floor.
     pub fn time_of(&self, index: BatchIndex) -> Time {
         self.get(index).map_or(self.floor_time, |ran| ran.time)
+    }
+
+    /// The same by its logical clock.
+    pub fn moment_after(&self, index: BatchIndex) -> Moment {
+        self.get(index).map_or(self.floor_moment, |ran| ran.moments.1)
+    }
+
+    /// The last batch up to one that is not amid an earlier recovery. Its echoes, its redo and its corrections make sense only together.
+    pub fn outside_recoveries(&self, index: BatchIndex) -> BatchIndex {
+        let last = self.through(index).iter().rfind(|ran| !ran.is_amid_recovery);
+        last.map_or(self.floor, |ran| ran.index)
     }
 
     /// Any batch that survives, even one before the floor.

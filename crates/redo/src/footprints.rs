@@ -1,56 +1,49 @@
-//! Which requests may be redone side by side.
+//! Which steps may be redone side by side.
 //!
-//! Two requests *conflict* if they, or anything that they cause, use one actor, and either changes it. Those must keep their order.
+//! Two steps *conflict* if they are of one request, or if they use one actor and either changes it. Those must keep their order.
 //!
 //! Changes of amounts add up to the same in any order, so they count only at a *scarce* account: one actor's amount of one asset,
 //! of which some change was refused. There a transaction's debit waits for [the credits that it needs](crate::waves). Whoever does
 //! more than one plain debit or credit there, such as to hold an amount for a while, conflicts with all others.
 //!
-//! The first run gives each request's footprint, but for what it did in lost batches. A pass may find more. If it then turns out to
-//! have run two requests that conflict out of their order, it is made again.
+//! The first run gives each step's footprint, but for what was done in lost batches. A pass finds that. If it then turns out to
+//! have run two steps that conflict out of their order, it is made again. What cannot be put down to one step of the script,
+//! such as a lost step's work or a workflow's hold, counts for all steps of its request.
 
-use crank_kernel::{AmountChange, HandlerLog, HandlerRun, RequestTag, Time, Uses};
+use crank_kernel::{AmountChange, HandlerRun, LogEntries, RequestTag, Uses};
 use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
-use crate::by_request::ByRequest;
-use crate::waves::{self, Claim, Mode};
+use crate::by_key::ByKey;
+use crate::script::Script;
+use crate::waves::{self, Claim, Mode, Unit};
 
 /// What some batches' handlers have done.
 #[derive(Default)]
 pub struct Observed {
-    accesses: Vec<(RequestTag, Access)>,
-    /// The runs that are not part of a client's transaction, in order.
-    pub other_runs: Vec<HandlerRun>,
-    wakes: Vec<(RequestTag, Wake)>,
+    /// Each with its [owner](HandlerRun::owner) and its request.
+    accesses: Vec<((u64, RequestTag), Access)>,
+    /// The name of each transaction on several kernels, and that of its step.
+    pub transactions: Vec<(u64, u64)>,
 }
 
-/// All that one request has done with one actor, or with one account.
+/// All that one step has done with one actor, or with one account.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Access {
     /// A hash of its name.
     target: u64,
     uses: Uses,
-    is_clients_root: bool,
     debits: bool,
     credits: bool,
     /// The name and the amount of its change of an account. If it makes several, it is exclusive.
     change: (u32, i64),
 }
 
-/// When a request's first timer or sleep is due.
-#[derive(Clone, Copy)]
-pub struct Wake {
-    pub at: Time,
-    pub is_sleep: bool,
-}
-
-/// All that each request is known to use.
+/// All that each step is known to use.
 #[derive(Default)]
 pub struct Footprints {
-    /// One for each request and target. Of transactions' accounts it has only the scarce ones.
-    accesses: ByRequest<Access>,
-    wakes: FxHashMap<RequestTag, Wake>,
+    /// One for each target, by a step's name or a request's tag. Of transactions' accounts it has only the scarce ones.
+    accesses: ByKey<Access>,
     scarce: FxHashSet<u64>,
     /// The scarce accounts that have refused a credit.
     full: FxHashSet<u64>,
@@ -76,37 +69,35 @@ pub enum Among {
 }
 
 impl Observed {
-    /// Adds what is in a kernel's log.
-    pub fn add(&mut self, log: &HandlerLog) {
+    /// Takes the runs and the amounts out of a kernel's log.
+    pub fn take_from(&mut self, log: &mut LogEntries) {
         let mut accesses = Vec::with_capacity(log.runs.len() + log.amounts.len());
-        for &run in &log.runs {
-            let HandlerRun { request, actor: target, uses, .. } = run;
-            let is_clients_root = run.answers_client && run.is_in_clients_transaction;
-            accesses.push((request, Access { target, uses, is_clients_root, ..Access::default() }));
-            self.wakes.extend(run.wakes_at.map(|at| (request, Wake { at, is_sleep: run.sleeps })));
-            self.other_runs.extend((!run.is_in_clients_transaction).then_some(run));
+        for HandlerRun { request, owner, actor: target, uses } in std::mem::take(&mut log.runs) {
+            accesses.push(((owner, request), Access { target, uses, ..Access::default() }));
         }
-        for &AmountChange { request, account, amount, name, is_final, is_refused } in &log.amounts {
+        for it in std::mem::take(&mut log.amounts) {
+            let AmountChange { request, account: target, amount, is_final, is_refused, .. } = it;
             let uses = Uses { is_exclusive: !is_final, is_refused, ..Uses::default() };
-            let (debits, credits, change) = (amount < 0, amount >= 0, (name, amount));
-            let access =
-                Access { target: account, uses, debits, credits, change, is_clients_root: false };
-            accesses.push((request, access));
+            let (debits, credits, change) = (amount < 0, amount >= 0, (it.name as u32, amount));
+            let owner = if is_final { it.owner } else { request.to_u64() };
+            accesses.push(((owner, request), Access { target, uses, debits, credits, change }));
         }
-        accesses.sort_unstable_by_key(|(request, it)| (u64::from_ne_bytes(request.0), it.target));
+        accesses.sort_unstable_by_key(|((owner, _), it)| (*owner, it.target));
         accesses.dedup_by(|next, kept| next.0 == kept.0 && kept.1.merge(&next.1));
         self.accesses.extend(accesses);
+        let steps = log.steps.iter();
+        self.transactions.extend(steps.filter_map(|it| Some((it.transaction?, it.head.name))));
     }
 
     /// Each at least once.
     pub fn requests(&self) -> impl Iterator<Item = RequestTag> {
-        self.accesses.iter().filter(|it| !it.1.is_account()).map(|it| it.0)
+        self.accesses.iter().filter(|it| !it.1.is_account()).map(|it| it.0.1)
     }
 }
 
 impl Footprints {
-    /// A transaction that has `failed` its trial does not do what the first run did, so its refusals and roll-backs say nothing of it.
-    pub fn learn(&mut self, observed: &[&Observed], failed: &FxHashSet<RequestTag>) {
+    /// A step that has `failed` its trial does not do what the first run did, so its refusals and roll-backs say nothing of it.
+    pub fn learn(&mut self, observed: &[&Observed], script: &Script, failed: &FxHashSet<u64>) {
         let all = || observed.par_iter().flat_map(|it| &it.accesses);
         let refused = all().map(|it| it.1).filter(|it| it.is_account() && it.uses.is_refused);
         for access in refused.collect::<Vec<_>>() {
@@ -119,14 +110,17 @@ impl Footprints {
                 || self.caution > Caution::NotAtAll
                 || self.scarce.contains(&it.target)
         };
-        let own = |(request, mut access): (RequestTag, Access)| {
-            if failed.contains(&request) {
+        let steps =
+            ByKey::new(observed.par_iter().flat_map(|it| &it.transactions).copied().collect());
+        let own = |((owner, request), mut access): ((u64, RequestTag), Access)| {
+            let step = steps.last(owner).copied().unwrap_or(owner);
+            if failed.contains(&step) {
                 (access.uses.is_refused, access.uses.drops_changes) = (false, false);
             }
-            (request, access)
+            (script.place_of(step).map_or(request.to_u64(), |_| step), access)
         };
-        let is_news = |(request, access): &(RequestTag, Access)| {
-            !self.of(*request).any(|known| {
+        let is_news = |(key, access): &(u64, Access)| {
+            !self.of(*key).any(|known| {
                 let mut merged = known;
                 merged.merge(access) && merged == known
             })
@@ -136,11 +130,7 @@ impl Footprints {
         if !news.is_empty() {
             let mut accesses = std::mem::take(&mut self.accesses).into_all();
             accesses.par_extend(news);
-            self.accesses = ByRequest::merging(accesses, Access::merge);
-        }
-        for &(request, wake) in observed.iter().flat_map(|it| &it.wakes) {
-            let known = self.wakes.entry(request).or_insert(wake);
-            *known = Wake { at: known.at.min(wake.at), is_sleep: known.is_sleep || wake.is_sleep };
+            self.accesses = ByKey::merging(accesses, Access::merge);
         }
     }
 
@@ -149,65 +139,48 @@ impl Footprints {
         self.caution = caution;
     }
 
-    pub fn wake_of(&self, request: RequestTag) -> Option<Wake> {
-        self.wakes.get(&request).copied()
+    pub fn actors_of(&self, step: Unit) -> impl Iterator<Item = u64> {
+        let all = self.of(step.name).chain(self.of(step.request));
+        all.filter(|it| !it.is_account()).map(|it| it.target)
     }
 
-    /// Whether a request has begun a transaction, which has no effect until it is decided.
-    pub fn is_transaction(&self, request: RequestTag) -> bool {
-        self.of(request).any(|it| it.is_clients_root)
-    }
-
-    pub fn actors_of(&self, request: RequestTag) -> impl Iterator<Item = u64> {
-        self.of(request).filter(|it| !it.is_account()).map(|it| it.target)
-    }
-
-    /// The accounts from which a workflow has asked to take something.
-    pub fn debits_of(&self, request: RequestTag) -> impl Iterator<Item = u64> {
-        self.of(request).filter(|it| it.debits).map(|it| it.target)
-    }
-
-    pub fn changes_amounts(&self, request: RequestTag) -> bool {
-        self.of(request).any(|it| it.uses.changes_amounts)
-    }
-
-    pub fn was_refused(&self, request: RequestTag) -> bool {
-        self.of(request).any(|it| it.uses.is_refused)
-    }
-
-    /// For requests in their order, the first wave in which each can run. One that does not run is given as nothing.
-    pub fn waves(&self, requests: &[Option<RequestTag>]) -> Vec<u32> {
-        let mut waves = Vec::with_capacity(requests.len());
-        self.place(requests, Among::ActorsAndAmounts, |first_free| {
+    /// For steps in their order, the first wave in which each can run. One that does not run is given as nothing.
+    pub fn waves(&self, steps: &[Option<Unit>]) -> Vec<u32> {
+        let mut waves = Vec::with_capacity(steps.len());
+        self.place(steps, Among::ActorsAndAmounts, |first_free| {
             waves.push(first_free);
             first_free
         });
         waves
     }
 
-    /// Whether these waves keep every two requests that conflict in their order.
-    pub fn allows(&self, requests: &[Option<RequestTag>], waves: &[u32], among: Among) -> bool {
+    /// Whether these waves keep every two steps that conflict in their order.
+    pub fn allows(&self, steps: &[Option<Unit>], waves: &[u32], among: Among) -> bool {
         let (mut waves, mut is_allowed) = (waves.iter().copied(), true);
-        self.place(requests, among, |first_free| {
-            let wave = waves.next().expect("each request has one");
+        self.place(steps, among, |first_free| {
+            let wave = waves.next().expect("each step has one");
             is_allowed &= wave >= first_free;
             wave
         });
         is_allowed
     }
 
-    fn place(&self, requests: &[Option<RequestTag>], among: Among, choose: impl FnMut(u32) -> u32) {
-        let claims = |(place, request): (usize, &Option<RequestTag>)| {
-            let own = request.map(|it| self.modes(it, among)).into_iter().flatten();
-            own.map(move |(target, mode)| Claim { place, target, mode })
+    fn place(&self, steps: &[Option<Unit>], among: Among, choose: impl FnMut(u32) -> u32) {
+        let claims = |(place, step): (usize, &Option<Unit>)| {
+            (*step).into_iter().flat_map(move |Unit { name, request, chain }| {
+                let keys = [request].into_iter().chain((name != request).then_some(name));
+                let modes = keys.flat_map(move |key| self.modes(key, among));
+                let modes = modes.chain([(request, Mode::Exclusive)]);
+                modes.map(move |(target, mode)| Claim { place, chain, target, mode })
+            })
         };
         let claims: Vec<_> =
-            requests.par_iter().enumerate().with_min_len(256).flat_map_iter(claims).collect();
-        waves::assign(requests.len(), &claims, choose);
+            steps.par_iter().enumerate().with_min_len(256).flat_map_iter(claims).collect();
+        waves::assign(steps.len(), &claims, choose);
     }
 
-    fn modes(&self, request: RequestTag, among: Among) -> impl Iterator<Item = (u64, Mode)> {
-        let accesses = self.accesses.of(request).iter().map(|it| it.1);
+    fn modes(&self, key: u64, among: Among) -> impl Iterator<Item = (u64, Mode)> {
+        let accesses = self.accesses.of(key).iter().map(|it| it.1);
         let drops_changes = accesses.clone().any(|it| it.uses.drops_changes);
         let has_amounts = among == Among::ActorsAndAmounts;
         accesses.filter_map(move |access| {
@@ -228,8 +201,8 @@ impl Footprints {
         })
     }
 
-    fn of(&self, request: RequestTag) -> impl Iterator<Item = Access> {
-        self.accesses.of(request).iter().map(|it| it.1)
+    fn of(&self, key: u64) -> impl Iterator<Item = Access> {
+        self.accesses.of(key).iter().map(|it| it.1)
     }
 }
 
@@ -243,7 +216,6 @@ impl Access {
         if self.target == other.target {
             self.uses = self.uses.and(other.uses);
             self.uses.is_exclusive |= self.change != other.change;
-            self.is_clients_root |= other.is_clients_root;
             (self.debits, self.credits) =
                 (self.debits | other.debits, self.credits | other.credits);
         }

@@ -3,27 +3,30 @@
 //! A kernel that has lost its last batches leaves its peers remembering a past that it does not have. Nothing here guesses
 //! at that past. Instead:
 //!
-//! 1. Each kernel's surviving batches are run, to learn what they answered (`first_run.rs`).
+//! 1. Each kernel's surviving batches are run, to learn what each of their steps did (`first_run.rs`).
 //! 2. All kernels step back to the latest consistent cut (`cut.rs`). If nothing that a peer has heard was lost, none moves.
-//! 3. The requests and commands beyond the cut are listed in the order in which they were decided (`script.rs`).
-//! 4. All kernels run that list side by side (`stage.rs`). Requests that conflict keep their order (`footprints.rs`).
-//! 5. Feeds keep the events that they had, and are told how the redo differs (`events.rs`).
+//! 3. The steps and commands beyond the cut are listed in the order of their moments (`script.rs`).
+//! 4. All kernels run that list side by side (`stage.rs`). Steps that conflict keep their order (`footprints.rs`).
+//! 5. Each request is compared with all that it first did (`comparison.rs`).
+//! 6. Feeds keep the events that they had, and are told how the redo differs (`events.rs`).
 //!
-//! **A request that is redone gives its first answer, or has no effect.** A transaction that is now refused leaves nothing, so it is
-//! tried again after the others. If any request takes effect with another answer, the redo starts again with that request at the end
-//! of the list. One that never gives its answer is revoked. So the result is an ordinary history, in which every request is whole.
+//! **A request that is redone has the same dealings with others as at first, or has no effect.** A transaction that would differ
+//! leaves nothing, so it is tried again after the others. Any other request that differs is struck, and the redo starts again
+//! without it (`amendments.rs`). So the result is an ordinary history, in which every request is whole.
 //!
 //! This crate does no I/O. The same survivors always give the same result.
 
+mod amendments;
 mod answers;
-mod by_request;
+mod by_key;
+mod comparison;
 mod cut;
 mod events;
+mod finder;
 mod first_run;
 mod footprints;
 mod progress;
 mod records;
-mod rejections;
 mod releases;
 mod report;
 mod script;
@@ -34,24 +37,26 @@ use bytes::Bytes;
 use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, RequestId};
 use rayon::prelude::*;
 
+use self::amendments::Amendments;
+use self::comparison::Comparison;
+pub use self::comparison::Difference;
 use self::cut::Cut;
 use self::first_run::FirstRun;
 use self::footprints::{Caution, Footprints};
 pub use self::progress::Progress;
 pub use self::records::ClientRecord;
 pub use self::releases::Releases;
-pub use self::report::{Changed, DroppedCall, DroppedCommand, KernelEnd, LostRequest, Report};
+pub use self::report::{
+    Changed, Differing, DroppedCommand, KernelEnd, LostRequest, OutsideCall, Report,
+};
 use self::script::Script;
 use self::stage::Stage;
 
-/// How many requests may run side by side.
+/// How many steps may run side by side.
 const WINDOW_STEPS_MAX: usize = 16_384;
 
-/// After so many passes that have broken the order, all amounts count as scarce. After twice as many, requests run one at a time.
+/// After so many passes that have broken the order, all amounts count as scarce. After twice as many, steps run one at a time.
 const DISORDERLY_PASSES_MAX: usize = 4;
-
-/// How often the cut moves back for workflows that were under way there.
-const STEPS_BACK_MAX: usize = 8;
 
 /// What survives of all kernels. Each is given from its *floor* on, and the floors are a consistent cut of true history.
 pub trait Survivors: Sync {
@@ -70,6 +75,11 @@ pub trait Survivors: Sync {
     /// What clients have kept. Those whose requests survive are ignored.
     fn records(&self) -> &[ClientRecord] {
         &[]
+    }
+
+    /// A batch beyond which a kernel's cut must not lie. A test forces the cut back with this, to compare a redo with a whole history.
+    fn cut_by(&self, _: KernelId) -> BatchIndex {
+        BatchIndex(u64::MAX)
     }
 
     /// One of its batches up to the floor.
@@ -112,8 +122,8 @@ pub enum Error {
     )]
     Diverged(KernelId, BatchIndex),
     /// A client's record cannot be true.
-    #[error("the record of request {0} is not of this cluster: {1}")]
-    Record(RequestId, &'static str),
+    #[error("the record of request {0} cannot be used: {1}")]
+    Record(RequestId, String),
 }
 
 /// Cuts and redoes.
@@ -121,58 +131,50 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     let ids = Vec::from_iter((0..survivors.kernels()).map(KernelId));
     progress.begin(0, ids.iter().map(|&id| survivors.tail(id).len()).sum());
     let runs = ids.into_par_iter().with_max_len(1).map(|id| FirstRun::of(survivors, id, progress));
-    let mut cut = Cut::latest(runs.collect::<Result<_, _>>()?);
+    let mut cut = Cut::latest(runs.collect::<Result<_, _>>()?, |it| survivors.cut_by(it));
     survivors.records().iter().try_for_each(|record| cut.hear_of(record))?;
-    let (mut script, mut footprints) = read(survivors, &cut)?;
+    let script = Script::of(survivors, &cut)?;
+    let (comparison, mut footprints) = (Comparison::new(&cut, &script), Footprints::default());
+    // A part may have voted before the cut.
+    let batches = cut.runs().iter().flat_map(|run| run.after(run.floor));
+    let first_runs = Vec::from_iter(batches.map(|it| &it.observed));
+    footprints.learn(&first_runs, &script, &Default::default());
 
-    let (mut window_max, mut disorderly, mut steps_back) = (WINDOW_STEPS_MAX, 0, 0);
-    let (stage, pass) = loop {
-        progress.begin(progress.passes() + 1, script.steps.len());
-        let mut stage = Stage::at_cut(survivors, &cut, &script)?;
-        let pass = stage.perform(&script, (&footprints, window_max), progress)?;
-        footprints.learn(&pass.observed(), pass.failed_trials());
-        // Work that is under way cannot be made to wait for its turn, unless the cut lies before it.
-        let mut spoiled = script.spoiled_by_cut(&pass, &footprints);
-        spoiled.retain(|&request| cut.is_just_after(request));
-        if !spoiled.is_empty() && steps_back < STEPS_BACK_MAX {
-            steps_back += 1;
-            cut.step_back(&spoiled);
-            (script, footprints) = read(survivors, &cut)?;
-        } else if !pass.has_kept_order(&footprints) {
+    let (mut amendments, mut window_max, mut disorderly) =
+        (Amendments::default(), WINDOW_STEPS_MAX, 0);
+    let (stage, pass, differences) = loop {
+        progress.begin(progress.passes() + 1, script.entries.len());
+        let mut stage = Stage::at_cut(survivors, &cut, &script, &amendments)?;
+        let pass = stage.perform((&footprints, window_max), progress)?;
+        footprints.learn(&pass.observed(), &script, pass.failed_trials());
+        let differences = comparison.with(&pass);
+        // With no run lost and none changed, the waves have known of every conflict that matters.
+        let is_exact =
+            cut.has_every_run() && differences.is_empty() && pass.failed_trials().is_empty();
+        if !is_exact && !pass.has_kept_order(&footprints) {
             disorderly += 1;
             match disorderly / DISORDERLY_PASSES_MAX {
                 0 => footprints.set_caution(Caution::Debits),
                 1 => footprints.set_caution(Caution::AllChanges),
                 _ => window_max = 1,
             }
-            footprints.learn(&pass.observed(), pass.failed_trials());
-        } else {
-            let rehearse = |script: &Script, rehearsal| {
-                progress.begin(progress.passes() + 1, script.steps.len());
-                Stage::at_cut(survivors, &cut, script)?.rehearse(
-                    script,
-                    &footprints,
-                    progress,
-                    rehearsal,
-                )
-            };
-            if !script.amend((survivors, &cut), &pass, &rehearse)? {
-                break (stage, pass);
+            footprints.learn(&pass.observed(), &script, pass.failed_trials());
+            continue;
+        }
+        match amendments.after(&script, (&pass, &differences), &footprints) {
+            Some(more) => {
+                drop(stage);
+                amendments = more;
             }
+            None => break (stage, pass, differences),
         }
     };
-    let report = Report::of((survivors, &cut), &script, &pass)?;
-    let (kernels, batches): (Vec<_>, _) = stage.finish(&cut, &report.changed)?.into_iter().unzip();
+    let report = Report::of((survivors, &cut), &script, (&pass, &differences))?;
+    let (kernels, batches): (Vec<_>, _) = stage.finish(&report.changed)?.into_iter().unzip();
     let hash = Hash::of(&Vec::from_iter(kernels.iter().flat_map(|it| it.hash().0)));
     // Freeing millions of requests takes seconds, for which nobody need wait.
-    rayon::spawn(move || drop((script, pass)));
+    let effects = comparison.into_first();
+    rayon::spawn(move || drop((script, pass, effects)));
     rayon::spawn(move || drop((cut, footprints)));
     Ok(Recovered { batches, kernels, report: Report { hash, ..report } })
-}
-
-/// What lies beyond a cut, and what it has used.
-fn read(survivors: &dyn Survivors, cut: &Cut) -> Result<(Script, Footprints), Error> {
-    let mut footprints = Footprints::default();
-    footprints.learn(&Vec::from_iter(cut.all_beyond().map(|it| &it.observed)), &Default::default());
-    Ok((Script::of(survivors, cut, &footprints)?, footprints))
 }

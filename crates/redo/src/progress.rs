@@ -35,7 +35,7 @@ impl fmt::Display for Progress {
         match self.passes() {
             0 if total == 0 => write!(out, "reading what survives"),
             0 => write!(out, "running the surviving batches: {done} of {total}"),
-            pass => write!(out, "redoing, pass {pass}: {done} of {total} requests and commands"),
+            pass => write!(out, "redoing, pass {pass}: {done} of {total} steps and commands"),
         }
     }
 }

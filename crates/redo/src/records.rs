@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use crank_kernel::{Attempt, BatchIndex, Moment, Notice, Outcome, Redo, Request, RequestId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cut::Cut;
 use crate::first_run::FirstRun;
-use crate::script::{Milestones, Place, Retry, Step};
+use crate::script::{Action, Decisions, Entry, Place, Retry};
 
 /// A request that was confirmed, and its answer.
 #[derive(Debug, Clone)]
@@ -21,15 +21,15 @@ pub struct ClientRecord {
     pub result: Bytes,
 }
 
-/// The steps of those of a kernel's records that were admitted in lost batches.
+/// The first steps of those of a kernel's records that were admitted in lost batches.
 ///
-/// Each stands where it was decided, if another kernel has had its `Commit`. Otherwise it stands just before the first surviving batch
-/// that has heard from its own or a later one, and before all that its kernel has answered later.
-pub fn lost_steps(
+/// Each stands at its first trace. One that has left none stands just before the first surviving batch that has heard from its own
+/// or a later one, and before all that its kernel has answered later.
+pub fn lost_requests(
     records: &[ClientRecord],
     (cut, run): (&Cut, &FirstRun),
-    milestones: &Milestones,
-) -> Vec<(Moment, Step)> {
+    (decisions, traces): (&Decisions, &[(Moment, Entry)]),
+) -> Vec<(Moment, Entry)> {
     let (kernel, committed) = (run.id, cut.ends(run.id).certain);
     let is_late = |it: &&ClientRecord| it.id.kernel == kernel && it.id.batch > committed;
     let mut lost = Vec::from_iter(records.iter().filter(is_late));
@@ -46,20 +46,30 @@ pub fn lost_steps(
 
     let mut heard = Vec::new();
     for ran in cut.all_beyond() {
-        let place = Place { moment: ran.moments.start, time: ran.time };
+        let place = Place::in_batch(ran, ran.moments.0);
         heard.extend(ran.heard.iter().filter(|it| it.from == kernel).map(|it| (it.batch, place)));
     }
     heard.sort_unstable();
+    let mut first_traces = FxHashMap::default();
+    for &(moment, Entry { time, ref action, .. }) in traces {
+        if let Action::Trace(trace) = action {
+            let place = Place { moment, time };
+            first_traces
+                .entry(trace.request)
+                .and_modify(|it| *it = place.min(*it))
+                .or_insert(place);
+        }
+    }
     let mut latest = Place { moment: Moment::LAST, time: cut.time() };
     let mut steps = Vec::from_iter(lost.into_iter().rev().map(|record| {
         while let Some((_, place)) = heard.pop_if(|it| it.0 >= record.batch) {
             latest = latest.min(place);
         }
-        let retry = record.retry();
-        let decision = milestones.of(retry.tag, Moment::default()..Moment::NEVER).decision();
-        let place = decision.unwrap_or(latest);
+        let tag = record.request.tag();
+        let place = first_traces.get(&tag).copied().unwrap_or(latest);
         latest = latest.min(place);
-        (place.moment, retry.at(place.time))
+        let decision = decisions.get(&tag).filter(|it| it.0 == place);
+        record.retry().at(place, decision.map(|it| it.1.values))
     }));
     steps.reverse();
     steps
@@ -70,9 +80,11 @@ impl ClientRecord {
         let first = (Attempt { batch: self.id.batch, position: 0 }, self.id.key.start().into());
         let (request, admitted) = (self.request.clone(), self.id.batch);
         let redo = Redo { request, admitted, first, outcome: None, is_on_trial: true };
-        let mut retry = Retry::new(self.id, redo, false);
-        retry.first = Some(Outcome::Returned(self.result.clone()));
-        retry.is_added = true;
-        retry
+        Retry {
+            id: self.id,
+            redo,
+            first: Some(Outcome::Returned(self.result.clone())),
+            is_added: true,
+        }
     }
 }

@@ -1,39 +1,33 @@
-//! All kernels side by side, with packets that are never lost or late.
+//! Runs the script once.
 //!
-//! The script is taken in *windows*: stretches in which no timer falls due and no command is given. A window runs in *waves* of
-//! requests that do not [conflict](crate::footprints), and a wave in *rounds*, in each of which every kernel that has work runs one batch.
+//! It is taken in *windows*: stretches in which no command is given, and for which the clock can stand still. A window runs in
+//! *waves* of steps that do not [conflict](crate::footprints). A wave's steps are given their turns together, and it ends when the
+//! kernels have nothing left to do.
 
+mod kernels;
 mod member;
-mod recall;
-mod rehearsal;
+mod pass;
 mod results;
+mod waiting;
 mod window;
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
-use bytes::Bytes;
-use crank_kernel::{
-    Answer, Command, Era, FetchKey, Fetched, Hash, Input, Kernel, KernelId, Outcome, Query,
-    RequestId, RequestTag, Time,
-};
-use rayon::prelude::*;
-use rustc_hash::FxHashSet;
+use crank_abi::FailureKind;
+use crank_kernel::{Input, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::member::Member;
-use self::recall::Recall;
-pub use self::rehearsal::Rehearsal;
-use self::results::Results;
+use self::kernels::{Ended, Kernels};
+use self::pass::Notes;
+pub use self::pass::Pass;
+use self::waiting::{Due, Waiting};
 use self::window::Window;
-use crate::by_request::ByRequest;
+use crate::amendments::Amendments;
 use crate::cut::Cut;
-use crate::footprints::{Footprints, Observed};
+use crate::footprints::Footprints;
 use crate::progress::Progress;
-use crate::script::{Action, Retry, Script, Step};
-use crate::{Changed, DroppedCommand, Error, Releases, Survivors, events};
-
-/// An app may never come to rest. So a wave ends so many rounds after its requests, or after so many in all.
-const ROUNDS_MAX: usize = 64;
-const AWAITING_ROUNDS_MAX: usize = 4096;
+use crate::script::{Action, Entry, Retry, Script, Scripted, Trace, revoked};
+use crate::{Changed, DroppedCommand, Error, Survivors};
 
 /// A window's batches have the time of its first step, so it spans no more than this.
 const WINDOW_MS: u64 = 100;
@@ -44,504 +38,433 @@ const RETRIALS_MAX: usize = 256;
 /// The same at the end of each window.
 const PROMPT_RETRIALS_MAX: usize = 4;
 
-/// A rehearsal's windows end at the first conflict, so it looks no further ahead than this.
-const REHEARSED_STEPS_MAX: usize = 256;
+/// An app may never come to rest. After the script, what is left goes on for so many steps in a row, and then waits for the cluster.
+const LAST_STEPS_MAX: usize = 64;
 
-/// How many more timers than batches survive the redo stops at, between two steps, before it begins to pass over some.
-const SPARE_STOPS: usize = 1024;
-
-/// With fewer inputs than this, a round is over before other threads could wake.
-const SHARED_INPUTS_MIN: usize = 8;
-/// The same for handing out a wave's requests.
-const SHARED_REQUESTS_MIN: usize = 1024;
-
-/// A kernel, and its batches after the floor.
-type Ended = (Kernel, Vec<(Bytes, Hash)>);
+/// At how many timers of lost batches the redo stops, between two steps, before it begins to pass over some.
+const STOPS_MAX: usize = 16_384;
 
 /// A pass under way.
-pub struct Stage {
-    members: Vec<Member>,
-    time: Time,
-    /// All seeds follow from this, and so from the surviving history.
-    salt: Hash,
-    answers: BTreeMap<FetchKey, Fetched>,
-    /// At how many timers it stops between two steps, before it begins to pass over some.
-    stops_max: usize,
-    /// The transactions that have failed a trial, whatever became of them later.
-    failed_trials: FxHashSet<RequestTag>,
+pub struct Stage<'a> {
+    cut: &'a Cut,
+    script: &'a Script,
+    amendments: &'a Amendments,
+    kernels: Kernels,
+    waiting: Waiting,
+    /// For each entry, whether it has had its turn.
+    is_past: Vec<bool>,
+    /// The time of the present window's last entry.
+    window_end: Time,
+    /// When a kernel must run a batch, so that its keys age as they did at first. The next is last.
+    ticks: Vec<(Time, KernelId)>,
+    notes: Notes,
 }
 
-/// What has come of one run through the whole script.
-pub struct Pass {
-    /// By kernel.
-    results: Vec<Results>,
-    windows: Vec<Window>,
-    failed_trials: FxHashSet<RequestTag>,
+/// A trace whose step is being looked for.
+struct Sought<'a> {
+    entry: &'a Entry,
+    trace: &'a Trace,
+    /// Whether any step has been let go for it.
+    has_led_on: bool,
 }
 
-impl Stage {
-    /// Every kernel just after the cut, and told of the recovery.
-    pub fn at_cut(survivors: &dyn Survivors, cut: &Cut, script: &Script) -> Result<Self, Error> {
-        let runs = cut.runs();
-        let salt = Hash::of(&Vec::from_iter(runs.iter().flat_map(|run| run.hash.0)));
-        let era = Era(runs.iter().map(|run| run.era.0 + 1).max().unwrap_or_default());
-        let commands =
-            [Command::Restored { mark: salt.short() as u32 }, Command::Recovered { era }];
-        let start = |step: &Step| {
-            Some((step.retry().filter(|it| it.redo.outcome.is_none())?.tag, step.time))
-        };
-        let starts = ByRequest::new(script.steps.par_iter().filter_map(start).collect());
-        let era_end = events::era_end(cut);
-        let members = runs.par_iter().map(|run| {
-            let recall = Recall::of(cut.beyond(run.id), &starts);
-            Member::at_cut((survivors, cut), run.id, (&era_end, &commands), recall)
-        });
-        let members = members.collect::<Result<Vec<_>, _>>()?;
-        let time = members.iter().map(|it| it.pressure.time).min().unwrap_or_default();
-        let stops_max = runs.iter().map(|run| survivors.tail(run.id).len()).sum::<usize>();
-        let (answers, stops_max) = (script.answers.clone(), stops_max + SPARE_STOPS);
-        Ok(Self { members, time, salt, answers, stops_max, failed_trials: FxHashSet::default() })
+impl<'a> Stage<'a> {
+    pub fn at_cut(
+        survivors: &dyn Survivors,
+        cut: &'a Cut,
+        script: &'a Script,
+        amendments: &'a Amendments,
+    ) -> Result<Self, Error> {
+        let kernels = Kernels::at_cut(survivors, cut, &amendments.refusals())?;
+        let (waiting, is_past) = (Waiting::new(cut, script), vec![false; script.entries.len()]);
+        let (window_end, notes) = (kernels.time, Notes::default());
+        let ticks = kernels.ticks_for_keys(cut);
+        Ok(Self { cut, script, amendments, kernels, waiting, is_past, window_end, ticks, notes })
     }
 
     /// Runs the script, with so many steps in a window at most.
     pub fn perform(
         &mut self,
-        script: &Script,
-        (footprints, window_max): (&Footprints, usize),
+        limits: (&Footprints, usize),
         progress: &Progress,
     ) -> Result<Pass, Error> {
-        let mut windows = self.run_steps(script, (footprints, window_max), progress, None)?;
-        self.pass_time(script.end)?;
-        self.settle(AWAITING_ROUNDS_MAX, true)?;
-        self.try_again(script, (footprints, window_max), &mut windows)?;
-        let results = self.members.iter_mut().map(|it| std::mem::take(&mut it.results)).collect();
-        Ok(Pass { results, windows, failed_trials: std::mem::take(&mut self.failed_trials) })
-    }
-
-    /// Runs the script for a rehearsal, and keeps nothing but what that has found.
-    pub fn rehearse(
-        mut self,
-        script: &Script,
-        footprints: &Footprints,
-        progress: &Progress,
-        mut rehearsal: Rehearsal,
-    ) -> Result<Rehearsal, Error> {
-        let limits = (footprints, REHEARSED_STEPS_MAX);
-        self.run_steps(script, limits, progress, Some(&mut rehearsal))?;
-        Ok(rehearsal)
-    }
-
-    fn run_steps(
-        &mut self,
-        script: &Script,
-        (footprints, window_max): (&Footprints, usize),
-        progress: &Progress,
-        mut rehearsal: Option<&mut Rehearsal>,
-    ) -> Result<Vec<Window>, Error> {
-        let is_done = self.begin(script)?;
-        let (mut next, mut windows) = (0, Vec::new());
-        while let Some(first) = script.steps.get(next) {
-            self.pass_time(first.time)?;
-            let rest = &script.steps[next..script.steps.len().min(next + window_max)];
-            let mut window = &rest[..self.window_length(rest, footprints)];
-            if rehearsal.is_some() {
-                window = &window[..Rehearsal::window_length(window, footprints)];
+        let Script { entries, decided, .. } = self.script;
+        // A kernel that has lost everything needs its apps before it hears from others.
+        let is_early = |it: &&Entry| {
+            matches!(it.action, Action::Release(_)) && self.cut.may_have_lost(it.kernel)
+        };
+        let early = entries.iter().take_while(is_early).count();
+        for entry in &entries[..early] {
+            if let Action::Release(release) = &entry.action {
+                self.kernels.give_release(entry.kernel, **release)?;
             }
-            match &first.action {
-                Action::Command(_) if is_done.contains(&next) => {}
-                Action::Command(input) => {
-                    self.member(first.kernel).inbox.push((**input).clone());
-                    self.settle(ROUNDS_MAX, true)?;
-                    self.finish_deploys()?;
-                }
-                Action::Request(_) => {
-                    self.recall(window.last().map_or(self.time, |it| it.time));
-                    windows.push(self.run_window(
-                        &Vec::from_iter(window.iter().filter_map(Step::retry)),
-                        footprints,
-                    )?);
-                    if let Some(rehearsal) = &mut rehearsal {
-                        rehearsal.follow(self, (script, footprints), next..next + window.len())?;
-                    }
-                }
-            }
-            progress.advance(window.len());
-            next += window.len();
         }
-        Ok(windows)
+        self.kernels.send_again(self.script)?;
+        self.run_entries(early..*decided, limits, progress)?;
+        self.pass_time(self.script.end)?;
+        self.try_again(self.failed_among(0..*decided), limits)?;
+
+        self.kernels.finish_deploys()?;
+        self.kernels.settle(self.script)?;
+        self.run_what_is_left()?;
+        self.run_entries(*decided..entries.len(), limits, progress)?;
+        self.run_what_is_left()?;
+        let failed = self.try_again(self.failed_among(0..entries.len()), limits)?;
+        self.revoke(&failed)?;
+        self.run_what_is_left()?;
+
+        let results = self.kernels.members.iter_mut().map(|it| std::mem::take(&mut it.results));
+        let lossy =
+            self.cut.runs().iter().map(|run| run.id).filter(|it| self.cut.may_have_lost(*it));
+        Ok(Pass::new(results.collect(), std::mem::take(&mut self.notes), lossy.collect()))
     }
 
     /// Ends the redo on every kernel. Gives each with its batches after the floor.
-    pub fn finish(mut self, cut: &Cut, changed: &[Changed]) -> Result<Vec<Ended>, Error> {
-        let muted =
-            Vec::from_iter(self.members.iter_mut().map(|it| &it.kernel.handler_log().muted));
-        let corrections = events::corrections(cut, &muted);
-        let finish = |(mut member, corrections): (Member, Vec<_>)| {
-            let own = changed.iter().map(|it| it.request).filter(|it| it.kernel == member.id);
-            member.finish(own.collect(), &corrections)?;
-            Ok((member.kernel, member.batches))
-        };
-        self.members.into_par_iter().zip(corrections).map(finish).collect()
+    pub fn finish(self, changed: &[Changed]) -> Result<Vec<Ended>, Error> {
+        self.kernels.finish(self.cut, changed)
     }
 
-    /// Withdraws the open transactions, and lets other work go on. Gives the places of the commands that need no turn of their own.
-    fn begin(&mut self, script: &Script) -> Result<Vec<usize>, Error> {
-        self.finish_deploys()?;
-        let under_way = || script.requests().filter(|it| it.is_under_way);
-        for retry in under_way() {
-            let withdraw =
-                Command::Withdraw { request: retry.id, actor: retry.redo.request.actor() };
-            self.member(retry.id.kernel).inbox.push(Input::Command(withdraw));
-        }
-        let mut done = Vec::new();
-        for (place, step) in script.steps.iter().enumerate() {
-            let (Action::Command(input), member) = (&step.action, self.member(step.kernel)) else {
-                continue;
+    fn run_entries(
+        &mut self,
+        mut places: Range<usize>,
+        (footprints, window_max): (&Footprints, usize),
+        progress: &Progress,
+    ) -> Result<(), Error> {
+        while let Some(first) = self.script.entries[places.clone()].first() {
+            self.pass_time(first.time)?;
+            let now = self.kernels.time;
+            let until = self.next_lost_timer().into_iter().fold(Time(now.0 + WINDOW_MS), Ord::min);
+            let fits = |it: &&Entry| match &it.action {
+                Action::Command(..) | Action::Release(_) => false,
+                Action::Step(step) if step.is_from_clock => it.time <= now,
+                Action::Step(_) | Action::Trace(_) => it.time <= now || it.time < until,
             };
-            match input.command() {
-                // Incidents get other numbers from here on, so a remedy for a later one could hit the wrong one.
-                Some(command @ &Command::Resolve { incident, .. })
-                    if !member.has_incident(incident) =>
-                {
-                    let (command, reason) =
-                        (command.clone(), "that incident was opened beyond the cut".into());
+            let count = self.script.entries[places.clone()]
+                .iter()
+                .take(window_max)
+                .take_while(fits)
+                .count();
+            let window = Vec::from_iter(places.by_ref().take(count.max(1)));
+            match count {
+                0 => self.command(first)?,
+                _ => self.run_window(&window, footprints)?,
+            }
+            progress.advance(window.len());
+        }
+        Ok(())
+    }
+
+    fn command(&mut self, &Entry { kernel, ref action, .. }: &Entry) -> Result<(), Error> {
+        match action {
+            Action::Release(release) => self.kernels.give_release(kernel, **release)?,
+            Action::Command(input, repairs) => {
+                let (member, command) =
+                    (self.kernels.member(kernel), input.command().expect("it is one"));
+                let are_lacking =
+                    repairs.map_or(Ok(false), |it| it.are_lacking(command, &member.kernel));
+                if are_lacking.map_err(|fault| member.fault(fault))? {
+                    let reason =
+                        "a repair before it has not succeeded again, so the incident stays open"
+                            .into();
                     member.results.dropped_commands.push(DroppedCommand {
-                        kernel: step.kernel,
-                        command,
+                        kernel,
+                        command: command.clone(),
                         reason,
                     });
+                } else {
+                    member.inbox.push(Input::clone(input));
                 }
-                // Work that was under way must not end before it hears of its cancel.
-                Some(Command::Cancel { request, .. }) if script.under_way.contains_key(request) => {
-                    member.inbox.push((**input).clone())
-                }
-                _ => continue,
             }
-            done.push(place);
+            Action::Step(_) | Action::Trace(_) => unreachable!("those run in windows"),
         }
-        self.recall(self.time);
-        self.run_round(&vec![true; self.members.len()])?;
-        self.send_again()?;
-        self.settle(AWAITING_ROUNDS_MAX, true)?;
-        for Retry { id, .. } in self.withdrawn(under_way())? {
-            self.member(id.kernel).results.withdrawn.insert(*id);
-        }
-        Ok(done)
+        self.run_wave(&[])
     }
 
-    /// Has the transactions that have failed their trials run after all others, for as long as that helps. Revokes the rest.
+    /// Runs the entries at some places. A transaction that fails its trial may have overtaken one that pays for it, where lost batches
+    /// have hidden that. So it is tried again at once, which mostly saves a pass.
+    fn run_window(&mut self, places: &[usize], footprints: &Footprints) -> Result<(), Error> {
+        self.window_end = places.last().map_or(self.window_end, |&it| self.script.entries[it].time);
+        self.kernels.members.iter_mut().for_each(|member| member.results.short.clear());
+        let (mut window, mut late) = (self.run_waves(places, footprints)?, Vec::new());
+        let mut failed = self.failed_among(places.iter().copied());
+        for _ in 0..PROMPT_RETRIALS_MAX {
+            let tags =
+                rustc_hash::FxHashSet::from_iter(failed.iter().map(|&it| self.step_at(it).request));
+            self.kernels
+                .members
+                .iter_mut()
+                .for_each(|it| it.results.short.retain(|it| !tags.contains(it)));
+            let retrial = self.run_waves(&failed, footprints)?;
+            let still = self.failed_among(failed.iter().copied());
+            if still.len() == failed.len() {
+                break;
+            }
+            let again = retrial.waves().into_iter().flatten().map(|it| failed[it]);
+            late.extend(
+                again.filter(|it| still.binary_search(it).is_err()).map(|it| it - places[0]),
+            );
+            failed = still;
+        }
+        let is_any_short = self.kernels.members.iter().any(|it| !it.results.short.is_empty());
+        window.end(late, is_any_short || !failed.is_empty());
+        self.notes.windows.push(window);
+        Ok(())
+    }
+
+    /// Runs each of the entries at some places once.
+    fn run_waves(&mut self, places: &[usize], footprints: &Footprints) -> Result<Window, Error> {
+        let unit = |&place: &usize| {
+            let entry = &self.script.entries[place];
+            entry.unit().filter(|_| !entry.step().is_some_and(|it| self.amendments.is_struck(it)))
+        };
+        let window = Window::plan(places.iter().map(unit).collect(), footprints);
+        for wave in window.waves() {
+            let wave = Vec::from_iter(wave.into_iter().map(|it| places[it]));
+            self.run_wave(&wave)?;
+            self.judge_trials(&wave)?;
+        }
+        Ok(window)
+    }
+
+    fn run_wave(&mut self, places: &[usize]) -> Result<(), Error> {
+        self.kernels.members.iter_mut().for_each(|member| member.results.ended.clear());
+        let (script, mut sought) = (self.script, Vec::new());
+        for &place in places {
+            let entry = &script.entries[place];
+            self.is_past[place] = true;
+            match &entry.action {
+                Action::Step(step) => self.begin(entry.kernel, step),
+                Action::Trace(trace) => sought.push(Sought { entry, trace, has_led_on: false }),
+                Action::Command(..) | Action::Release(_) => unreachable!("those run alone"),
+            }
+        }
+        loop {
+            self.settle()?;
+            sought.retain_mut(|it| self.seek(it));
+            // A step that has not come was sent by one that has another name now, as when a change has had to wait for rights.
+            for step in places.iter().filter_map(|&it| script.entries[it].step()) {
+                let has_ended = |it: &member::Member| it.results.ended.contains(&step.turn.step);
+                if self.waiting.has_others_of(step.request)
+                    && step.runs()
+                    && !self.kernels.members.iter().any(has_ended)
+                {
+                    let due = self.waiting.take_oldest(step.request).unwrap_or_default();
+                    self.let_go(due, None);
+                }
+            }
+            let times = self.kernels.time..=self.window_end.max(self.kernels.time);
+            let due = self.waiting.take_free(times, self.amendments.sleepers());
+            self.let_go(due, None);
+            if self.kernels.members.iter().all(|it| it.turns.is_empty()) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gives a step its turn. If it begins a request, that is admitted first.
+    fn begin(&mut self, kernel: KernelId, step: &Scripted) {
+        let is_struck = self.amendments.is_struck(step);
+        if let Some(retry) = &step.retry {
+            let input = match is_struck {
+                true => retry.answered(retry.revocation()),
+                false => Input::Redo(Box::new(retry.redo.clone())),
+            };
+            let member = self.kernels.member(kernel);
+            member.inbox.push(input);
+            member.results.left_nothing.remove(&step.turn.step);
+            if is_struck || !step.runs() {
+                return;
+            }
+        }
+        let mut turn = step.turn.clone();
+        if is_struck {
+            turn.ending = StepEnd::LeavesNothing(Box::new(revoked(REVOKED)));
+        }
+        let kernel = self.waiting.take_scripted(turn.step).unwrap_or(kernel);
+        self.kernels.member(kernel).turns.push(turn);
+    }
+
+    /// Lets a lost step go on that may leave a trace. Says whether another may have to follow.
+    fn seek(&mut self, Sought { entry, trace, has_led_on }: &mut Sought<'_>) -> bool {
+        let has_come = |it| {
+            self.waiting.has_scripted(it)
+                || self.script.place_of(it).is_some_and(|it| self.is_past[it])
+        };
+        let taken = match trace.sent.is_some_and(has_come) {
+            true => None,
+            false => self.waiting.take_for(entry.kernel, trace).or_else(|| {
+                self.notes.sleepers.extend(has_led_on.then_some(trace.request));
+                None
+            }),
+        };
+        let goes_on = taken.is_some_and(|(due, is_it)| {
+            self.let_go(due, Some((entry.time, trace.values.filter(|_| is_it))));
+            *has_led_on = true;
+            !is_it || trace.sent.is_some()
+        });
+        if !goes_on {
+            self.waiting.pass(entry.kernel, trace);
+        }
+        goes_on
+    }
+
+    /// Gives steps their turns that have no place in the script: now, or at the time of a trace. That may have the values of the last.
+    fn let_go(&mut self, due: Vec<Due>, trace: Option<(Time, Option<(Time, u64)>)>) {
+        let ((now, mut values), count) = (trace.unwrap_or((self.kernels.time, None)), due.len());
+        for (nth, (kernel, step)) in (1..).zip(due) {
+            let anew = (now, xxh3_64_with_seed(&step.to_le_bytes(), self.kernels.salt.short()));
+            let (time, seed) = values.take_if(|_| nth == count).unwrap_or(anew);
+            self.kernels.member(kernel).turns.push(Turn {
+                step,
+                time,
+                seed,
+                ending: StepEnd::Open,
+            });
+        }
+    }
+
+    /// Runs the kernels until they have nothing to do, and takes note of what they have held back. A step that comes after its
+    /// turn is given another.
+    fn settle(&mut self) -> Result<(), Error> {
+        self.kernels.settle(self.script)?;
+        for member in &mut self.kernels.members {
+            for held in std::mem::take(&mut member.results.held) {
+                let name = held.head.name;
+                match self.script.place_of(name).zip(self.script.step(name)) {
+                    Some((place, step)) if self.is_past[place] => {
+                        let time = if held.was_open { self.kernels.time } else { Time::default() };
+                        member
+                            .turns
+                            .push(Turn { time: time.max(step.turn.time), ..step.turn.clone() })
+                    }
+                    Some(_) => self.waiting.add_scripted(member.id, name),
+                    None => self.waiting.add_other(member.id, held),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs what had not run when the history ends.
+    fn run_what_is_left(&mut self) -> Result<(), Error> {
+        for _ in 0..LAST_STEPS_MAX {
+            let due = self.waiting.take_all();
+            self.let_go(due, None);
+            self.settle()?;
+        }
+        self.kernels.settle(self.script)
+    }
+
+    fn pass_time(&mut self, until: Time) -> Result<(), Error> {
+        while let Some((tick, kernel)) = self.ticks.pop_if(|it| it.0 <= until) {
+            self.pass_timers(tick)?;
+            self.kernels.run_one(kernel, self.script)?;
+        }
+        self.pass_timers(until)
+    }
+
+    /// Moves on to a time, and stops at each timer on the way that may have rung in a lost batch. Where those are very many, as when
+    /// clocks have jumped, it takes ever longer strides.
+    fn pass_timers(&mut self, until: Time) -> Result<(), Error> {
+        let (mut reached, mut stride) = (Time::default(), 1_u64);
+        for stops in 0.. {
+            if stops > STOPS_MAX {
+                stride = stride.saturating_mul(2);
+            }
+            match self.next_lost_timer().map(|due| due.max(Time(reached.0.saturating_add(stride))))
+            {
+                Some(due) if due < until => reached = due.max(self.kernels.time),
+                _ => break,
+            }
+            self.kernels.time = reached;
+            self.run_wave(&[])?;
+        }
+        self.kernels.time = self.kernels.time.max(until);
+        self.run_wave(&[])
+    }
+
+    fn next_lost_timer(&self) -> Option<Time> {
+        let due = |it: &member::Member| {
+            it.pressure.next_due.filter(|due| Some(*due) <= self.waiting.lost_until(it.id))
+        };
+        self.kernels.members.iter().filter_map(due).min()
+    }
+
+    /// Takes note of the trials that have failed. A record that has dropped its changes and given its result was a rejection.
+    fn judge_trials(&mut self, places: &[usize]) -> Result<(), Error> {
+        for place in places.iter().copied() {
+            let Some(step) = self.script.entries[place].step() else { continue };
+            let Some(retry) = step.retry.as_ref().filter(|it| it.redo.is_on_trial) else {
+                continue;
+            };
+            let member = self.kernels.member(retry.id.kernel);
+            if let Some((_, problem)) =
+                member.results.refused.iter().find(|it| retry.is_added && it.0 == retry.id)
+            {
+                return Err(Error::Record(retry.id, problem.detail.clone()));
+            }
+            match member.results.left_nothing.get(&step.turn.step) {
+                Some(Outcome::Failed(why))
+                    if retry.is_added && why.kind == FailureKind::BadArgument =>
+                {
+                    return Err(Error::Record(retry.id, why.message.clone()));
+                }
+                Some(given) if retry.is_added && retry.is_answered_by(given) => {
+                    member.inbox.push(retry.answered(given.clone()));
+                    self.kernels.settle(self.script)?;
+                }
+                Some(_) => _ = self.notes.failed_trials.insert(step.turn.step),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The places of the requests that have failed their trials, and so have no outcome and do not run.
+    fn failed_among(&self, places: impl Iterator<Item = usize>) -> Vec<usize> {
+        let has_failed = |step: &Scripted, retry: &Retry| {
+            let results = &self.kernels.members[retry.id.kernel.0 as usize].results;
+            results.left_nothing.contains_key(&step.turn.step)
+                && !results.outcomes.contains_key(&retry.id)
+        };
+        let on_trial = |step: &Scripted| {
+            step.retry.as_ref().is_some_and(|it| it.redo.is_on_trial && has_failed(step, it))
+        };
+        places.filter(|&it| self.script.entries[it].step().is_some_and(on_trial)).collect()
+    }
+
+    /// Has those run after all others, for as long as that helps. Gives the ones that still fail.
     fn try_again(
         &mut self,
-        script: &Script,
+        mut failed: Vec<usize>,
         (footprints, window_max): (&Footprints, usize),
-        windows: &mut Vec<Window>,
-    ) -> Result<(), Error> {
-        let outcomes = Vec::from_iter(self.members.iter().map(|it| &it.results.outcomes));
-        // A withdrawal may have ended only after the request's turn.
-        let is_open = |it: &&Retry| {
-            (it.redo.is_on_trial || it.is_under_way)
-                && !outcomes[it.id.kernel.0 as usize].contains_key(&it.id)
-        };
-        let open: Vec<_> = script.par_requests().filter(is_open).collect();
-        let mut failed = self.withdrawn(open)?;
-        for Retry { id, .. } in failed.iter().filter(|it| it.is_under_way) {
-            self.member(id.kernel).results.withdrawn.insert(*id);
-        }
-        if failed.is_empty() {
-            return Ok(());
-        }
-        let tags = failed.iter().map(|it| it.tag).collect();
-        for member in &mut self.members {
-            member.inbox.push(Input::Recovery(Box::new(member.recall.again(&tags))));
-        }
+    ) -> Result<Vec<usize>, Error> {
         for _ in 0..RETRIALS_MAX {
-            for window in failed.chunks(window_max) {
-                windows.push(self.run_waves(window, footprints)?.0);
+            for places in failed.chunks(window_max) {
+                let window = self.run_waves(places, footprints)?;
+                self.notes.windows.push(window);
             }
             let before = failed.len();
-            failed = self.withdrawn(failed)?;
+            failed = self.failed_among(failed.into_iter());
             if failed.len() == before {
                 break;
             }
         }
-        for window in failed.chunks(window_max) {
-            for retry in window {
-                let member = self.member(retry.id.kernel);
-                member.results.revoked.insert(retry.id);
-                member.inbox.push(Input::Redo(Box::new(retry.revocation())));
+        Ok(failed)
+    }
+
+    fn revoke(&mut self, places: &[usize]) -> Result<(), Error> {
+        for places in places.chunks(crate::WINDOW_STEPS_MAX) {
+            for &place in places {
+                let retry = self.step_at(place).retry.as_ref().expect("it was on trial");
+                self.kernels.member(retry.id.kernel).inbox.push(retry.answered(retry.revocation()));
             }
-            self.settle(AWAITING_ROUNDS_MAX, true)?;
+            self.settle()?;
         }
         Ok(())
     }
 
-    fn withdrawn<'r>(
-        &self,
-        among: impl IntoIterator<Item = &'r Retry>,
-    ) -> Result<Vec<&'r Retry>, Error> {
-        let is_withdrawn = |retry: &'r Retry| {
-            Ok(self.members[retry.id.kernel.0 as usize].is_withdrawn(retry)?.then_some(retry))
-        };
-        among.into_iter().filter_map(|it| is_withdrawn(it).transpose()).collect()
-    }
-
-    /// How many of some steps can begin at the present time. It is at least one.
-    fn window_length(&self, steps: &[Step], footprints: &Footprints) -> usize {
-        let dues = self.members.iter().filter_map(|it| it.pressure.next_due);
-        let mut until =
-            dues.filter(|&due| due > self.time).fold(Time(self.time.0 + WINDOW_MS), Ord::min);
-        let fits = |step: &&Step| {
-            let wake = step.running().and_then(|it| footprints.wake_of(it));
-            // A sleep that began early would end early.
-            let fits = step.retry().is_some()
-                && step.time < until
-                && !wake.is_some_and(|it| it.is_sleep && step.time > self.time);
-            until = wake.map_or(until, |it| until.min(it.at));
-            fits
-        };
-        steps.iter().take_while(fits).count().max(1)
-    }
-
-    /// Runs some requests. A transaction that fails its trial may have overtaken one that pays for it, where lost batches have hidden
-    /// that. So it is tried again at once, which mostly saves a pass.
-    fn run_window(
-        &mut self,
-        requests: &[&Retry],
-        footprints: &Footprints,
-    ) -> Result<Window, Error> {
-        self.members.iter_mut().for_each(|member| member.results.short.clear());
-        let (mut window, mut failed) = self.run_waves(requests, footprints)?;
-        let mut late = Vec::new();
-        for _ in 0..PROMPT_RETRIALS_MAX {
-            let again = Vec::from_iter(failed.iter().map(|&place| requests[place]));
-            let tags = FxHashSet::from_iter(again.iter().map(|it| it.tag));
-            self.members.iter_mut().for_each(|it| it.results.short.retain(|it| !tags.contains(it)));
-            let (retrial, still) = self.run_waves(&again, footprints)?;
-            if still.len() == failed.len() {
-                break;
-            }
-            let succeeded =
-                retrial.waves().into_iter().flatten().filter(|it| still.binary_search(it).is_err());
-            late.extend(succeeded.map(|it| failed[it]));
-            failed = still.iter().map(|&it| failed[it]).collect();
-        }
-        let is_any_short = self.members.iter().any(|it| !it.results.short.is_empty());
-        window.end(late, is_any_short || !failed.is_empty());
-        Ok(window)
-    }
-
-    /// Runs each of some requests once. Also gives the places of those that have failed their trials, in order.
-    fn run_waves(
-        &mut self,
-        requests: &[&Retry],
-        footprints: &Footprints,
-    ) -> Result<(Window, Vec<usize>), Error> {
-        let window = Window::plan(requests.iter().map(|it| it.running()).collect(), footprints);
-        let mut failed = Vec::new();
-        for wave in window.waves() {
-            self.run_wave(wave.iter().map(|&place| requests[place]).collect())?;
-            if self.members.iter().all(|it| it.results.awaited.is_empty()) {
-                continue;
-            }
-            for (place, retry) in wave.into_iter().map(|place| (place, requests[place])) {
-                let member = self.member(retry.id.kernel);
-                if member.results.awaited.remove(&retry.id) && member.is_withdrawn(retry)? {
-                    self.failed_trials.insert(retry.tag);
-                    failed.push(place);
-                }
-            }
-        }
-        failed.sort_unstable();
-        Ok((window, failed))
-    }
-
-    /// Those that are refused as too many are sent again, for as long as some get in.
-    fn run_wave(&mut self, mut wave: Vec<&Retry>) -> Result<(), Error> {
-        self.members.iter_mut().for_each(|member| member.results.awaited.clear());
-        while !wave.is_empty() {
-            let mut shares = vec![Vec::new(); self.members.len()];
-            wave.iter().for_each(|it| shares[it.id.kernel.0 as usize].push(*it));
-            let submit = |(member, own): (&mut Member, Vec<&Retry>)| {
-                for retry in own {
-                    if !retry.is_under_way || member.results.withdrawn.contains(&retry.id) {
-                        if member.results.overloaded.remove(&retry.id) {
-                            member.results.outcomes.remove(&retry.id);
-                        }
-                        member.inbox.push(Input::Redo(Box::new(retry.redo.clone())));
-                    }
-                }
-            };
-            match wave.len() < SHARED_REQUESTS_MIN {
-                true => self.members.iter_mut().zip(shares).for_each(submit),
-                false => self.members.par_iter_mut().zip(shares).for_each(submit),
-            }
-            self.settle(ROUNDS_MAX, false)?;
-            if self.members.iter().all(|it| it.results.overloaded.is_empty()) {
-                break;
-            }
-            let sent = wave.len();
-            wave.retain(|it| {
-                self.members[it.id.kernel.0 as usize].results.overloaded.contains(&it.id)
-            });
-            if wave.len() == sent {
-                break;
-            }
-            self.settle(ROUNDS_MAX, true)?;
-        }
-        self.members.iter_mut().for_each(|member| member.results.overloaded.clear());
-        Ok(())
-    }
-
-    fn member(&mut self, kernel: KernelId) -> &mut Member {
-        &mut self.members[kernel.0 as usize]
-    }
-
-    /// Has every kernel know the times and seeds that it needs by then.
-    fn recall(&mut self, until: Time) {
-        for member in &mut self.members {
-            let recall = member.recall.until(until, self.time);
-            member.inbox.extend(recall.map(|it| Input::Recovery(Box::new(it))));
-        }
-    }
-
-    /// Sends what was on its way at the cut.
-    fn send_again(&mut self) -> Result<(), Error> {
-        for place in 0..self.members.len() {
-            for stream in self.members[place].kernel.streams() {
-                let query = Query::Resend { to: stream.peer, after: stream.acked };
-                if let Answer::Resend(packets) = self.members[place].ask(&query)? {
-                    self.member(stream.peer).inbox.extend(packets.into_iter().map(Input::Packet));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn finish_deploys(&mut self) -> Result<(), Error> {
-        let mut releases = Releases::default();
-        for member in &self.members {
-            releases.note(&member.kernel).map_err(|fault| member.fault(fault))?;
-        }
-        for member in &mut self.members {
-            let commands = releases.commands_for(&member.kernel);
-            member.inbox.splice(..0, commands.into_iter().map(Input::Command));
-        }
-        Ok(())
-    }
-
-    /// Moves on to a time, and stops at each timer on the way. Where that is far more often than the kernels stopped at first, as
-    /// when clocks have jumped, it takes ever longer strides.
-    fn pass_time(&mut self, until: Time) -> Result<(), Error> {
-        let (mut reached, mut stride) = (Time::default(), 1_u64);
-        for stops in 0.. {
-            if stops > self.stops_max {
-                stride = stride.saturating_mul(2);
-            }
-            let dues = self.members.iter().filter_map(|member| member.pressure.next_due);
-            match dues.min().map(|due| due.max(Time(reached.0.saturating_add(stride)))) {
-                Some(due) if due <= until => {
-                    (self.time, reached) = (due.max(self.time), due.max(self.time))
-                }
-                _ => break,
-            }
-            self.recall(self.time);
-            self.settle(ROUNDS_MAX, true)?;
-        }
-        self.time = self.time.max(until);
-        self.recall(self.time);
-        Ok(())
-    }
-
-    /// Runs rounds until no kernel has anything to do. Acknowledgements count as work if `wants_acks`, or while a request has not ended.
-    fn settle(&mut self, mut rounds: usize, wants_acks: bool) -> Result<(), Error> {
-        for _ in 0..AWAITING_ROUNDS_MAX {
-            let is_awaiting = self.members.iter().any(|it| !it.results.awaited.is_empty());
-            let busy = |wants_acks| {
-                Vec::from_iter(self.members.iter().map(|it| it.has_work(self.time, wants_acks)))
-            };
-            let mut has_work = busy(false);
-            if !has_work.contains(&true) && (is_awaiting || wants_acks) {
-                has_work = busy(true);
-            }
-            if !has_work.contains(&true) || rounds == 0 {
-                break;
-            }
-            rounds -= usize::from(!is_awaiting);
-            self.run_round(&has_work)?;
-        }
-        Ok(())
-    }
-
-    /// No kernel hears anything of the same round, so the result does not depend on which runs first.
-    fn run_round(&mut self, has_work: &[bool]) -> Result<(), Error> {
-        let Self { members, time, salt, answers, .. } = self;
-        let busy =
-            Vec::from_iter(members.iter_mut().zip(has_work).filter(|it| *it.1).map(|it| it.0));
-        let is_small = busy.len() == 1
-            || busy.iter().map(|it| it.inbox.len()).sum::<usize>() < SHARED_INPUTS_MIN;
-        let run = |member: &mut Member| member.run(*time, *salt, answers);
-        let packets: Result<Vec<_>, _> = match is_small {
-            true => busy.into_iter().map(run).collect(),
-            false => busy.into_par_iter().with_max_len(1).map(run).collect(),
-        };
-        for packet in packets?.into_iter().flatten() {
-            self.member(packet.to).inbox.push(Input::Packet(packet));
-        }
-        Ok(())
-    }
-}
-
-impl Pass {
-    /// How a request has ended, if it has.
-    pub fn outcome(&self, request: RequestId) -> Option<&Outcome> {
-        self.of(request.kernel).outcomes.get(&request)
-    }
-
-    /// The requests of a kernel that have ended, in no order.
-    pub fn ended(&self, kernel: KernelId) -> impl Iterator<Item = (RequestId, &Outcome)> {
-        self.of(kernel).outcomes.iter().map(|(request, outcome)| (*request, outcome))
-    }
-
-    /// Whether a request was admitted, and has not ended.
-    pub fn is_running(&self, request: RequestId) -> bool {
-        self.of(request.kernel).running.contains(&request)
-    }
-
-    pub fn has_withdrawn(&self, request: RequestId) -> bool {
-        self.of(request.kernel).withdrawn.contains(&request)
-    }
-
-    pub fn has_called(&self, key: &FetchKey) -> bool {
-        self.results.iter().any(|it| it.calls.contains(key))
-    }
-
-    pub fn dropped_commands(&self) -> impl Iterator<Item = &DroppedCommand> {
-        self.results.iter().flat_map(|it| &it.dropped_commands)
-    }
-
-    pub fn observed(&self) -> Vec<&Observed> {
-        self.results.iter().map(|it| &it.observed).collect()
-    }
-
-    pub fn failed_trials(&self) -> &FxHashSet<RequestTag> {
-        &self.failed_trials
-    }
-
-    /// Whether it has run every two requests that conflict in their order, by all that is known now.
-    pub fn has_kept_order(&self, footprints: &Footprints) -> bool {
-        self.windows.par_iter().all(|window| window.has_kept_order(footprints))
-    }
-
-    /// Whether it has revoked a transaction that had failed all its trials.
-    pub fn has_revoked(&self, request: RequestId) -> bool {
-        self.of(request.kernel).revoked.contains(&request)
-    }
-
-    pub fn has_revoked_any(&self) -> bool {
-        self.results.iter().any(|it| !it.revoked.is_empty())
-    }
-
-    fn of(&self, kernel: KernelId) -> &Results {
-        &self.results[kernel.0 as usize]
+    fn step_at(&self, place: usize) -> &'a Scripted {
+        self.script.entries[place].step().expect("it is a step")
     }
 }

@@ -1,14 +1,30 @@
-//! Puts requests into waves, such that any two which conflict keep their order.
+//! Puts steps into waves, such that any two which conflict keep their order. Those of one *chain* may share a wave, since each
+//! is sent by the one before it.
 //!
-//! Credits and debits of one account need less than that. The requests' order was once a true one, so the account began with at least
+//! Credits and debits of one account need less than that. The steps' order was once a true one, so the account began with at least
 //! as much as they ever overdraw it by. A debit waits only for as many of the earlier credits as it needs on top of that. Of any
 //! debits that have then been made, take the latest: those credits pay for it and for all before it.
 
 use rustc_hash::FxHashMap;
 
-/// What the request at some place does with an actor or an account.
+/// A step, as far as its wave depends on it.
+#[derive(Clone, Copy)]
+pub struct Unit {
+    pub name: u64,
+    /// Its request's tag.
+    pub request: u64,
+    pub chain: usize,
+}
+
+impl Unit {
+    /// In the place of a chain, for a step that is part of none.
+    pub const UNCHAINED: usize = 0;
+}
+
+/// What the step at some place does with an actor, an account or its request.
 pub struct Claim {
     pub place: usize,
+    pub chain: usize,
     pub target: u64,
     pub mode: Mode,
 }
@@ -21,28 +37,36 @@ pub enum Mode {
     Exclusive,
 }
 
-/// What the requests so far have done with one target.
+/// The first wave after some claims.
+#[derive(Clone, Copy, Default)]
+struct After {
+    wave: u32,
+    /// That of all those claims in the wave before it, if they have one.
+    chain: usize,
+}
+
+/// What the steps so far have done with one target.
 #[derive(Default)]
 struct Target {
     /// The first wave after the last exclusive claim, and after all claims.
-    after_exclusive: u32,
-    after_all: u32,
+    after_exclusive: After,
+    after_all: After,
     /// For each credit since that claim: the sum up to it, and the first wave after all of those.
     credits: Vec<(i128, u32)>,
 }
 
-/// Has `choose` give each of so many requests its wave in turn, given the first that is free for it. The claims are in their order.
-pub fn assign(requests: usize, claims: &[Claim], mut choose: impl FnMut(u32) -> u32) {
+/// Has `choose` give each of so many steps its wave in turn, given the first that is free for it. The claims are in their order.
+pub fn assign(steps: usize, claims: &[Claim], mut choose: impl FnMut(u32) -> u32) {
     let (needs, mut targets) = (needed_credits(claims), FxHashMap::<u64, Target>::default());
     let mut next = 0;
-    for place in 0..requests {
+    for place in 0..steps {
         let own = next..next + claims[next..].iter().take_while(|it| it.place == place).count();
         let first_free = own.clone().filter_map(|it| {
-            Some(targets.get(&claims[it].target)?.first_free(claims[it].mode, needs[it]))
+            Some(targets.get(&claims[it].target)?.first_free(&claims[it], needs[it]))
         });
         let wave = choose(first_free.max().unwrap_or(0));
         next = own.end;
-        claims[own].iter().for_each(|it| targets.entry(it.target).or_default().take(it.mode, wave));
+        claims[own].iter().for_each(|it| targets.entry(it.target).or_default().take(it, wave));
     }
 }
 
@@ -81,21 +105,26 @@ fn needed_credits(claims: &[Claim]) -> Vec<i128> {
 }
 
 impl Target {
-    fn first_free(&self, mode: Mode, needed: i128) -> u32 {
-        match mode {
-            Mode::Exclusive => self.after_all,
-            _ if needed <= 0 => self.after_exclusive,
+    fn first_free(&self, claim: &Claim, needed: i128) -> u32 {
+        match claim.mode {
+            Mode::Exclusive => self.after_all.first_free(claim.chain),
+            _ if needed <= 0 => self.after_exclusive.first_free(claim.chain),
             _ => self.credits[self.credits.partition_point(|it| it.0 < needed)].1,
         }
     }
 
-    fn take(&mut self, mode: Mode, wave: u32) {
-        self.after_all = self.after_all.max(wave + 1);
+    fn take(&mut self, &Claim { mode, chain, .. }: &Claim, wave: u32) {
+        let after = After { wave: wave + 1, chain };
+        if after.wave > self.after_all.wave {
+            self.after_all = after;
+        } else if after.wave == self.after_all.wave && chain != self.after_all.chain {
+            self.after_all.chain = Unit::UNCHAINED;
+        }
         match mode {
-            Mode::Exclusive => (self.after_exclusive, self.credits) = (wave + 1, Vec::new()),
+            Mode::Exclusive => (self.after_exclusive, self.credits) = (after, Vec::new()),
             Mode::Change(credit @ 0..) => {
                 let (sum, after) =
-                    self.credits.last().copied().unwrap_or((0, self.after_exclusive));
+                    self.credits.last().copied().unwrap_or((0, self.after_exclusive.wave));
                 self.credits.push((sum + i128::from(credit), after.max(wave + 1)));
             }
             Mode::Change(_) | Mode::Read => {}
@@ -103,10 +132,28 @@ impl Target {
     }
 }
 
+impl After {
+    fn first_free(self, chain: usize) -> u32 {
+        self.wave - u32::from(chain == self.chain && chain != Unit::UNCHAINED)
+    }
+}
+
+#[test]
+fn a_chain_shares_a_wave_until_another_step_comes_between() {
+    let claim = |(place, chain)| Claim { place, chain, target: 7, mode: Mode::Exclusive };
+    let (claims, mut waves) =
+        (Vec::from_iter([1, 1, 1, 2, 1, 1, 0, 0].into_iter().enumerate().map(claim)), Vec::new());
+    assign(claims.len(), &claims, |first_free| {
+        waves.push(first_free);
+        first_free
+    });
+    assert_eq!(waves, [0, 0, 0, 1, 2, 2, 3, 4]);
+}
+
 #[test]
 fn a_debit_waits_only_for_the_credits_that_it_needs() {
     let waves_of = |modes: &[Mode]| {
-        let claim = |(place, &mode)| Claim { place, target: 7, mode };
+        let claim = |(place, &mode)| Claim { place, chain: Unit::UNCHAINED, target: 7, mode };
         let mut waves = Vec::new();
         assign(modes.len(), &Vec::from_iter(modes.iter().enumerate().map(claim)), |first_free| {
             waves.push(first_free);

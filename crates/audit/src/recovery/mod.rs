@@ -1,12 +1,14 @@
 //! Gathers what survives of a cluster, has it [cut and redone](crank_redo), and writes the result as an export.
 
 mod continued;
+mod floors;
 mod folder;
+mod old_batches;
 mod sources;
 mod trial;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
 use crank_node::archive::Recorded;
@@ -17,6 +19,7 @@ use rayon::prelude::*;
 
 use self::continued::Continued;
 pub use self::folder::OfflineFolder;
+use self::old_batches::OldBatches;
 pub use self::sources::Sources;
 use crate::index::INDEX;
 use crate::{Auditor, ExportError, Exported, Finding, History, Live, Progress};
@@ -63,6 +66,8 @@ struct Remains<'a> {
     floors: Vec<BatchIndex>,
     tails: Vec<Tail>,
     records: &'a [ClientRecord],
+    /// By kernel.
+    old_batches: Vec<Mutex<OldBatches>>,
 }
 
 struct Tail {
@@ -81,20 +86,15 @@ impl<'a> Recovery<'a> {
     ) -> Result<Self, RecoveryError> {
         let history = Live::open(sources)?;
         sources.check_against(&history)?;
-        let floors = Auditor::new(&history, sandbox, progress).latest_cut()?;
-        for (kernel, &floor) in (0..).map(KernelId).zip(&floors) {
-            let seam = history.outline(kernel)?.seam;
-            if floor < seam {
-                return Err(RecoveryError::BeforeUpgrade(kernel, seam));
-            }
-        }
+        let floors = floors::of(&history, Auditor::new(&history, sandbox, progress))?;
         let tail = |(id, &floor)| {
             let kernel = KernelId(id as u32);
             let tail = Tail::of(&history, (kernel, floor), sources.logs(kernel))?;
             Ok::<_, Finding>(Tail { is_whole: tail.is_whole && sources.are_whole(kernel), ..tail })
         };
         let tails = floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
-        let remains = Remains { history, sandbox, progress, floors, tails, records };
+        let old_batches = floors.iter().map(|_| Mutex::default()).collect();
+        let remains = Remains { history, sandbox, progress, floors, tails, records, old_batches };
         let mut recovered = crank_redo::recover(&remains, redo)?;
         recovered.kernels.par_drain(..).for_each(drop);
         Ok(Self { remains, recovered })
@@ -234,11 +234,10 @@ impl Survivors for Remains<'_> {
     }
 
     fn earlier(&self, kernel: KernelId, batch: BatchIndex) -> Result<Batch, crank_redo::Error> {
-        let found = read(&self.history, kernel, BatchIndex(batch.0.saturating_sub(1)), batch)
-            .map_err(unreadable)?;
+        let mut old = self.old_batches[kernel.0 as usize].lock().expect("nothing panics under it");
         let absent =
             || unreadable(format!("batch {batch} of kernel {kernel} is from before an upgrade"));
-        Batch::decode(&found.first().ok_or_else(absent)?.batch).map_err(unreadable)
+        old.get(&self.history, kernel, batch).map_err(unreadable)?.ok_or_else(absent)
     }
 }
 

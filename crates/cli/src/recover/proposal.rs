@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use crank_audit::{Json, Recovery, SnapshotCut};
-use crank_kernel::{Hash, Outcome, Request, SeenCall, Time};
-use crank_redo::{Changed, DroppedCall, DroppedCommand, KernelEnd, LostRequest};
+use crank_kernel::{Hash, Outcome, Request, RequestTag, SeenCall, Time};
+use crank_redo::{
+    Changed, Difference, Differing, DroppedCommand, KernelEnd, LostRequest, OutsideCall,
+};
 use serde_json::{Value, json};
 
 use crate::report::{Report, printable};
@@ -43,6 +45,8 @@ impl Proposal {
             ));
         }
         let changed = lines.list("", &report.changed, changed);
+        let heading = "These keep their answers, but have not done all that they first did:";
+        let differing = lines.list(heading, &report.differing, differing);
         let heading =
             "These were admitted, and may have had another answer from batches that are lost:";
         let in_doubt = lines.list(heading, &report.in_doubt, in_doubt);
@@ -52,9 +56,10 @@ impl Proposal {
         lost.extend(lines.list(heading, &report.lost, seen));
         let heading =
             "A server outside may have had these calls, which are no longer in the history:";
-        let calls = lines.list(heading, &report.calls, |DroppedCall { key, line }| {
-            (format!("{line}, key {key}"), json!({"call": line, "key": key.to_string()}))
-        });
+        let calls = lines.list(heading, &report.calls, outside_call);
+        let heading =
+            "A server outside may have had these calls, whose requests now wait for their answers:";
+        let unanswered = lines.list(heading, &report.unanswered, outside_call);
         let commands =
             lines.list("These commands are not carried out again:", &report.commands, command);
         let closes = lines.list(
@@ -78,7 +83,7 @@ impl Proposal {
             Hash::of(json!([report.hash.to_string(), dead, lost, closes]).to_string().as_bytes());
         let json = json!({
             "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "added": report.added, "changed": changed,
-            "in_doubt": in_doubt, "lost": lost, "calls": calls, "commands": commands, "closes": closes, "dead": dead,
+            "differing": differing, "in_doubt": in_doubt, "lost": lost, "calls": calls, "unanswered": unanswered, "commands": commands, "closes": closes, "dead": dead,
             "warnings": warnings,
         });
         Self { hash, json, words: lines.0 }
@@ -121,7 +126,9 @@ impl Lines {
     }
 }
 
-fn kernel_end(&KernelEnd { kernel, batch, time, cut, known }: &KernelEnd) -> (String, Value) {
+fn kernel_end(
+    &KernelEnd { kernel, batch, time, cut, known, not_compared }: &KernelEnd,
+) -> (String, Value) {
     let mut line = format!("kernel {kernel} survives up to batch {batch}, at {}", when(time));
     if known > batch {
         line += &format!("; batches up to {known} at least are LOST");
@@ -129,7 +136,15 @@ fn kernel_end(&KernelEnd { kernel, batch, time, cut, known }: &KernelEnd) -> (St
     if cut < batch {
         line += &format!("; it is redone after batch {cut}");
     }
-    (line, json!({"kernel": kernel, "batch": batch, "time_ms": time, "cut": cut, "known": known}))
+    if not_compared > 0 {
+        line += &format!(
+            "; {not_compared} of its handlers' runs have no first run to be compared with"
+        );
+    }
+    (
+        line,
+        json!({"kernel": kernel, "batch": batch, "time_ms": time, "cut": cut, "known": known, "not_compared": not_compared}),
+    )
 }
 
 fn changed(it: &Changed) -> (String, Value) {
@@ -159,8 +174,37 @@ fn stranded(request: &Request) -> (String, Value) {
     )
 }
 
-/// Other kernels know only how the last part of its id begins.
+fn differing(Differing { tag, request, call, seen, difference }: &Differing) -> (String, Value) {
+    let (name, words) = match difference {
+        Difference::Stored => ("stored", "has stored or emitted other values"),
+        Difference::Incident => (
+            "incident",
+            "has left a dead letter or a stalled task, in a step whose first run is lost",
+        ),
+        Difference::Dealings => {
+            ("dealings", "has other amounts, calls or messages, and cannot be taken back")
+        }
+    };
+    let request = request.map_or_else(|| part_of_id(*tag), |it| it.to_string());
+    let (mut line, calls) = seen_calls(seen);
+    let mut json = json!({"request": request, "actor": null, "method": null, "key": null, "difference": name, "calls": calls});
+    if let Some((actor, method, key)) = call {
+        line = format!("{actor} {method}, key {key}");
+        (json["actor"], json["method"], json["key"]) =
+            (json!(actor.to_string()), json!(method), json!(key.to_string()));
+    }
+    (format!("{request} ({line}) {words}"), json)
+}
+
 fn seen(LostRequest { tag, time, calls }: &LostRequest) -> (String, Value) {
+    let (request, (line, calls)) = (part_of_id(*tag), seen_calls(calls));
+    (
+        format!("{request}, at {}: {line}", when(*time)),
+        json!({"request": request, "time_ms": time, "calls": calls}),
+    )
+}
+
+fn seen_calls(calls: &[SeenCall]) -> (String, Vec<Value>) {
     let describe = |SeenCall { caller, actor, method, argument, .. }: &SeenCall| {
         let (caller, argument) = (caller.as_ref().map(ToString::to_string), Json::of(argument));
         let line = format!(
@@ -174,10 +218,19 @@ fn seen(LostRequest { tag, time, calls }: &LostRequest) -> (String, Value) {
         )
     };
     let (lines, calls): (Vec<_>, Vec<_>) = calls.iter().map(describe).unzip();
-    let request = format!("*-*-{:08x}*", tag.digest_start());
+    (lines.join("; "), calls)
+}
+
+/// A request's messages know only how the last part of its id begins.
+fn part_of_id(tag: RequestTag) -> String {
+    format!("*-*-{:08x}*", tag.digest_start())
+}
+
+fn outside_call(OutsideCall { request, key, line }: &OutsideCall) -> (String, Value) {
+    let request = part_of_id(*request);
     (
-        format!("{request}, at {}: {}", when(*time), lines.join("; ")),
-        json!({"request": request, "time_ms": time, "calls": calls}),
+        format!("{line}, key {key}, for {request}"),
+        json!({"call": line, "key": key.to_string(), "request": request}),
     )
 }
 

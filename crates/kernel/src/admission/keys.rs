@@ -174,6 +174,10 @@ impl Keys {
         self.window.0
     }
 
+    pub fn step_ms(&self) -> u64 {
+        self.window.step_ms()
+    }
+
     pub fn charges(&self) -> &Charges {
         &self.charges
     }

@@ -7,8 +7,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::api::rules::FORMAT;
 use crate::collections::encoding::{Reader, append};
 use crate::{
-    ActorId, Era, Fault, Fetched, Hash, KernelId, Key, Members, Memory, Packet, RecoveryInput,
-    Redo, Remedy, Request, RequestId, Revision, Storer, Time, Vat,
+    Era, Fault, Fetched, Hash, KernelId, Key, Members, Memory, Packet, RecoveryInput, Redo, Remedy,
+    Request, RequestId, Revision, Storer, Time, Vat,
 };
 
 /// Most batches are encoded in less.
@@ -139,13 +139,6 @@ pub enum Command {
     },
     /// Let these store no more for some seconds, since they take too much of a node's memory.
     Restrain(Vec<Storer>),
-    /// Abort a request's transaction and forget its key, so that a recovery can redo it in its turn. Any other request goes on.
-    Withdraw {
-        /// One of this kernel's.
-        request: RequestId,
-        /// Its receiver.
-        actor: ActorId,
-    },
 }
 
 /// What a kernel is born with. Every replica and every replay must be given the same.

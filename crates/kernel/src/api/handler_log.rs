@@ -1,41 +1,84 @@
-//! What each run of a handler has asked for, as far as a recovery must know.
+//! What a kernel's steps have done, as far as a recovery must know.
 //!
-//! A recovery keeps this log while it runs the old batches, and again while it redoes them. From it, it learns which requests may
-//! run side by side, which have left nothing, and what time and seed each handler was given. The log changes no result,
-//! but for the refusals that a rehearsal [asks for](HandlerLog::emptied).
+//! A *step* is a delivery that may run an app's code: a request, a message, a timer, or whatever resumes a workflow. A transaction
+//! is one step, on however many kernels it runs. A step is named by what has caused it, so a redo gives it the same name.
+//!
+//! A recovery keeps this log while it runs the old batches, and again while it redoes them. From the first it learns each step's
+//! place and all that the step was given. It compares the two to find what has come out otherwise. The log changes no result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use crank_abi::VatId;
 
 use crate::api::rules::TICK_BITS;
-use crate::{ActorId, EventLog, FirstValues, RequestTag, Time};
+use crate::{
+    ActorId, DeliveryId, EventLog, Fetch, Hash, KernelId, Recalled, Release, RequestTag, Time, Turn,
+};
 
-/// All that was logged since its owner last emptied it.
+/// What a kernel keeps for a recovery.
 #[derive(Debug, Default)]
 pub struct HandlerLog {
-    /// Every run, whether or not it was committed.
-    pub runs: Vec<HandlerRun>,
-    /// Every change of an amount that a handler has asked for.
-    pub amounts: Vec<AmountChange>,
-    /// What was given to each run of a transaction's root, and to each run outside a transaction.
-    pub values: Vec<(RequestTag, FirstValues)>,
-    /// The clients' transactions whose `Commit` has come, and those that have moved here and were committed.
-    pub decisions: Vec<(RequestTag, Moment)>,
+    /// All that was logged since its owner last took it.
+    pub entries: LogEntries,
     /// The events that a redo has muted.
     pub muted: EventLog,
     /// The requests whose calls are to be described.
     pub sought: BTreeSet<RequestTag>,
-    /// Those calls.
-    pub calls: Vec<SeenCall>,
-    /// The accounts that are to seem empty to these requests. A history that has run with any must be thrown away.
-    pub emptied: BTreeSet<(RequestTag, u64)>,
+    /// The latest runs of each step or part that has not been committed, by [owner](HandlerRun::owner).
+    pub(crate) drafts: BTreeMap<u64, Draft>,
+    /// How many runs have been drafted. That numbers them.
+    pub(crate) drafted: u64,
     /// The last that was given out.
     moment: Moment,
 }
 
+/// What some batches have logged. Each list is in order.
+#[derive(Debug, Default)]
+pub struct LogEntries {
+    /// The steps that have ended.
+    pub steps: Vec<LoggedStep>,
+    /// The transactions that have begun elsewhere, and have been committed here.
+    pub decisions: Vec<Decision>,
+    /// Every run, whether or not it was committed.
+    pub runs: Vec<HandlerRun>,
+    /// Every change of an amount that any of those has asked for.
+    pub amounts: Vec<AmountChange>,
+    /// What the committed runs have done.
+    pub effects: Vec<Effect>,
+    /// What the kernel has chosen for those, and could choose otherwise.
+    pub choices: Vec<(u64, Recalled)>,
+    /// The steps that a redo has held back, since their turns had not come.
+    pub held: Vec<Held>,
+    /// The releases that this kernel has taken or that another has announced, each with that kernel.
+    pub releases: Vec<(KernelId, Release, Moment)>,
+    /// When a cancel has failed a task.
+    pub cancels: Vec<(RequestTag, Moment)>,
+    /// The dead letters and stalled tasks, by names that a redo gives again.
+    pub incidents: Vec<(RequestTag, u64)>,
+    /// The calls to the outside, whether they were sent or withheld.
+    pub fetches: Vec<(RequestTag, Fetch)>,
+    /// The calls of the requests that are [sought](HandlerLog::sought).
+    pub calls: Vec<SeenCall>,
+}
+
+/// What one crank's runs will have done if they are committed.
+#[derive(Debug, Default)]
+pub(crate) struct Draft {
+    pub crank: Option<DeliveryId>,
+    pub moment: Moment,
+    /// Each with the name and the number of its run.
+    pub effects: Vec<(u64, Effect, u64)>,
+    /// The numbers of the runs of each call from another kernel.
+    pub served: Vec<(u32, std::ops::Range<u64>)>,
+    pub choices: Vec<(u64, Recalled)>,
+    pub modules: Vec<(u64, Hash)>,
+    /// Of the first handler, if that has ended and has decided its request's answer.
+    pub whole: Option<Digest>,
+}
+
 /// A reading of a kernel's logical clock. If one thing can have had any effect on another, on whichever kernels, its moment is the
-/// earlier. So transactions that run one by one, in the order of the moments of their decisions, do just what they did at first.
+/// earlier. So steps that run one by one, in the order of their moments, do just what they did at first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
     /// What the clock's next tick would have given.
@@ -44,35 +87,92 @@ pub struct Moment {
     nth: u32,
 }
 
-/// One run of a handler, from its start or from an await.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct HandlerRun {
-    /// A run that is made again has the same.
+/// What can be told of a step before it runs.
+#[derive(Debug, Clone, Copy)]
+pub struct StepHead {
+    /// Its name.
     pub name: u64,
     /// The request that has caused it.
     pub request: RequestTag,
+    /// What is delivered.
+    pub kind: StepKind,
+    /// Whether that is an escrow's business. Then it depends on how an actor is split, and a redo may have other such steps.
+    pub is_escrows: bool,
+    /// Its receiver.
+    pub vat: VatId,
+    /// Its sender, unless that is a client or the clock.
+    pub sender: Option<VatId>,
+}
+
+/// What a step delivers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StepKind {
+    /// A client's request.
+    Request,
+    /// A one-way message, or a timer.
+    Message,
+    /// A workflow's call.
+    Call,
+    /// The end of a call or of a wait.
+    Resumption,
+}
+
+/// A step that has ended.
+#[derive(Debug, Clone)]
+pub struct LoggedStep {
+    /// What it was.
+    pub head: StepHead,
+    /// Its receiver's kernel.
+    pub kernel: KernelId,
+    /// When its last run began. A transaction is decided in that.
+    pub moment: Moment,
+    /// What has it do the same again.
+    pub turn: Turn,
+    /// Its transaction's name among the parts, if it has had any.
+    pub transaction: Option<u64>,
+    /// Its last crank, and the crank that has sent it.
+    pub cranks: (DeliveryId, Option<DeliveryId>),
+    /// The other kernel that has sent it, and when.
+    pub sent: Option<(KernelId, Moment)>,
+}
+
+/// What a part of a transaction knows of its step.
+#[derive(Debug, Clone, Copy)]
+pub struct Decision {
+    /// The request that has caused it.
+    pub request: RequestTag,
+    /// Its name among the parts.
+    pub transaction: u64,
+    /// Where it has begun.
+    pub root: (KernelId, VatId),
+    /// No later than when this part last ran, and after any command before that. It is the earliest if the log began later.
+    pub voted: Moment,
+    /// When it was decided.
+    pub moment: Moment,
+    /// The time and the seed that it was given.
+    pub values: (Time, u64),
+}
+
+/// A step that waits for its turn.
+#[derive(Debug, Clone, Copy)]
+pub struct Held {
+    /// What it is.
+    pub head: StepHead,
+    /// Whether it is a transaction that has run before: one that was open at the cut, or has waited for funds.
+    pub was_open: bool,
+}
+
+/// One run of a handler, from its start or from an await.
+#[derive(Debug, Clone, Copy)]
+pub struct HandlerRun {
+    /// The request that has caused it.
+    pub request: RequestTag,
+    /// The name of its step or, on any other kernel than that step's, of its [transaction](LoggedStep::transaction).
+    pub owner: u64,
     /// A hash of its actor's name. Branches count as their actor.
     pub actor: u64,
-    /// When it began.
-    pub moment: Moment,
     /// What it has done with that actor.
     pub uses: Uses,
-    /// Whether it is the first of its task.
-    pub is_start: bool,
-    /// Whether it is part of a transaction that a client or a timer has begun.
-    pub is_in_clients_transaction: bool,
-    /// Whether its result is its request's answer.
-    pub answers_client: bool,
-    /// How many calls it has made.
-    pub calls: u32,
-    /// The sum of what its writes have changed. Writes that take each other back add up to 0.
-    pub difference: u64,
-    /// Whether it has done anything that no later run takes back: moved an amount, sent, emitted, set a timer or called the outside.
-    pub leaves_more: bool,
-    /// When the first timer or sleep that it has begun is due.
-    pub wakes_at: Option<Time>,
-    /// Whether that is a sleep.
-    pub sleeps: bool,
 }
 
 /// What a run has done with an actor, apart from reading its state.
@@ -88,21 +188,65 @@ pub struct Uses {
     pub drops_changes: bool,
 }
 
+/// All that a committed run has done, as sums of hashes. So two runs add up to one that does the work of both.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Effect {
+    /// As in its [`HandlerRun`].
+    pub actor: u64,
+    /// What others have had of it.
+    pub digest: Digest,
+    /// Its changes of amounts alone.
+    pub amounts: u64,
+    /// Its writes and its events.
+    pub stored: u64,
+    /// Whether it is no handler's, but a party's share in a transfer.
+    pub is_leg: bool,
+    /// As in its [`HandlerRun`].
+    pub owner: u64,
+    /// The request that has caused it.
+    pub request: RequestTag,
+}
+
+/// What a run has had to do with anything but its own actor's state.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct Digest {
+    /// Its argument and its result, its amounts, messages and timers, its calls and their replies.
+    #[serde(with = "crank_abi::words")]
+    pub dealings: u64,
+    /// Where it was told that actors are, or 0. If that differs, it may reach the same end by other calls.
+    pub places: u64,
+}
+
 /// A change of one actor's amount of one asset.
 #[derive(Debug, Clone, Copy)]
 pub struct AmountChange {
     /// The request that has caused it.
     pub request: RequestTag,
+    /// As in its [`HandlerRun`].
+    pub owner: u64,
     /// A hash of the actor's and the asset's names.
     pub account: u64,
     /// What it adds. A debit is negative.
     pub amount: i64,
-    /// Tells it from the request's other changes. A run that is made again gives the same.
-    pub name: u32,
-    /// Whether it is part of a client's transaction. Any other may be held and released, or undone.
+    /// A run that is made again gives the same.
+    pub name: u64,
+    /// Whether its step is all there is to it. A workflow's may be held and released, or undone.
     pub is_final: bool,
     /// Whether this account has refused it.
     pub is_refused: bool,
+    /// Whether that was only a [recalled](Recalled::Refusal) refusal.
+    pub is_recalled: bool,
 }
 
 /// The start of a handler, in full.
@@ -114,19 +258,16 @@ pub struct SeenCall {
     pub caller: Option<ActorId>,
     /// Its receiver.
     pub actor: ActorId,
-    /// The method.
+    /// The method. For a change of amounts with no handler, it is `#escrow`.
     pub method: String,
-    /// Its argument, as CBOR.
+    /// Its argument, or the change of each asset, as CBOR.
     pub argument: Bytes,
 }
 
 impl HandlerLog {
-    /// Empties the lists that every batch adds to.
-    pub fn clear(&mut self) {
-        self.runs.clear();
-        self.amounts.clear();
-        self.values.clear();
-        self.decisions.clear();
+    /// Takes all that was logged since the last call.
+    pub fn take(&mut self) -> LogEntries {
+        std::mem::take(&mut self.entries)
     }
 
     pub(crate) fn next_moment(&mut self, tick: u64) -> Moment {
@@ -134,16 +275,52 @@ impl HandlerLog {
         self.moment = Moment { tick, nth };
         self.moment
     }
+
+    /// An owner's draft. Each of its cranks runs it from the beginning, so an earlier crank's is dropped.
+    pub(crate) fn draft(&mut self, owner: u64, crank: DeliveryId) -> &mut Draft {
+        let draft = self.drafts.entry(owner).or_default();
+        if draft.crank != Some(crank) {
+            *draft = Draft { crank: Some(crank), moment: self.moment, ..Draft::default() };
+        }
+        draft
+    }
+
+    /// A crank may run a handler again, and only the last time counts.
+    pub(crate) fn add_run(&mut self, crank: DeliveryId, run: u64, effect: Effect) -> &mut Draft {
+        let number = self.drafted;
+        self.drafted += 1;
+        let draft = self.draft(effect.owner, crank);
+        draft.effects.retain(|it| it.0 != run);
+        draft.effects.push((run, effect, number));
+        draft
+    }
+
+    pub(crate) fn commit(&mut self, draft: Draft) {
+        self.entries.effects.extend(draft.effects.into_iter().map(|it| it.1));
+        self.entries.choices.extend(draft.choices);
+    }
+}
+
+impl Draft {
+    /// Forgets the runs of the calls whose changes are dropped.
+    pub fn drop_calls(&mut self, is_dropped: impl Fn(u32) -> bool) {
+        for (_, runs) in self.served.extract_if(.., |it| is_dropped(it.0)) {
+            self.effects.retain(|it| !runs.contains(&it.2));
+        }
+    }
 }
 
 impl Moment {
     /// Later than any that a kernel gives.
     pub const LAST: Self = Self { tick: u64::MAX, nth: 0 };
-    /// Later than any other.
-    pub const NEVER: Self = Self { tick: u64::MAX, nth: u32::MAX };
 
-    /// A decision is the last thing that its kernel does before the tick that its `Commit` has.
-    pub(crate) fn of_commit(tick: u64) -> Self {
+    /// The first of a batch time.
+    pub fn at(time: Time) -> Self {
+        Self { tick: time.0.saturating_mul(1 << TICK_BITS), nth: 0 }
+    }
+
+    /// To send a message is the last thing that a kernel does before the tick that the message has.
+    pub(crate) fn of_message(tick: u64) -> Self {
         Self { tick, nth: u32::MAX }
     }
 

@@ -38,6 +38,11 @@ pub(crate) struct Account {
 pub struct RequestTag(pub [u8; 8]);
 
 impl RequestTag {
+    /// All of it as one number, whose low bits are as good as random.
+    pub fn to_u64(self) -> u64 {
+        u64::from_be_bytes(self.0)
+    }
+
     /// The first four bytes of its key's digest, with which the last part of the request's id begins.
     pub fn digest_start(self) -> u32 {
         u64::from_be_bytes(self.0) as u32

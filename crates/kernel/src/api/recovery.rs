@@ -4,18 +4,22 @@
 //!
 //! 1. An [echo](RecoveryInput::Echo) of each batch that is given up, under that batch's number. It runs nothing, and publishes
 //!    that batch's events in their old places. So every cursor that a reader has still means what it did.
-//! 2. The redo, whose events are muted.
+//! 2. The redo, whose events are muted. In it, no [step](crate::api::handler_log) runs before it has been given its [`Turn`].
 //! 3. Its [end](RecoveryInput::End), and the events by which the redo differs from the echoes.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, BatchIndex, Hash, Outcome, Request, RequestId, Time};
+use crate::{Attempt, BatchIndex, Digest, Hash, Outcome, Request, RequestId, Time};
 
 /// The topic of the event that takes another back begins with this, and ends with the other's topic.
 pub const RETRACTED: &str = "retracted:";
 
-/// A request that was first admitted beyond the cut of a recovery.
+/// What a client is told of a request that a recovery has taken back.
+pub const REVOKED: &str =
+    "this request rested on one that was lost, and a recovery has taken its effects away";
+
+/// A request that was first admitted beyond the cut of a recovery. It is admitted at once, whatever its key's age or the load.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redo {
     /// As its client sent it.
@@ -26,7 +30,7 @@ pub struct Redo {
     pub first: (Attempt, u64),
     /// The answer that its key is to keep, if it must not run.
     pub outcome: Option<Outcome>,
-    /// Whether it is a transaction that has taken effect before. If it now fails or drops its changes, it is withdrawn: its key
+    /// Whether it is a single step that has taken effect before. If it now fails or drops its changes, it is withdrawn: its key
     /// is freed, and no notice tells of its end. So it can be tried again.
     pub is_on_trial: bool,
 }
@@ -47,12 +51,12 @@ pub enum RecoveryInput {
     },
     /// Follows the last echo.
     EndEra(EraEnd),
-    /// Has handlers told what they were told the first time.
+    /// Has the kernel choose as it did the first time.
     Recall {
-        /// For the handlers that are to run soon.
-        values: Vec<FirstValues>,
-        /// The runs whose values are no longer needed.
-        forget: Vec<u64>,
+        /// Each with the name of what it was for.
+        choices: Vec<(u64, Recalled)>,
+        /// The [last numbers](crate::Kernel::last_numbers) that it gave out. New ones come after them.
+        last_numbers: [u64; 2],
     },
     /// The redo is over.
     End {
@@ -61,6 +65,8 @@ pub enum RecoveryInput {
     },
     /// Publishes events that no crank of this batch has emitted.
     Publish(Vec<RecordedEvent>),
+    /// Lets these steps run: now and in this order, or else when they arrive.
+    Turns(Vec<Turn>),
 }
 
 /// An [`Event`](crate::Event) as an input.
@@ -83,15 +89,41 @@ pub struct EraEnd {
     pub kernels: Vec<(BatchIndex, Time)>,
 }
 
-/// The time and the seed that one run of a handler was given.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FirstValues {
-    /// Names the run by what caused it, so a redo gives it the same name.
+/// Lets one step of a redo run.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    /// Its name.
     #[serde(with = "crank_abi::words")]
-    pub run: u64,
-    /// The time.
+    pub step: u64,
+    /// The time that it is told.
     pub time: Time,
-    /// The seed.
+    /// Its seed.
     #[serde(with = "crank_abi::words")]
     pub seed: u64,
+    /// How it must end.
+    pub ending: StepEnd,
+}
+
+/// How a step of a redo must end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepEnd {
+    /// In any way.
+    Open,
+    /// It has failed or dropped its changes. So it runs no code, and gives this again.
+    LeavesNothing(Box<Outcome>),
+    /// It is all of a request. It fails as revoked unless its first handler does this again.
+    Repeats(Digest),
+}
+
+/// Something that a kernel has chosen, and that follows neither from a step's turn nor from its actors' state.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recalled {
+    /// A change of an amount was refused.
+    Refusal,
+    /// Its deadline had passed, while this party was waited for.
+    Late(Box<crate::ActorId>),
+    /// The number of a timer or of an incident.
+    Number(u64),
+    /// A part of a transaction ran this module, and its kernel took another release before the commit.
+    Module(Hash),
 }

@@ -37,10 +37,6 @@ impl State {
             work.notices.extend(queued.err().map(|problem| Notice::Refused(attempt, problem)));
             return Ok(());
         }
-        if let Command::Withdraw { request, actor } = command {
-            self.withdraw_request(attempt, (*request, actor), work);
-            return Ok(());
-        }
         let obeyed = match given {
             Some(directive) => self.carry_out_once(attempt, directive, work),
             None => self.carry_out(attempt, command, ("", ""), work),
@@ -125,7 +121,7 @@ impl State {
         check_author(principal, note)?;
         let (time, mut decided) = (self.head.time, None);
         match command {
-            Command::Cancel { .. } | Command::Withdraw { .. } => {
+            Command::Cancel { .. } => {
                 unreachable!("a cancel is queued, and has its notice later")
             }
             // These are the cluster's own business, or too large for the logbook.
@@ -138,11 +134,11 @@ impl State {
             Command::Recovered { era } => {
                 (self.restores.era, self.restores.recovered_in) = (*era, attempt.batch);
                 self.restores.is_redoing = true;
-                return Ok(());
+                return Ok(self.hold_open_roots()?);
             }
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
-                self.restores.end_redo();
+                self.end_redo();
                 (self.restores.mark, self.restores.restored_by) = (*mark, crate::Time(u64::MAX));
                 self.begin_withholding();
                 return Ok(());

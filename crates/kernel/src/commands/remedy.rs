@@ -106,7 +106,9 @@ impl State {
             target.map(|target| target.vat).map_err(Problem::unresolved)
         });
         let vats = vats.collect::<Result<Vec<_>, _>>()?;
-        let may_repeat = self.repair_may_repeat(&incident);
+        // A repair that is redone was made in a batch that survives, and gets no more consent than it had.
+        let is_redone = self.restores.is_redoing && !accept_repeat;
+        let may_repeat = self.repair_may_repeat(&incident) && !is_redone;
         let warning =
             "this repair may do a second time what lost batches have done, such as a payment";
         require(accept_repeat || !may_repeat, Code::MayRepeat, warning)?;

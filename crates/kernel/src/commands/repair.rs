@@ -135,7 +135,7 @@ impl Crank<'_> {
             command: ended.command,
             source: Source::Delivery(self.id),
             is_retry: true,
-            may_repeat: state.repair_may_repeat(&incident),
+            may_repeat: state.repair_may_repeat(&incident) && !state.restores.is_redoing,
         };
         let message =
             state.open_repair((kind, &mut incident), (&sender, to, undo), mandate, self.work);

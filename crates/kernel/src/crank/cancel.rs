@@ -169,6 +169,6 @@ fn id_of(call: Handle) -> CallId {
     if let Waiter::Task(_, name) = call.waiter { name.id } else { CallId(0) }
 }
 
-fn cancelled() -> Failure {
+pub(super) fn cancelled() -> Failure {
     Failure::new(FailureKind::Cancelled, "the request was cancelled")
 }

@@ -250,6 +250,7 @@ impl Crank<'_> {
     #[cold]
     fn abandon(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
         self.roll_back();
+        self.note_failure(&failure);
         self.fail(task, failure)
     }
 
@@ -462,7 +463,7 @@ impl Writer<'_, '_> {
             return halt.into_failure().map(Err);
         }
         let Self { program, actor, name, .. } = self;
-        let now = self.crank.handlers_time(self.task, actor, name);
+        let now = self.crank.handlers_time(name);
         let lens = Lens { state: self.crank.state, program, actor, name };
         let told = lens.write_entry(
             &mut self.crank.work.entry,
@@ -476,9 +477,7 @@ impl Writer<'_, '_> {
         }
         let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {
-            _ if self.crank.state.handler_log.is_some() => {
-                self.run_logged((&entry, cause), memory)?
-            }
+            _ if self.crank.state.minds_steps() => self.run_logged((&entry, cause), memory)?,
             true => adapter::run_method(&entry, memory, &mut self)?,
             false => run_guest(&program.module, &entry, memory, &mut self)?,
         };

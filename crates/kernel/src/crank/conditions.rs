@@ -46,9 +46,9 @@ impl Writer<'_, '_> {
     /// Begins a wait for a change to what the condition has read, unless that time has come.
     #[cold]
     pub fn end_condition(&mut self, until_ms: u64) -> Result<Option<CallId>, Halt> {
+        let left_ms = until_ms.saturating_sub(self.crank.time_of_step().0);
         let conditions = self.crank.work.effects.conditions.get_or_insert_default();
         let reads = conditions.reads.take().ok_or_else(|| Halt::violation("no condition began"))?;
-        let left_ms = until_ms.saturating_sub(self.crank.state.head.time.0);
         if left_ms == 0 {
             return Ok(None);
         }

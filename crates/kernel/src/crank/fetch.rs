@@ -25,6 +25,9 @@ impl Crank<'_> {
     ) -> Result<(), Fault> {
         fetch.may_be_repeat = task.origin.mark != self.state.restores.mark;
         fetch.key = self.state.fetches.unused(fetch.key);
+        if let Some(log) = &mut self.state.handler_log {
+            log.entries.fetches.push((task.origin.account.tag(), fetch.clone()));
+        }
         let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
         if let Some(request) = self.request_to_withhold(&fetch, task) {

@@ -1,131 +1,152 @@
-//! Keeps the [`HandlerLog`], and gives a handler that is redone the time and the seed that it had at first.
+//! Sums up what each run of a handler does, for the [`HandlerLog`](crate::HandlerLog). In a redo, it also has the kernel choose
+//! for that run as it did at first.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_abi::{
-    Address, Ask, Caller, Cause, ChangeKind, EscrowAsk, HoldEnd, Leg, Progress, home_id,
-    read_amounts,
+    Address, Ask, Called, Caller, Cause, Envelope, EscrowAsk, Failure, FailureKind, Leg, Progress,
+    TimerId, home_id, read_amounts,
 };
 use crank_sandbox::Paused;
-use serde_cbor_2::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::actors::shape::unmark;
-use crate::api::origin::Account;
+use crate::apps::Program;
 use crate::collections::encoding::{append, decode};
+use crate::crank::steps::{hash_of, hash_of_reply};
 use crate::crank::writer::Writer;
 use crate::crank::{Crank, adapter};
 use crate::guest::wire::read_ask;
 use crate::guest::{Answers, Halt, Ran, run_guest};
-use crate::messages::lineage::Lineage;
-use crate::messages::message::{Handle, Waiter};
-use crate::messages::txn::LogicalTime;
+use crate::parts::{ESCROW, to_cbor};
 use crate::tasks::task::Task;
-use crate::txn::record::Record;
 use crate::{
-    ActorId, AmountChange, Fault, FirstValues, HandlerLog, HandlerRun, Moment, SeenCall, Time, Uses,
+    ActorId, AmountChange, Effect, Fault, HandlerRun, Recalled, RequestTag, SeenCall, StepEnd, Uses,
 };
 
 /// Answers as a [`Writer`] does, and takes notes.
 struct Logging<'w, 'a, 'k> {
     writer: &'w mut Writer<'a, 'k>,
-    run: HandlerRun,
-    /// How many changes of amounts it has asked for.
-    changes: u32,
-}
-
-impl HandlerRun {
-    /// One that has only read.
-    fn of(task: &Task, actor: Address<'_>, moment: Moment) -> Self {
-        Self {
-            name: name_of_run(task.lineage, task, actor),
-            request: task.origin.account.tag(),
-            actor: hash_of(actor),
-            moment,
-            is_start: task.next_call == 0,
-            answers_client: matches!(task.handle, Some(Handle { waiter: Waiter::Client(_), .. })),
-            ..Self::default()
-        }
-    }
+    name: u64,
+    /// Whether its actor is the one that the step was delivered to, and no callee.
+    is_first: bool,
+    uses: Uses,
+    effect: Effect,
+    choices: Vec<(u64, Recalled)>,
+    /// How many changes of amounts and timers it has asked for.
+    count: u64,
+    has_returned: bool,
 }
 
 impl Crank<'_> {
-    /// The time and the seed of a handler that is not part of a transaction.
-    pub fn values_of_run(&self, task: &Task, actor: Address<'_>) -> (Time, u64) {
-        let place =
-            [self.id.kernel.0.into(), self.id.batch.0, self.id.position].map(u64::to_le_bytes);
-        let seed = xxh3_64_with_seed(place.as_flattened(), self.work.seed);
-        self.recalled(task.lineage, task, actor).unwrap_or((self.state.head.time, seed))
+    /// The number of the next run in the log.
+    #[inline(always)]
+    pub fn next_logged(&self) -> u64 {
+        self.state.handler_log.as_ref().map_or(0, |it| it.drafted)
     }
 
-    /// Fixes the same for a transaction's attempt, unless that has begun in an earlier run.
-    #[inline]
-    pub fn fix_values_of_attempt(&mut self, lineage: Lineage, task: &Task, actor: Address<'_>) {
-        let recalled = self.recalled(lineage, task, actor);
-        let Record { terms, tape, .. } = &mut *self.work.scope.record;
-        if tape.len() == 0 {
-            let now = self.state.head.time;
-            (terms.now, terms.seed) = recalled.unwrap_or((now.max(terms.now), self.work.seed));
-            // At its first time, no attempt would ever see that a deadline has passed since.
-            if terms.lessons.deadlines.iter().any(|it| (terms.now..=now).contains(&it.at)) {
-                terms.now = now;
-            }
+    /// Changes the draft of the crank under way, if a log is kept.
+    #[inline(always)]
+    pub fn change_draft(&mut self, change: impl FnOnce(&mut crate::api::handler_log::Draft)) {
+        if self.state.handler_log.is_some() {
+            let owner = self.owner_of_runs();
+            self.state.handler_log.as_mut().and_then(|it| it.drafts.get_mut(&owner)).map(change);
         }
-        if self.state.handler_log.is_some() && lineage != Lineage::default() {
-            let values = (terms.now, terms.seed);
-            self.log_values(task.origin.account, name_of_run(lineage, task, actor), values);
-        }
-    }
-
-    #[inline]
-    fn recalled(&self, lineage: Lineage, task: &Task, actor: Address<'_>) -> Option<(Time, u64)> {
-        let recalled = &self.state.restores.first_values;
-        (!recalled.is_empty()).then(|| recalled.get(&name_of_run(lineage, task, actor)))?.copied()
-    }
-
-    #[cold]
-    fn log_values(&mut self, account: Account, run: u64, (time, seed): (Time, u64)) {
-        self.log().values.push((account.tag(), FirstValues { run, time, seed }));
-    }
-
-    /// Logs what a moved request's own method is given. A redo runs that at this kernel.
-    #[cold]
-    pub fn log_moved_values(&mut self, task: &Task, actor: Address<'_>) {
-        let values = (self.work.scope.record.terms.now, self.work.scope.record.terms.seed);
-        self.log_values(task.origin.account, name_of_run(task.lineage, task, actor), values);
-    }
-
-    /// Logs that the transaction in the scope commits: now, or at the time of a `Commit` that has come.
-    #[cold]
-    pub fn log_decision(&mut self, heard: Option<LogicalTime>) {
-        let terms = &self.work.scope.record.terms;
-        if terms.keeps_undos || terms.is_from_message {
-            return;
-        }
-        let request = terms.origin.account.tag();
-        let moment = heard.map_or_else(|| self.moment(), |it| Moment::of_commit(it.0));
-        self.log().decisions.push((request, moment));
-    }
-
-    /// Later than all that has been logged here.
-    fn moment(&mut self) -> Moment {
-        let time = self.state.txns.next_tick(self.state.head.time);
-        self.log().next_moment(time.0)
     }
 
     /// Logs a view that a workflow has called.
     #[cold]
     pub fn log_view(&mut self, task: &Task, actor: Address<'_>) {
-        let run = HandlerRun::of(task, actor, self.moment());
-        self.log().runs.push(run);
+        self.log_run(task.origin.account.tag(), actor, Uses::default());
     }
 
-    fn log(&mut self) -> &mut HandlerLog {
-        self.state.handler_log.as_mut().expect("a log is kept")
+    /// Logs a transaction's call for a change of an actor's amounts, in which no guest runs.
+    #[cold]
+    pub fn log_change(
+        &mut self,
+        task: &Task,
+        (asker, party): (Address<'_>, Address<'_>),
+        changes: &[(&str, i64)],
+    ) {
+        let (request, owner) = (task.origin.account.tag(), self.owner_of_runs());
+        self.log_run(request, party, Uses { changes_amounts: true, ..Uses::default() });
+        let by_asset =
+            || to_cbor(&std::collections::BTreeMap::from_iter(changes.iter().copied())).into();
+        self.log_call(request, (Caller::Actor(asker), party), ESCROW, by_asset);
+        let Some(log) = &mut self.state.handler_log else { return };
+        log.draft(owner, self.id);
+        // Whether a branch must ask its own home depends on where the rights are.
+        if hash_of(asker) == hash_of(party) {
+            return;
+        }
+        let weights = changes.iter().map(|&(asset, amount)| weight(party, asset, amount));
+        let (actor, amounts) = (hash_of(party), weights.fold(0, u64::wrapping_add));
+        let effect = Effect { request, owner, actor, amounts, is_leg: true, ..Effect::default() };
+        log.add_run(self.id, name_of_run(task, party), effect);
+    }
+
+    /// The module that a handler of a transaction ran on at first, if that may no longer be the active one.
+    #[cold]
+    pub fn first_module(&self, task: &Task, actor: Address<'_>) -> Option<Arc<Program>> {
+        match self.state.turns.recalled(name_of_run(task, actor))? {
+            Recalled::Module(module) => self.state.apps.program(*module).ok().cloned(),
+            _ => None,
+        }
+    }
+
+    /// Numbers an incident. In a redo it gets its first number, by which operators' commands name it.
+    pub fn number_incident(&mut self, task: Option<&Task>, failure: &Failure) -> u64 {
+        if !self.state.minds_steps() {
+            return self.state.head.next_number();
+        }
+        // A task that goes on can have several, and a reply that nobody has waited for has none.
+        let failed = task.filter(|it| it.phase.has_failed());
+        let words = if failed.is_some() { "" } else { &failure.message };
+        let whose = task.map_or(self.vat.0.to_le_bytes(), |it| it.lineage.to_bytes());
+        let name = xxh3_64_with_seed(&whose, xxh3_64(words.as_bytes()));
+        let number = match self.state.turns.take_recalled(name) {
+            Some(Recalled::Number(number)) => number,
+            _ => self.state.head.next_number(),
+        };
+        if let Some(log) = &mut self.state.handler_log {
+            log.entries.choices.push((name, Recalled::Number(number)));
+            log.entries.incidents.extend(failed.map(|it| (it.origin.account.tag(), name)));
+        }
+        number
+    }
+
+    /// Logs that a task fails, if a cancel is the cause.
+    #[cold]
+    pub fn log_if_cancelled(&mut self, task: &Task, failure: &Failure) {
+        if failure.kind == FailureKind::Cancelled && !crate::crank::cancel::is_withdrawal(failure) {
+            let cancel = (task.origin.account.tag(), self.state.moment());
+            self.state.handler_log.iter_mut().for_each(|log| log.entries.cancels.push(cancel));
+        }
+    }
+
+    fn log_run(&mut self, request: RequestTag, actor: Address<'_>, uses: Uses) {
+        let run = HandlerRun { request, owner: self.owner_of_runs(), actor: hash_of(actor), uses };
+        self.state.handler_log.iter_mut().for_each(|log| log.entries.runs.push(run));
+    }
+
+    fn log_call(
+        &mut self,
+        request: RequestTag,
+        (caller, actor): (Caller<'_>, Address<'_>),
+        method: &str,
+        argument: impl FnOnce() -> Bytes,
+    ) {
+        let log = self.state.handler_log.as_mut().filter(|log| log.sought.contains(&request));
+        let Some(log) = log else { return };
+        let named = |it: Address<'_>| ActorId::new(it.actor_type, home_id(it.id));
+        let caller = if let Caller::Actor(it) = caller { Some(named(it)) } else { None };
+        let (actor, method, argument) = (named(actor), method.to_owned(), argument());
+        log.entries.calls.push(SeenCall { request, caller, actor, method, argument });
     }
 }
 
 impl Writer<'_, '_> {
-    /// Runs its program while a log is kept.
+    /// Runs its program while steps [matter](crate::state::State::minds_steps).
     #[cold]
     #[inline(never)]
     pub(super) fn run_logged(
@@ -133,192 +154,204 @@ impl Writer<'_, '_> {
         (entry, cause): (&[u8], &Cause<'_>),
         memory: Option<Paused>,
     ) -> Result<Ran, Fault> {
-        let moment = self.crank.moment();
-        let (Self { task, program, actor, .. }, scope) = (&*self, &self.crank.work.scope);
-        let (task, program, actor) = (*task, *program, *actor);
-        let mut run = HandlerRun::of(task, actor, moment);
-        let terms = &scope.record.terms;
-        run.is_in_clients_transaction =
-            scope.run.is_atomic && !terms.keeps_undos && !terms.is_from_message;
-        if !scope.run.is_atomic {
-            let values = self.crank.values_of_run(task, actor);
-            self.crank.log_values(task.origin.account, run.name, values);
+        let (task, program, actor) = (self.task, self.program, self.actor);
+        let (request, owner) = (task.origin.account.tag(), self.crank.owner_of_runs());
+        let mut effect = Effect { request, owner, actor: hash_of(actor), ..Effect::default() };
+        if let Cause::Start { caller, method, argument } = *cause {
+            effect.digest.dealings = hash_of_call(0, Envelope { to: actor, method, argument });
+            self.crank
+                .log_call(request, (caller, actor), method, || Bytes::copy_from_slice(argument));
         }
-        if let Cause::Start { caller, method, argument } = *cause
-            && self.crank.log().sought.contains(&run.request)
-        {
-            let named = |it: Address<'_>| ActorId::new(it.actor_type, home_id(it.id));
-            self.crank.log().calls.push(SeenCall {
-                request: run.request,
-                caller: if let Caller::Actor(it) = caller { Some(named(it)) } else { None },
-                actor: named(actor),
-                method: method.to_owned(),
-                argument: Bytes::copy_from_slice(argument),
-            });
+        let (name, is_first) =
+            (name_of_run(task, actor), self.crank.work.scope.run.frame.depth == 0);
+        if is_first && self.crank.work.scope.run.is_atomic {
+            self.crank.change_draft(|draft| (draft.effects, draft.served) = Default::default());
         }
-        let ran = if program.is_old {
-            (run.uses.is_exclusive, run.leaves_more) = (true, true);
-            adapter::run_method(entry, memory, self)?
-        } else {
-            let mut logging = Logging { writer: self, run, changes: 0 };
-            let ran = run_guest(&program.module, entry, memory, &mut logging)?;
-            run = logging.run;
-            ran
+        let told = self.crank.handlers_time(self.name);
+        self.crank.work.step.iter_mut().for_each(|step| step.told = Some(told));
+        let (uses, choices, count, has_returned) = Default::default();
+        let mut logging =
+            Logging { writer: self, name, is_first, uses, effect, choices, count, has_returned };
+        let (fuel, mut end) = match program.is_old {
+            true => {
+                logging.uses.is_exclusive = true;
+                adapter::run_method(entry, memory, logging.writer)?
+            }
+            false => run_guest(&program.module, entry, memory, &mut logging)?,
         };
-        run.uses.drops_changes = ran.1.is_err() && !self.crank.work.scope.is_interrupted();
-        self.crank.log().runs.push(run);
-        Ok(ran)
+        let Logging { mut uses, mut effect, choices, has_returned, .. } = logging;
+        let scope = &self.crank.work.scope;
+        let is_whole = is_first && matches!(end, Ok(None)) && (scope.run.is_atomic || has_returned);
+        if let (Err(failure), false) = (&end, scope.is_interrupted()) {
+            uses.drops_changes = true;
+            add(&mut effect.digest.dealings, hash_of_reply(Err(failure)));
+        }
+        if let Some(StepEnd::Repeats(first)) = self.crank.turn().map(|it| &it.ending)
+            && is_whole
+            && first.places == effect.digest.places
+            && first.dealings != effect.digest.dealings
+        {
+            end = Err(Failure::new(FailureKind::Revoked, crate::REVOKED));
+        }
+        self.crank.log_run(request, actor, uses);
+        if let Some(log) = &mut self.crank.state.handler_log {
+            let draft = log.add_run(self.crank.id, name, effect);
+            draft.choices.extend(choices);
+            draft.modules.push((name, program.hash));
+            if is_first {
+                draft.whole = is_whole.then_some(effect.digest);
+            }
+        }
+        Ok((fuel, end))
     }
 }
 
 impl Logging<'_, '_, '_> {
-    fn note(&mut self, ask: &Ask<'_>) -> Result<(), Fault> {
-        let (run, now) = (&mut self.run, self.writer.crank.state.head.time);
-        let mut wake = |at: Time| run.wakes_at = Some(run.wakes_at.map_or(at, |it| it.min(at)));
+    fn note(&mut self, ask: &Ask<'_>, question: &[u8], answer: &[u8]) {
+        let Self { uses, effect: Effect { digest, stored, .. }, .. } = self;
+        // Each kind of ask begins with a byte of its own.
+        let kind = question.first().copied().unwrap_or_default();
         match *ask {
-            Ask::SetRoot(value) => self.note_write(None, Some(value))?,
-            Ask::Put { map, key, value } => self.note_write(Some((map, key)), value)?,
-            Ask::Call { .. } | Ask::CallNow(_) | Ask::Forward(_) => run.calls += 1,
-            Ask::CallAllNow(ref calls) => run.calls += calls.len() as u32,
-            Ask::Sleep { duration_ms } => {
-                wake(Time(now.0.saturating_add(duration_ms)));
-                run.sleeps = true;
+            Ask::SetRoot(_) | Ask::Put { .. } | Ask::Destroy => {
+                uses.is_exclusive = true;
+                add(stored, xxh3_64(question));
             }
-            Ask::SetTimer { at_ms, .. } => {
-                wake(Time(at_ms));
-                (run.uses.is_exclusive, run.leaves_more) = (true, true);
+            Ask::Emit { .. } | Ask::EmitTo { .. } => add(stored, xxh3_64(question)),
+            Ask::SetTimer { .. } | Ask::CancelTimer(_) => {
+                uses.is_exclusive = true;
+                add(&mut digest.dealings, xxh3_64(question));
             }
-            Ask::Destroy
-            | Ask::CancelTimer(_)
-            | Ask::Escrow(EscrowAsk::Split | EscrowAsk::Merge) => {
-                (run.uses.is_exclusive, run.leaves_more) = (true, true)
+            Ask::Send(message) | Ask::Call { message, .. } | Ask::Forward(message) => {
+                add(&mut digest.dealings, hash_of_call(kind, message))
             }
-            Ask::Send(_) | Ask::Emit { .. } | Ask::EmitTo { .. } | Ask::Fetch(_) => {
-                run.leaves_more = true
+            Ask::CallNow(message) => add(&mut digest.dealings, hash_of_calls(&[message], answer)),
+            Ask::CallAllNow(ref calls) => add(&mut digest.dealings, hash_of_calls(calls, answer)),
+            Ask::Sleep { .. } | Ask::Fetch(_) => add(&mut digest.dealings, xxh3_64(question)),
+            Ask::Undone(_) => add(&mut digest.dealings, xxh3_64(&[kind])),
+            Ask::Return(_) => {
+                self.has_returned = true;
+                add(&mut digest.dealings, xxh3_64(question));
             }
-            Ask::Escrow(EscrowAsk::Total(_) | EscrowAsk::Totals(_)) => run.uses.is_exclusive = true,
+            Ask::RollBack(result) => {
+                add(&mut digest.dealings, xxh3_64(question));
+                if self.is_first {
+                    self.writer.crank.note_dropped(result);
+                }
+            }
+            Ask::Locate(_) => add(&mut digest.places, xxh3_64_with_seed(answer, xxh3_64(question))),
+            Ask::Escrow(
+                EscrowAsk::Split | EscrowAsk::Merge | EscrowAsk::Total(_) | EscrowAsk::Totals(_),
+            ) => uses.is_exclusive = true,
             _ => {}
         }
-        Ok(())
     }
 
-    fn note_write(
-        &mut self,
-        row: Option<(&str, &[u8])>,
-        value: Option<&[u8]>,
-    ) -> Result<(), Fault> {
-        self.run.uses.is_exclusive = true;
-        // Such a transaction says itself whether it has dropped its changes.
-        if self.run.is_in_clients_transaction {
-            return Ok(());
-        }
-        let (actors, name) = (&self.writer.crank.state.actors, self.writer.name);
-        let (before, mut place) = (actors.root(name)?, xxh3_64(name.bytes()));
-        let before = match row {
-            Some((map, key)) => {
-                place = xxh3_64_with_seed(key, xxh3_64_with_seed(map.as_bytes(), place));
-                actors.row(name, map, key)?
+    fn note_escrow(&mut self, ask: EscrowAsk<'_>, answer: &[u8], is_recalled: bool) {
+        let (own, progress) = (self.writer.actor, decode::<Progress<'_>>(answer));
+        match ask {
+            EscrowAsk::EndHold(_, end) => {
+                add(&mut self.effect.digest.dealings, xxh3_64(&[end as u8]))
             }
-            None => before,
-        };
-        let weigh = |bytes: &[u8]| match serde_cbor_2::from_slice(bytes) {
-            Ok(value) => weight(&value, place),
-            Err(_) => xxh3_64_with_seed(bytes, place),
-        };
-        let difference =
-            value.map_or(0, weigh).wrapping_sub(before.map_or(0, |it| weigh(unmark(it).1)));
-        self.run.difference = self.run.difference.wrapping_add(difference);
-        Ok(())
-    }
-
-    fn note_escrow(&mut self, ask: EscrowAsk<'_>, answer: &[u8]) {
-        let progress = || decode::<Progress<'_>>(answer);
-        let moves = match ask {
-            EscrowAsk::Change(kind, _) | EscrowAsk::ChangeUntil(kind, ..) => {
-                kind != ChangeKind::Hold && matches!(progress(), Some(Progress::Done))
-            }
-            EscrowAsk::EndHold(_, end) => end != HoldEnd::Release,
-            EscrowAsk::Deposit(_) | EscrowAsk::Transfer(..) | EscrowAsk::Resume(_) => {
-                matches!(progress(), Some(Progress::Done))
-            }
+            EscrowAsk::Change(..)
+            | EscrowAsk::ChangeUntil(..)
+            | EscrowAsk::Deposit(_)
+            | EscrowAsk::Transfer(..)
+            | EscrowAsk::Resume(_) => {}
             _ => return,
-        };
-        (self.run.uses.changes_amounts, self.run.leaves_more) =
-            (true, self.run.leaves_more || moves);
-        let own = self.writer.actor;
-        let refusal = match progress() {
-            Some(Progress::Short(asset)) => Some((own, asset, true)),
-            Some(Progress::Overflow(asset)) => Some((own, asset, false)),
-            Some(Progress::PartyShort(party, asset)) => Some((party, asset, true)),
-            Some(Progress::PartyOverflow(party, asset)) => Some((party, asset, false)),
-            _ => None,
-        };
-        match (refusal, progress()) {
-            (None, _) => {}
-            (_, Some(Progress::Short(_) | Progress::Overflow(_))) => {
-                self.run.uses.is_refused = true
-            }
-            (Some((party, ..)), _) => self.note_party(party, true),
         }
-        // A change that has had to wait is refused only when it is resumed.
-        let mut unnamed = refusal;
+        self.uses.changes_amounts = true;
+        let (mut refusal, mut late) = match progress {
+            Some(Progress::Short(asset)) => (Some((own, asset, true)), None),
+            Some(Progress::Overflow(asset)) => (Some((own, asset, false)), None),
+            Some(Progress::PartyShort(party, asset)) => (Some((party, asset, true)), None),
+            Some(Progress::PartyOverflow(party, asset)) => (Some((party, asset, false)), None),
+            Some(Progress::Late(party)) => (None, Some(party)),
+            _ => (None, None),
+        };
+        let is_made = refusal.is_none() && late.is_none();
+        if !is_made {
+            add(&mut self.effect.digest.dealings, xxh3_64(b"refused"));
+        }
         each_change(own, ask, |party, asset, amount| {
-            if let EscrowAsk::Transfer(..) = ask {
-                self.note_party(party, false);
-            }
-            let is_refused = unnamed.take_if(|it| *it == (party, asset, amount < 0)).is_some();
-            self.note_change((party, asset), amount, is_refused);
+            let (name, weight) = (self.next_name(), weight(party, asset, amount));
+            add(&mut self.effect.digest.dealings, xxh3_64(&weight.to_le_bytes()));
+            add(&mut self.effect.amounts, if is_made { weight } else { 0 });
+            let is_refused = refusal.take_if(|it| *it == (party, asset, amount < 0)).is_some();
+            let late = late.take().map(|it| Box::new(ActorId::new(it.actor_type, it.id)));
+            let choice = late.map(Recalled::Late).or(is_refused.then_some(Recalled::Refusal));
+            self.choices.extend(choice.map(|it| (name, it)));
+            self.note_change((name, account_of(party, asset), amount), (is_refused, is_recalled));
         });
-        if let Some((party, asset, is_debit)) = unnamed {
-            self.note_change((party, asset), if is_debit { -1 } else { 1 }, true);
+        // A change that has had to wait is refused only when it is resumed.
+        if let Some((party, asset, is_debit)) = refusal {
+            let change = (self.name, account_of(party, asset), if is_debit { -1 } else { 1 });
+            self.note_change(change, (true, false));
         }
     }
 
-    fn note_change(&mut self, (party, asset): (Address<'_>, &str), amount: i64, is_refused: bool) {
-        let HandlerRun { request, name, is_in_clients_transaction: is_final, .. } = self.run;
-        let (account, name) = (account_of(party, asset), (name as u32).wrapping_add(self.changes));
-        self.changes += 1;
-        let change = AmountChange { request, account, amount, name, is_final, is_refused };
-        self.writer.crank.log().amounts.push(change);
-    }
-
-    /// Refuses a debit of an account that is to seem empty, and says whether it has.
-    fn feign_shortage(&mut self, ask: EscrowAsk<'_>, answer: &mut Vec<u8>) -> bool {
-        let (own, request, mut is_short) = (self.writer.actor, self.run.request, false);
-        let emptied = &self.writer.crank.log().emptied;
-        if !emptied.is_empty() {
-            each_change(own, ask, |party, asset, amount| {
-                if amount < 0 && !is_short && emptied.contains(&(request, account_of(party, asset)))
-                {
-                    is_short = true;
-                    match ask {
-                        EscrowAsk::Transfer(..) => {
-                            append(answer, &Progress::PartyShort(party, asset))
-                        }
-                        _ => append(answer, &Progress::Short(asset)),
-                    }
-                }
-            });
-        }
-        is_short
-    }
-
-    /// A transfer runs no handler of its parties.
-    fn note_party(&mut self, party: Address<'_>, is_refused: bool) {
-        let (actor, uses) =
-            (hash_of(party), Uses { changes_amounts: true, is_refused, ..Uses::default() });
-        let HandlerRun { name, request, moment, is_in_clients_transaction, .. } = self.run;
-        let name = name ^ actor.rotate_left(is_refused.into());
-        let run = HandlerRun {
-            name,
+    fn note_change(
+        &mut self,
+        (name, account, amount): (u64, u64, i64),
+        (is_refused, is_recalled): (bool, bool),
+    ) {
+        let (Effect { request, owner, .. }, crank) = (self.effect, &mut *self.writer.crank);
+        let is_final = crank.work.scope.run.is_atomic && !crank.work.scope.record.terms.keeps_undos;
+        let change = AmountChange {
             request,
-            actor,
-            moment,
-            uses,
-            is_in_clients_transaction,
-            ..Default::default()
+            owner,
+            account,
+            amount,
+            name,
+            is_final,
+            is_refused,
+            is_recalled,
         };
-        self.writer.crank.log().runs.push(run);
+        crank.state.handler_log.iter_mut().for_each(|log| log.entries.amounts.push(change));
+    }
+
+    /// Refuses a change that was refused the first time, and says whether it has.
+    fn repeat_refusal(&mut self, ask: EscrowAsk<'_>, answer: &mut Vec<u8>) -> bool {
+        let (turns, start, mut count) = (&self.writer.crank.state.turns, answer.len(), self.count);
+        each_change(self.writer.actor, ask, |party, asset, amount| {
+            count += 1;
+            let recalled = turns.recalled(self.name.wrapping_add(count));
+            let Some(recalled) = recalled.filter(|_| answer.len() == start) else { return };
+            let progress = match (recalled, matches!(ask, EscrowAsk::Transfer(..)), amount < 0) {
+                (Recalled::Late(party), ..) => Progress::Late(party.address()),
+                (Recalled::Refusal, true, true) => Progress::PartyShort(party, asset),
+                (Recalled::Refusal, true, false) => Progress::PartyOverflow(party, asset),
+                (Recalled::Refusal, false, true) => Progress::Short(asset),
+                (Recalled::Refusal, false, false) => Progress::Overflow(asset),
+                _ => return,
+            };
+            append(answer, &progress);
+        });
+        answer.len() > start
+    }
+
+    /// Answers an ask for a timer with the number that it had at first, which its app may have stored or told.
+    fn set_timer(
+        &mut self,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        // The number names the part that has set it.
+        let name = xxh3_64_with_seed(self.writer.actor.id.as_bytes(), self.next_name());
+        if let Some(&Recalled::Number(number)) = self.writer.crank.state.turns.recalled(name) {
+            self.writer.crank.work.scope.run.timer = Some(TimerId(number));
+        }
+        let (start, answered) =
+            (answer.len(), self.writer.answer_encoded(question, answer, converted));
+        self.writer.crank.work.scope.run.timer = None;
+        let timer = answer.get(start..).and_then(decode::<TimerId>);
+        self.choices.extend(timer.map(|it| (name, Recalled::Number(it.0))));
+        answered
+    }
+
+    fn next_name(&mut self) -> u64 {
+        self.count += 1;
+        self.name.wrapping_add(self.count)
     }
 }
 
@@ -340,16 +373,16 @@ impl Answers for Logging<'_, '_, '_> {
         converted: &mut u64,
     ) -> Result<u64, Halt> {
         let (ask, start) = (read_ask(question), answer.len());
-        ask.iter().try_for_each(|ask| self.note(ask))?;
+        let is_recalled = matches!(ask, Some(Ask::Escrow(ask)) if self.repeat_refusal(ask, answer));
         let answered = match ask {
-            Some(Ask::Escrow(ask)) if self.feign_shortage(ask, answer) => Ok(0),
+            _ if is_recalled => Ok(0),
+            Some(Ask::SetTimer { .. }) => self.set_timer(question, answer, converted),
             _ => self.writer.answer_encoded(question, answer, converted),
         };
+        let answer = answer.get(start..).filter(|_| answered.is_ok()).unwrap_or_default();
+        ask.iter().for_each(|ask| self.note(ask, question, answer));
         if let Some(Ask::Escrow(ask)) = ask {
-            self.note_escrow(
-                ask,
-                answer.get(start..).filter(|_| answered.is_ok()).unwrap_or_default(),
-            );
+            self.note_escrow(ask, answer, is_recalled);
         }
         answered
     }
@@ -367,18 +400,37 @@ impl Answers for Logging<'_, '_, '_> {
     }
 }
 
-/// A task has made more calls at each of its runs, or has fewer open.
-fn name_of_run(lineage: Lineage, task: &Task, actor: Address<'_>) -> u64 {
-    let progress = u64::from(task.next_call) << 32 | task.calls.len() as u64;
-    xxh3_64_with_seed([lineage.to_bytes(), progress.to_le_bytes()].as_flattened(), hash_of(actor))
+fn add(sum: &mut u64, hash: u64) {
+    *sum = sum.wrapping_add(hash);
 }
 
-fn hash_of(Address { actor_type, id }: Address<'_>) -> u64 {
-    xxh3_64_with_seed(home_id(id).as_bytes(), xxh3_64(actor_type.as_bytes()))
+/// A task has made more calls at each of its runs, or has fewer open.
+fn name_of_run(task: &Task, actor: Address<'_>) -> u64 {
+    let progress = u64::from(task.next_call) << 32 | task.calls.len() as u64;
+    let bytes = [task.lineage.to_bytes(), progress.to_le_bytes()];
+    xxh3_64_with_seed(bytes.as_flattened(), hash_of(actor))
+}
+
+fn hash_of_call(kind: u8, Envelope { to, method, argument }: Envelope<'_>) -> u64 {
+    xxh3_64_with_seed(argument, xxh3_64_with_seed(method.as_bytes(), hash_of(to) ^ u64::from(kind)))
+}
+
+/// Of a transaction's calls, each with its reply.
+fn hash_of_calls(calls: &[Envelope<'_>], answer: &[u8]) -> u64 {
+    let replies = decode::<Called<'_>>(answer).map(|it| it.replies).unwrap_or_default();
+    let replies = replies.iter().map(|it| hash_of_reply(it.as_ref().copied()));
+    let each = calls.iter().zip(replies);
+    each.map(|(call, reply)| xxh3_64_with_seed(&reply.to_le_bytes(), hash_of_call(0, *call)))
+        .fold(0, u64::wrapping_add)
 }
 
 fn account_of(party: Address<'_>, asset: &str) -> u64 {
     xxh3_64_with_seed(asset.as_bytes(), hash_of(party))
+}
+
+/// A hash that is linear in the amount, so that changes add up as their amounts do.
+fn weight(party: Address<'_>, asset: &str, amount: i64) -> u64 {
+    (account_of(party, asset) | 1).wrapping_mul(amount as u64)
 }
 
 /// Visits the party, the asset and the amount of each change that an actor asks for.
@@ -402,22 +454,5 @@ fn each_change(
             }
         }
         _ => {}
-    }
-}
-
-/// A hash that is linear in each integer of a value. So a count that goes up, and later down again, adds nothing in all, even if
-/// others have changed it in between.
-fn weight(value: &Value, place: u64) -> u64 {
-    let inside =
-        |part: &Value| xxh3_64_with_seed(&serde_cbor_2::to_vec(part).unwrap_or_default(), place);
-    match value {
-        Value::Integer(number) => (place | 1).wrapping_mul(*number as u64).wrapping_add(place >> 1),
-        Value::Array(items) => (0_u64..).zip(items).fold(place, |sum, (index, item)| {
-            sum.wrapping_add(weight(item, xxh3_64_with_seed(&index.to_le_bytes(), place)))
-        }),
-        Value::Map(members) => members
-            .iter()
-            .fold(!place, |sum, (key, member)| sum.wrapping_add(weight(member, inside(key)))),
-        other => inside(other),
     }
 }

@@ -43,9 +43,8 @@ use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::message::{Body, Lane, Letter, Message, Sender};
-use crate::messages::txn::{Setback, TxnId, TxnMessage, side_vat};
+use crate::messages::txn::{Setback, TxnMessage, side_vat};
 use crate::state::State;
-use crate::txn::record::Wait;
 use crate::txn::scope::Interrupt;
 use crate::{DeliveryId, Fault, KernelId, Sent, Source};
 
@@ -64,18 +63,6 @@ impl State {
         Letter::add_time(scratch, self.txns.tick(self.head.time));
         let lane = Lane { to, from: Sender::Vat(from) };
         Message { lane, letter: Stored::new(&scratch[..]), is_urgent: false }
-    }
-
-    /// Has an open root fail before anything else can run, for a recovery. One that has moved fails when it is sent back.
-    pub fn fail_at_once(&mut self, txn: TxnId, failure: Failure, source: Source) {
-        let mut record = self.txns.take(txn).expect("it is open");
-        record.root.iter_mut().for_each(|root| root.doom = Some(Box::new(failure.clone())));
-        let (id, has_moved) = (record.terms.id, matches!(record.wait, Wait::Moved(_)));
-        self.txns.put(record);
-        if !has_moved {
-            let report = TxnMessage::Report(id, Setback::Failed(failure));
-            self.signal_for((source, Account::default()), txn.vat, &report);
-        }
     }
 
     /// Sends a message in the name of an earlier crank, so that it is part of that crank's trace.

@@ -35,6 +35,9 @@ impl Crank<'_> {
     pub fn fail(&mut self, task: &mut Task, failure: Failure) -> Result<(), Fault> {
         self.work.chain.add(Link::Failure, &failure);
         self.observe(|trace| trace.failure = Some(failure.clone()));
+        if self.state.handler_log.is_some() {
+            self.log_if_cancelled(task, &failure);
+        }
         for &call in mem::take(&mut task.calls).iter() {
             // A call to an actor keeps its timeout, at which it is withdrawn.
             let is_to_actor = call.purpose == Purpose::Plain && call.callee.is_some();
@@ -189,7 +192,7 @@ impl Crank<'_> {
             }
             _ => None,
         };
-        let number = self.state.head.next_number();
+        let number = self.number_incident(task, &failure);
         self.observe(|trace| trace.incidents.push(number));
         let at = Attempt { batch: self.id.batch, position: u32::MAX };
         let fresh = || Lineage::fresh(self.work.seed, at, number);

@@ -21,7 +21,7 @@ use crate::messages::message::{Body, Message, Sender, Start, Waiter};
 use crate::state::State;
 use crate::streams::parcel::Frame;
 use crate::tasks::task::open_start;
-use crate::{ActorId, Fault, Hash, Pause, Problem, Release};
+use crate::{ActorId, Fault, Hash, KernelId, Pause, Problem, Release};
 
 impl State {
     /// Makes a module's next release. If it is active already, announces that again.
@@ -37,6 +37,7 @@ impl State {
     pub fn follow(&mut self, release: Release) -> Result<bool, Problem> {
         let is_news = self.apps.release(release, self.head.time)?;
         if is_news {
+            self.log_release(self.id, release);
             self.announce(release);
             self.mail.resume_held_back();
         }
@@ -44,9 +45,18 @@ impl State {
     }
 
     /// Takes a release that a peer has told of or, if it cannot yet, remembers it.
-    pub fn hear_of_release(&mut self, app: String, release: Release) {
-        if self.follow(release).is_err() {
+    pub fn hear_of_release(&mut self, peer: KernelId, app: String, release: Release) {
+        self.log_release(peer, release);
+        // A redo gives each kernel its releases when it first took them.
+        if !self.restores.is_redoing && self.follow(release).is_err() {
             self.apps.add_pending(app, release);
+        }
+    }
+
+    fn log_release(&mut self, kernel: KernelId, release: Release) {
+        if self.handler_log.is_some() {
+            let entry = (kernel, release, self.moment());
+            self.handler_log.iter_mut().for_each(|log| log.entries.releases.push(entry));
         }
     }
 

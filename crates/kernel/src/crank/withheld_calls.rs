@@ -134,6 +134,9 @@ impl State {
         work: &mut Work,
     ) -> Result<(), Objection> {
         let is_notice = !self.fetches.is_withheld(number);
+        // That consent was for an earlier loss.
+        let is_outdated = is_notice && self.restores.is_redoing;
+        require(!is_outdated, Code::MayRepeat, "further batches have been lost since")?;
         if *remedy == Remedy::Retry {
             let warning =
                 "this may send what the outside has had under another key, such as a payment";

@@ -11,6 +11,7 @@ use crate::admission::keys::{Claim, Owners};
 use crate::api::origin::Account;
 use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::checkpoint::chain::Chain;
+use crate::crank::steps::Running;
 use crate::messages::message::{Message, Verdict};
 use crate::messages::needs::Needs;
 use crate::tasks::effects::Effects;
@@ -49,6 +50,8 @@ pub(crate) struct Work {
     pub returning: Vec<crank_abi::VatId>,
     pub effects: Effects,
     pub scope: Scope,
+    /// Kept only during a step, and while steps matter.
+    pub step: Option<Box<Running>>,
     pub live: LiveTasks,
     pub entry: Vec<u8>,
     pub scratch: Vec<u8>,
@@ -103,6 +106,7 @@ impl Work {
             remedies,
             effects,
             scope: _,
+            step: _,
             live,
             entry,
             scratch,

@@ -198,7 +198,7 @@ impl Answers for Writer<'_, '_> {
             Ask::CancelTimer(timer) => append(answer, &self.cancel_at_its_part(timer)?),
             Ask::Random => {
                 self.crank.work.effects.draws += 1;
-                let (_, seed) = self.crank.values_of_run(self.task, self.actor);
+                let (_, seed) = self.crank.values_of_run();
                 let draw = (seed, self.crank.work.effects.draws);
                 let draw = blake3::hash(encode(&mut self.crank.work.scratch, &draw));
                 answer.extend_from_slice(draw.as_bytes());
@@ -445,8 +445,8 @@ impl<'a> Writer<'a, '_> {
         }
         let id = CallId(self.task.next_call + made as u32);
         let alarm = wake_after_ms.map(|after_ms| {
-            let head = &mut self.crank.state.head;
-            let due = (Time(head.time.0.saturating_add(after_ms)), head.next_number());
+            let at = Time(self.crank.time_of_step().0.saturating_add(after_ms));
+            let due = (at, self.crank.state.head.next_number());
             let wake = self.crank.alarm(Body::Wake(self.task.id, id));
             self.crank.work.effects.alarms.push((InVat(due, self.crank.vat), Some(wake)));
             due

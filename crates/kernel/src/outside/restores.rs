@@ -22,12 +22,8 @@ pub(crate) struct Restores {
     pub recovered_in: BatchIndex,
     /// Whether a recovery's redo is under way, whose events are muted.
     pub is_redoing: bool,
-    /// The batch that first admitted each request that is being redone, until that is admitted again.
+    /// The requests that a redo has admitted and that have had no crank, each with the batch that its id names.
     pub first_batches: BTreeMap<KeyDigest, BatchIndex>,
-    /// The time and the seed that each run of a handler had at first, for those that are about to be redone.
-    pub first_values: BTreeMap<u64, (Time, u64)>,
-    /// The requests whose transactions are being aborted, so that they can be redone.
-    pub withdrawn: BTreeSet<KeyDigest>,
     /// The requests that are [on trial](crate::Redo::is_on_trial).
     pub on_trial: BTreeSet<KeyDigest>,
     /// The latest time under which a recovery has published events.
@@ -59,16 +55,6 @@ pub(crate) enum Withholding {
 }
 
 impl Restores {
-    #[inline]
-    pub fn take_first_batch(&mut self, key: KeyDigest) -> Option<BatchIndex> {
-        self.is_redoing.then(|| self.first_batches.remove(&key))?
-    }
-
-    pub fn end_redo(&mut self) {
-        (self.is_redoing, self.first_batches, self.first_values, self.on_trial) =
-            Default::default();
-    }
-
     /// The mark of work that an operator has allowed to repeat calls to the outside. The next restore ends that consent.
     pub fn consent(&self) -> u32 {
         self.mark.wrapping_add(1)

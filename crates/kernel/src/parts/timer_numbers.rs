@@ -21,6 +21,16 @@ impl BranchTimers {
         TimerId(self.count << BRANCH_BITS | u64::from(branch % SLOTS) << 1 | 1)
     }
 
+    /// How many it has numbered.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Leaves out the numbers up to so many.
+    pub fn pass(&mut self, count: u64) {
+        self.count = self.count.max(count);
+    }
+
     /// The branch that a timer's number names. The home's name none.
     pub fn branch_of(&self, TimerId(number): TimerId) -> Option<u32> {
         let branches = self.converted.filter(|it| number <= it.0).map_or(SLOTS, |it| it.1);

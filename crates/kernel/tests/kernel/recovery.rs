@@ -72,6 +72,7 @@ impl Logs {
     pub fn recover(&self) -> (Cluster, Report) {
         let recovered = crank_redo::recover(self, &Default::default()).unwrap();
         let mut cluster = Cluster::of_kernels(recovered.kernels, self.0.1);
+        cluster.settings = self.0.0.clone();
         for (id, (member, batches)) in (0..).zip(cluster.members.iter_mut().zip(recovered.batches))
         {
             let mut replica = self.at_floor(KernelId(id)).unwrap();
@@ -336,13 +337,27 @@ fn a_trade_is_revoked_only_if_it_cannot_be_paid_for_without_the_lost_ones() {
 
 #[test]
 fn no_trade_is_revoked_if_clients_give_back_the_lost_ones() {
+    give_back(false);
+}
+
+#[test]
+fn nor_if_they_give_back_the_rejected_ones_too() {
+    give_back(true);
+}
+
+fn give_back(has_rejections: bool) {
     let mut cluster = Cluster::new(3, &["tidewater"], Stormy, 1);
     let survive = trade(&mut cluster, 10, &[0, 1, 2]);
     let (mut logs, answers) = (Logs::losing(&cluster, survive), answered(&cluster));
     for (request, id, batch, outcome) in answers.clone() {
         let Outcome::Returned(result) = outcome else { panic!("{request:?} has failed") };
         let is_settled = crate::cluster::decode::<Value>(&result)["status"] == "settled";
-        logs.3.extend(is_settled.then_some(ClientRecord { request, id, batch, result }));
+        logs.3.extend((is_settled || has_rejections).then_some(ClientRecord {
+            request,
+            id,
+            batch,
+            result,
+        }));
     }
     let (mut after, report) = logs.recover();
     assert!(report.added > 20 && report.changed.is_empty(), "{report:?}");

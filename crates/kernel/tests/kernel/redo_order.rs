@@ -1,8 +1,6 @@
 //! A recovery redoes transactions in their first order, though the batches that have decided them are lost.
 
-use crank_abi::FailureKind;
-use crank_kernel::{KernelId, Outcome};
-use crank_redo::Changed;
+use crank_kernel::KernelId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -53,7 +51,6 @@ fn no_answer_changes_when_a_crowded_kernel_loses_its_last_batches() {
 }
 
 #[test]
-#[should_panic(expected = "one answer changes, to revoked")]
 fn a_request_that_has_overtaken_a_message_keeps_its_answer() {
     let mut stage = Stage::new();
     let [lost, sender, receiver] = [0, 1, 2].map(|kernel| stage.cell(kernel));
@@ -69,11 +66,6 @@ fn a_request_that_has_overtaken_a_message_keeps_its_answer() {
     stage.steps(6);
     stage.cluster.network.cut_off = None;
     stage.cluster.drain();
-    match &Logs::losing(&stage.cluster, survive).recover().1.changed[..] {
-        [] => {}
-        [Changed { after: Some(Outcome::Failed(why)), .. }] if why.kind == FailureKind::Revoked => {
-            panic!("one answer changes, to revoked")
-        }
-        other => panic!("{other:?}"),
-    }
+    let report = Logs::losing(&stage.cluster, survive).recover().1;
+    assert!(report.changed.is_empty() && report.differing.is_empty(), "{report:?}");
 }

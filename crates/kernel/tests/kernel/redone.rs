@@ -11,7 +11,7 @@ use crate::network::Weather::Calm;
 use crate::recovery::Logs;
 use crate::transfers::Market;
 
-fn puppets() -> (Cluster, [String; 2]) {
+pub fn puppets() -> (Cluster, [String; 2]) {
     let cluster = Cluster::new(2, &["probe"], Calm, 1);
     let names = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
     (cluster, names)
@@ -121,7 +121,7 @@ fn a_deploy_that_one_kernel_has_lost_is_finished() {
 }
 
 /// Has kernel 1 go back to here, if kernel 0 loses all batches after those that this gives.
-fn lose_from_here(cluster: &mut Cluster, names: &[String; 2]) -> usize {
+pub fn lose_from_here(cluster: &mut Cluster, names: &[String; 2]) -> usize {
     let survive = cross(cluster, names);
     cluster.drain();
     survive

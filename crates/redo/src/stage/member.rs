@@ -1,22 +1,16 @@
 //! One kernel in a pass.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use crank_kernel::{
-    Answer, BATCH_FUEL, Batch, Command, EraEnd, Fault, FetchKey, Fetched, Hash, Input, Kernel,
-    KernelId, Outputs, Packet, Pressure, Query, RecordedEvent, RecoveryInput, RequestId,
-    RequestState, Time,
+    Answer, BATCH_FUEL, Batch, Command, EraEnd, Fault, Hash, Input, Kernel, KernelId, Outputs,
+    Packet, Pressure, Query, Recalled, RecordedEvent, RecoveryInput, RequestId, Time, Turn,
 };
 
-use super::recall::Recall;
 use super::results::Results;
+use crate::amendments::Debit;
 use crate::cut::Cut;
-use crate::script::Retry;
+use crate::script::Script;
 use crate::{Error, Survivors, events};
-
-/// Acknowledgements wait for a batch to ride in, until a kernel is owed so many.
-const UNACKNOWLEDGED_MAX: u64 = 1024;
 
 /// What each request or message adds to its batch's budget. Every round ends in a barrier, so it should do all that it can.
 const INPUT_FUEL: u64 = BATCH_FUEL / 8;
@@ -24,13 +18,18 @@ const INPUT_FUEL: u64 = BATCH_FUEL / 8;
 /// How many corrections of feeds one batch publishes.
 const EVENTS_A_BATCH: usize = 1000;
 
+/// How many of its first choices one batch recalls.
+const CHOICES_A_BATCH: usize = 16_384;
+
 pub struct Member {
     pub id: KernelId,
     pub kernel: Kernel,
     /// Those after the floor.
     pub batches: Vec<(Bytes, Hash)>,
     pub inbox: Vec<Input>,
-    pub recall: Recall,
+    /// Those that its next batch is to give.
+    pub turns: Vec<Turn>,
+    may_have_lost: bool,
     pub results: Results,
     /// The kernel's, after its last batch.
     pub pressure: Pressure,
@@ -42,16 +41,22 @@ impl Member {
         (survivors, cut): (&dyn Survivors, &Cut),
         id: KernelId,
         (era_end, commands): (&EraEnd, &[Command]),
-        recall: Recall,
+        refusals: &[Debit],
     ) -> Result<Self, Error> {
-        let (kernel, (batches, inbox, results)) = (survivors.at_floor(id)?, Default::default());
+        let (kernel, (batches, inbox, turns, results)) =
+            (survivors.at_floor(id)?, Default::default());
+        let (pressure, may_have_lost) = (kernel.pressure(), cut.may_have_lost(id));
         let mut member =
-            Self { id, pressure: kernel.pressure(), kernel, batches, inbox, recall, results };
-        let ends = cut.ends(id);
-        for ran in cut.runs()[id.0 as usize].through(ends.cut) {
+            Self { id, pressure, kernel, batches, inbox, turns, may_have_lost, results };
+        let (ends, run) = (cut.ends(id), &cut.runs()[id.0 as usize]);
+        // A part that has voted before the cut is committed after it, and must be logged as it was in the first run.
+        member.kernel.handler_log();
+        for ran in run.through(ends.cut) {
             let batch = Batch::decode(&ran.bytes).map_err(|fault| member.fault(fault))?;
             member.log(&batch, ran.bytes.clone())?;
+            member.kernel.handler_log().take();
         }
+        member.kernel.handler_log().muted = Default::default();
         for ran in cut.beyond(id) {
             member.log_input(events::echo(ran, ends.published))?;
         }
@@ -63,62 +68,59 @@ impl Member {
         for _ in member.kernel.batch().0..ends.known.0 {
             member.log(&Batch::default(), Bytes::new())?;
         }
-        member.kernel.handler_log();
+        let refusals = refusals.iter().filter(|it| it.0 == id);
+        let refusals = refusals.map(|it| (it.1, Recalled::Refusal));
+        let choices = cut.beyond(id).iter().flat_map(|ran| &ran.log.choices).cloned();
+        let (choices, last_numbers) = (Vec::from_iter(choices.chain(refusals)), run.last_numbers);
+        for choices in choices.chunks(CHOICES_A_BATCH).chain(choices.is_empty().then_some(&[][..]))
+        {
+            member.log_input(RecoveryInput::Recall { choices: choices.to_vec(), last_numbers })?;
+        }
+        member.results.held = member.kernel.handler_log().take().held;
         Ok(member)
     }
 
-    pub fn has_work(&self, now: Time, wants_acks: bool) -> bool {
+    pub fn has_work(&self, now: Time) -> bool {
         let pressure = &self.pressure;
-        let wants_acks = wants_acks || pressure.unacknowledged > UNACKNOWLEDGED_MAX;
-        let is_news = |input: &Input| match input {
-            Input::Packet(packet) => wants_acks || packet.count > 0,
-            Input::Recovery(_) => false,
-            _ => true,
-        };
-        pressure.runnable
-            || pressure.next_due.is_some_and(|due| due <= now)
-            || self.inbox.iter().any(is_news)
+        pressure.runnable || pressure.next_due.is_some_and(|due| due <= now) || self.inputs() > 0
+    }
+
+    /// How many requests, messages and turns its next batch has.
+    pub fn inputs(&self) -> u64 {
+        let weight =
+            |input: &Input| if let Input::Packet(it) = input { it.count.max(1).into() } else { 1 };
+        self.inbox.iter().map(weight).sum::<u64>() + self.turns.len() as u64
     }
 
     /// Runs a batch of all that is in its inbox, and gives its packets.
-    pub fn run(
-        &mut self,
-        time: Time,
-        salt: Hash,
-        answers: &BTreeMap<FetchKey, Fetched>,
-    ) -> Result<Vec<Packet>, Error> {
-        let (index, inputs) = (self.kernel.batch().next(), std::mem::take(&mut self.inbox));
+    pub fn run(&mut self, time: Time, salt: Hash, script: &Script) -> Result<Vec<Packet>, Error> {
+        let (index, fuel) = (self.kernel.batch().next(), BATCH_FUEL + INPUT_FUEL * self.inputs());
+        let (mut inputs, turns) =
+            (std::mem::take(&mut self.inbox), std::mem::take(&mut self.turns));
+        inputs.extend(
+            (!turns.is_empty()).then(|| Input::Recovery(Box::new(RecoveryInput::Turns(turns)))),
+        );
         self.results.expect((self.id, index), &inputs);
         let seed = Hash::of(
             [salt.short(), self.id.0.into(), index.0].map(u64::to_le_bytes).as_flattened(),
         )
         .short();
-        let weight =
-            |input: &Input| if let Input::Packet(it) = input { it.count.into() } else { 1 };
-        let fuel = BATCH_FUEL + INPUT_FUEL * inputs.iter().map(weight).sum::<u64>();
         let batch = Batch { time, fuel, seed, inputs, ..Batch::default() };
         let outputs = self.log(&batch, batch.encode())?;
-        let log = self.kernel.handler_log();
-        self.results.observed.add(log);
-        self.results
-            .short
-            .extend(log.amounts.iter().filter(|it| it.is_refused).map(|it| it.request));
-        log.clear();
-        for key in self.kernel.open_calls().map_err(|fault| self.fault(fault))? {
-            let answer = self.results.calls.insert(key).then(|| answers.get(&key)).flatten();
-            self.inbox.extend(answer.map(|it| Input::Fetched(Box::new(it.clone()))));
-        }
+        let log = self.kernel.handler_log().take();
+        self.results.add(log, |request| self.may_have_lost || script.added.contains(&request));
+        self.answer_calls(script)?;
         outputs.notices.into_iter().for_each(|notice| self.results.note(notice));
         Ok(outputs.packets)
     }
 
-    /// Whether a request has been withdrawn, so that it has no outcome and does not run.
-    pub fn is_withdrawn(&self, retry: &Retry) -> Result<bool, Error> {
-        if self.results.outcomes.contains_key(&retry.id) {
-            return Ok(false);
+    /// Gives the calls to the outside their recorded answers, each once.
+    fn answer_calls(&mut self, script: &Script) -> Result<(), Error> {
+        for key in self.kernel.open_calls().map_err(|fault| self.fault(fault))? {
+            let answer = self.results.calls.insert(key).then(|| script.answers.get(&key)).flatten();
+            self.inbox.extend(answer.map(|it| Input::Fetched(Box::new(it.clone()))));
         }
-        let state = self.ask(&Query::Request(retry.id, retry.redo.request.principal().into()))?;
-        Ok(state == Answer::Request(RequestState::Absent) && self.results.is_decided(retry.id))
+        Ok(())
     }
 
     /// Ends the redo, and corrects the feeds.
@@ -132,14 +134,6 @@ impl Member {
         corrections
             .chunks(EVENTS_A_BATCH)
             .try_for_each(|it| self.log_input(RecoveryInput::Publish(it.to_vec())))
-    }
-
-    pub fn has_incident(&self, number: u64) -> bool {
-        let after = number.saturating_sub(1);
-        [Query::Stalled { after }, Query::DeadLetters { after }].iter().any(|query| {
-            matches!(self.ask(query), Ok(Answer::Stalled(page) | Answer::DeadLetters(page))
-                if page.first().is_some_and(|it| it.number == number))
-        })
     }
 
     pub fn ask(&self, query: &Query) -> Result<Answer, Error> {

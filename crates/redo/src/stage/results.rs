@@ -1,35 +1,42 @@
-//! All that one kernel has answered in a pass.
+//! All that one kernel has done in a pass.
 
 use std::collections::BTreeSet;
 
-use crank_abi::{Failure, FailureKind};
 use crank_kernel::{
-    Attempt, BatchIndex, Code, Command, FetchKey, Input, KernelId, Notice, Outcome, Problem,
-    RequestId, RequestTag,
+    Attempt, BatchIndex, Command, Effect, Fetch, FetchKey, Held, Input, KernelId, LogEntries,
+    Notice, Outcome, Problem, RequestId, RequestTag, StepEnd,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::DroppedCommand;
 use crate::footprints::Observed;
+use crate::script::revoked;
 
 #[derive(Default)]
 pub struct Results {
     pub outcomes: FxHashMap<RequestId, Outcome>,
-    pub running: FxHashSet<RequestId>,
-    pub withdrawn: BTreeSet<RequestId>,
-    /// The transactions that were on trial, and have failed to the last.
-    pub revoked: BTreeSet<RequestId>,
-    /// Those of the present wave that have yet to end.
-    pub awaited: FxHashSet<RequestId>,
-    /// The calls to the outside that were made again.
+    /// The requests that it could not admit.
+    pub refused: Vec<(RequestId, Problem)>,
+    /// What each step has given whose last run has left nothing.
+    pub left_nothing: FxHashMap<u64, Outcome>,
+    pub effects: Vec<Effect>,
+    pub observed: Observed,
+    /// The calls to the outside that were made, and those that have been looked up among the recorded answers.
+    pub fetches: Vec<(RequestTag, Fetch)>,
     pub calls: BTreeSet<FetchKey>,
     pub dropped_commands: Vec<DroppedCommand>,
-    pub observed: Observed,
-    /// Those of the present wave that were refused as too many.
-    pub overloaded: FxHashSet<RequestId>,
-    /// The requests that an escrow has refused in the present window.
+    pub incidents: Vec<(RequestTag, u64)>,
+    /// The debits that were granted, and that may have been refused in a lost batch, by their names.
+    pub lost_debits: Vec<(RequestTag, u64)>,
+    /// The requests that an escrow has refused.
+    pub refused_amounts: FxHashSet<RequestTag>,
+    /// Those of the present window, unless the refusal was recalled.
     pub short: Vec<RequestTag>,
-    /// The requests and commands that have yet to be admitted or carried out.
+    /// The steps that have ended in the present wave.
+    pub ended: FxHashSet<u64>,
+    /// The steps that were held back since the stage last looked.
+    pub held: Vec<Held>,
+    /// The requests and commands of the batch under way.
     attempts: FxHashMap<Attempt, Pending>,
 }
 
@@ -43,59 +50,60 @@ impl Results {
     pub fn expect(&mut self, (kernel, batch): (KernelId, BatchIndex), inputs: &[Input]) {
         for (position, input) in (0..).zip(inputs) {
             let pending = match (input, input.command()) {
-                (Input::Redo(redo), _) => {
-                    let request =
-                        RequestId { kernel, batch: redo.admitted, key: redo.request.digest() };
-                    self.awaited.insert(request);
-                    Pending::Request(request)
-                }
-                (_, None | Some(Command::Withdraw { .. })) => continue,
+                (Input::Redo(redo), _) => Pending::Request(RequestId {
+                    kernel,
+                    batch: redo.admitted,
+                    key: redo.request.digest(),
+                }),
+                // If a cancel comes too late, its request's answer shows that.
+                (_, None | Some(Command::Cancel { .. })) => continue,
                 (_, Some(command)) => Pending::Command(kernel, Box::new(command.clone())),
             };
             self.attempts.insert(Attempt { batch, position }, pending);
         }
     }
 
-    /// Whether no attempt of a request still waits in a queue.
-    pub fn is_decided(&self, request: RequestId) -> bool {
-        !self.attempts.values().any(|it| matches!(it, Pending::Request(own) if *own == request))
+    /// `may_be_lost` says whether a request's first run on this kernel may be lost.
+    pub fn add(&mut self, mut log: LogEntries, may_be_lost: impl Fn(RequestTag) -> bool) {
+        for it in &log.amounts {
+            if it.is_refused || it.is_recalled {
+                self.refused_amounts.insert(it.request);
+                self.short.extend((!it.is_recalled).then_some(it.request));
+            } else if it.amount < 0 && may_be_lost(it.request) {
+                self.lost_debits.push((it.request, it.name));
+            }
+        }
+        self.observed.take_from(&mut log);
+        for step in log.steps {
+            self.ended.insert(step.head.name);
+            match step.turn.ending {
+                StepEnd::LeavesNothing(outcome) => {
+                    _ = self.left_nothing.insert(step.head.name, *outcome)
+                }
+                _ => _ = self.left_nothing.remove(&step.head.name),
+            }
+        }
+        self.effects.extend(log.effects);
+        self.fetches.extend(log.fetches);
+        self.incidents.extend(log.incidents);
+        self.held.extend(log.held);
     }
 
     pub fn note(&mut self, notice: Notice) {
         match notice {
-            Notice::Finished(it) => self.end(it.request, it.outcome),
-            Notice::Saved(attempt, request) => match self.attempts.remove(&attempt) {
-                // Its key had expired and was used anew, but here the first use has ended later.
-                Some(Pending::Request(own)) if own != request => {
-                    self.revoke(own, "its key is still that of an earlier request".into())
+            Notice::Finished(it) => _ = self.outcomes.insert(it.request, it.outcome),
+            Notice::Saved(attempt, _) | Notice::Done(attempt) => _ = self.attempts.remove(&attempt),
+            Notice::Refused(attempt, problem) => match self.attempts.remove(&attempt) {
+                Some(Pending::Request(request)) => {
+                    self.outcomes.insert(request, revoked(&problem.detail));
+                    self.refused.push((request, problem));
                 }
-                _ => _ = self.running.insert(request),
+                Some(Pending::Command(kernel, command)) => self
+                    .dropped_commands
+                    .push(DroppedCommand { kernel, command: *command, reason: problem.detail }),
+                // It was queued at the cut. If it was admitted later, it is in the script.
+                None => {}
             },
-            Notice::Done(attempt) => _ = self.attempts.remove(&attempt),
-            Notice::Refused(attempt, Problem { code, detail, .. }) => {
-                match self.attempts.remove(&attempt) {
-                    Some(Pending::Request(request)) => {
-                        self.overloaded.extend((code == Code::Overloaded).then_some(request));
-                        self.revoke(request, detail);
-                    }
-                    Some(Pending::Command(kernel, command)) => self
-                        .dropped_commands
-                        .push(DroppedCommand { kernel, command: *command, reason: detail }),
-                    // It was queued at the cut. If it was admitted later, it is in the script.
-                    None => {}
-                }
-            }
         }
-    }
-
-    /// That is not its first answer, so it will be put off.
-    fn revoke(&mut self, request: RequestId, words: String) {
-        self.end(request, Outcome::Failed(Failure::new(FailureKind::Revoked, words)));
-    }
-
-    fn end(&mut self, request: RequestId, outcome: Outcome) {
-        self.running.remove(&request);
-        self.awaited.remove(&request);
-        self.outcomes.insert(request, outcome);
     }
 }

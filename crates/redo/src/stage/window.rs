@@ -1,12 +1,11 @@
-//! How a window's requests have run, so that a pass can be checked against all that it has found out.
-
-use crank_kernel::RequestTag;
+//! How a window's steps have run, so that a pass can be checked against all that it has found out.
 
 use crate::footprints::{Among, Footprints};
+use crate::waves::Unit;
 
 pub struct Window {
     /// In the script's order. One that does not run is given as nothing.
-    requests: Vec<Option<RequestTag>>,
+    steps: Vec<Option<Unit>>,
     waves: Vec<u32>,
     /// The places of the transactions that have failed in their waves and succeeded after all others, in that order.
     late: Vec<usize>,
@@ -15,11 +14,11 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn plan(requests: Vec<Option<RequestTag>>, footprints: &Footprints) -> Self {
-        Self { waves: footprints.waves(&requests), requests, late: Vec::new(), has_refusals: true }
+    pub fn plan(steps: Vec<Option<Unit>>, footprints: &Footprints) -> Self {
+        Self { waves: footprints.waves(&steps), steps, late: Vec::new(), has_refusals: true }
     }
 
-    /// The places of each wave's requests.
+    /// The places of each wave's steps.
     pub fn waves(&self) -> Vec<Vec<usize>> {
         let mut waves = vec![Vec::new(); self.waves.iter().max().map_or(0, |it| *it as usize + 1)];
         (0..).zip(&self.waves).for_each(|(place, &wave)| waves[wave as usize].push(place));
@@ -35,7 +34,7 @@ impl Window {
         let mut as_run = self.waves.clone();
         let after_all = as_run.iter().max().map_or(0, |it| it + 1);
         (after_all..).zip(&self.late).for_each(|(wave, &place)| as_run[place] = wave);
-        !self.has_refusals && footprints.allows(&self.requests, &as_run, Among::Actors)
-            || footprints.allows(&self.requests, &self.waves, Among::ActorsAndAmounts)
+        !self.has_refusals && footprints.allows(&self.steps, &as_run, Among::Actors)
+            || footprints.allows(&self.steps, &self.waves, Among::ActorsAndAmounts)
     }
 }

@@ -62,10 +62,14 @@ impl State {
         check_sizes(principal, argument)?;
         let caller = Caller::Client(principal);
         let vat = self.resolve_public(caller, to, method, MethodKind::Update)?.vat;
-        if let Some(what) = self.mail.overload(vat).or(self.mail.own_overload()) {
+        if first.is_none()
+            && let Some(what) = self.mail.overload(vat).or(self.mail.own_overload())
+        {
             return Err(self.mail.turn_away(vat, what));
         }
-        if self.keys.charges().are_too_many(claim.owner, self.mail.quotas().result_bytes) {
+        if first.is_none()
+            && self.keys.charges().are_too_many(claim.owner, self.mail.quotas().result_bytes)
+        {
             let detail =
                 "this principal's keys take too much room; try again once some have expired";
             return Err(Problem::new(Code::Overloaded, detail));

@@ -1,18 +1,20 @@
 //! The [inputs of a recovery](crate::api::recovery). A request that is redone keeps its id, and either runs or is only given its answer.
 
-use crank_abi::{Failure, FailureKind};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admission::keys::{Claim, KeyHome};
 use crate::api::origin::Account;
+use crate::crank::Crank;
 use crate::crank::work::Work;
-use crate::messages::message::{Handle, Waiter};
+use crate::messages::message::{Handle, Message, Start, Waiter};
 use crate::state::State;
 use crate::{
-    ActorId, Attempt, Code, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, RecoveryInput,
-    Redo, RequestId, Source, Time,
+    Attempt, Code, EndedEra, Fault, Finished, KeyDigest, Notice, Outcome, Problem, RecoveryInput,
+    Redo, Time,
 };
 
 impl State {
+    /// It has passed the door before, so neither its key's age nor the load can refuse it.
     pub fn take_redo(
         &mut self,
         attempt: Attempt,
@@ -21,35 +23,43 @@ impl State {
     ) -> Result<(), Fault> {
         let (claim, admitted) =
             (Claim::of(&redo.request, &mut work.owners), redo.admitted.min(attempt.batch));
-        // A request that was saved must get its answer, though its key has grown too old meanwhile.
-        let is_late_answer = redo.outcome.is_some()
-            && self.look_up_key(claim)?.is_err_and(|it| it.code == Code::KeyExpired);
-        if !is_late_answer && !self.check_key(attempt, claim, &mut work.notices)? {
+        if self.keys.find_made_at(claim.digest, claim.made, self.head.time)?.is_some() {
+            let problem =
+                Problem::new(Code::KeyConflict, "its key is still that of an earlier request");
+            work.notices.push(Notice::Refused(attempt, problem));
             return Ok(());
         }
-        // An earlier try may have been refused.
-        self.restores.on_trial.remove(&claim.digest);
-        if let Some(outcome) = &redo.outcome {
-            let actor = &redo.request.actor();
-            let vat = self.apps.vat_of(actor.address());
-            let home = vat.map(|vat| KeyHome::new(vat, &actor.id)).unwrap_or_default();
+        let (actor, request) = (&redo.request.actor(), self.request_id(claim.digest, admitted));
+        let vat = self.apps.vat_of(actor.address());
+        let home = vat.map(|vat| KeyHome::new(vat, &actor.id)).unwrap_or_default();
+        if let Some(outcome) = redo.outcome.clone() {
             self.keys.admit(claim, (Account::default(), home), admitted);
             self.keys.end(claim.digest, attempt.batch, outcome.clone());
-            let (request, outcome) = (self.request_id(claim.digest, admitted), outcome.clone());
             let finished =
                 Finished { request, batch: attempt.batch, hash: Default::default(), outcome };
             work.notices.extend([Notice::Saved(attempt, request), Notice::Finished(finished)]);
-            work.admitted.add(claim.digest, actor.address(), redo.request.method());
+        } else if let Err(problem) =
+            self.queue_request((attempt, Some(redo.first)), claim, &redo.request, work)
+        {
+            work.notices.push(Notice::Refused(attempt, problem));
             return Ok(());
+        } else {
+            let client = xxh3_64(redo.request.principal().as_bytes());
+            let account = Account::new(client, redo.request.envelope(), claim.digest);
+            self.keys.admit(claim, (account, home), admitted);
+            self.restores.first_batches.insert(claim.digest, admitted);
+            self.restores.on_trial.extend(redo.is_on_trial.then_some(claim.digest));
+            work.notices.push(Notice::Saved(attempt, request));
         }
-        match self.queue_request((attempt, Some(redo.first)), claim, &redo.request, work) {
-            Ok(()) => {
-                self.restores.first_batches.insert(claim.digest, admitted);
-                self.restores.on_trial.extend(redo.is_on_trial.then_some(claim.digest));
-            }
-            Err(problem) => work.notices.push(Notice::Refused(attempt, problem)),
-        }
+        work.admitted.add(claim.digest, actor.address(), redo.request.method());
         Ok(())
+    }
+
+    /// Whether a redo has admitted a request that has yet to have its first crank.
+    #[inline(always)]
+    pub fn is_redone(&self, claim: Claim) -> bool {
+        let waiting = &self.restores.first_batches;
+        !waiting.is_empty() && waiting.contains_key(&claim.digest)
     }
 
     pub fn take_recovery_input(
@@ -69,11 +79,17 @@ impl State {
                 let (era, last) = (self.feed.shifted(restores.era), self.feed.end_of(kept)?);
                 restores.ended_eras.push(EndedEra { end: end.clone(), era, last });
             }
-            RecoveryInput::Recall { values, forget } => {
-                forget.iter().for_each(|run| _ = restores.first_values.remove(run));
-                restores.first_values.extend(values.iter().map(|it| (it.run, (it.time, it.seed))));
+            RecoveryInput::Recall { choices, last_numbers: [number, branch_timers] } => {
+                choices.iter().for_each(|(name, choice)| self.turns.recall(*name, choice.clone()));
+                self.head.number = self.head.number.max(*number);
+                self.head.branch_timers.pass(*branch_timers);
             }
-            RecoveryInput::End { .. } => restores.end_redo(),
+            RecoveryInput::Turns(turns) => {
+                let mut due = Vec::new();
+                turns.iter().for_each(|turn| self.turns.give(turn, &mut due));
+                self.let_go(due);
+            }
+            RecoveryInput::End { .. } => self.end_redo(),
             RecoveryInput::Publish(events) => {
                 events.iter().for_each(|event| work.events.add_recorded(event))
             }
@@ -86,45 +102,49 @@ impl State {
         self.head.time.max(self.restores.published_until)
     }
 
-    /// Has a request cancelled if it is a transaction that is open, which leaves nothing.
-    pub fn withdraw_request(
-        &mut self,
-        attempt: Attempt,
-        (request, actor): (RequestId, &ActorId),
-        work: &mut Work,
-    ) {
-        let handle = self
-            .apps
-            .vat_of(actor.address())
-            .map(|vat| Handle { vat, waiter: Waiter::Client(request.key) });
-        if let Some(txn) = handle.and_then(|it| self.txns.answering(it)) {
-            self.restores.withdrawn.insert(request.key);
-            let failure = Failure::new(FailureKind::Cancelled, "a recovery has withdrawn it");
-            self.fail_at_once(txn, failure, Source::Request(attempt));
-        }
-        work.notices.push(Notice::Done(attempt));
+    /// Lets every step run in its lane's order again.
+    pub fn end_redo(&mut self) {
+        (self.restores.is_redoing, self.restores.on_trial) = Default::default();
+        let waiting = self.turns.end();
+        self.let_go(waiting);
     }
 
-    /// Frees the keys of the requests that this batch has withdrawn. One that was decided first stands.
+    /// Frees the keys of the requests that have failed their trials in this batch.
     pub fn forget_withdrawn(&mut self, notices: &mut Vec<Notice>, rolled_back: &[KeyDigest]) {
-        if self.restores.withdrawn.is_empty() && self.restores.on_trial.is_empty() {
+        if self.restores.on_trial.is_empty() {
             return;
         }
         notices.retain(|notice| {
             let Notice::Finished(Finished { request, outcome, batch, .. }) = notice else {
                 return true;
             };
-            let failure = if let Outcome::Failed(why) = outcome { Some(why.kind) } else { None };
-            let is_aborted = self.restores.withdrawn.remove(&request.key)
-                && failure == Some(FailureKind::Cancelled);
             let is_withdrawn = *batch == self.head.batch
-                && (is_aborted
-                    || self.restores.on_trial.remove(&request.key)
-                        && (failure.is_some() || rolled_back.contains(&request.key)));
+                && self.restores.on_trial.remove(&request.key)
+                && (matches!(outcome, Outcome::Failed(_)) || rolled_back.contains(&request.key));
             if is_withdrawn {
                 self.keys.forget(request.key);
             }
             !is_withdrawn
         });
+    }
+}
+
+impl Crank<'_> {
+    /// The first crank of such a request, which cannot refuse it.
+    #[cold]
+    pub fn start_redone(
+        &mut self,
+        message: &Message,
+        start: &Start<'_>,
+        key: KeyDigest,
+    ) -> Result<(), Fault> {
+        self.start(message, start, Some(Handle { vat: self.vat, waiter: Waiter::Client(key) }))?;
+        if self.held_back.is_some() {
+            return Ok(());
+        }
+        let admitted = self.state.restores.first_batches.remove(&key);
+        let request = admitted.map(|batch| self.state.request_id(key, batch));
+        self.observe(|trace| trace.admitted = request);
+        if self.work.scope.is_interrupted() { self.note_admitted(message) } else { Ok(()) }
     }
 }

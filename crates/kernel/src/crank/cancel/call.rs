@@ -64,6 +64,11 @@ impl Crank<'_> {
             if self.objection(&stand_in)?.is_some() {
                 return Ok(false);
             }
+            if self.state.handler_log.is_some()
+                && let Some((message, _)) = self.state.mail.find(Leg::Call(call))
+            {
+                self.log_unsent_call(&message, &why())?;
+            }
             self.state.mail.drop_call(call);
             self.fail(&mut stand_in, why())?;
             if stand_in.waits() {

@@ -42,6 +42,7 @@ impl Crank<'_> {
         };
         let doom = self.work.scope.record.root.as_ref().and_then(|root| root.doom.clone());
         if let Some(failure) = doom {
+            self.note_failure(&failure);
             return self.fail(task, *failure);
         }
         if !self.is_wanted(transfer.aim, task.handle) {
@@ -55,12 +56,19 @@ impl Crank<'_> {
         (self.work.account, self.work.effects.has_no_guest) = (task.origin.account, true);
 
         let name = &ActorName::new(self.vat, actor);
-        let end = match (Writer { crank: self, task, program, actor, name }).make(transfer) {
-            Ok(ruling) => {
-                self.answer_instead(&wire::write_ruling(&ruling));
-                Ok(())
-            }
-            Err(halt) => Err(halt.into_failure()?),
+        let end = match self.repeat_ending() {
+            Some(end) => end,
+            None => match (Writer { crank: self, task, program, actor, name }).make(transfer) {
+                Ok(ruling) => {
+                    let result = &wire::write_ruling(&ruling);
+                    if !matches!(ruling, Ruling::Made(_) | Ruling::Done) {
+                        self.note_dropped(result);
+                    }
+                    self.answer_instead(result);
+                    Ok(())
+                }
+                Err(halt) => Err(halt.into_failure()?),
+            },
         };
         let end = self.end_as_root(end);
         if self.is_taken_back() {

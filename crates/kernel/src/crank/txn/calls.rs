@@ -19,6 +19,7 @@ use crate::collections::encoding::{append, encode};
 use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;
+use crate::crank::txn::amounts::HomeChange;
 use crate::crank::txn::write_set::Beginning;
 use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
@@ -235,6 +236,12 @@ impl<'a> Writer<'a, '_> {
 
     /// Runs a handler of a transaction to its end. Its result is left as the crank's answer. If it fails, nothing is left.
     pub(super) fn run_whole(mut self, cause: &Cause<'_>) -> Result<Result<(), Failure>, Fault> {
+        if self.crank.state.restores.is_redoing
+            && let Some(first) = self.crank.first_module(self.task, self.actor)
+            && first.hash != self.program.hash
+        {
+            return Writer { crank: &mut *self.crank, program: &first, ..self }.run_whole(cause);
+        }
         let beginning = self.crank.beginning();
         self.crank.state.actors.begin_stretch();
         let given = self.crank.fuel_left().min(crank_sandbox::rules::MAX_FUEL);
@@ -486,8 +493,11 @@ impl Crank<'_> {
         (run.frame, self.vat) = (Frame { role, depth: call.depth, ..Frame::default() }, name.vat());
         self.work.effects.life = self.work.scope.life_of(name);
         self.note_callee(call, name)?;
-        if call.depth == 0 && self.state.handler_log.is_some() {
-            self.log_moved_values(&task, actor);
+        if self.state.handler_log.is_some()
+            && let (Role::Escrow, Caller::Actor(asker)) = (role, call.caller)
+            && let Some(HomeChange { changes, .. }) = crank_abi::decode(argument)
+        {
+            self.log_change(&task, (asker, actor), &changes);
         }
         let writer = Writer { crank: self, task: &task, program, actor, name };
         let end = match (role, call.caller) {
@@ -651,6 +661,7 @@ impl Crank<'_> {
         if let Some(savepoint) = start_of_dropped(&self.work.scope.run.served, &thread.path.dropped)
         {
             self.roll_back_to(savepoint);
+            self.change_draft(|draft| draft.drop_calls(|it| thread.path.dropped.contains(it)));
         }
         self.work.scope.run.thread = thread;
     }
@@ -672,6 +683,7 @@ impl Crank<'_> {
         }
         let is_root = record.root.is_some();
         self.take_control(thread);
+        let first_run = self.next_logged();
         let (savepoint, run) = (self.savepoint(), &mut self.work.scope.run);
         if !is_root && !run.thread.visited.contains(&self.state.id) {
             run.thread.visited.push(self.state.id);
@@ -681,6 +693,8 @@ impl Crank<'_> {
         for call in &calls {
             outcomes.push(self.call_here(call, Some(message.sent()))?);
         }
+        let runs = first_run..self.next_logged();
+        self.change_draft(|draft| draft.served.push((number, runs)));
         let (effects, run) = (&self.work.effects, &mut self.work.scope.run);
         run.is_leaf = false;
         run.served.truncate(savepoint.served);

@@ -48,7 +48,8 @@ impl Crank<'_> {
                     return Ok(());
                 }
                 if self.state.handler_log.is_some() {
-                    self.log_decision(Some(message.sent()));
+                    self.change_draft(|draft| draft.drop_calls(|it| commit.dropped.contains(it)));
+                    self.log_decision(Some(message.sent()))?;
                 }
                 self.commit_part(&commit)
             }

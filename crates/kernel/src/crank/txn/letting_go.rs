@@ -93,6 +93,9 @@ impl Crank<'_> {
             _ => (is_due && record.strife.is_pressed).then_some(Setback::Wounded),
         };
         if let Some(why) = why {
+            if let Setback::Late(_) = why {
+                self.end_turn_of_root()?;
+            }
             return self.let_go(why);
         }
         let mut record = self.work.scope.take_record();
@@ -186,6 +189,9 @@ impl State {
         };
         let end = match record.wait {
             Wait::Time(at) => Some(at),
+            Wait::Wake => record.running_deadline().map(Deadline::ends_at),
+            // A redo's clock may be ahead of a step's own time, and no party is slow there.
+            _ if self.restores.is_redoing => None,
             _ => record.running_deadline().map(Deadline::ends_at),
         };
         end.into_iter().chain(waited).min()

@@ -137,7 +137,7 @@ impl Crank<'_> {
             return Ok(());
         }
         if self.state.handler_log.is_some() {
-            self.log_decision(None);
+            self.log_decision(None)?;
         }
         self.decide_to_commit(&mut task, None, true)?;
         self.count_footprint(&task)?;

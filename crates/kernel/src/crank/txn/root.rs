@@ -4,7 +4,7 @@
 
 use std::mem;
 
-use crank_abi::{Address, Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
+use crank_abi::{Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
@@ -72,7 +72,7 @@ impl Crank<'_> {
             MethodKind::Forwarder if !self.work.scope.run.ends_at_workflow => (Role::Plain, 1),
             _ => return,
         };
-        self.fix_values_of_attempt(start.lineage, task, start.envelope.to);
+        self.fix_values_of_attempt();
         let placing = self.placing_of_request(task.origin);
         let scope = &mut self.work.scope;
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, role);
@@ -415,6 +415,9 @@ impl Writer<'_, '_> {
         if let Some(doom) = crank.work.scope.record.root.as_ref().and_then(|it| it.doom.as_ref()) {
             return Ok(Err(Failure::clone(doom)));
         }
+        if let Some(end) = crank.repeat_ending() {
+            return Ok(end.map(|()| None));
+        }
         if crank.work.scope.run.is_atomic {
             crank.begin_pass();
             let end = Writer { crank, task, program, actor, name }.run_whole(cause)?;
@@ -437,14 +440,14 @@ impl Writer<'_, '_> {
 impl Crank<'_> {
     /// The root decides on the run that has just ended, unless this interrupts it.
     pub fn end_as_root<T>(&mut self, end: Result<T, Failure>) -> Result<T, Failure> {
-        let scope = &mut self.work.scope;
+        let (now, scope) = (self.time_of_step(), &mut self.work.scope);
         if let Some(wait) = scope.run.passed_lock.take()
             && !matches!(scope.run.interrupt, Some(Interrupt::Wait(Wait::Replies { .. })))
         {
             // Nothing but that answer may rest on what was locked.
             scope.run.interrupt = Some(Interrupt::Wait(wait));
         }
-        let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < self.state.head.time;
+        let is_late = |it: &mut Box<Deadline>| end.is_ok() && it.at < now;
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
             scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))
         {
@@ -486,12 +489,11 @@ impl Crank<'_> {
 
     /// The time that a handler is told. It stands still for the length of a transaction's pass.
     #[inline]
-    pub fn handlers_time(&self, task: &Task, actor: Address<'_>, name: &ActorName) -> Time {
+    pub fn handlers_time(&self, name: &ActorName) -> Time {
         let scope = &self.work.scope;
         match scope.run.is_atomic {
             true => scope.record.terms.now,
-            false if self.state.restores.is_redoing => self.values_of_run(task, actor).0,
-            false => self.state.time_for(name),
+            false => self.turn().map_or_else(|| self.state.time_for(name), |it| it.time),
         }
     }
 

@@ -28,6 +28,7 @@ pub(super) struct Beginning {
     undos: undo::Savepoint,
     calls: u32,
     deadline: Option<Box<Deadline>>,
+    logged: u64,
 }
 
 impl Crank<'_> {
@@ -72,12 +73,14 @@ impl Crank<'_> {
             undos,
             calls: thread.path.calls,
             deadline: thread.deadline.clone(),
+            logged: self.next_logged(),
         }
     }
 
     /// Drops all that has been done since, on any kernel. Locks and holds stay, since what was read may have decided this.
     pub(super) fn drop_since(&mut self, beginning: Beginning) {
-        let Beginning { savepoint, undos, calls, deadline } = beginning;
+        let Beginning { savepoint, undos, calls, deadline, logged } = beginning;
+        self.change_draft(|draft| draft.effects.retain(|it| it.2 < logged));
         self.roll_back_to(savepoint);
         self.undos_so_far().roll_back_to(undos);
         let thread = &mut self.work.scope.run.thread;

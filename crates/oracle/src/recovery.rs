@@ -1,0 +1,227 @@
+//! Recovers the history of a story, and compares the result with that history.
+
+use std::collections::BTreeMap;
+
+use crank_kernel::{
+    Batch, BatchIndex, Input, Kernel, KernelId, Notice, Outcome, RecoveryInput, RequestId,
+};
+use crank_redo::{Error, Progress, Recovered, Report, Surviving, Survivors};
+use fastrand::Rng;
+
+use crate::cluster::{Cluster, populate};
+use crate::reader::{dead_letters, open_work, read};
+use crate::{App, Story, Violation};
+
+/// What befalls a history before it is recovered.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Loss {
+    /// Every log is intact, and the cut is forced back. Nothing at all may change.
+    Nothing,
+    /// The same twice in a row, so that the second cut may lie before the first recovery.
+    NothingTwice,
+    /// One kernel loses its last batches. Every answer that survives must stand or be listed, and nothing may be left open.
+    Batches,
+}
+
+/// Each kernel's batches since its actors were opened.
+struct Logs<'a> {
+    app: &'a App,
+    story: &'a Story,
+    floors: Vec<BatchIndex>,
+    tails: Vec<Vec<Surviving>>,
+    /// The kernel that has lost some.
+    loser: Option<KernelId>,
+    /// How many of each tail's may lie before the cut.
+    kept: Vec<usize>,
+}
+
+/// What some logs lead to.
+struct Replayed {
+    kernels: Vec<Kernel>,
+    answers: BTreeMap<RequestId, Outcome>,
+}
+
+/// Plays a story, and has its history suffer a loss at a place that a seed decides. Gives the last report, and how many passes it took.
+pub fn recover(
+    app: &App,
+    story: &Story,
+    loss: Loss,
+    seed: u64,
+) -> Result<(Report, usize), Violation> {
+    let (mut random, logs) = (Rng::with_seed(seed), Cluster::new(app, story, false).logs(story)?);
+    let surviving = |batch| Surviving { batch, hash: None, is_committed: true };
+    let tails = Vec::from_iter(
+        logs.iter().map(|log| Vec::from_iter(log.iter().map(Batch::encode).map(surviving))),
+    );
+    let floors =
+        populate(app, story.kernels, &story.population).iter().map(Kernel::batch).collect();
+    let mut logs = Logs { app, story, floors, tails, loser: None, kept: Vec::new() };
+    let mut times = 1 + usize::from(loss == Loss::NothingTwice);
+    loop {
+        // Most of a log's batches are idle ones at its end.
+        let kernel = random.usize(..story.kernels);
+        let batch = random.usize(..=logs.tails[kernel].len()) >> random.u8(..3);
+        logs.kept = vec![usize::MAX; story.kernels];
+        match loss {
+            Loss::Batches => {
+                logs.tails[kernel].truncate(batch);
+                logs.loser = Some(KernelId(kernel as u32));
+            }
+            _ => logs.kept[kernel] = batch,
+        }
+        let (first, progress) = (logs.replay(false)?, Progress::default());
+        let Recovered { batches, report, .. } = crank_redo::recover(&logs, &progress)
+            .map_err(|error| violation("there is no recovery", error.to_string()))?;
+        let recorded = |(batch, hash)| Surviving { batch, hash: Some(hash), is_committed: true };
+        let before = std::mem::replace(
+            &mut logs.tails,
+            batches.into_iter().map(|it| it.into_iter().map(recorded).collect()).collect(),
+        );
+        let now = logs.replay(story.has(crate::Feature::Restores))?;
+        first.check_answers(&now, &report)?;
+        if loss != Loss::Batches {
+            check_is_empty(&report, progress.passes())?;
+            first.check_state(&now, story)?;
+            before
+                .iter()
+                .zip(&logs.tails)
+                .try_for_each(|(old, new)| check_no_corrections(&new[old.len()..]))?;
+        }
+        times -= 1;
+        if times == 0 {
+            return Ok((report, progress.passes()));
+        }
+    }
+}
+
+fn violation(rule: &'static str, detail: String) -> Violation {
+    Violation { rule, detail }
+}
+
+fn check_is_empty(report: &Report, passes: usize) -> Result<(), Violation> {
+    let Report { changed, differing, in_doubt, lost, commands, .. } = report;
+    match changed.len() + differing.len() + in_doubt.len() + lost.len() + commands.len() {
+        // Changes of an amount run side by side, until a pass has shown that its funds are short.
+        0 if passes <= 2 => Ok(()),
+        0 => Err(violation(
+            "a recovery that has lost nothing takes several passes",
+            passes.to_string(),
+        )),
+        _ => Err(violation(
+            "a recovery that has lost nothing reports something",
+            format!("{report:?}"),
+        )),
+    }
+}
+
+fn check_no_corrections(redo: &[Surviving]) -> Result<(), Violation> {
+    let inputs = redo.iter().flat_map(|it| Batch::decode(&it.batch)).flat_map(|it| it.inputs);
+    let mut published = inputs.filter(
+        |it| matches!(it, Input::Recovery(it) if matches!(**it, RecoveryInput::Publish(_))),
+    );
+    published
+        .next()
+        .map_or(Ok(()), |it| Err(violation("a recovery changes events", format!("{it:?}"))))
+}
+
+impl Logs<'_> {
+    /// Runs them as replicas would. Those that `are_restored` go on from their records now and then.
+    fn replay(&self, are_restored: bool) -> Result<Replayed, Violation> {
+        let (mut kernels, mut answers) =
+            (populate(self.app, self.story.kernels, &self.story.population), BTreeMap::new());
+        for (index, (kernel, tail)) in kernels.iter_mut().zip(&self.tails).enumerate() {
+            for (nth, Surviving { batch, hash, .. }) in tail.iter().enumerate() {
+                if are_restored && nth % 7 == 0 {
+                    *kernel = self.app.restore(kernel.records(), index, self.story.kernels);
+                }
+                let outputs = Batch::decode(batch).and_then(|batch| kernel.run(&batch));
+                let outputs = outputs
+                    .map_err(|fault| violation("a kernel has faulted", fault.to_string()))?;
+                if hash.is_some_and(|it| it != outputs.hash) {
+                    return Err(violation(
+                        "a redo does not replay",
+                        format!("k{index}, batch {}", outputs.batch),
+                    ));
+                }
+                for notice in outputs.notices {
+                    if let Notice::Finished(it) = notice {
+                        answers.insert(it.request, it.outcome);
+                    }
+                }
+            }
+        }
+        Ok(Replayed { kernels, answers })
+    }
+}
+
+impl Replayed {
+    fn check_answers(&self, now: &Self, report: &Report) -> Result<(), Violation> {
+        for (id, first) in &self.answers {
+            let listed = report.changed.iter().find(|it| it.request == *id);
+            let (told, given) =
+                (listed.map_or(Some(first), |it| it.after.as_ref()), now.answers.get(id));
+            let kind = |it: Option<&Outcome>| match it? {
+                Outcome::Failed(why) | Outcome::Compensated(why) | Outcome::Stalled(why) => {
+                    Some(why.kind)
+                }
+                Outcome::Returned(_) => None,
+            };
+            if told != given && (kind(told).is_none() || kind(told) != kind(given)) {
+                return Err(violation(
+                    "a recovery changes an answer in silence",
+                    format!("{id}: {told:?} is {given:?}"),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_state(&self, now: &Self, story: &Story) -> Result<(), Violation> {
+        let (first, now) = (self.state(story), now.state(story));
+        let difference = first.iter().zip(&now).find(|(first, now)| first != now);
+        difference.map_or(Ok(()), |(first, now)| {
+            Err(violation("a recovery changes the state", format!("{first}\nis now\n{now}")))
+        })
+    }
+
+    /// Every actor, and each kernel's dead letters and open work.
+    fn state(&self, story: &Story) -> Vec<String> {
+        let kernels = Vec::from_iter(&self.kernels);
+        let reads = story.population.final_reads();
+        let actors = reads.into_iter().map(|it| format!("{}: {:?}", it.actor, read(&kernels, &it)));
+        let rest = kernels.iter().map(|kernel| {
+            let letters = dead_letters(kernel, 0)
+                .into_iter()
+                .map(|it| (it.number, it.invocation, it.failure.kind));
+            format!("{:?}, {:?}", Vec::from_iter(letters), open_work(kernel))
+        });
+        actors.chain(rest).collect()
+    }
+}
+
+impl Survivors for Logs<'_> {
+    fn kernels(&self) -> u32 {
+        self.story.kernels as u32
+    }
+
+    fn at_floor(&self, kernel: KernelId) -> Result<Kernel, Error> {
+        Ok(populate(self.app, self.story.kernels, &self.story.population)
+            .swap_remove(kernel.0 as usize))
+    }
+
+    fn tail(&self, kernel: KernelId) -> &[Surviving] {
+        &self.tails[kernel.0 as usize]
+    }
+
+    fn is_whole(&self, kernel: KernelId) -> bool {
+        self.loser != Some(kernel)
+    }
+
+    fn cut_by(&self, KernelId(kernel): KernelId) -> BatchIndex {
+        BatchIndex(self.floors[kernel as usize].0.saturating_add(self.kept[kernel as usize] as u64))
+    }
+
+    fn earlier(&self, _: KernelId, _: BatchIndex) -> Result<Batch, Error> {
+        Ok(Batch::default())
+    }
+}

@@ -1,0 +1,131 @@
+//! What one pass has taught the next.
+//!
+//! A request that has come out otherwise is *struck*: the next pass gives it the outcome `revoked`, and does not run it. Two
+//! things come first, since either may be all that was wrong with it:
+//!
+//! - Another request that differs has used one of its actors before it.
+//! - An escrow has refused it in a lost batch. It is tried with each debit refused that was made there, and stands only if all
+//!   that survives of it then comes out the same.
+//!
+//! Each request has few tries, and none comes back once it is struck. So the passes end.
+
+use std::collections::VecDeque;
+
+use crank_kernel::{KernelId, RequestTag};
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::answers::is_revoked;
+use crate::comparison::{Difference, Differences};
+use crate::footprints::Footprints;
+use crate::script::{Script, Scripted};
+use crate::stage::Pass;
+
+/// How many of a request's debits are refused in turn.
+const REFUSALS_MAX: usize = 4;
+
+/// A change of an amount, by its kernel and its name.
+pub type Debit = (KernelId, u64);
+
+/// Requests are known by the names of their first steps.
+#[derive(Default, Clone)]
+pub struct Amendments {
+    struck: FxHashSet<u64>,
+    /// The debit that is refused in each of a request's tries, if any is. The first try is the present one.
+    tries: FxHashMap<u64, VecDeque<Option<Debit>>>,
+    /// The requests whose lost steps run as soon as they can, since they have slept before they left a trace.
+    sleepers: FxHashSet<RequestTag>,
+}
+
+impl Amendments {
+    pub fn is_struck(&self, step: &Scripted) -> bool {
+        self.struck.contains(&step.turn.step)
+    }
+
+    pub fn sleepers(&self) -> &FxHashSet<RequestTag> {
+        &self.sleepers
+    }
+
+    pub fn refusals(&self) -> Vec<Debit> {
+        let mut refusals = Vec::from_iter(self.tries.values().filter_map(|it| *it.front()?));
+        refusals.sort_unstable();
+        refusals
+    }
+
+    /// What the next pass must do otherwise. Nothing if this one can stand.
+    pub fn after(
+        &self,
+        script: &Script,
+        (pass, differences): (&Pass, &Differences),
+        footprints: &Footprints,
+    ) -> Option<Self> {
+        let is_open = |it: &&Scripted| it.begins_request() && !self.is_struck(it);
+        let is_wrong = |it: &&Scripted| self.is_wrong(it, (pass, differences));
+        let wrong: Vec<_> = script.steps().filter(is_open).filter(is_wrong).collect();
+        let mut next = self.clone();
+        next.sleepers.extend(pass.sleepers());
+        if next.sleepers.len() > self.sleepers.len()
+            && !(wrong.is_empty() && differences.is_empty())
+        {
+            return Some(next);
+        }
+
+        let mut actors = FxHashMap::from_iter(wrong.iter().map(|it| (it.request, Vec::new())));
+        for entry in &script.entries {
+            if let Some((step, unit)) = entry.step().zip(entry.unit()) {
+                actors
+                    .get_mut(&step.request)
+                    .into_iter()
+                    .for_each(|it| it.extend(footprints.actors_of(unit)));
+            }
+        }
+        let (mut spoiled, debits) = (FxHashSet::default(), pass.lost_debits(&actors));
+        for step in &wrong {
+            let (name, own) = (step.turn.step, &actors[&step.request]);
+            let may_be_spoiled = own.iter().any(|it| spoiled.contains(it));
+            spoiled.extend(own.iter().copied());
+            let tries = next.tries.entry(name).or_insert_with(|| {
+                let debits = debits.get(&step.request).into_iter().flatten().take(REFUSALS_MAX);
+                let mut tries = VecDeque::from_iter(
+                    [None; 2].into_iter().take(1 + usize::from(may_be_spoiled)),
+                );
+                tries.extend(debits.copied().map(Some));
+                tries.extend((tries.len() > 1).then_some(None));
+                tries
+            });
+            tries.pop_front();
+            if tries.is_empty() {
+                next.struck.insert(name);
+            }
+        }
+        (!wrong.is_empty()).then_some(next)
+    }
+
+    /// Whether a request has come out otherwise, and may either be mended or be taken back.
+    fn is_wrong(&self, step: &Scripted, (pass, differences): (&Pass, &Differences)) -> bool {
+        // What a server outside may have had cannot be taken back.
+        if pass.has_called_outside(step.request) {
+            return false;
+        }
+        let (name, differs) = (step.turn.step, differences.of(step) == Some(Difference::Dealings));
+        let Some(retry) = &step.retry else { return differs && !pass.has_left_nothing(name) };
+        match pass.outcome(retry.id) {
+            // It has failed its trials, and left nothing.
+            Some(now) if is_revoked(now) && pass.has_left_nothing(name) => {
+                match self.tries.get(&name) {
+                    Some(tries) => tries.len() > 1,
+                    None => {
+                        pass.has_lost_debits(step.request)
+                            && (retry.is_added || !pass.was_refused(step.request))
+                    }
+                }
+            }
+            Some(now) if retry.first.is_some() => {
+                !retry.is_answered_by(now) || differs && !pass.has_left_nothing(name)
+            }
+            // One that had no answer yet may have any, but it was confirmed as saved, so its key must have one.
+            Some(now) => differs || is_revoked(now),
+            None => differs || retry.first.is_some(),
+        }
+    }
+}
