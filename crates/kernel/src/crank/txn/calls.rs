@@ -15,7 +15,7 @@ use crate::api::rules::{
 };
 use crate::apps::{Program, unknown_type};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{append, encode};
+use crate::collections::encoding::{append, decode, encode};
 use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;
@@ -495,7 +495,7 @@ impl Crank<'_> {
         self.note_callee(call, name)?;
         if self.state.handler_log.is_some()
             && let (Role::Escrow, Caller::Actor(asker)) = (role, call.caller)
-            && let Some(HomeChange { changes, .. }) = crank_abi::decode(argument)
+            && let Some(HomeChange { changes, .. }) = decode(argument)
         {
             self.log_change(&task, (asker, actor), &changes);
         }
