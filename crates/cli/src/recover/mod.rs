@@ -89,6 +89,8 @@ struct Planned<'a> {
 /// A new history that is known to load, in a folder that lasts as long as this.
 struct Written {
     export: Arc<ObjectStore>,
+    /// It also names the gaps in the old history, which show only as that is copied.
+    proposal: Proposal,
     _folder: tempfile::TempDir,
 }
 
@@ -114,11 +116,11 @@ impl Options {
         self.with_recovery(found, |planned| {
             let Planned { recovery, proposal, snapshots, .. } = &planned;
             if self.accept.is_none() {
-                return planned.write().map(|_| self.show(proposal, report));
+                return planned.write().map(|it| self.show(&it.proposal, report));
             }
             let export = Arc::new(create_privately(destination)?);
             whereabouts.iter().try_for_each(|it| it.write(&*export))?;
-            warn_of_gaps(recovery.write(export.clone())?.short);
+            let proposal = proposal.with_warnings(&recovery.write(export.clone())?.short);
             snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&*export))?;
             proposal.show(
                 report,
@@ -207,7 +209,7 @@ impl Options {
                 let (hash, is_accepted) = (planned.proposal.hash(), self.accept.is_some());
                 let written = planned.write()?;
                 if !is_accepted {
-                    self.show(planned.proposal, report);
+                    self.show(&written.proposal, report);
                 }
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
@@ -312,9 +314,9 @@ impl Planned<'_> {
             crate::scratch::folder().context("cannot make a folder for the new history")?;
         let export = Arc::new(ObjectStore::create(folder.path())?);
         eprintln!("{}writing the new history, and loading it as a node would", self.phase);
-        warn_of_gaps(self.recovery.write(export.clone())?.short);
-        export.put(crank_server::REPORT, self.proposal.json(true).to_string().into())?;
-        Ok(Written { export, _folder: folder })
+        let proposal = self.proposal.with_warnings(&self.recovery.write(export.clone())?.short);
+        export.put(crank_server::REPORT, proposal.json(true).to_string().into())?;
+        Ok(Written { export, proposal, _folder: folder })
     }
 }
 
@@ -382,8 +384,4 @@ fn showing<T>((phase, progress): (&str, &crank_redo::Progress), work: impl FnOnc
 fn open_store(place: &str) -> Result<SharedStore> {
     let store: Arc<dyn Store> = Arc::new(ObjectStore::open(place)?);
     Ok(SharedStore::open(store)?)
-}
-
-fn warn_of_gaps(gaps: Vec<String>) {
-    gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
 }

@@ -89,6 +89,15 @@ impl Proposal {
         Self { hash, json, words: lines.0 }
     }
 
+    pub fn with_warnings(&self, warnings: &[String]) -> Self {
+        let (mut json, mut lines) = (self.json.clone(), Lines(self.words.clone()));
+        for warning in warnings {
+            lines.add(&format!("Warning: {warning}"));
+            json["warnings"].as_array_mut().into_iter().for_each(|it| it.push(json!(warning)));
+        }
+        Self { hash: self.hash, json, words: lines.0 }
+    }
+
     pub fn hash(&self) -> Hash {
         self.hash
     }
