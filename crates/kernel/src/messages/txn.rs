@@ -140,7 +140,7 @@ pub(crate) struct Thread {
     pub fuel: u64,
     /// The earliest deadline of its transfers. The root does not commit after that.
     pub deadline: Option<Box<Deadline>>,
-    /// Whether a part has a message or a timer to send at the commit.
+    /// Whether a part has a message, a timer or perhaps a waiting task's wake to send at the commit.
     pub has_sent: bool,
     /// Whether a part other than the root holds amounts at a branch.
     pub is_at_branch: bool,
@@ -220,6 +220,8 @@ pub(crate) struct Call<'a> {
     pub lineage: Lineage,
     /// How many handlers wait around it.
     pub depth: u8,
+    /// Whether it is a message that is [delivered within its transaction](crate::crank::txn::sends).
+    pub is_one_way: bool,
 }
 
 /// How it has ended. A callee that fails leaves nothing.
@@ -322,9 +324,16 @@ pub(crate) enum Setback {
     Behind(KernelId, Barrier, Option<Box<Deadline>>),
     /// It is on trial, and would have to wait at this vat, which is full.
     Overloaded(VatId),
+    /// A part has passed a limit, perhaps only because its root had read a stale value.
+    PartFailed(Failure),
 }
 
 impl Setback {
+    /// Whether its root then waits to be woken, which may take long.
+    pub fn puts_to_sleep(&self) -> bool {
+        matches!(self, Self::Stuck(..) | Self::Behind(..) | Self::Short(..) | Self::StandsStill(_))
+    }
+
     /// Whether a root that a request has moved to leaves this to the request's own kernel.
     pub fn is_for_first_root(&self) -> bool {
         use Setback::{Behind, Failed, Late, Short, Stuck};
@@ -367,6 +376,8 @@ pub(crate) enum TxnMessage<'a> {
     Check(TxnId),
     /// From a root to the kernel that has met a barrier. It is answered with a `Wake` once that has gone.
     Watch(TxnId, Barrier),
+    /// To a party: the deadline of these places has come, which is the second time.
+    EndWait(TxnId, Time, Need, Time),
 
     // These have [layouts of their own](wire). They must stay last, or serde would number the others in two ways.
     #[serde(skip)]
@@ -418,7 +429,9 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
             Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
-            Self::LeaveLines(.., need) => write!(out, "wait no longer at {}", need.party),
+            Self::LeaveLines(.., need) | Self::EndWait(_, _, need, _) => {
+                write!(out, "wait no longer at {}", need.party)
+            }
             Self::Watch(..) => out.write_str("say when the way is clear"),
             Self::Check(_) => out.write_str("check for silence and deadlines"),
         }
@@ -442,7 +455,7 @@ impl fmt::Display for Setback {
             Self::Moves(_) => "it moves to the kernel of a crowded actor",
             Self::Short(..) => "it waits for funds",
             Self::Late(_) => "its deadline has passed",
-            Self::Failed(failure) => &failure.message,
+            Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",
         })
     }

@@ -59,13 +59,6 @@ impl Crank<'_> {
             return Ok(());
         }
         let (record, now) = (&self.work.scope.record, self.state.head.time);
-        if matches!(record.wait, Wait::Time(at) if at <= now) {
-            let mut record = self.work.scope.take_record();
-            record.wait = Wait::Turn;
-            self.keep_record(record);
-            self.state.wake(txn);
-            return Ok(());
-        }
         let is_due = record.check_at.is_some_and(|at| at <= now);
         let behind = self.behind_silence(&record.wait, record.deadline.as_deref());
         let why = match (record.running_deadline(), &record.wait) {
@@ -78,6 +71,17 @@ impl Crank<'_> {
                 Some(Setback::Late(Box::new(Deadline { party, ..deadline.clone() })))
             }
             _ if behind.is_some() => behind,
+            _ if self.state.goes_on_by_itself(record) => {
+                let mut record = self.work.scope.take_record();
+                record.wait = Wait::Turn;
+                self.keep_record(record);
+                self.state.wake(txn);
+                return Ok(());
+            }
+            (_, &Wait::Lane(lane, _)) if is_due => {
+                let barrier = Barrier::Messages(lane, self.state.txns.next_tick(now));
+                Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
+            }
             (_, &Wait::Messages(lane)) if is_due && record.holds_any() => {
                 let barrier = Barrier::Messages(lane, record.terms.began);
                 Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
@@ -184,17 +188,22 @@ impl State {
         };
         let waited = match record.wait {
             Wait::Messages(_) if record.holds_any() => Some(after(FOLLOW_MS)),
+            Wait::Lane(..) => Some(after(FOLLOW_MS)),
             Wait::Rights { .. } => Some(self.next_check()),
             _ => is_awaited.then(|| self.next_check()),
         };
-        let end = match record.wait {
-            Wait::Time(at) => Some(at),
-            Wait::Wake => record.running_deadline().map(Deadline::ends_at),
-            // A redo's clock may be ahead of a step's own time, and no party is slow there.
-            _ if self.restores.is_redoing => None,
-            _ => record.running_deadline().map(Deadline::ends_at),
-        };
-        end.into_iter().chain(waited).min()
+        // A redo's clock may be ahead of a step's own time, and no party is slow there.
+        let may_be_late = !self.restores.is_redoing || matches!(record.wait, Wait::Wake);
+        let end = record.running_deadline().filter(|_| may_be_late).map(Deadline::ends_at);
+        end.into_iter().chain(record.wakes_at()).chain(waited).min()
+    }
+
+    /// Whether a record is to run again, since its time has come or the lane that it waits for has moved.
+    fn goes_on_by_itself(&self, record: &Record) -> bool {
+        match record.wait {
+            Wait::Lane(lane, oldest) => self.mail.oldest_in(lane) != Some(oldest),
+            _ => record.wakes_at().is_some_and(|at| at <= self.head.time),
+        }
     }
 
     /// Takes in that the rights have come for a wait whose record has let go, if it has.
