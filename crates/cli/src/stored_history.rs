@@ -65,7 +65,8 @@ fn generations_in(first: &ObjectStore) -> Result<Vec<u32>> {
 /// Says so if a generation's store has yet to get as far as an earlier one's.
 fn shortfall_of(later: &SharedStore, earlier: &SharedStore) -> Result<Option<String>> {
     for kernel in (0..later.settings().kernels).map(KernelId) {
-        if later.reach(kernel)? < earlier.reach(kernel)? {
+        if later.reach(kernel)?.zip(earlier.reach(kernel)?).is_some_and(|(own, other)| own < other)
+        {
             return Ok(Some(format!(
                 "the nodes had not filled the store since the last recovery, as kernel {kernel} shows. \
                  So this is the history from before that recovery, and nothing since is in it"

@@ -5,7 +5,7 @@
 //!
 //! Most records stay as they are, and [`format_7`] reads the others. One that does not decode is an error.
 
-pub(crate) mod format_7;
+mod format_7;
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Listing;
+use crate::collections::format_7::reading;
 use crate::{BatchIndex, Fault, Hash, Kernel, KernelId, Restorer, RootSum, Sandbox, Settings};
 
 /// Takes the records of a checkpoint in format 7, in the order of their keys, and gives the same kernel in today's format.
@@ -47,7 +48,7 @@ pub struct Seam {
 impl Converter {
     /// Takes the next record.
     pub fn add(&mut self, key: &[u8], value: &[u8]) -> Result<(), Fault> {
-        format_7::reading(|| match format_7::convert(key, value)? {
+        reading(|| match format_7::convert(key, value)? {
             Some(value) => self.0.add(key, &value),
             None => Ok(()),
         })
@@ -60,7 +61,7 @@ impl Converter {
         settings: &Settings,
         sandbox: &Sandbox,
     ) -> Result<Converted, Fault> {
-        let kernel = format_7::reading(|| self.0.finish(id, settings, sandbox.clone()))?;
+        let kernel = reading(|| self.0.finish(id, settings, sandbox.clone()))?;
         let (records, sum, seam) = seal(kernel);
         let copies = records.iter().map(|(key, value)| (key.clone(), value.clone()));
         let kernel = Kernel::restore(id, settings.clone(), sandbox.clone(), copies)?;

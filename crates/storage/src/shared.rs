@@ -199,19 +199,22 @@ impl SharedStore {
         Arc::new(KernelFolder { shared: self.clone(), prefix: format!("kernels/{kernel}/") })
     }
 
-    /// The latest batch of a kernel that it holds. If it holds two histories of that kernel, it proves nothing.
-    pub fn reach(&self, kernel: KernelId) -> Result<Moment, StoreError> {
+    /// The latest batch of a kernel that it holds. It cannot tell if it holds two histories of that kernel, or its end is damaged.
+    pub fn reach(&self, kernel: KernelId) -> Result<Option<Moment>, StoreError> {
         let store = self.kernel(kernel);
         if !store.list(crate::uploader::BESIDE)?.is_empty() {
-            return Ok(Moment::default());
+            return Ok(None);
         }
         let tail = Tail::read(&*store, kernel)?.into_segment(kernel);
         let last =
             reader::spans(&*store)?.last().map(|span| store.get(&span.name())).transpose()?;
-        let last =
-            last.flatten().and_then(|file| crate::segment::Segment::decode(kernel, &file).ok());
+        let last = last.flatten().map(|file| crate::segment::Segment::decode(kernel, &file));
+        let last = match last.transpose() {
+            Err(_) if tail.is_none() => return Ok(None),
+            last => last.ok().flatten(),
+        };
         let ends = tail.iter().chain(&last).filter_map(|it| it.summary(it.span().last).ok());
-        Ok(ends.map(|end| end.moment()).max().unwrap_or_default())
+        Ok(Some(ends.map(|end| end.moment()).max().unwrap_or_default()))
     }
 
     /// Its top folder.

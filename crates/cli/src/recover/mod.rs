@@ -334,7 +334,10 @@ impl Found {
     fn add_snapshots(&mut self, store: &dyn Store) -> Result<()> {
         let listed = self.maps.iter().flat_map(crank_server::snapshots_in).map(|it| it.id).max();
         for id in SnapshotCut::ids_in(store)?.iter().filter(|id| Some(*id) > listed.as_ref()) {
-            self.snapshots.extend(SnapshotCut::load(store, id)?);
+            match SnapshotCut::load(store, id) {
+                Ok(snapshot) => self.snapshots.extend(snapshot),
+                Err(error) => self.warnings.push(format!("snapshot {id} is left out: {error}")),
+            }
         }
         Ok(())
     }

@@ -29,7 +29,7 @@ fn open(cluster: &mut Cluster, firm: &str) -> u64 {
 fn wait_until_stored(cluster: &mut Cluster, store: &Path, batch: u64) {
     let has_it = |_: &Cluster| {
         let store = SharedStore::open(Arc::new(ObjectStore::open(store.to_str()?).ok()?));
-        store.ok()?.reach(KernelId(0)).ok().filter(|it| it.1.0 >= batch)
+        store.ok()?.reach(KernelId(0)).ok()?.filter(|it| it.1.0 >= batch)
     };
     cluster.wait_for("the store to have the call", has_it).unwrap();
 }

@@ -57,7 +57,7 @@ fn the_shared_store_shows_the_loss() {
     let files = std::sync::Arc::new(crank_audit::ObjectStore::open(place).unwrap());
     let shared = crank_audit::SharedStore::open(files).unwrap();
     let has_it =
-        |_: &Cluster| (shared.reach(crank_kernel::KernelId(0)).ok()?.1.0 >= batch).then_some(());
+        |_: &Cluster| (shared.reach(crank_kernel::KernelId(0)).ok()??.1.0 >= batch).then_some(());
     cluster.wait_for("the store to have the batch", has_it).unwrap();
 
     cluster.kill(&[1]).unwrap();

@@ -57,6 +57,11 @@ fn a_generations_store_counts_only_once_it_is_filled_and_is_never_passed_over_in
     store_a_firm(&mut cluster, store, "after");
     cluster.kill(&[1, 2, 3]).unwrap();
 
+    let stray = second.join("kernels/0/beside");
+    fs::create_dir(&stray).and_then(|()| fs::write(stray.join("a"), "")).unwrap();
+    assert!(export(&cluster, store).is_err(), "it went back to before the recovery");
+    fs::remove_dir_all(stray).unwrap();
+
     // A link to itself cannot be read, even by root.
     let (owner, aside) = (second.join("archive.json"), cluster.folder().join("owner"));
     fs::rename(&owner, &aside).and_then(|()| std::os::unix::fs::symlink(&owner, &owner)).unwrap();

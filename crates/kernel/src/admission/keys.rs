@@ -42,8 +42,8 @@ use crate::checkpoint::stored::Stored;
 use crate::checkpoint::table::{HashedTable, Table};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::encoding::append;
+use crate::collections::format_7;
 use crate::collections::index::{Index, Tag};
-use crate::import::format_7;
 use crate::{BatchIndex, Fault, Hash, KeyDigest, Outcome, Time};
 
 /// A page is closed at this size. A repeat reads a whole page.

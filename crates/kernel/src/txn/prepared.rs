@@ -8,7 +8,7 @@ use crate::Fault;
 use crate::actors::{ActorName, Place};
 use crate::api::id::{Due, InVat};
 use crate::checkpoint::stored::Stored;
-use crate::import::format_7;
+use crate::collections::format_7;
 use crate::messages::message::Message;
 use crate::messages::txn::Dropped;
 use crate::tasks::lives::CrankLife;

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::api::rules::WAITS_BEFORE_LOCKING;
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
-use crate::import::format_7;
+use crate::collections::format_7;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;

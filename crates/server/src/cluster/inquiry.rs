@@ -146,7 +146,7 @@ impl Inquirer {
             let turn = LOOKS.acquire().await;
             spawn_blocking(move || {
                 let _turn = turn;
-                store.reach(kernel)
+                store.reach(kernel).map(Option::unwrap_or_default)
             })
             .await
         };

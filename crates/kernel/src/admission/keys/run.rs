@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Page;
 use super::file::File;
 use crate::checkpoint::stored::Stored;
-use crate::import::format_7;
+use crate::collections::format_7;
 use crate::{BatchIndex, Fault, Files, KeyDigest, Time};
 
 /// An entry of the index is a prefix and the place of its page.
