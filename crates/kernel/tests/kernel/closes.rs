@@ -131,6 +131,14 @@ fn a_cut_shows_the_commit_of_a_whole_transaction_while_that_is_on_its_way() {
 }
 
 #[test]
+#[should_panic(expected = "the close cannot tell")]
+fn a_timer_that_owes_an_amount_to_a_field_keeps_the_day_open() {
+    let (mut cluster, [a, ..]) = Cluster::of_ledgers(Calm, 0);
+    cluster.run_ops(&a, &[Op::Field(-10, false), Op::Later(MONTH_MS, vec![Op::Field(10, false)])]);
+    assert!(!cluster.can_close(), "the close cannot tell this from a reminder");
+}
+
+#[test]
 fn the_dead_letter_of_a_timer_is_undelivered() {
     let (mut cluster, [a, ..]) = Cluster::of_ledgers(Calm, 0);
     cluster.run_ops(&a, &[Op::Field(-10, false), Op::Later(10, vec![Op::Refuse])]);
