@@ -18,7 +18,7 @@ An attempt's time was fixed as it began, and nothing compared it with what its a
 
 ## Test
 
-`kernel/times`. Four of its tests fail without the check, and the others guard the reruns.
+`kernel/times`. Four of its tests fail without the check, and the others guard the reruns. The oracle's step `now` then found one more way, with clocks that differ: a part that waited for an actor's fields missed the later time which that actor was shown meanwhile (seed 157).
 
 ## Cost
 

@@ -30,6 +30,8 @@ struct Cell {
     rows: BTreeMap<u8, String>,
     /// The path of the timer that was set last.
     timer: Option<String>,
+    /// The time that was last read here.
+    time_ms: u64,
 }
 
 /// How a program has ended, with its notes.
@@ -48,6 +50,8 @@ pub(crate) struct Run<'a> {
     pub passed: Vec<String>,
     /// The same for its own messages.
     pub overtaken: Vec<String>,
+    /// The time that it has read.
+    time_ms: Option<u64>,
     before: &'a Model,
     /// The real run's notes. An escrow's refusal need not be true at the commit, so it is taken from these, and checked later.
     witness: &'a str,
@@ -138,8 +142,17 @@ impl Model {
 
 impl<'a> Run<'a> {
     pub fn new(before: &'a Model, witness: &'a str) -> Self {
-        let (events, refusals, passed, overtaken) = Default::default();
-        Self { model: before.clone(), events, refusals, passed, overtaken, before, witness }
+        let (events, refusals, passed, overtaken, time_ms) = Default::default();
+        Self {
+            model: before.clone(),
+            events,
+            refusals,
+            passed,
+            overtaken,
+            time_ms,
+            before,
+            witness,
+        }
     }
 
     /// Runs a step of a saga, and notes what this undo then owes. Gives nothing if that has been made already.
@@ -197,6 +210,15 @@ impl<'a> Run<'a> {
         match &step.op {
             Op::Get => notes.note(path, &self.cell(actor)?.field),
             Op::Set => notes.note(path, std::mem::replace(&mut self.cell(actor)?.field, value)),
+            Op::Now => {
+                notes.note(path, std::mem::replace(&mut self.cell(actor)?.field, value));
+                let path = &format!("{path}t");
+                let read = self.witnessed(path).parse().unwrap_or(0);
+                let (time_ms, cell) = (*self.time_ms.get_or_insert(read), self.cell(actor)?);
+                // One that goes back, or differs from the transaction's first, is thus not what the real run has noted.
+                cell.time_ms = cell.time_ms.max(time_ms);
+                notes.note(path, cell.time_ms);
+            }
             Op::Exists => notes.note(path, is_purse(actor) || self.cell(actor).is_ok()),
             Op::Row(key) => notes.note_option(path, self.cell(actor)?.rows.get(key)),
             Op::Swap(key) => notes.note_option(path, self.cell(actor)?.rows.insert(*key, value)),

@@ -16,6 +16,7 @@ use std::str::FromStr;
 use anyhow::{Context, anyhow, bail};
 use crank_kernel::Batch;
 use fastrand::Rng;
+use oracle_actors::{Op, Program};
 
 use crate::cluster::Cluster;
 use crate::reader::home;
@@ -87,6 +88,24 @@ impl Story {
         actions.sort_by_key(|action| action.0);
         let conditions = &features & &Feature::CONDITIONS.into();
         Self { kernels, network_seed: random.u64(..1000), conditions, population, actions }
+    }
+
+    /// The same, but each `set` reads the time too. A message's does not, since its notes may be dropped with its transaction.
+    pub fn reading_the_time(mut self) -> Self {
+        fn change(program: &mut Program) {
+            for step in program.0.iter_mut().filter(|it| !matches!(it.op, Op::Send(_))) {
+                if step.op == Op::Set {
+                    step.op = Op::Now;
+                }
+                change(&mut step.body);
+            }
+        }
+        for (_, action) in &mut self.actions {
+            if let Action::Request(request) = action {
+                change(&mut request.program);
+            }
+        }
+        self
     }
 
     /// Runs it until the kernels are at rest, and judges what was seen. It may print each batch's deliveries.

@@ -16,17 +16,23 @@ fn stories(folder: &str) -> Vec<(String, Story)> {
 
 #[test]
 fn the_first_seeds_have_a_serial_order() {
-    check_seeds(&App::build(), 1_000);
+    check_seeds(&App::build(), 1_000, |story| story);
 }
 
 #[test]
 fn so_have_they_in_typescript() {
-    check_seeds(&App::build_typescript(), 200);
+    check_seeds(&App::build_typescript(), 200, |story| story);
 }
 
-fn check_seeds(app: &App, seeds: u64) {
+#[test]
+fn the_times_that_they_read_fit_that_order() {
+    check_seeds(&App::build(), 400, Story::reading_the_time);
+    check_seeds(&App::build_typescript(), 50, Story::reading_the_time);
+}
+
+fn check_seeds(app: &App, seeds: u64, change: fn(Story) -> Story) {
     for seed in 0..seeds {
-        let story = Story::draw(seed, &Feature::all(), None);
+        let story = change(Story::draw(seed, &Feature::all(), None));
         if let Err(violation) = story.run(app, false) {
             let (story, violation) = shrink(app, story, violation);
             panic!("seed {seed} shrinks to this story:\n{story}\n{violation}");

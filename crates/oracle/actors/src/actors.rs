@@ -150,6 +150,10 @@ impl Host for Cell {
             Op::Set => {
                 notes.note(path, ctx.with(|cell| std::mem::replace(&mut cell.field, value))?)
             }
+            Op::Now => {
+                notes.note(path, ctx.with(|cell| std::mem::replace(&mut cell.field, value))?);
+                notes.note(&format!("{path}t"), ctx.now_ms());
+            }
             Op::Row(key) => notes.note_option(path, ctx.read(|cell| cell.rows.get(&key))?),
             Op::Swap(key) => {
                 notes.note_option(path, ctx.read(|cell| cell.rows.get(&key))?);

@@ -30,6 +30,8 @@ pub enum Op {
     Get,
     /// Reads the field, and writes it.
     Set,
+    /// The same, and reads the time.
+    Now,
     /// Reads whether the actor exists.
     Exists,
     /// Reads a row.
@@ -165,6 +167,7 @@ impl Op {
         Ok(match &*value::<String>(words)? {
             "get" => Self::Get,
             "set" => Self::Set,
+            "now" => Self::Now,
             "exists" => Self::Exists,
             "row" => Self::Row(value(words)?),
             "swap" => Self::Swap(value(words)?),
@@ -247,6 +250,7 @@ impl fmt::Display for Op {
         match self {
             Self::Get => write!(out, "get"),
             Self::Set => write!(out, "set"),
+            Self::Now => write!(out, "now"),
             Self::Exists => write!(out, "exists"),
             Self::Row(key) => write!(out, "row {key}"),
             Self::Swap(key) => write!(out, "swap {key}"),

@@ -80,8 +80,10 @@ export class Cell {
   /** Takes a step that uses its state. */
   take(step: Step, notes: Notes): void {
     const { op } = step, key = Number(step.operand), value = notes.value(step);
-    if (op === "get" || op === "set") notes.note(step, this.field);
-    if (op === "set") this.field = value;
+    if (op === "get" || op === "set" || op === "now") notes.note(step, this.field);
+    if (op === "set" || op === "now") this.field = value;
+    // The two ways to read the time reach the host by different paths.
+    if (op === "now") notes.append(`${step.path}t=${step.path.endsWith("0") ? Date.now() : new Date().getTime()}`);
     if (op === "row" || op === "swap") notes.note(step, this.rows.get(key));
     if (op === "swap" || op === "insert") this.rows.set(key, value);
     if (op === "remove") this.rows.delete(key);

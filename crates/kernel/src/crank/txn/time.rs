@@ -65,7 +65,8 @@ impl Crank<'_> {
         let (Scope { record, run, .. }, ahead) =
             (&mut self.work.scope, &self.state.txns.times_ahead);
         if run.frame.role != Role::Escrow {
-            record.locked_at = record.locked_at.max(self.state.head.time).max(ahead.of(lock));
+            let latest = self.state.head.time.max(run.latest_time).max(ahead.of(lock));
+            record.locked_at = record.locked_at.max(latest);
         }
     }
 
