@@ -1,7 +1,7 @@
 //! A place in a line for funds lasts only as long as its wait.
 
 use crank_kernel::Command;
-use deals_actors::Op::*;
+use deals_actors::Op::{self, *};
 
 use crate::cluster::Cluster;
 use crate::deals::{call, firms, transfer};
@@ -72,14 +72,24 @@ fn it_leaves_no_claim_after_two_waits_for_different_amounts() {
     assert_pays(&mut cluster, &ada, 10);
 }
 
-#[test]
-fn it_lasts_until_a_deadline_that_has_been_extended() {
+fn extend_a_deadline(script: &[Op]) {
     let (mut cluster, [ada]) = firms(1, [0]);
     let due = |cluster: &Cluster, ms: u64| Note((cluster.time.0 + ms).to_string());
     cluster.deal(&ada, &[due(&cluster, 100)]);
-    let request = cluster.begin_deal(&ada, &[PayWhenDue(500)]);
+    let request = cluster.begin_deal(&ada, script);
     cluster.deal(&ada, &[due(&cluster, 60_000)]);
     cluster.pass_time(200);
     cluster.deal(&ada, &[Apply(400)]);
     cluster.wait(request).bytes();
+}
+
+#[test]
+fn it_lasts_until_a_deadline_that_has_been_extended() {
+    extend_a_deadline(&[PayWhenDue(500)]);
+}
+
+#[test]
+#[should_panic = "too little cash"]
+fn so_it_does_in_a_transaction_that_has_read_the_time() {
+    extend_a_deadline(&[BookTime, PayWhenDue(500)]);
 }
