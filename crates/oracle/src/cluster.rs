@@ -163,6 +163,12 @@ impl<'a> Cluster<'a> {
         self.recorder.judge(&kernels, 2 * self.now)
     }
 
+    /// Plays a story, and gives each kernel's batches since its actors were opened.
+    pub fn logs(mut self, story: &Story) -> Result<Vec<Vec<Batch>>, Violation> {
+        self.play(story)?;
+        Ok(self.members.into_iter().map(|it| it.log).collect())
+    }
+
     /// All batches of each kernel.
     pub fn into_logs(self, story: &Story) -> Vec<Vec<Batch>> {
         let log = |(index, member): (_, Member)| {

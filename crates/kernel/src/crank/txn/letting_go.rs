@@ -97,6 +97,9 @@ impl Crank<'_> {
             _ => (is_due && record.strife.is_pressed).then_some(Setback::Wounded),
         };
         if let Some(why) = why {
+            if let Setback::Late(_) = why {
+                self.end_turn_of_root()?;
+            }
             return self.let_go(why);
         }
         let mut record = self.work.scope.take_record();
@@ -189,7 +192,9 @@ impl State {
             Wait::Rights { .. } => Some(self.next_check()),
             _ => is_awaited.then(|| self.next_check()),
         };
-        let end = record.running_deadline().map(Deadline::ends_at);
+        // A redo's clock may be ahead of a step's own time, and no party is slow there.
+        let may_be_late = !self.restores.is_redoing || matches!(record.wait, Wait::Wake);
+        let end = record.running_deadline().filter(|_| may_be_late).map(Deadline::ends_at);
         end.into_iter().chain(record.wakes_at()).chain(waited).min()
     }
 
