@@ -102,6 +102,7 @@ pub(crate) enum Section {
     RequestCancels = 111,
     TaskCancels = 112,
     DroppedCalls = 113,
+    HomeLanes = 220,
     ForwardedRequests = 114,
     AgreedCalls = 115,
     AsideMessages = 140,

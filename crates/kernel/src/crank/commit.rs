@@ -6,6 +6,7 @@ use std::mem;
 use crank_abi::{Address, Ask, Caller, Cause, Envelope, Failure, FailureKind};
 use crank_sandbox::Paused;
 
+use crate::crank::txn::order::for_home;
 use crate::actors::ActorName;
 use crate::api::fault::decode_own;
 use crate::api::id::{Due, InVat};
@@ -408,6 +409,7 @@ impl Crank<'_> {
                 }
                 let mut buffer = Vec::new();
                 let (handle, handover) = self.hand_over(task, (runs_on, true), &mut buffer)?;
+                let envelope = if handle.is_some() { self.route_call(envelope) } else { for_home(envelope) };
                 let premise = self.forward_watch(task, actor, envelope.to)?;
                 let message = self.address(Start {
                     premise,

@@ -7,6 +7,7 @@ use crank_abi::{
     Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, PROBE, TimerId,
 };
 
+use crate::crank::txn::order::for_home;
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::id::InVat;
@@ -82,8 +83,12 @@ impl Answers for Writer<'_, '_> {
                 Some(Put { map, key, value }) => {
                     guarded!(Put { map, key, value }, self.put((map, key), value))
                 }
-                Some(Send(message)) => guarded!(Send(message), self.send_one_way(&message)),
+                Some(Send(message)) => {
+                    let message = for_home(message);
+                    guarded!(Send(message), self.send_one_way(&message))
+                }
                 Some(Call { message, timeout_ms }) => {
+                    let message = self.crank.route_call(message);
                     guarded!(
                         Call { message, timeout_ms },
                         self.call_plain(&message, timeout_ms, answer)
@@ -121,6 +126,11 @@ impl Answers for Writer<'_, '_> {
         answer: &mut Vec<u8>,
         converted: &mut u64,
     ) -> Result<u64, Halt> {
+        let ask = match ask {
+            Ask::Send(message) => Ask::Send(for_home(message)),
+            Ask::Call { message, timeout_ms } => Ask::Call { message: self.crank.route_call(message), timeout_ms },
+            other => other,
+        };
         if let Some(fuel) = self.guard(&ask, answer, converted)? {
             return Ok(fuel);
         }
@@ -276,6 +286,7 @@ impl<'a> Writer<'a, '_> {
 
     fn send_one_way(&mut self, message: &Envelope<'_>) -> Result<u64, Halt> {
         check_envelope(*message)?;
+        self.prepare_to_send(message.to)?;
         self.crank.work.effects.undos.note_effect();
         self.crank.work.effects.has_fallible_send = true;
         self.send(*message, Manner::OneWay);
@@ -289,6 +300,7 @@ impl<'a> Writer<'a, '_> {
         answer: &mut Vec<u8>,
     ) -> Result<u64, Halt> {
         check_envelope(*message)?;
+        self.follow_calls_at_branch(message.to)?;
         let call = self.call(*message, Purpose::Plain, timeout_ms)?;
         append(answer, &call);
         Ok(EFFECT_FUEL)
@@ -528,7 +540,8 @@ impl<'a> Writer<'a, '_> {
         if let Some(advice) = refuse_branch(actor) {
             return Err(Halt::violation(advice));
         }
-        let (location, vat) = self.crank.state.nearest(self.program, actor);
+        let may_use_branch = |home| self.crank.may_call_branch(self.name.vat(), home);
+        let (location, vat) = self.crank.state.nearest(self.program, actor, may_use_branch);
         self.crank.work.effects.located.extend(vat);
         let slots = self.crank.state.mail.slots;
         self.crank.observe(|trace| trace.located.extend(vat.map(|vat| slots.owner(vat))));

@@ -16,6 +16,7 @@ mod aside;
 mod backlog;
 mod calls;
 mod direct;
+mod home_lanes;
 mod levers;
 mod news;
 mod parking;
@@ -34,6 +35,7 @@ use self::backlog::Backlog;
 use self::calls::Calls;
 pub(crate) use self::calls::{Leg, Whereabouts};
 use self::direct::Direct;
+use self::home_lanes::HomeLanes;
 use self::levers::Levers;
 pub use self::levers::Standing;
 use self::news::News;
@@ -76,6 +78,7 @@ pub(crate) struct Mail {
     arrivals: Arrivals,
     aside: Aside,
     calls: Calls,
+    home_lanes: HomeLanes,
     direct: Direct,
     between_turns: BetweenTurns,
     suspects: Suspects,
@@ -129,6 +132,7 @@ impl Mail {
             arrivals: Arrivals::default(),
             aside: Aside::restore(saved)?,
             calls: Calls::restore(saved)?,
+            home_lanes: HomeLanes::restore(saved)?,
             direct: Direct::default(),
             between_turns: BetweenTurns::default(),
             suspects: Suspects::restore(saved)?,
@@ -207,6 +211,8 @@ impl Mail {
                 Frame::Ping => {}
                 Frame::Flush(batch) => self.streams.send(peer, Frame::Flushed(batch)),
                 Frame::Flushed(batch) => news.flushed = Some(batch),
+                Frame::IsLaneEmpty(lane, batch) => self.answer_about_lane(peer, lane, batch),
+                Frame::LaneIsEmpty(lane, batch) => self.home_lanes.clear(lane, batch),
                 Frame::Prompt(message) => self.post_prompt(message),
                 Frame::Ceiling(culprits) => news.ceiling = Some(*culprits),
                 Frame::Resume(vat) => self.resume(vat),

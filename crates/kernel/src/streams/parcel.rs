@@ -7,7 +7,7 @@ use crate::admission::backpressure::{Queue, Report};
 use crate::admission::limits::{Culprits, Limits};
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{append, take};
-use crate::messages::message::Message;
+use crate::messages::message::{Lane, Message};
 use crate::{BatchIndex, Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
 
 /// One numbered item of a stream.
@@ -34,6 +34,10 @@ pub(crate) enum Frame {
     Flush(BatchIndex),
     /// Answers that.
     Flushed(BatchIndex),
+    /// Asks whether all that the sender has put in a lane up to this batch has been delivered. There is no answer if not.
+    IsLaneEmpty(Lane, BatchIndex),
+    /// Answers that.
+    LaneIsEmpty(Lane, BatchIndex),
 }
 
 impl Frame {

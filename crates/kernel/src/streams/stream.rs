@@ -350,6 +350,8 @@ impl Streams {
             Frame::Limits(_) | Frame::Flush(_) | Frame::Flushed(_) => return true,
             Frame::Backpressure(..) | Frame::Ping | Frame::Ceiling(_) => return true,
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
+            Frame::IsLaneEmpty(lane, _) => return self.slots.owner(lane.to) == self.id,
+            Frame::LaneIsEmpty(lane, _) => return self.slots.owner(lane.to) == peer,
             Frame::Resume(vat) => return self.slots.owner(*vat) == self.id,
             Frame::Release(app, _) => return app.len() <= crate::NAME_BYTES_MAX,
             Frame::Message(message) | Frame::Prompt(message) => message,

@@ -80,7 +80,10 @@ fn a_workflow_on_a_lone_kernel_can_wait_to_cancel_a_branchs_timer() {
     cluster.drain();
     let set = At(cluster.time.0 + 600_000, vec![]);
     let timer = cluster.deal(&sale, &[Near(sale.clone(), vec![set])]).timers[0];
-    cluster.begin_deal(&sale, &vec![SendNear(sale.clone(), vec![]); 500]);
+    // The cancel must follow these calls to the branch.
+    for _ in 0..500 {
+        cluster.start(&name(&sale), "work", &[Near(sale.clone(), vec![])]);
+    }
     let script = [call(&clerk, &[note("agreed")]), Cancel(timer)];
     assert_eq!(cluster.call(&name(&sale), "work", &script).result::<Report>().lines, ["true"]);
 }

@@ -98,6 +98,7 @@ impl<'a> Writer<'a, '_> {
     #[inline(always)]
     fn check_call(&mut self, message: Envelope<'_>) -> Result<(), Halt> {
         check_envelope(message)?;
+        self.follow_calls_at_branch(message.to)?;
         match conflicts::may_matter(self) {
             true => conflicts::check(self, &Ask::Call { message, timeout_ms: None }),
             false => Ok(()),
@@ -526,7 +527,7 @@ impl Crank<'_> {
         Ok(outcome)
     }
 
-    fn is_past_tape(&self) -> bool {
+    pub(super) fn is_past_tape(&self) -> bool {
         self.work.scope.run.cursor == self.work.scope.record.tape.len()
     }
 

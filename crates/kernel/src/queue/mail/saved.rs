@@ -11,6 +11,7 @@ impl Part for Mail {
     fn checkpoint(&mut self, delta: &mut Delta) {
         self.run_queue.checkpoint(delta);
         self.aside.checkpoint(delta);
+        self.home_lanes.checkpoint(delta);
         self.suspects.checkpoint(delta);
         self.outboxes.values_mut().for_each(|outbox| outbox.checkpoint(delta));
         self.streams.checkpoint(delta);
@@ -31,6 +32,7 @@ impl Part for Mail {
             arrivals,
             aside,
             calls,
+            home_lanes,
             direct,
             between_turns,
             suspects,
@@ -47,6 +49,7 @@ impl Part for Mail {
         } = self;
         run_queue.list(listing);
         aside.list(listing);
+        home_lanes.list(listing);
         suspects.list(listing);
         for peer in (0..slots.kernels).map(KernelId).filter(|peer| peer != id) {
             // An outbox that was never used has no records, and must be like none.

@@ -39,6 +39,8 @@ pub enum Op {
     Try(String, Vec<Op>),
     /// Calls a firm's nearest part.
     Near(String, Vec<Op>),
+    /// Calls the workflow of a firm's nearest part.
+    WorkNear(String, Vec<Op>),
     /// Sends a firm's transaction a script, one way.
     Send(String, Vec<Op>),
     /// The same to its nearest part.
@@ -53,6 +55,8 @@ pub enum Op {
     Sleep(u64),
     /// Splits the firm.
     Split,
+    /// Merges it.
+    Merge,
     /// Destroys it.
     Destroy,
     /// Runs out of fuel if the two numbers of notes differ: this firm's, and that one's.
@@ -196,6 +200,7 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             Err(why) => report.lines.push(why.message().into()),
         },
         Op::Near(id, script) => report.add(ctx.nearest::<Firm>(&id).run(script).await?),
+        Op::WorkNear(id, script) => report.add(ctx.nearest::<Firm>(&id).work(script).await?),
         Op::Send(id, script) => ctx.actor::<Firm>(&id).run(script).send(),
         Op::SendNear(id, script) => ctx.nearest::<Firm>(&id).run(script).send(),
         Op::SendWork(id, script) => ctx.actor::<Firm>(&id).work(script).send(),
@@ -203,6 +208,7 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         Op::Cancel(timer) => report.lines.push(ctx.cancel(timer).to_string()),
         Op::Sleep(ms) => ctx.sleep(Duration::from_millis(ms)).await,
         Op::Split => ctx.escrow().split()?,
+        Op::Merge => ctx.escrow().merge().await?,
         Op::Destroy => ctx.destroy(),
         Op::SpinUnlessAsManyNotes(id) => {
             ctx.actor::<Firm>(&id).spin_unless(ctx.read(|firm| firm.notes.len())?).await?
