@@ -6,7 +6,6 @@ use std::mem;
 use crank_abi::{Address, Ask, Caller, Cause, Envelope, Failure, FailureKind};
 use crank_sandbox::Paused;
 
-use crate::crank::txn::order::for_home;
 use crate::actors::ActorName;
 use crate::api::fault::decode_own;
 use crate::api::id::{Due, InVat};
@@ -16,6 +15,7 @@ use crate::checkpoint::chain::Link;
 use crate::crank::admit::room::Prospect;
 use crate::crank::lens::Lens;
 use crate::crank::rehearsal::Rehearsal;
+use crate::crank::txn::order::for_home;
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
 use crate::crank::{Crank, adapter};
@@ -409,7 +409,8 @@ impl Crank<'_> {
                 }
                 let mut buffer = Vec::new();
                 let (handle, handover) = self.hand_over(task, (runs_on, true), &mut buffer)?;
-                let envelope = if handle.is_some() { self.route_call(envelope) } else { for_home(envelope) };
+                let envelope =
+                    if handle.is_some() { self.route_call(envelope) } else { for_home(envelope) };
                 let premise = self.forward_watch(task, actor, envelope.to)?;
                 let message = self.address(Start {
                     premise,

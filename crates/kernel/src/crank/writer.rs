@@ -7,7 +7,6 @@ use crank_abi::{
     Address, Ask, CallId, Caller, Envelope, EscrowAsk, FETCH_BYTES_MAX, Location, PROBE, TimerId,
 };
 
-use crate::crank::txn::order::for_home;
 use crate::actors::{ActorName, Place};
 use crate::api::fault::decode_own;
 use crate::api::id::InVat;
@@ -20,6 +19,7 @@ use crate::crank::lens::Lens;
 use crate::crank::old_writes::check_new_map;
 use crate::crank::parts::branches::refuse_branch;
 use crate::crank::reader::{Reader, check_row};
+use crate::crank::txn::order::for_home;
 use crate::crank::{Crank, conditions, conflicts};
 use crate::guest::wire::{read_ask, read_emit_to, read_usual_ask};
 use crate::guest::{Answers, Halt, answered_twice, check_size, malformed_question};
@@ -128,7 +128,9 @@ impl Answers for Writer<'_, '_> {
     ) -> Result<u64, Halt> {
         let ask = match ask {
             Ask::Send(message) => Ask::Send(for_home(message)),
-            Ask::Call { message, timeout_ms } => Ask::Call { message: self.crank.route_call(message), timeout_ms },
+            Ask::Call { message, timeout_ms } => {
+                Ask::Call { message: self.crank.route_call(message), timeout_ms }
+            }
             other => other,
         };
         if let Some(fuel) = self.guard(&ask, answer, converted)? {

@@ -82,7 +82,7 @@ fn a_workflow_on_a_lone_kernel_can_wait_to_cancel_a_branchs_timer() {
     let timer = cluster.deal(&sale, &[Near(sale.clone(), vec![set])]).timers[0];
     // The cancel must follow these calls to the branch.
     for _ in 0..500 {
-        cluster.start(&name(&sale), "work", &[Near(sale.clone(), vec![])]);
+        cluster.start(&name(&sale), "work", &[Near(sale.clone(), vec![Apply(0); 50])]);
     }
     let script = [call(&clerk, &[note("agreed")]), Cancel(timer)];
     assert_eq!(cluster.call(&name(&sale), "work", &script).result::<Report>().lines, ["true"]);

@@ -206,7 +206,12 @@ impl<'a> Branches<'a> {
 impl State {
     /// Where an actor's nearest part is, and that part's vat. A branch is there while it has a status.
     /// It is not there for a sender whose messages are written for code without an escrow, or if `may_use_branch` says so of the home's vat.
-    pub fn nearest(&self, sender: &Program, actor: Address<'_>, may_use_branch: impl FnOnce(VatId) -> bool) -> (Location, Option<VatId>) {
+    pub fn nearest(
+        &self,
+        sender: &Program,
+        actor: Address<'_>,
+        may_use_branch: impl FnOnce(VatId) -> bool,
+    ) -> (Location, Option<VatId>) {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
         };
@@ -216,7 +221,9 @@ impl State {
         {
             let branch = branch_id(actor.id, self.id.0);
             let vat = rule.vat_of(&branch);
-            if Rows::new(&self.actors, &name(vat, &branch)).has_status() && may_use_branch(rule.vat_of(actor.id)) {
+            if Rows::new(&self.actors, &name(vat, &branch)).has_status()
+                && may_use_branch(rule.vat_of(actor.id))
+            {
                 return (Location::Branch(self.id.0), Some(vat));
             }
         }

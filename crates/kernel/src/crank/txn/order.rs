@@ -52,7 +52,9 @@ impl Writer<'_, '_> {
         }
         let branch = state.apps.vat_of(Address { id: &branch_id(to.id, state.id.0), ..to });
         match branch.filter(|_| self.can_run_again() && self.crank.is_past_tape()) {
-            Some(to) => self.crank.follow_messages(Lane { to, from: Sender::Vat(self.name.vat()) }, None),
+            Some(to) => {
+                self.crank.follow_messages(Lane { to, from: Sender::Vat(self.name.vat()) }, None)
+            }
             None => Ok(()),
         }
     }
@@ -75,16 +77,21 @@ impl Crank<'_> {
         let (lane, locks) = (Lane { to: home, from: Sender::Vat(from) }, &self.state.txns.locks);
         // A part that has voted keeps its messages, and their lanes' locks, until its commit.
         let is_unsent = || locks.unordered_holders(Lock::of_lane(lane)).next().is_some();
-        !self.avoids_branches() && !self.state.mail.may_wait_for_home(lane) && (locks.is_empty() || !is_unsent())
+        !self.avoids_branches()
+            && !self.state.mail.may_wait_for_home(lane)
+            && (locks.is_empty() || !is_unsent())
     }
 
     /// Where a workflow's call goes. It may have found the branch before it sent a message.
     #[inline]
     pub(in crate::crank) fn route_call<'m>(&self, call: Envelope<'m>) -> Envelope<'m> {
         let home = is_branch(call.to).then(|| self.state.apps.vat_of(home_of(call.to))).flatten();
-        let is_in_this_crank = |home| self.work.effects.messages.iter().any(|it| it.lane.to == home && is_one_way(it));
+        let is_in_this_crank =
+            |home| self.work.effects.messages.iter().any(|it| it.lane.to == home && is_one_way(it));
         match home {
-            Some(home) if !self.may_call_branch(self.vat, home) || is_in_this_crank(home) => for_home(call),
+            Some(home) if !self.may_call_branch(self.vat, home) || is_in_this_crank(home) => {
+                for_home(call)
+            }
             _ => call,
         }
     }
@@ -94,7 +101,10 @@ impl Crank<'_> {
     pub(in crate::crank) fn note_posted(&mut self, message: &Message) -> Result<(), Fault> {
         if Letter::is_start(message.letter.unchecked()) {
             let start = open_start(message)?;
-            if matches!(start.manner, Manner::OneWay) && start.is_for_another_actor() && self.state.has_escrow(start.envelope.to) {
+            if matches!(start.manner, Manner::OneWay)
+                && start.is_for_another_actor()
+                && self.state.has_escrow(start.envelope.to)
+            {
                 self.state.mail.note_send_to_home(message.lane, self.id.batch);
             }
         }
@@ -103,7 +113,11 @@ impl Crank<'_> {
 
     /// Passes a call on to the home, if its last attempt has found that the branch cannot serve it. Says whether it has.
     #[cold]
-    pub(in crate::crank) fn pass_call_home(&mut self, message: &Message, start: &Start<'_>) -> Result<bool, Fault> {
+    pub(in crate::crank) fn pass_call_home(
+        &mut self,
+        message: &Message,
+        start: &Start<'_>,
+    ) -> Result<bool, Fault> {
         let (from, envelope) = (message.lane.from, for_home(start.envelope));
         let may_move = is_branch(start.envelope.to)
             && matches!(start.manner, Manner::Call(_))
@@ -111,7 +125,9 @@ impl Crank<'_> {
             && !start.is_escrows()
             && from.kernel(self.state.mail.slots) == Some(self.state.id)
             && self.work.scope.record.root.as_ref().is_some_and(|root| root.doom.is_none());
-        let Some(home) = self.state.apps.vat_of(envelope.to).filter(|_| may_move) else { return Ok(false) };
+        let Some(home) = self.state.apps.vat_of(envelope.to).filter(|_| may_move) else {
+            return Ok(false);
+        };
         let passed = self.message(home, from, Body::Start(Start { envelope, ..*start }));
         self.post(passed).map(|()| true)
     }
