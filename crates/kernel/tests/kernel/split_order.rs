@@ -103,3 +103,15 @@ fn a_timer_that_sends_at_a_branch_runs_once() {
     cluster.pass_time(200);
     assert_eq!(cluster.notes_of(&auditor), ["due"]);
 }
+
+/// The branch cannot know of them without asking its home.
+#[test]
+#[should_panic(expected = "the call has passed")]
+fn a_call_from_a_branch_follows_the_messages_from_its_home() {
+    let (mut cluster, [book, auditor, clerk]) = firms(2, [0, 0, 1]);
+    cluster.fuel = Some(SMALL_BATCH_FUEL);
+    split(&mut cluster, &book);
+    cluster.deal(&book, &vec![Send(auditor.clone(), vec![note("message")]); 300]);
+    cluster.deal(&clerk, &[Near(book, vec![Call(auditor.clone(), vec![note("call")])])]);
+    assert_eq!(cluster.notes_of(&auditor).last().unwrap(), "call", "the call has passed");
+}
