@@ -184,6 +184,7 @@ impl<'a> Writer<'a, '_> {
             written_for: apps.written_for(active.flatten().unwrap_or(self.program), envelope.to),
             lineage: lineage.next_message(envelope.method, earlier, &mut effects.offspring),
             depth: scope.run.frame.depth.saturating_add(1),
+            is_one_way: false,
         }
     }
 
@@ -309,6 +310,9 @@ impl Crank<'_> {
     pub(super) fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
         let vats = SmallVec::<[_; 2]>::from_iter(calls.iter().map(|it| self.vat_of_callee(it)));
         self.consider_move(&vats)?;
+        if let Some(failure) = self.deliver_sends(calls)? {
+            return Ok(calls.iter().map(|_| Err(failure.clone())).collect());
+        }
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
         let bytes = || calls.iter().map(|it| it.envelope.argument.len() + 256).sum::<usize>();
@@ -335,6 +339,9 @@ impl Crank<'_> {
 
     #[inline(always)]
     fn call_in(&mut self, call: &Call<'_>, vat: VatId) -> Result<Outcome, Halt> {
+        if let Some(failure) = self.deliver_sends(slice::from_ref(call))? {
+            return Ok(Err(failure));
+        }
         match self.kernel_of(vat) == self.state.id {
             true => self.call_here(call, None),
             false if self.work.scope.run.is_leaf => Err(self.set_back(Setback::NotALeaf)),
@@ -347,6 +354,10 @@ impl Crank<'_> {
         let (mut near, mut far) = (Vec::new(), Vec::new());
         self.work.scope.run.is_leaf = true;
         for (call, &vat) in calls.iter().zip(vats) {
+            // An earlier callee has called back, and a message which was sent there must come between the two.
+            if self.has_sends_before(slice::from_ref(call)) {
+                return Err(self.set_back(Setback::NotALeaf));
+            }
             match self.kernel_of(vat) == self.state.id {
                 true => near.push(self.call_here(call, None)?),
                 false => far.push((*call, vat)),
@@ -390,8 +401,14 @@ impl Crank<'_> {
         if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
-        if self.is_past_tape() {
-            self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, left)?;
+        let lane = Lane { to: vat, from: Sender::Vat(call.caller_vat) };
+        if self.is_past_tape() && !call.is_one_way {
+            self.follow_messages(lane, left)?;
+        } else if call.is_one_way
+            && (self.is_past_tape() || !self.work.scope.record.takes_locks)
+            && let Err(failure) = self.follow_whole_lane(lane)?
+        {
+            return Ok(Err(failure));
         }
         let sent = self.work.effects.messages.len();
         let outcome = self.run_callee(call, &program, role, &ActorName::new(vat, to))?;
@@ -402,7 +419,9 @@ impl Crank<'_> {
         }
         match outcome {
             Err(Failure { kind: FailureKind::Migration, message }) => {
-                Err(self.fail_whole(FailureKind::Error, named(&format!("cannot run: {message}"))))
+                // The transaction's own message is then held back, or its request refused.
+                Err(self
+                    .fail_whole(FailureKind::Migration, named(&format!("cannot run: {message}"))))
             }
             _ if self.fuel_left() == 0
                 || matches!(&outcome, Err(it) if it.kind == FailureKind::OutOfFuel) =>
@@ -439,6 +458,11 @@ impl Crank<'_> {
                 self.state.apps.vat_of(to).unwrap_or(self.state.mail.slots.vat_on(self.state.id));
             return Err(self.stuck_at(Obstacle { vat, code }, to));
         }
+        if self.work.scope.run.is_rehearsal
+            && let Some(refusal) = self.rehearse_access(&start)?
+        {
+            return Ok(Err(refusal));
+        }
         let found = match method {
             ESCROW => {
                 let program = self.state.apps.with_escrow(to.actor_type).cloned();
@@ -448,10 +472,9 @@ impl Crank<'_> {
                     .ok_or_else(|| unknown_type(to.actor_type))
             }
             _ => self.state.route(&start, &mut self.fuel).and_then(|target| {
-                let run = &mut self.work.scope.run;
+                let run = &self.work.scope.run;
                 let understudy =
                     self.state.candidate.as_ref().filter(|it| run.is_rehearsal && it.plays(to));
-                run.has_tried_candidate |= understudy.is_some();
                 // If it lacks the method, its guest says so.
                 let kind = understudy.and_then(|it| kind_of(it.program(), call.envelope));
                 let program = understudy.map_or(target.program, |it| it.program());
@@ -460,6 +483,9 @@ impl Crank<'_> {
                     MethodKind::View if !program.is_old => Role::View,
                     MethodKind::Update if !program.is_old => Role::Plain,
                     MethodKind::Forwarder => Role::Plain,
+                    _ if call.is_one_way => {
+                        return Err(Failure::new(FailureKind::Violation, "it starts a workflow"));
+                    }
                     _ => return Err(not_a_transaction(to, method)),
                 };
                 Ok((program.clone(), role, target.vat))
@@ -533,8 +559,12 @@ impl Crank<'_> {
     ) -> Result<Outcomes, Halt> {
         let mut kernels = Kernels::new();
         for &(call, vat) in calls {
-            if self.is_past_tape() {
-                self.follow_messages(Lane { to: vat, from: Sender::Vat(call.caller_vat) }, None)?;
+            let lane = Lane { to: vat, from: Sender::Vat(call.caller_vat) };
+            match (self.is_past_tape(), call.is_one_way) {
+                (true, false) => self.follow_messages(lane, None)?,
+                // Only the callee's kernel can find that it never could.
+                (true, true) => _ = self.follow_whole_lane(lane)?,
+                (false, _) => {}
             }
             self.work.effects.located.push(vat);
             if !kernels.contains(&self.kernel_of(vat)) {
@@ -682,11 +712,12 @@ impl Crank<'_> {
         for call in &calls {
             outcomes.push(self.call_here(call, Some(message.sent()))?);
         }
+        let may_wake = self.may_wake_waiters();
         let (effects, run) = (&self.work.effects, &mut self.work.scope.run);
         run.is_leaf = false;
         run.served.truncate(savepoint.served);
         run.served.push((number, savepoint));
-        run.thread.has_sent |= effects.messages.len() + effects.alarms.len() > 0;
+        run.thread.has_sent |= may_wake || effects.messages.len() + effects.alarms.len() > 0;
 
         let results = |bytes: &mut Vec<u8>| {
             for outcome in &outcomes {

@@ -97,7 +97,7 @@ impl Crank<'_> {
         }
     }
 
-    fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
+    pub(super) fn pass_lock(&mut self, lock: Lock, mode: Mode, vat: VatId) -> Result<(), Halt> {
         match self.state.txns.locks.is_held_against(lock, mode, self.work.scope.record.id()) {
             true if self.work.scope.run.is_tentative && lock.is_of_data() => {
                 let wait = Wait::Lock { lock, mode, vat, is_woken: false };
@@ -155,16 +155,16 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Precedes the refusal of a change. Another part's credit or hold may have been decided at its root already, and its
-    /// client may be the one who asks now. So those roots are asked first.
-    pub fn check_refusal(&mut self, home: &ActorName, asset: &str) {
+    /// Precedes the refusal of a change, or an event. Another part that shares this lock may have been decided at its root
+    /// already, and its client may be the one who asks now. So those roots are asked first.
+    pub fn flush_holders(&mut self, actor: &ActorName, item: Item<'_>) {
         if self.state.txns.locks.is_empty() {
             return;
         }
-        let (asset, record) = (Lock::of(home, Item::Asset(asset)), &self.work.scope.record);
-        if !record.flushed.contains(&asset) {
-            let roots = self.state.txns.locks.roots_of_others(asset, record.age());
-            self.flush(roots, asset, home.vat());
+        let (lock, record) = (Lock::of(actor, item), &self.work.scope.record);
+        if !record.flushed.contains(&lock) {
+            let roots = self.state.txns.locks.roots_of_others(lock, record.age());
+            self.flush(roots, lock, actor.vat());
         }
     }
 
@@ -214,7 +214,14 @@ impl Crank<'_> {
             _ => {}
         }
         let is_news = !matches!(record.wait, Wait::Lock { .. });
-        let is_behind = matches!(wait, Wait::Lock { .. } | Wait::Messages(_) | Wait::Rights { .. });
+        let is_behind = matches!(
+            wait,
+            Wait::Lock { .. }
+                | Wait::Messages(_)
+                | Wait::Lane(..)
+                | Wait::Rights { .. }
+                | Wait::Debits { .. }
+        );
         if record.root.is_none() && is_behind && is_news {
             self.signal(record.id().vat, &TxnMessage::Blocked(record.terms.id))?;
         }
