@@ -49,7 +49,8 @@ impl Crank<'_> {
                     return Ok(());
                 }
                 if self.state.handler_log.is_some() {
-                    self.log_decision(Some(message.sent()));
+                    self.change_draft(|draft| draft.drop_calls(|it| commit.dropped.contains(it)));
+                    self.log_decision(Some(message.sent()))?;
                 }
                 self.commit_part(&commit)
             }
@@ -159,6 +160,7 @@ impl Crank<'_> {
     fn note_arrival(&mut self, message: &Message, thread: &Thread) {
         let record = &mut self.work.scope.record;
         record.tape.push(Entry::Arrived(message.clone()));
+        record.silences = record.silences.max(thread.silences);
         if record.root.is_some() {
             thread.visited.iter().for_each(|kernel| record.add_peer(*kernel));
         }
