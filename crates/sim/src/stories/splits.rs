@@ -203,11 +203,12 @@ fn a_read_of_a_whole_firm_needs_only_the_roots_of_its_open_parts_and_none_with_a
     (0..2).for_each(|_| _ = floor.next_answer());
     floor.stage.wait(ms(100));
 
-    // A part votes, and its root hears nothing more by any way.
+    // A part votes, and its root is cut off before it hears of that or gives up.
     let others = (1..=4).map(NodeId).filter(|it| *it != root);
-    floor.stage.world.cut(&others.map(|it| (it, root)).collect());
+    floor.stage.world.cut(&others.clone().map(|it| (it, root)).collect());
     floor.trade(101);
     floor.stage.wait(ms(100));
+    floor.stage.world.cut(&others.map(|it| (root, it)).collect());
     let view = call(&floor.firm, "cash", Value::Null).view();
     let mut read = |freshness| {
         let ticket =
