@@ -26,6 +26,7 @@ pub mod forwards;
 pub mod inbox;
 pub mod letting_go;
 pub mod moves;
+pub mod order;
 pub mod overload;
 pub mod part;
 pub mod reads;

@@ -19,6 +19,7 @@ impl Part for Mail {
         self.liveness.checkpoint(delta);
         self.levers.checkpoint(delta);
         self.calls.checkpoint(delta);
+        self.home_lanes.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -31,6 +32,7 @@ impl Part for Mail {
             arrivals,
             aside,
             calls,
+            home_lanes,
             direct,
             between_turns,
             suspects,
@@ -58,6 +60,7 @@ impl Part for Mail {
         backpressure.list(listing);
         levers.list(listing);
         calls.list(listing);
+        home_lanes.list(listing);
         listing.unsaved("Mail's settings", || (id, slots.epoch, slots.kernels, quotas));
         listing.unsaved("Mail::unsettled", || BTreeMap::from_iter(unsettled.unordered(0).copied()));
         listing.unsaved("Mail::backlog", || backlog.describe());
