@@ -54,3 +54,15 @@ fn nor_does_it_in_a_second_recovery() {
 fn every_answer_stands_or_is_listed_if_batches_are_lost() {
     check_seeds(Loss::Batches, 200);
 }
+
+/// This is expected to fail. See `journal/redo-by-steps.md`.
+#[test]
+#[should_panic(expected = "is not redone exactly")]
+fn every_story_is_redone_exactly() {
+    let app = App::build();
+    let story = |seed| Story::draw(seed, &Feature::all(), None);
+    let is_inexact = |&seed: &u64| recover(&app, &story(seed), Loss::Nothing, seed).is_err();
+    if let Some(seed) = (400..2000).into_par_iter().find_any(is_inexact) {
+        panic!("seed {seed} is not redone exactly");
+    }
+}

@@ -4,9 +4,6 @@ use crank_abi::FailureKind;
 use crank_kernel::Outcome;
 use serde_json::Value;
 
-/// Beyond this, a client that holds every number as a float has rounded it.
-const EXACT_IN_A_FLOAT_MAX: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
-
 pub fn is_revoked(outcome: &Outcome) -> bool {
     matches!(outcome, Outcome::Failed(why) if why.kind == FailureKind::Revoked)
 }
@@ -38,13 +35,14 @@ fn as_json(result: &[u8]) -> Option<Value> {
     serde_json::from_slice(&json).ok()
 }
 
-/// Numbers are compared by value, so 10.0 is 10.
+/// Numbers are compared by value, so 10.0 is 10. `other` is the client's record.
 fn is_equal(one: &Value, other: &Value) -> bool {
     match (one, other) {
         (Value::Number(one), Value::Number(other)) => {
-            let is_inexact = one.is_f64()
-                || other.is_f64()
-                || one.as_f64().is_some_and(|it| it.abs() >= EXACT_IN_A_FLOAT_MAX);
+            // A client that has only floats prints a large integer with as few digits as will do.
+            let is_rounded = |it: f64| it.to_string() == other.to_string();
+            let is_inexact =
+                one.is_f64() || other.is_f64() || other.as_f64().is_some_and(is_rounded);
             one == other || is_inexact && one.as_f64() == other.as_f64()
         }
         (Value::Array(one), Value::Array(other)) => {
@@ -65,6 +63,7 @@ fn a_record_is_compared_by_value() {
     let is_record = |given, recorded| is_recorded_as(&result(given), &result(recorded));
     assert!(is_record(r#"{"price":10.0,"legs":[-0.0,1e3]}"#, r#"{"legs":[0,1000],"price":10}"#));
     assert!(is_record("1152921504606846977", "1152921504606847000"));
+    assert!(!is_record("1000000000000000001", "1000000000000000051"));
     assert!(!is_record("10.5", "10") && !is_record("10", "11") && !is_record("[1]", "[1,2]"));
     assert!(!is_record(r#"{"a":1}"#, r#"{"a":1,"b":2}"#));
 }

@@ -22,7 +22,7 @@ fn the_restore_of_an_upgraded_export_ends_its_cluster_which_is_then_not_upgraded
     passes(&mut upgrade(&old, export.as_ref(), converted.as_ref()));
     assert!(begin_restore(&converted, true).log(1).unwrap().contains("is not dead"));
 
-    old.kill(&[1]).unwrap();
+    old.close().unwrap();
     let new = begin_restore(&converted, false);
     let mut command = upgrade(&old, old.folder(), &new.folder().join("upgraded"));
     command.args(["--old-archive", archive, "--archive", &path(&new, "store")]);
