@@ -46,7 +46,7 @@ impl Writer<'_, '_> {
     /// Begins a wait for a change to what the condition has read, unless that time has come.
     #[cold]
     pub fn end_condition(&mut self, until_ms: u64) -> Result<Option<CallId>, Halt> {
-        let left_ms = until_ms.saturating_sub(self.crank.time_of_step().0);
+        let left_ms = until_ms.saturating_sub(self.time_for_waits().0);
         let conditions = self.crank.work.effects.conditions.get_or_insert_default();
         let reads = conditions.reads.take().ok_or_else(|| Halt::violation("no condition began"))?;
         if left_ms == 0 {

@@ -446,7 +446,7 @@ impl<'a> Writer<'a, '_> {
         }
         let id = CallId(self.task.next_call + made as u32);
         let alarm = wake_after_ms.map(|after_ms| {
-            let at = Time(self.crank.time_of_step().0.saturating_add(after_ms));
+            let at = Time(self.time_for_waits().0.saturating_add(after_ms));
             let due = (at, self.crank.state.head.next_number());
             let wake = self.crank.alarm(Body::Wake(self.task.id, id));
             self.crank.work.effects.alarms.push((InVat(due, self.crank.vat), Some(wake)));

@@ -101,3 +101,13 @@ fn it_does_not_go_back_where_one_kernels_clock_is_ahead() {
         [root, part].iter().for_each(|id| _ = times_at(&mut cluster, id));
     }
 }
+
+#[test]
+fn a_sleep_counts_from_the_time_that_its_actor_was_shown() {
+    let (mut cluster, [root, part]) = firms(2, [0, 1]);
+    cluster.members[0].skew_ms = 100;
+    cluster.deal(&root, &[call(&part, &[NoteTime])]);
+    cluster.call(&name(&part), "work", &[NoteTime, Sleep(200), NoteTime]).bytes();
+    let times = times_at(&mut cluster, &part);
+    assert!(times[2] - times[1] >= 200, "{times:?}");
+}

@@ -43,6 +43,14 @@ impl State {
 }
 
 impl Writer<'_, '_> {
+    /// The time from which a sleep or a timeout counts, so that none ends early by the actor's own clock.
+    pub(in crate::crank) fn time_for_waits(&self) -> Time {
+        match self.crank.state.restores.is_redoing {
+            true => self.crank.time_of_step(),
+            false => self.crank.state.time_for(self.name),
+        }
+    }
+
     /// Precedes a handler of a transaction.
     #[inline]
     pub(super) fn show_time(&mut self) {
