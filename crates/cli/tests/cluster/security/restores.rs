@@ -4,7 +4,7 @@ use std::fs;
 
 use super::{Token, open_market, refusal, start};
 use crate::lost_disks::{recover, wait_until_shut};
-use crate::stage::crank;
+use crate::stage::{crank, setup};
 
 #[test]
 fn a_restore_revives_no_token_even_if_it_was_revoked_after_the_export() {
@@ -37,7 +37,8 @@ fn a_restore_revives_no_token_even_if_it_was_revoked_after_the_export() {
 #[test]
 fn a_node_without_its_clusters_store_says_that_a_revocation_is_not_saved_there() {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut cluster = start(1, &["--archive", store.path().to_str().unwrap()]);
+    let flags = ["--secure", "--archive", store.path().to_str().unwrap()];
+    let mut cluster = setup(1, 1).shape(1, 1, 1).flags(flags).start().unwrap();
     let stolen = Token::of_firm(&cluster, "a", "");
     let is_claimed = |_: &_| fs::metadata(store.path().join("whereabouts.json")).ok();
     cluster.wait_for("the store", is_claimed).unwrap();
