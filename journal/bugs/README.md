@@ -404,10 +404,8 @@ A file's name begins with its K number, if it has one. These have no file of the
 
 - [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md): Requests that wake together can send more than a kernel can hold.
 - [old-disks-outvote-a-release](old-disks-outvote-a-release.md): Backups that were started on another build changed released results.
-- [reads-of-two-actors-fork](reads-of-two-actors-fork.md): Reads of two actors at once can show two changes to amounts in opposite orders.
 - [timer-waits-for-its-own-flood](timer-waits-for-its-own-flood.md): A timer that would end a flood waits for that flood.
 - [two-flips-stop-two-voters](two-flips-stop-two-voters.md): Two flipped bits in an uncommitted batch stop a group of two voters.
-- [waiting-task-written-off](waiting-task-written-off.md): A vouch stalled a trade that had only been waiting.
 
 ## Since 96095e44
 
@@ -876,3 +874,185 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [withholding-notice-blocks-close](withholding-notice-blocks-close.md): The notice that a kernel withholds calls blocked every close.
 - [witness-of-abandoned-move-displaces-nodes](witness-of-abandoned-move-displaces-nodes.md): A node that started late made running nodes exit, for copies that were deleted.
 - [younger-takes-second-asset](younger-takes-second-asset.md): A younger transfer gets the shares that an older one lacks and waits for.
+
+## Since 627c58c1
+
+Each says whether it is open.
+
+- [actor-made-at-a-close-cannot-be-read](actor-made-at-a-close-cannot-be-read.md): An actor that was made at a close could not be read at it.
+- [actors-topic-passes-for-a-retraction](actors-topic-passes-for-a-retraction.md): An actor's event passed for a retraction.
+- [added-record-loses-its-argument](added-record-loses-its-argument.md): An added record with a misspelt member ran with no argument.
+- [added-record-with-a-round-price-is-revoked](added-record-with-a-round-price-is-revoked.md): An added record was revoked since its client wrote 10.0 as 10.
+- [after-now-skips-events](after-now-skips-events.md): `--after now` skipped events.
+- [background-job-stalls-the-redo](background-job-stalls-the-redo.md): A job in the background stalled the redo.
+- [build-ships-stale-dependency](build-ships-stale-dependency.md): `crank build` ships an old npm dependency.
+- [call-overtakes-earlier-send](call-overtakes-earlier-send.md): A call overtook an earlier message of its own transaction.
+- [callees-migration-drops-timer](callees-migration-drops-timer.md): A callee's failing migration made a timer a dead letter.
+- [calls-to-dead-kernel-lock-healthy-actors](calls-to-dead-kernel-lock-healthy-actors.md): Calls to a dead kernel locked healthy actors.
+- [cancel-misses-answered-timer](cancel-misses-answered-timer.md): A cancel missed the timer of a confirmed request.
+- [cancel-scans-all-open-transactions](cancel-scans-all-open-transactions.md): A cancel scanned all open transactions.
+- [cancelled-timer-keeps-its-place](cancelled-timer-keeps-its-place.md): A cancelled timer kept its place in a line.
+- [close-of-format-6-cannot-be-checked](close-of-format-6-cannot-be-checked.md): A close of format 6 could not be checked.
+- [close-passes-over-a-timers-dead-letter](close-passes-over-a-timers-dead-letter.md): A close passed over a timer's dead letter.
+- [close-passes-over-half-a-trade-in-escrows](close-passes-over-half-a-trade-in-escrows.md): A close passed with half of a trade in the escrows.
+- [close-passes-over-half-a-trade-in-fields](close-passes-over-half-a-trade-in-fields.md): A close said that no trade was open beside a timer that owed an amount to a field.
+- [closes-since-recovery-not-restored](closes-since-recovery-not-restored.md): A restore lacked the closes since a recovery.
+- [common-deadline-blames-healthy-party](common-deadline-blames-healthy-party.md): A common deadline blamed a healthy party.
+- [common-deadline-exhausts-memory](common-deadline-exhausts-memory.md): A common deadline exhausted every node's memory.
+- [console-says-all-is-well](console-says-all-is-well.md): The console said that all was well when it was not.
+- [console-settles-a-trade-that-it-did-not-make](console-settles-a-trade-that-it-did-not-make.md): The console showed an old answer for a new trade.
+- [credit-lands-in-destroyed-actor](credit-lands-in-destroyed-actor.md): A payment into a destroyed actor got 200.
+- [damage-sends-a-restore-to-before-the-recovery](damage-sends-a-restore-to-before-the-recovery.md): Damage sent a restore back to before the last recovery.
+- [damaged-description-stops-a-recovery](damaged-description-stops-a-recovery.md): A stray file among the stored snapshots stopped a recovery in a cluster.
+- [dead-middle-kernel-keeps-locks](dead-middle-kernel-keeps-locks.md): The end of a chain stayed locked while its middle was down.
+- [debit-passes-credit-at-a-split](debit-passes-credit-at-a-split.md): A debit passed a credit at a split.
+- [deliveries-table-loses-moved-trades](deliveries-table-loses-moved-trades.md): The table of deliveries lost the trades with a busy actor.
+- [deploy-makes-a-callee-a-workflow](deploy-makes-a-callee-a-workflow.md): A deploy made a transaction's callee a workflow.
+- [echoed-secret-enters-the-history](echoed-secret-enters-the-history.md): A secret that a server repeated in another encoding entered the history.
+- [ended-wait-leaves-a-claim-for-good](ended-wait-leaves-a-claim-for-good.md): A line counted a claim that nobody had.
+- [event-without-json-decodes-as-zero](event-without-json-decodes-as-zero.md): Go and Java decoded an event that JSON cannot hold.
+- [expired-wait-keeps-its-place](expired-wait-keeps-its-place.md): A wait kept its place after its deadline.
+- [export-finds-a-later-time](export-finds-a-later-time.md): In an export, going to a time showed a later delivery.
+- [extended-deadline-is-ignored](extended-deadline-is-ignored.md): A wait ended at a deadline that had been extended.
+- [failed-call-keeps-its-effect](failed-call-keeps-its-effect.md): A call in a transaction threw a failure, and its effect was committed.
+- [failed-callees-event-passes-an-end](failed-callees-event-passes-an-end.md): A callee that failed after its actor's `destroy` still published its event.
+- [feed-ends-though-token-is-renewed](feed-ends-though-token-is-renewed.md): Go's and Java's feeds ended though their token was renewed.
+- [first-build-has-another-hash](first-build-has-another-hash.md): The first Rust build on a machine has another hash.
+- [forwarded-transaction-ignores-cancel](forwarded-transaction-ignores-cancel.md): A cancel never found a transaction that was forwarded to.
+- [forwarder-draws-twice-and-keeps-its-debit](forwarder-draws-twice-and-keeps-its-debit.md): A method with no mark that forwards to a workflow draws its random values twice.
+- [forwarder-drops-its-callees-fuel](forwarder-drops-its-callees-fuel.md): A method with no mark drops the fuel of the method that it forwards to.
+- [frozen-sink-blocks-the-next](frozen-sink-blocks-the-next.md): A sink that froze in a COPY blocked every other.
+- [funded-trade-refused-for-a-failed-one](funded-trade-refused-for-a-failed-one.md): A funded trade was refused for one that failed.
+- [go-and-java-give-values-that-are-not-the-actors](go-and-java-give-values-that-are-not-the-actors.md): Go and Java give values that are not the actor's.
+- [go-and-java-round-integers](go-and-java-round-integers.md): Go and Java rounded integers.
+- [hash-depends-on-the-checkouts-path](hash-depends-on-the-checkouts-path.md): A Rust app's hash depends on its checkout's path.
+- [helper-rolls-back-a-confirmed-payment](helper-rolls-back-a-confirmed-payment.md): A helper's roll-back dropped payments that the answer confirmed.
+- [history-of-a-close-has-half-trades](history-of-a-close-has-half-trades.md): A close's history had half of a trade.
+- [in-flight-lists-messages-never-sent](in-flight-lists-messages-never-sent.md): `in_flight` listed messages that were never sent.
+- [isolated-method-misses-confirmed-row](isolated-method-misses-confirmed-row.md): An isolated method acted on a row that had been changed.
+- [issuers-key-is-not-taken](issuers-key-is-not-taken.md): A new key under an old name, or one with padding, shut users out.
+- [java-client-trusts-idle-connections](java-client-trusts-idle-connections.md): Java's client trusted idle connections.
+- [kafka-keeps-lost-events-after-a-new-folder](kafka-keeps-lost-events-after-a-new-folder.md): Kafka keeps a lost event if a recovery comes while a sink repeats its history.
+- [kafka-keeps-revoked-events](kafka-keeps-revoked-events.md): Kafka kept revoked events if the sink's folder was lost.
+- [kafka-sink-exits-in-an-outage](kafka-sink-exits-in-an-outage.md): A sink to Kafka exited in an outage.
+- [kept-changes-vanish](kept-changes-vanish.md): What a failed workflow had kept vanished in a recovery.
+- [key-of-format-5-that-expires-in-format-8-runs-again](key-of-format-5-that-expires-in-format-8-runs-again.md): A key of format 5 that expired in format 8 ran again.
+- [large-callee-never-ends](large-callee-never-ends.md): A large callee never ended.
+- [large-slow-calls-are-given-up](large-slow-calls-are-given-up.md): Large, slow calls were given up.
+- [late-message-overtakes-whole-redo](late-message-overtakes-whole-redo.md): A late message was delivered first in a redo.
+- [late-transfer-is-undone-though-never-made](late-transfer-is-undone-though-never-made.md): A refused transfer ran backwards.
+- [later-event-and-reply-pass-a-commit](later-event-and-reply-pass-a-commit.md): An event or a reply passed that of a confirmed request.
+- [list-says-safe-but-promotion-pays-twice](list-says-safe-but-promotion-pays-twice.md): The list called a site safe to lose while no standby had the history.
+- [located-absent-is-stale](located-absent-is-stale.md): A transaction found an actor absent, and saw its opening.
+- [locks-kept-behind-a-message](locks-kept-behind-a-message.md): A call kept its locks behind a message.
+- [long-call-starves-for-ever](long-call-starves-for-ever.md): A long call starved.
+- [many-retractions-stop-the-sink](many-retractions-stop-the-sink.md): Many retractions stopped a sink.
+- [messages-to-busy-actors-are-never-refused](messages-to-busy-actors-are-never-refused.md): Requests were never refused whose messages waited for busy actors.
+- [migration-uses-up-transactions-fuel](migration-uses-up-transactions-fuel.md): A migration of rows uses up a transaction's fuel.
+- [min-batch-read-needs-another-kernel](min-batch-read-needs-another-kernel.md): A read with `min_batch` needed another kernel.
+- [nested-calls-break-traces](nested-calls-break-traces.md): Nested calls broke traces.
+- [new-constructor-orphans-amounts](new-constructor-orphans-amounts.md): A new constructor orphaned an actor's amounts.
+- [new-transaction-calls-old-code](new-transaction-calls-old-code.md): After a rollback, a transaction's call could get a result that it cannot read.
+- [next-owner-reads-earlier-events](next-owner-reads-earlier-events.md): A name's next owner read the events of the last.
+- [no-memory-for-a-stack-halts-for-good](no-memory-for-a-stack-halts-for-good.md): A lack of memory halted replicas for good.
+- [nul-in-data-breaks-the-table](nul-in-data-breaks-the-table.md): A NUL in an event's data broke its table.
+- [old-folder-makes-a-kernel-count-as-whole](old-folder-makes-a-kernel-count-as-whole.md): An old copy of a folder made a kernel count as whole.
+- [old-nodes-confirm-beside-the-restored-cluster](old-nodes-confirm-beside-the-restored-cluster.md): Old nodes confirmed requests beside the restored cluster (L1).
+- [one-gap-refuses-all-text-keys-after-an-upgrade](one-gap-refuses-all-text-keys-after-an-upgrade.md): One gap in the history makes an upgraded kernel refuse all text keys.
+- [one-infinity-hides-an-actor-from-assertions](one-infinity-hides-an-actor-from-assertions.md): One infinity hid an actor from assertions.
+- [overlapping-secret-enters-the-history](overlapping-secret-enters-the-history.md): A password entered the history if another secret was a part of it.
+- [paid-outside-but-revoked-and-unlisted](paid-outside-but-revoked-and-unlisted.md): A request that a server outside had served was revoked.
+- [parked-sender-and-receiver-wait-for-ever](parked-sender-and-receiver-wait-for-ever.md): A parked sender and its receiver waited for each other.
+- [pause-puts-healthy-requests-on-trial](pause-puts-healthy-requests-on-trial.md): A pause kept healthy requests on trial.
+- [paused-firm-pays-all-the-same](paused-firm-pays-all-the-same.md): A paused firm paid.
+- [paused-payee-ties-up-the-payer](paused-payee-ties-up-the-payer.md): A paused payee ties up its payer.
+- [pausing-a-hot-actor-locks-its-partners](pausing-a-hot-actor-locks-its-partners.md): Pausing a hot actor shut its partners.
+- [payment-by-message-left-in-half](payment-by-message-left-in-half.md): A redone request's message failed, and nothing said so.
+- [plain-forward-keeps-its-debit](plain-forward-keeps-its-debit.md): A method with no mark kept its debit when its forward failed.
+- [promotion-fails-on-a-gap](promotion-fails-on-a-gap.md): A checkpoint that followed a gap could not be recovered from.
+- [read-of-busy-actor-needs-every-kernel](read-of-busy-actor-needs-every-kernel.md): A read of a busy, whole actor needed every kernel.
+- [reader-causes-a-write-conflict](reader-causes-a-write-conflict.md): A transaction that only reads causes a write conflict.
+- [reads-of-two-actors-fork](reads-of-two-actors-fork.md): Reads of two actors showed two transactions in opposite orders.
+- [recovered-cluster-never-calls-the-dead](recovered-cluster-never-calls-the-dead.md): A recovered cluster does not call the nodes that it gave up.
+- [recovery-drops-the-standbys](recovery-drops-the-standbys.md): A recovery dropped the standbys and their bound.
+- [recovery-during-deploy-revokes](recovery-during-deploy-revokes.md): A recovery revoked requests that had run during a deploy.
+- [recovery-fills-the-disks-it-installs-on](recovery-fills-the-disks-it-installs-on.md): A recovery fills the disks that it installs on.
+- [recovery-forgets-a-close](recovery-forgets-a-close.md): A recovery forgot a close that its survivor had missed.
+- [recovery-gives-kernels-to-unknown-nodes](recovery-gives-kernels-to-unknown-nodes.md): A recovery gave kernels to nodes that it had not asked.
+- [recovery-needs-all-history-on-each-disk](recovery-needs-all-history-on-each-disk.md): A recovery needs all history on each disk.
+- [recovery-omits-a-lost-transfer](recovery-omits-a-lost-transfer.md): A lost transfer was not in the report.
+- [recovery-past-upgrade-wrecks-cluster](recovery-past-upgrade-wrecks-cluster.md): A recovery that went back past an upgrade installed a broken history.
+- [recovery-reads-a-segment-per-open-request](recovery-reads-a-segment-per-open-request.md): A recovery read a whole segment for each open request.
+- [recovery-revives-revoked-token](recovery-revives-revoked-token.md): A recovery revived a revoked token.
+- [recovery-revokes-a-long-waiter](recovery-revokes-a-long-waiter.md): A redo refused a request for the age of its key.
+- [recovery-revokes-a-trade-at-a-paused-firm](recovery-revokes-a-trade-at-a-paused-firm.md): A redo refused a request at a paused vat.
+- [redo-runs-old-requests-on-later-code](redo-runs-old-requests-on-later-code.md): Requests were redone on a later release.
+- [repair-dropped-but-incident-closed](repair-dropped-but-incident-closed.md): A recovery dropped a repair, but closed its incident.
+- [restart-under-load-takes-several-times-the-memory](restart-under-load-takes-several-times-the-memory.md): A restart took several times the memory.
+- [restore-is-silent-on-a-damaged-store](restore-is-silent-on-a-damaged-store.md): A restore said nothing of a damaged store.
+- [restore-soon-after-recovery-loses-old-history](restore-soon-after-recovery-loses-old-history.md): A restore soon after a recovery lost old history.
+- [restore-takes-an-earlier-generation](restore-takes-an-earlier-generation.md): A failed read made a restore take the history from before a recovery.
+- [restore-with-its-own-authority-stops-nobody](restore-with-its-own-authority-stops-nobody.md): A restore under a new authority does not stop the old nodes.
+- [revocation-at-a-node-without-archive-is-lost](revocation-at-a-node-without-archive-is-lost.md): A node without `--archive` confirmed a revocation that no store had.
+- [revoked-principal-keeps-issuers-token](revoked-principal-keeps-issuers-token.md): An issuer's token outlived the revocation of its principal.
+- [rollback-drops-saved-requests-limit](rollback-drops-saved-requests-limit.md): A saved request is run again by a version that cannot take it.
+- [root-changes-have-no-bound](root-changes-have-no-bound.md): One transaction could take gigabytes.
+- [running-sink-spoils-a-restore](running-sink-spoils-a-restore.md): A running sink spoiled a restore of its database.
+- [second-calls-pile-up-for-dead-kernel](second-calls-pile-up-for-dead-kernel.md): Second calls piled up for a dead kernel.
+- [second-lock-queue-grows-without-bound](second-lock-queue-grows-without-bound.md): The queue at a second lock had no bound.
+- [second-recovery-drops-all-it-redoes](second-recovery-drops-all-it-redoes.md): A second recovery installed a history without its redo.
+- [second-recovery-lists-bare-ids](second-recovery-lists-bare-ids.md): A second recovery listed requests with no actor or key.
+- [second-restore-stops-calling-the-first-cluster](second-restore-stops-calling-the-first-cluster.md): A second restore stopped calling the first cluster.
+- [secret-with-a-space-enters-the-history](secret-with-a-space-enters-the-history.md): A secret with a space at its end entered the history.
+- [short-hash-makes-recovery-revoke](short-hash-makes-recovery-revoke.md): Two requests with the same short hash were mixed up in a redo.
+- [short-though-funds-were-confirmed](short-though-funds-were-confirmed.md): A payment was refused though its funds were confirmed in time.
+- [sign-on-and-tracing-depart-from-the-manual](sign-on-and-tracing-depart-from-the-manual.md): Sign-on and tracing departed from the manual in six ways.
+- [sink-deadlocks-a-restore](sink-deadlocks-a-restore.md): A sink deadlocks `pg_restore --single-transaction`.
+- [sink-exits-while-its-schema-is-restored](sink-exits-while-its-schema-is-restored.md): A sink exits while its schema is restored.
+- [sink-stays-with-dead-site](sink-stays-with-dead-site.md): The Rust client stayed with a dead site.
+- [sink-stays-with-postgres-standby](sink-stays-with-postgres-standby.md): A sink stayed with a standby of Postgres.
+- [sink-takes-another-cluster](sink-takes-another-cluster.md): A sink took another cluster's events.
+- [sink-waits-for-ever-after-restore](sink-waits-for-ever-after-restore.md): A sink waited for ever after a restore.
+- [sink-weakens-other-clients-of-a-pool](sink-weakens-other-clients-of-a-pool.md): A sink left its settings in a pool's session.
+- [sink-writes-before-its-triggers-are-restored](sink-writes-before-its-triggers-are-restored.md): A sink writes before its table's triggers are restored.
+- [sleep-ends-early-after-a-time-ahead](sleep-ends-early-after-a-time-ahead.md): A sleep ended early by its actor's own clock.
+- [sleeper-draws-another-winner](sleeper-draws-another-winner.md): A workflow that was asleep at the cut drew other values.
+- [slow-calls-use-up-the-allowance](slow-calls-use-up-the-allowance.md): Slow calls used up a principal's allowance.
+- [slow-trigger-stops-the-sink](slow-trigger-stops-the-sink.md): A slow trigger stopped a sink.
+- [split-outlives-its-actor](split-outlives-its-actor.md): A split outlived its actor.
+- [split-reorders-messages](split-reorders-messages.md): A split actor's messages arrived out of order.
+- [sql-takes-columns-from-its-folders-name](sql-takes-columns-from-its-folders-name.md): `crank sql` took columns from its folder's name.
+- [stale-read-fails-whole](stale-read-fails-whole.md): A transaction ran out of fuel on a stale value.
+- [status-takes-a-cut-off-nodes-word](status-takes-a-cut-off-nodes-word.md): `crank status` takes a cut-off node's word.
+- [step-undone-before-later-transfer](step-undone-before-later-transfer.md): A step was undone before the transfer that followed it.
+- [stores-earlier-generations-and-closes](stores-earlier-generations-and-closes.md): Four small faults with a store's generations and closes.
+- [stray-file-stops-a-recovery](stray-file-stops-a-recovery.md): A stray file in `snapshots/` stopped a recovery.
+- [test-kit-departs-from-the-cluster](test-kit-departs-from-the-cluster.md): The test kit departs from the cluster.
+- [text-key-runs-again-after-a-gap](text-key-runs-again-after-a-gap.md): A text key ran again after a gap in the history (L16).
+- [time-goes-back-in-a-transaction](time-goes-back-in-a-transaction.md): An actor saw the time go back.
+- [timer-cancel-stops-lone-kernel](timer-cancel-stops-lone-kernel.md): A cancel of a timer halted a cluster of one kernel.
+- [trace-of-a-delivery-loses-its-request](trace-of-a-delivery-loses-its-request.md): The trace of a delivery lost its request.
+- [trace-omits-transactions-timers](trace-omits-transactions-timers.md): A trace left out a transaction's timers.
+- [trade-stands-at-another-price](trade-stands-at-another-price.md): A redone trade stood with other amounts.
+- [transactions-event-goes-to-the-wrong-owner](transactions-event-goes-to-the-wrong-owner.md): A transaction's event goes to the wrong owner of a name.
+- [ts-timer-after-destroy-is-lost](ts-timer-after-destroy-is-lost.md): In TypeScript, a timer that is set after a destroy is lost.
+- [typed-files-are-misread](typed-files-are-misread.md): Slips in operators' files were taken in silence, or refused without their cause.
+- [typescript-arms-lose-an-update](typescript-arms-lose-an-update.md): Two arms of a TypeScript transaction lost an update.
+- [typescript-then-loop-overflows](typescript-then-loop-overflows.md): A loop through `then` overflows the stack after about 100 turns.
+- [undo-by-another-actor-overtakes](undo-by-another-actor-overtakes.md): An undo that another actor sends overtakes its call.
+- [undo-overtakes-beyond-128-timeouts](undo-overtakes-beyond-128-timeouts.md): Beyond 128 timeouts, undos overtake their calls.
+- [undo-overtakes-call-that-waited](undo-overtakes-call-that-waited.md): An undo overtook a call that had waited for room.
+- [undo-overtakes-commit-and-stalls](undo-overtakes-commit-and-stalls.md): An undo came before the commit of its change.
+- [undos-of-callback-in-wrong-order](undos-of-callback-in-wrong-order.md): A callback's undo ran out of order.
+- [unsafe-defaults-on-an-auditors-machine](unsafe-defaults-on-an-auditors-machine.md): Three defaults were unsafe on an auditor's machine.
+- [upgrade-revives-a-given-up-cluster](upgrade-revives-a-given-up-cluster.md): An upgrade revived a cluster that had been given up.
+- [upgrade-without-old-archive-revives-a-given-up-cluster](upgrade-without-old-archive-revives-a-given-up-cluster.md): An upgrade without `--old-archive` revives a given-up cluster.
+- [upgraded-export-stops-no-old-cluster-without-a-store](upgraded-export-stops-no-old-cluster-without-a-store.md): With no store, the restore of an upgraded export does not stop the old nodes.
+- [upgraded-export-stops-no-old-cluster](upgraded-export-stops-no-old-cluster.md): The restore of an upgraded export did not end its cluster.
+- [users-text-in-a-header-becomes-the-secret](users-text-in-a-header-becomes-the-secret.md): A client's text in a header became the API key.
+- [wait-for-condition-changes-first-values](wait-for-condition-changes-first-values.md): A workflow drew other values after waiting for a condition.
+- [what-if-calls-a-sound-history-wrong](what-if-calls-a-sound-history-wrong.md): What-if called a sound history wrong.
+- [what-if-misses-the-hot-actor](what-if-misses-the-hot-actor.md): What-if did not try a busy actor's code.
+- [what-if-says-same-for-a-fixed-callee](what-if-says-same-for-a-fixed-callee.md): What-if said "the same" for a callee that no longer runs out of fuel.
+- [wide-feed-loses-recipients](wide-feed-loses-recipients.md): Three clients dropped an event's recipients.
+- [withdrawn-key-works-at-a-cut-off-node](withdrawn-key-works-at-a-cut-off-node.md): A withdrawn key worked for good at a node that could not reach the issuer.
