@@ -281,3 +281,50 @@ fn a_drain_replaces_one_standby_at_a_time_and_leaves_each_site_enough_nodes() {
     }
     assert_eq!(world.standbys(), "bbb");
 }
+
+/// These are expected to fail. See `journal/bugs/open-bugs-of-sites.md`.
+mod open_bugs {
+    use crank_control::Policy;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "only one replica with room would be left")]
+    fn a_site_is_needed_while_a_disk_in_another_is_full() {
+        let mut world = World::in_sites(1, "abc", 2, 3);
+        world.full.insert(NodeId(2));
+        assert_eq!(world.may_lose(), "b", "only one replica with room would be left");
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound standby was given up")]
+    fn a_drain_keeps_a_sound_standby_while_another_is_down() {
+        let mut world = World::with_standbys("aaabbbbb");
+        let before = world.map.standbys(KernelId(0)).nodes;
+        world.down.insert(before[0]);
+        world.order(Order::Drain(before[1]));
+        for _ in 0..GRACE_S {
+            world.step();
+            let now = world.map.standbys(KernelId(0));
+            let is_sound = |it: &&NodeId| !now.joining.contains(it) && !world.down.contains(it);
+            assert!(now.nodes.iter().filter(is_sound).count() >= 2, "a sound standby was given up");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it stays halted")]
+    fn a_halted_standby_is_repaired() {
+        let mut world = World::with_standbys("ababab");
+        world.order(Order::Set(Policy { repair_halted: true, ..*world.map.policy() }));
+        world.halted.insert((NodeId(2), KernelId(0)));
+        world.rest();
+        assert!(world.halted.is_empty(), "it stays halted");
+    }
+
+    #[test]
+    #[should_panic(expected = "a third site is let in")]
+    fn a_cluster_with_standbys_takes_no_third_site() {
+        let world = World::with_standbys("ababab");
+        assert!(world.map.check_profile(&in_site(7, 'x')).is_err(), "a third site is let in");
+    }
+}
