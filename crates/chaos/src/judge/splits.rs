@@ -66,13 +66,16 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
     }
 }
 
-/// The kernels at which a trade of a firm had begun when a read ended. No client can tell when a part hears of its end.
-fn roots(story: &Story, firm: Actor, read: &Read) -> BTreeSet<usize> {
+/// The kernels that may decide an actor's trades that had begun when a read ended. No client can tell when a part hears of its end.
+///
+/// A trade is decided at its contract's kernel, unless it moves to that of one of its firms. Its receipt names the contract's either way.
+fn roots(story: &Story, actor: Actor, read: &Read) -> BTreeSet<usize> {
     let offers = story.offers().filter(|(call, contract, _)| {
-        market::parties(*contract).contains(&firm) && call.attempts[0].sent <= read.attempt.ended
+        market::parties(*contract).contains(&actor) && call.attempts[0].sent <= read.attempt.ended
     });
-    let contracts = BTreeSet::from_iter(offers.map(|(call, ..)| call.request.actor));
-    let attempts = story.attempts.iter().filter(|it| contracts.contains(&it.request.actor));
+    let parties =
+        BTreeSet::from_iter(offers.flat_map(|(_, contract, _)| market::parties(contract)));
+    let attempts = story.attempts.iter().filter(|it| parties.contains(&it.request.actor));
     attempts.filter_map(|it| Some(it.reply.position()?.0 as usize)).collect()
 }
 

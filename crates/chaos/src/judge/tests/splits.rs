@@ -189,3 +189,21 @@ fn a_split_that_is_repeated_and_succeeds() {
 fn a_trade_that_waits_for_a_kernel_that_it_does_not_need() {
     breaks(&[Delays], |it| it.attempt(40_060).ended = at(40_069));
 }
+
+#[test]
+fn a_contracts_read_names_another_kernel_only_if_a_trade_may_have_moved_there() {
+    let is_wrong = |firm: Actor, ms: i64| {
+        let mut record = Record::good();
+        record.add_split_round();
+        // The firm's home is kernel 1.
+        let reply = Reply::Ended(Receipt { kernel: 1, ..receipt(8, 7) }, Err("failed".into()));
+        record.thin(45_000, firm, Action::Merge, 8, reply);
+        let trades = u64::from(ms > 40_020);
+        let read = shown(CONTRACT, 11, Some(5), trades, 0);
+        record.push(ms, Request::read(THIN, CONTRACT, None), read);
+        judge(&record.0).broken().contains(&Combined)
+    };
+    assert!(!is_wrong(SELLER, 40_021));
+    assert!(is_wrong(Actor::Firm(2), 40_021), "it is no party to the contract");
+    assert!(is_wrong(SELLER, 40_011), "no trade has begun");
+}
