@@ -13,7 +13,7 @@ use crate::model::{Ending, Model};
 use crate::reader::{open_work, read};
 use crate::refusals::{self, Attempt};
 use crate::saga::Saga;
-use crate::search::{Search, Transaction, Work};
+use crate::search::{IN_CIRCLE, Search, Transaction, Work};
 use crate::{Kind, Population, Request};
 
 /// When something happened, by one clock for all kernels.
@@ -107,9 +107,11 @@ impl History {
     /// A message's handler has failed in a batch of that time.
     pub fn dead_letter(&mut self, incident: &Incident, decided: u64, ended: u64) {
         let argument = incident.invocation.as_ref().map(|it| &it.argument[..]);
+        let in_circle =
+            incident.failure.message.contains(IN_CIRCLE).then(|| Ending::Failed(IN_CIRCLE.into()));
         match (
             serde_cbor_2::from_slice::<Job>(argument.unwrap_or_default()),
-            ending_of(&incident.failure),
+            ending_of(&incident.failure).or(in_circle),
         ) {
             (Ok(job), Some(ending)) => {
                 let crank = incident.delivery.position;

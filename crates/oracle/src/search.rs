@@ -25,6 +25,9 @@ const ROUNDS: [(usize, usize); 6] = [
     (usize::MAX, 400_000),
 ];
 
+/// The kernel's words for a message that fails since its own could follow no others. They stand for its notes.
+pub(crate) const IN_CIRCLE: &str = "may be waiting for this transaction to end";
+
 /// Something that needs a place in the order.
 #[derive(Debug)]
 pub(crate) struct Transaction {
@@ -210,6 +213,15 @@ impl<'a> Search<'a> {
             (Work::Amount(purse), _) => Ending::Returned(model.purses()[purse].to_string()),
             (Work::Message, None) => unreachable!("it was delivered"),
         };
+        // It leaves nothing, and only an earlier message that its own would have passed can be the cause.
+        if ending.notes() == IN_CIRCLE {
+            let (model, cell, job) = delivered
+                .clone()
+                .filter(|_| !run.overtaken.is_empty())
+                .ok_or("has failed for earlier messages, but would pass none")?;
+            let (message, refusals, events) = (Some((cell, job)), Vec::new(), Vec::new());
+            return Ok(Placed { transaction, message, model, refusals, events, changes: true });
+        }
         if expected != *ending {
             return Err(format!("has {ending}, but would have {expected}"));
         }

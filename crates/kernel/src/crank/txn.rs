@@ -11,6 +11,7 @@
 //! | [`refusals`] | Waiting until a refusal is certain |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`sends`] | Delivering a message before a later call to the same actor |
+//! | [`circles`] | Transactions that wait for each other's lanes |
 //! | [`time`] | Keeping the time that handlers read in the serial order |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
@@ -22,6 +23,7 @@
 pub mod amounts;
 pub mod asks;
 pub mod calls;
+pub mod circles;
 pub mod forwards;
 pub mod inbox;
 pub mod letting_go;

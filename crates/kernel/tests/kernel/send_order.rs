@@ -77,3 +77,18 @@ fn what_an_actor_sends_itself_waits_for_the_commit() {
     cluster.deal(&ada, &[send(&ada, "later"), call(&ada, &[note("now")])]);
     assert_eq!(cluster.notes_of(&ada), ["now", "later"]);
 }
+
+#[test]
+fn one_of_two_messages_fails_if_each_must_follow_the_other() {
+    let (mut cluster, [ada, bob]) = firms(2, [0, 1]);
+    for (from, to) in [(&ada, &bob), (&bob, &ada)] {
+        let script = vec![send(from, "sent"), call(from, &[note("called")])];
+        cluster.begin_deal(from, &[Send(to.clone(), script)]);
+    }
+    for _ in 0..10 {
+        cluster.run_for(50);
+        cluster.pass_time(300);
+    }
+    assert_eq!([cluster.notes_of(&ada), cluster.notes_of(&bob)].concat(), ["sent", "called"]);
+    cluster.assert_replays(1);
+}

@@ -413,7 +413,7 @@ impl Crank<'_> {
             self.follow_messages(lane, left)?;
         } else if call.is_one_way
             && (self.is_past_tape() || !self.work.scope.record.takes_locks)
-            && let Err(failure) = self.follow_whole_lane(lane)?
+            && let Err(failure) = self.follow_whole_lane(call, lane)?
         {
             return Ok(Err(failure));
         }
@@ -573,7 +573,7 @@ impl Crank<'_> {
             match (self.is_past_tape(), call.is_one_way) {
                 (true, false) => self.follow_messages(lane, None)?,
                 // Only the callee's kernel can find that it never could.
-                (true, true) => _ = self.follow_whole_lane(lane)?,
+                (true, true) => _ = self.follow_whole_lane(&call, lane)?,
                 (false, _) => {}
             }
             self.work.effects.located.push(vat);

@@ -58,8 +58,10 @@ impl Crank<'_> {
         if !self.load(txn, |_| true) {
             return Ok(());
         }
-        let (record, now) = (&self.work.scope.record, self.state.head.time);
-        let is_due = record.check_at.is_some_and(|at| at <= now);
+        let now = self.state.head.time;
+        let is_due = self.work.scope.record.check_at.is_some_and(|at| at <= now);
+        let is_in_circle = is_due && self.finds_circle();
+        let record = &self.work.scope.record;
         let behind = self.behind_silence(&record.wait, record.deadline.as_deref());
         let why = match (record.running_deadline(), &record.wait) {
             (Some(deadline), wait) if deadline.ends_at() <= now => {
@@ -71,15 +73,15 @@ impl Crank<'_> {
                 Some(Setback::Late(Box::new(Deadline { party, ..deadline.clone() })))
             }
             _ if behind.is_some() => behind,
-            _ if self.state.goes_on_by_itself(record) => {
+            _ if is_in_circle || self.state.goes_on_by_itself(record) => {
                 let mut record = self.work.scope.take_record();
                 record.wait = Wait::Turn;
                 self.keep_record(record);
                 self.state.wake(txn);
                 return Ok(());
             }
-            (_, &Wait::Lane(lane, _)) if is_due => {
-                let barrier = Barrier::Messages(lane, self.state.txns.next_tick(now));
+            (_, &Wait::Lane(lane, oldest)) if is_due => {
+                let barrier = self.state.barrier_in(lane, oldest, record);
                 Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
             }
             (_, &Wait::Messages(lane)) if is_due && record.holds_any() => {

@@ -366,11 +366,13 @@ impl Crank<'_> {
             }
             Setback::Behind(kernel, barrier, deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));
-                (record.wait, record.deadline) = (Wait::Wake, deadline);
+                record.deadline = deadline;
                 if let Barrier::Silence(_) = barrier {
                     record.silences = (record.silences + 1).min(SILENCES_MAX);
                 }
-                self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
+                if record.sleep_behind(&barrier, self.state.head.time) {
+                    self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
+                }
             }
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);

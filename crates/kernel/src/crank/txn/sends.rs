@@ -107,7 +107,11 @@ impl Crank<'_> {
 
     /// Has a message that is delivered within its transaction follow all others in its lane, as far as this kernel has those.
     #[cold]
-    pub(super) fn follow_whole_lane(&mut self, lane: Lane) -> Result<Result<(), Failure>, Halt> {
+    pub(super) fn follow_whole_lane(
+        &mut self,
+        call: &Call<'_>,
+        lane: Lane,
+    ) -> Result<Result<(), Failure>, Halt> {
         let (record, mail) = (&self.work.scope.record, &self.state.mail);
         let is_local = self.kernel_of(lane.to) == self.state.id;
         if record.root.as_ref().is_some_and(|it| it.blocks_lane && it.message.lane == lane) {
@@ -124,6 +128,7 @@ impl Crank<'_> {
             // Only a root with a record knows whether this is the lane that it blocks.
             return Err(self.set_back(Setback::Wounded));
         }
+        self.check_circle(call, lane, oldest)?;
         Err(self.wait(Wait::Lane(lane, oldest)))
     }
 
