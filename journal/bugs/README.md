@@ -932,6 +932,7 @@ Each says whether it is open.
 - [isolated-method-misses-confirmed-row](isolated-method-misses-confirmed-row.md): An isolated method acted on a row that had been changed.
 - [issuers-key-is-not-taken](issuers-key-is-not-taken.md): A new key under an old name, or one with padding, shut users out.
 - [java-client-trusts-idle-connections](java-client-trusts-idle-connections.md): Java's client trusted idle connections.
+- [judge-knows-no-moved-root](judge-knows-no-moved-root.md): The judge of chaos runs knew of no moved root.
 - [kafka-keeps-lost-events-after-a-new-folder](kafka-keeps-lost-events-after-a-new-folder.md): Kafka keeps a lost event if a recovery comes while a sink repeats its history.
 - [kafka-keeps-revoked-events](kafka-keeps-revoked-events.md): Kafka kept revoked events if the sink's folder was lost.
 - [kafka-sink-exits-in-an-outage](kafka-sink-exits-in-an-outage.md): A sink to Kafka exited in an outage.
@@ -947,7 +948,9 @@ Each says whether it is open.
 - [locks-kept-behind-a-message](locks-kept-behind-a-message.md): A call kept its locks behind a message.
 - [long-call-starves-for-ever](long-call-starves-for-ever.md): A long call starved.
 - [many-retractions-stop-the-sink](many-retractions-stop-the-sink.md): Many retractions stopped a sink.
+- [many-sends-then-a-call-take-minutes](many-sends-then-a-call-take-minutes.md): Thousands of messages and then a call block their receiver.
 - [messages-to-busy-actors-are-never-refused](messages-to-busy-actors-are-never-refused.md): Requests were never refused whose messages waited for busy actors.
+- [messages-wait-for-each-others-lanes](messages-wait-for-each-others-lanes.md): Messages waited for each other's lanes for ever.
 - [migration-uses-up-transactions-fuel](migration-uses-up-transactions-fuel.md): A migration of rows uses up a transaction's fuel.
 - [min-batch-read-needs-another-kernel](min-batch-read-needs-another-kernel.md): A read with `min_batch` needed another kernel.
 - [nested-calls-break-traces](nested-calls-break-traces.md): Nested calls broke traces.
@@ -960,6 +963,7 @@ Each says whether it is open.
 - [old-nodes-confirm-beside-the-restored-cluster](old-nodes-confirm-beside-the-restored-cluster.md): Old nodes confirmed requests beside the restored cluster (L1).
 - [one-gap-refuses-all-text-keys-after-an-upgrade](one-gap-refuses-all-text-keys-after-an-upgrade.md): One gap in the history makes an upgraded kernel refuse all text keys.
 - [one-infinity-hides-an-actor-from-assertions](one-infinity-hides-an-actor-from-assertions.md): One infinity hid an actor from assertions.
+- [open-bugs-of-sites](open-bugs-of-sites.md): Open bugs of sites.
 - [overlapping-secret-enters-the-history](overlapping-secret-enters-the-history.md): A password entered the history if another secret was a part of it.
 - [paid-outside-but-revoked-and-unlisted](paid-outside-but-revoked-and-unlisted.md): A request that a server outside had served was revoked.
 - [parked-sender-and-receiver-wait-for-ever](parked-sender-and-receiver-wait-for-ever.md): A parked sender and its receiver waited for each other.
@@ -988,6 +992,7 @@ Each says whether it is open.
 - [recovery-revokes-a-trade-at-a-paused-firm](recovery-revokes-a-trade-at-a-paused-firm.md): A redo refused a request at a paused vat.
 - [redo-runs-old-requests-on-later-code](redo-runs-old-requests-on-later-code.md): Requests were redone on a later release.
 - [repair-dropped-but-incident-closed](repair-dropped-but-incident-closed.md): A recovery dropped a repair, but closed its incident.
+- [request-that-wrote-nothing-now-charges-unlisted](request-that-wrote-nothing-now-charges-unlisted.md): After a recovery, a request that had written nothing changes a field unlisted.
 - [restart-under-load-takes-several-times-the-memory](restart-under-load-takes-several-times-the-memory.md): A restart took several times the memory.
 - [restore-is-silent-on-a-damaged-store](restore-is-silent-on-a-damaged-store.md): A restore said nothing of a damaged store.
 - [restore-soon-after-recovery-loses-old-history](restore-soon-after-recovery-loses-old-history.md): A restore soon after a recovery lost old history.
@@ -1018,6 +1023,7 @@ Each says whether it is open.
 - [sleep-ends-early-after-a-time-ahead](sleep-ends-early-after-a-time-ahead.md): A sleep ended early by its actor's own clock.
 - [sleeper-draws-another-winner](sleeper-draws-another-winner.md): A workflow that was asleep at the cut drew other values.
 - [slow-calls-use-up-the-allowance](slow-calls-use-up-the-allowance.md): Slow calls used up a principal's allowance.
+- [slow-reads-make-a-kernel-unavailable](slow-reads-make-a-kernel-unavailable.md): Many slow reads make a kernel unavailable.
 - [slow-trigger-stops-the-sink](slow-trigger-stops-the-sink.md): A slow trigger stopped a sink.
 - [split-outlives-its-actor](split-outlives-its-actor.md): A split outlived its actor.
 - [split-reorders-messages](split-reorders-messages.md): A split actor's messages arrived out of order.
