@@ -1,0 +1,18 @@
+# Tests that were replaced with format 8
+
+| Test | Why | Second reading |
+|---|---|---|
+| `format_upgrade::transfers::one_that_waits_for_a_paused_party_ends_after_the_upgrade`, and `unfinished::a_message_that_waits_for_a_branch_arrives_after_the_upgrade` | Such work no longer stands in an upgrade's way | They no longer showed that the work was open at the upgrade. Both now wait for it on each side |
+| `format_upgrade::older` and `successors` | One more upgrade | As strict |
+| `archive::an_empty_mount_point_..` and `doubles::a_clone_that_reaches_the_store_first_..` | A cluster that starts with no store in reach now waits for it | The second is as strict. The first is **weaker**: it no longer starts every node at once on the empty mount |
+| `closes::the_first_close_after_a_restore_..` and `investigation` | A close with a pending timer and no escrow needs `--accept-difference`, and the answering row has the key | As strict |
+| `typescript_transactions::a_method_that_rolls_back_..` | A call follows its transaction's earlier message, so it sees one more | As strict |
+| `check_lost` in the kernel's `recovery` | A refusal now waits, so a lost request's own first run is among its calls | **A little weaker** |
+| The probe `events_retracted` | No seed in the range reached it. A written story forces it | **A little weaker** |
+| The oracle's generator | It cannot judge a message that is delivered early and has amounts, and draws again | **Weaker** |
+| `combined/tests.rs` | Reads were rebuilt | **Weaker,** by the tests' names: a merged actor, and asking again, have no case |
+| `write_sets::a_workflow_on_a_lone_kernel_can_wait_to_cancel_a_branchs_timer` | One-way messages no longer go to a branch | **Unproven:** it does not assert that the cancel has waited |
+| The simulator's judge of combined reads | It orders the reads of all actors | Stricter |
+| Chaos's rule for the kernels that a read names | [It knew of no moved root](bugs/judge-knows-no-moved-root.md) | The manual allows what it refused. **Weaker,** since a client cannot see which requests have moved |
+| The oracle's search | A message [may fail in a circle of lanes](bugs/messages-wait-for-each-others-lanes.md) | None yet |
+| Two unit tests of `crank status` became one | The server words stuck streams and overloads now | **Weaker.** Nothing tests those words |
