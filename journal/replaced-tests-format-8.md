@@ -14,5 +14,5 @@
 | `write_sets::a_workflow_on_a_lone_kernel_can_wait_to_cancel_a_branchs_timer` | One-way messages no longer go to a branch | **Unproven:** it does not assert that the cancel has waited |
 | The simulator's judge of combined reads | It orders the reads of all actors | Stricter |
 | Chaos's rule for the kernels that a read names | [It knew of no moved root](bugs/judge-knows-no-moved-root.md) | The manual allows what it refused. **Weaker,** since a client cannot see which requests have moved |
-| The oracle's search | A message [may fail in a circle of lanes](bugs/messages-wait-for-each-others-lanes.md) | None yet |
+| The oracle's search | A message [may fail in a circle of lanes](bugs/messages-wait-for-each-others-lanes.md) | **Weaker:** it accepts that failure wherever an earlier message is in the way, circle or not |
 | Two unit tests of `crank status` became one | The server words stuck streams and overloads now | **Weaker.** Nothing tests those words |

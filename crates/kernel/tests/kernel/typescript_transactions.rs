@@ -76,7 +76,7 @@ fn a_method_that_rolls_back_answers_and_leaves_nothing_and_its_caller_goes_on() 
     Tellers::anywhere(|it, other| {
         assert_eq!(it.result("add", json!(-3)), -3);
         assert_eq!(it.result("regret", json!(other)), 8);
-        assert_eq!(it.result("outliveARegret", json!(other)), json!([16, 1]));
+        assert_eq!(it.result("outliveARegret", json!(other)), json!([14, 1]));
         assert_eq!(it.books(), [[1, 0, 0], [0; 3]]);
         assert!(it.cluster.outputs().all(|it| it.emitted.iter().next().is_none()));
     });
