@@ -38,6 +38,9 @@ impl Instance {
     #[cold]
     pub fn new(module: &Arc<Compiled>) -> Result<Box<Self>, Fault> {
         let mut store = Store::new(module.linked.module().engine(), Link::default());
+        // The first instance seals an image of the memory, which Linux refuses while it holds one of those pages.
+        let seal = || module.linked.module().initialize_copy_on_write_image();
+        seal().or_else(|_| seal()).or_else(|_| seal()).map_err(Fault::shortage)?;
         let instance = module.linked.instantiate(&mut store).map_err(Fault::shortage)?;
         let mut memory = |name| instance.get_memory(&mut store, name).expect("we exported it");
         let (guest, ledger) = (memory(EXPORT_MEMORY), memory(ledger::EXPORT));
