@@ -949,6 +949,7 @@ Each says whether it is open.
 - [long-call-starves-for-ever](long-call-starves-for-ever.md): A long call starved.
 - [many-retractions-stop-the-sink](many-retractions-stop-the-sink.md): Many retractions stopped a sink.
 - [many-sends-then-a-call-take-minutes](many-sends-then-a-call-take-minutes.md): Thousands of messages and then a call block their receiver.
+- [memory-image-is-not-sealed](memory-image-is-not-sealed.md): A module's first instance failed now and then.
 - [messages-to-busy-actors-are-never-refused](messages-to-busy-actors-are-never-refused.md): Requests were never refused whose messages waited for busy actors.
 - [messages-wait-for-each-others-lanes](messages-wait-for-each-others-lanes.md): Messages waited for each other's lanes for ever.
 - [migration-uses-up-transactions-fuel](migration-uses-up-transactions-fuel.md): A migration of rows uses up a transaction's fuel.
