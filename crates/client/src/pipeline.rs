@@ -2,7 +2,7 @@
 //!
 //! Requests append their lines to one buffer, and the connection takes whatever has gathered each
 //! time that it can write. A write costs both ends as much as a dozen lines do. So, as with Nagle's
-//! algorithm, a few lines wait a moment for more while many are unanswered. A lone request leaves at once.
+//! algorithm, a few lines [wait a moment](Gathering) for more while many are unanswered. A lone request leaves at once.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
@@ -11,17 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::api::Problem;
+use crate::api::{Outcome, Problem};
 use crate::client::ATTEMPT_LIMIT;
+use crate::gathering::Gathering;
 use crate::recipient::Recipient;
 use crate::{Answer, Request};
-
-/// Lines have gathered once they are this part of those that are unanswered. By Little's law, that takes
-/// the same part of the time that an answer takes.
-const GATHERED_SHARE: u64 = 16;
-/// More lines may never come. So they wait for at most a quarter of what a quick answer takes, within these bounds.
-const GATHERING_MIN: Duration = Duration::from_millis(3);
-const GATHERING_MAX: Duration = Duration::from_millis(16);
 
 /// What one attempt was told.
 pub(crate) type Told = Result<Answer, Problem>;
@@ -39,9 +33,7 @@ pub(crate) struct Pipeline {
     writer: Option<Waker>,
     /// Whether the writer knows of the unsent lines, and waits for more.
     is_gathering: bool,
-    /// The first line of a write and when that was, until it or a later one is answered. Then how long that took.
-    timed: Option<(u64, Instant)>,
-    quick_answer: Duration,
+    gathering: Gathering,
     /// No attempt that waits has an earlier deadline.
     first_deadline: Option<Instant>,
     /// When bytes of an unfinished answer last came. Any attempt's answer may be that one, or wait behind it.
@@ -105,17 +97,17 @@ impl Pipeline {
 
     /// How long to wait for that.
     pub fn gathering_limit(&self) -> Duration {
-        (self.quick_answer / 4).clamp(GATHERING_MIN, GATHERING_MAX)
+        self.gathering.limit()
     }
 
     fn has_gathered(&self) -> bool {
         let unsent = self.first + self.waiting.len() as u64 - self.first_unsent;
-        unsent >= self.first_unsent.saturating_sub(self.answered) / GATHERED_SHARE
+        unsent >= self.gathering.lines(self.first_unsent.saturating_sub(self.answered))
     }
 
     /// Hands over the lines that have gathered.
     pub fn take_unsent(&mut self) -> Bytes {
-        self.timed.get_or_insert_with(|| (self.first_unsent, Instant::now()));
+        self.gathering.note_write(self.first_unsent);
         self.first_unsent = self.first + self.waiting.len() as u64;
         self.is_gathering = false;
         let room = Vec::with_capacity(self.unsent.len().min(1 << 16));
@@ -139,8 +131,9 @@ impl Pipeline {
     /// Passes on the answer to one line, unless its attempt has expired.
     pub fn answer(&mut self, index: u64, told: Told) {
         self.answered += 1;
-        if let Some((_, written)) = self.timed.take_if(|(first, _)| index >= *first) {
-            self.quick_answer = written.elapsed();
+        // A refusal is quick just when the node is slow.
+        if !told.as_ref().is_err_and(|problem| problem.outcome == Outcome::Refused) {
+            self.gathering.note_answer(index);
         }
         let slot = index.checked_sub(self.first).and_then(|n| self.waiting.get_mut(n as usize));
         if let Some(waiting) = slot.and_then(Option::take) {
@@ -201,7 +194,6 @@ impl Pipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::Outcome;
 
     #[test]
     fn a_few_lines_wait_for_more_only_while_many_are_unanswered() {
@@ -274,4 +266,33 @@ fn a_large_line_takes_no_neighbour_beyond_the_size_of_a_body() {
     let [_, first, _, rest @ ..] = told.map(|mut it| it.try_recv().unwrap().unwrap_err().detail);
     assert_eq!((&*first, rest.each_ref().map(|it| &**it)), ("0.1", ["1.0", "2.0", "2.1"]));
     assert!(!pipeline.is_owed());
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_node_that_queues_requests_gets_fewer_writes_and_one_that_is_only_far_away_does_not() {
+    /// Sends a line a millisecond, of which every other is refused at once. Counts the writes of the last second.
+    async fn writes(waits_ms: [u64; 2]) -> usize {
+        let (mut pipeline, request) = (Pipeline::default(), Request::view("t", "i", "v"));
+        let (mut due, mut writes) = (Vec::new(), Vec::new());
+        for ms in 0..3_000 {
+            drop(pipeline.push(&request, Instant::now()));
+            let since_write = Duration::from_millis(ms - writes.last().unwrap_or(&0));
+            if pipeline.has_gathered() || since_write >= pipeline.gathering_limit() {
+                let wait_ms = |index: u64| index % 2 * waits_ms[usize::from(ms >= 1_000)];
+                due.extend((pipeline.first_unsent..=ms).map(|index| (ms + wait_ms(index), index)));
+                pipeline.take_unsent();
+                writes.push(ms);
+            }
+            for (_, index) in due.extract_if(.., |(at, _)| *at <= ms) {
+                let outcome = [Outcome::Refused, Outcome::Failed][index as usize % 2];
+                pipeline.answer(index, Err(Problem { outcome, ..Problem::unsent("") }));
+            }
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        writes.iter().filter(|&&ms| ms >= 2_000).count()
+    }
+    assert_eq!(writes([5, 20]).await, 1_000);
+    assert!(writes([100, 100]).await >= 300);
+    assert!(writes([5, 100]).await <= 90);
 }
