@@ -12,11 +12,11 @@ use crank_node::{
 use slab::Slab;
 
 use crate::metrics::Metrics;
+use crate::runtime::bell::Bell;
 use crate::runtime::hands::{Chores, Hands};
 use crate::runtime::inbox::{Errand, Errands, Mail, ReplyTo};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::outlets::{LineReply, Outlets};
-use crate::runtime::pool::PATIENCE;
 
 /// Clients can send far more than a node can take. The rest waits, so that peers, the log and the kernels are still heard.
 const ERRANDS_PER_ROUND: usize = 1024;
@@ -27,7 +27,7 @@ const _: () = assert!(2 * crank_node::sizes::INPUT_BYTES_MAX <= OPERATION_BYTES_
 /// All shards count their time from this moment, so that their beats fall together.
 static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
 
-/// Any thread may drive it, in [rounds](super::node_threads).
+/// Any thread may drive it, in [rounds](super::worker).
 pub struct Driver {
     node: Node,
     mail: Arc<Mailbox<Mail>>,
@@ -85,9 +85,9 @@ impl Driver {
         Now { steady: Instant(STARTED.elapsed()), wall: Time(wall.as_millis() as u64) }
     }
 
-    /// From now on its mail unparks this thread.
-    pub fn move_here(&self) {
-        self.mail.receive_here();
+    /// From now on its mail rings this bell.
+    pub(super) fn receive_at(&self, bell: &Arc<Bell>) {
+        self.mail.receive_at(bell);
     }
 
     /// When it needs a round, if no mail calls for one before.
@@ -95,7 +95,7 @@ impl Driver {
         *STARTED + self.due.0
     }
 
-    /// Whether its mail can wait until then. If not any more, the thread is unparked.
+    /// Whether its mail can wait until then.
     pub fn may_sleep(&self) -> bool {
         self.mail.can_wait(self.awaits_beat)
     }
@@ -104,8 +104,8 @@ impl Driver {
         *STARTED + self.node.rests_until().0
     }
 
-    pub fn has_runs_out(&self) -> bool {
-        self.runs_out > 0
+    pub fn runs_out(&self) -> usize {
+        self.runs_out
     }
 
     /// Takes in its mail and polls the node, unless there is no cause to.
@@ -128,11 +128,7 @@ impl Driver {
             self.replies.extend(chores.take(effect, hands, &self.metrics));
         }
         self.awaits_beat = self.node.awaits_beat();
-        self.due = match self.node.deadline() {
-            _ if !self.errands.is_empty() => now.steady,
-            deadline if self.has_runs_out() => deadline.min(now.steady + PATIENCE),
-            deadline => deadline,
-        };
+        self.due = if self.errands.is_empty() { self.node.deadline() } else { now.steady };
     }
 
     /// Gathers the replies of the last poll for their streams.

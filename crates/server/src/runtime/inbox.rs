@@ -15,9 +15,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::absence::Arrival;
 use crate::runtime::leaders::Leaders;
-use crate::runtime::mailbox::Mailbox;
+use crate::runtime::mailbox::{Mailbox, Urgency};
 use crate::runtime::outlets::{LineTag, Outlet, OutletId};
 use crate::runtime::packed::Packed;
+use crate::runtime::shared_worker::SharedWorker;
 use crate::timeouts::inbox::STOP_POLL;
 
 /// How much the peers together, and the clients together, may have waiting for the node's thread.
@@ -33,7 +34,11 @@ pub struct Inbox {
     peers: Arc<Semaphore>,
     clients: Arc<Semaphore>,
     leaders: Arc<Leaders>,
+    worker: Arc<SharedWorker>,
 }
+
+/// Wakes the shards that still have urgent mail when it is dropped, even with a task that was about to see to that mail.
+struct WakeOnDrop<'a>(&'a Inbox);
 
 /// Something for the node's thread.
 #[allow(clippy::large_enum_variant, reason = "a box would cost every event an allocation")]
@@ -79,7 +84,16 @@ impl Inbox {
         let allowance = || Arc::new(Semaphore::new(ALLOWANCE_BYTES));
         let (peers, clients) = (allowance(), allowance());
         let leaders = Arc::new(Leaders::new(shards.kernels()));
-        (Self { shards, mail: mail.clone().into(), peers, clients, leaders }, mail)
+        let worker = Arc::default();
+        (Self { shards, mail: mail.clone().into(), peers, clients, leaders, worker }, mail)
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.mail.len()
+    }
+
+    pub(super) fn shared_worker(&self) -> &SharedWorker {
+        &self.worker
     }
 
     /// Whence the last replies have come.
@@ -92,14 +106,16 @@ impl Inbox {
         self.post(self.shards.of_kernel(kernel), Mail::Event(event));
     }
 
-    /// The same, but only at the node's next round or at [`wake`](Self::wake).
+    /// The same, but only at the node's next round or at [`hurry`](Self::hurry).
     pub fn leave(&self, kernel: KernelId, event: Event) {
-        self.mail[self.shards.of_kernel(kernel)].leave(Mail::Event(event));
+        let _ = self.mail[self.shards.of_kernel(kernel)].put(Mail::Event(event), Urgency::Later);
     }
 
-    /// Has the node take what was left for it.
-    pub fn wake(&self) {
-        self.mail.iter().for_each(|mailbox| mailbox.wake());
+    /// Has the node take what was left for it, perhaps on this thread.
+    pub fn hurry(&self) {
+        if self.mail.iter().filter(|mailbox| mailbox.hurry()).count() > 0 {
+            self.serve();
+        }
     }
 
     /// Tells it of one that concerns them all.
@@ -107,25 +123,30 @@ impl Inbox {
         (0..self.mail.len()).for_each(|shard| self.post(shard, Mail::Event(event())));
     }
 
-    /// Tells it that these writes are synced.
+    /// Tells it that these writes are synced. It may act on that on this thread.
     pub fn written(&self, writes: &[Write]) {
         for shard in 0..self.mail.len() {
             if let Some(last) =
                 writes.iter().rfind(|write| self.shards.of_kernel(write.kernel) == shard)
             {
-                self.post(shard, Mail::Event(Event::Written(last.id)));
+                let _ = self.mail[shard].put(Mail::Event(Event::Written(last.id)), Urgency::Later);
             }
         }
+        self.hurry();
     }
 
     /// Passes on messages that took so many bytes on the wire.
     pub async fn deliver(&self, from: NodeId, messages: Vec<Message>, bytes: usize) {
-        self.distribute(from, messages, reserve(&self.peers, bytes).await);
+        if self.distribute(from, messages, reserve(&self.peers, bytes).await) {
+            self.serve_after_other_tasks().await;
+        }
     }
 
     /// Passes on messages between this node's shards. Doors and stream windows bound those.
     pub fn relay(&self, me: NodeId, messages: Vec<Message>) {
-        self.distribute(me, messages, None);
+        if self.distribute(me, messages, None) {
+            self.wake();
+        }
     }
 
     /// Starts operations. Each gets exactly one reply.
@@ -135,10 +156,13 @@ impl Inbox {
         let sort = |errand: Errand, piles: &mut [Vec<_>]| {
             piles[self.shards.of_kernel(errand.kernel)].push(errand)
         };
-        self.deal(errands, sort, |list| {
+        let is_urgent = self.deal(errands, sort, |list| {
             let errands = Errands { list, arrival, submitted, _allowance: allowance.clone() };
             Mail::Errands(errands, outlet.cloned())
         });
+        if is_urgent {
+            self.serve_after_other_tasks().await;
+        }
     }
 
     /// Starts one operation of this node's own, and waits for its reply.
@@ -218,40 +242,73 @@ impl Inbox {
         seen.await.expect("the node's threads live as long as the process")
     }
 
-    fn distribute(&self, from: NodeId, messages: Vec<Message>, allowance: Allowance) {
+    fn distribute(&self, from: NodeId, messages: Vec<Message>, allowance: Allowance) -> bool {
         let sort = |message: Message, piles: &mut [Vec<_>]| match self.shards.of_message(&message) {
             Some(shard) => piles[shard].push(message),
             None => piles.iter_mut().for_each(|pile| pile.push(message.clone())),
         };
-        self.deal(messages, sort, |pile| Mail::Messages(from, pile, allowance.clone()));
+        self.deal(messages, sort, |pile| Mail::Messages(from, pile, allowance.clone()))
     }
 
-    /// Sorts things into a pile for each shard, and posts each pile as one piece of mail.
+    /// Sorts things into a pile for each shard, and puts each pile in as one piece of mail. Says whether any is urgent.
     fn deal<T>(
         &self,
         things: Vec<T>,
         sort: impl Fn(T, &mut [Vec<T>]),
         wrap: impl Fn(Vec<T>) -> Mail,
-    ) {
+    ) -> bool {
         if self.mail.len() == 1 {
-            return self.post(0, wrap(things));
+            return self.put(0, wrap(things));
         }
         let share = things.len().div_ceil(self.mail.len());
         let mut piles: Vec<_> = self.mail.iter().map(|_| Vec::with_capacity(2 * share)).collect();
         things.into_iter().for_each(|thing| sort(thing, &mut piles));
-        for (shard, pile) in piles.into_iter().enumerate().filter(|(_, pile)| !pile.is_empty()) {
-            self.post(shard, wrap(pile));
-        }
+        let piles = piles.into_iter().enumerate().filter(|(_, pile)| !pile.is_empty());
+        piles.fold(false, |is_urgent, (shard, pile)| is_urgent | self.put(shard, wrap(pile)))
     }
 
     fn post(&self, shard: usize, mail: Mail) {
-        match &mail {
-            Mail::Errands(..) => self.mail[shard].post_for_beat(mail),
-            Mail::Messages(_, messages, _) if messages.iter().all(Message::is_input) => {
-                self.mail[shard].post_for_beat(mail)
-            }
-            _ => self.mail[shard].post(mail),
+        if self.put(shard, mail) {
+            self.mail[shard].wake();
         }
+    }
+
+    fn put(&self, shard: usize, mail: Mail) -> bool {
+        let is_input = match &mail {
+            Mail::Errands(..) => true,
+            Mail::Messages(_, messages, _) => messages.iter().all(Message::is_input),
+            _ => false,
+        };
+        self.mail[shard].put(mail, if is_input { Urgency::NextBeat } else { Urgency::Now })
+    }
+
+    /// Sees that urgent mail gets a round, on this thread if the node has little to do.
+    fn serve(&self) {
+        if !self.worker.serve_in_passing() {
+            self.wake();
+        }
+    }
+
+    /// The same, once the other sockets that are ready have been read, so that one round serves them all.
+    async fn serve_after_other_tasks(&self) {
+        let waker = WakeOnDrop(self);
+        // A thread that only blocks on this may have a low priority, or catch a panic of the node's.
+        if self.worker.is_light() && tokio::task::try_id().is_some() {
+            tokio::task::yield_now().await;
+            if self.worker.serve_in_passing() {
+                std::mem::forget(waker);
+            }
+        }
+    }
+
+    fn wake(&self) {
+        self.mail.iter().for_each(|mailbox| mailbox.wake());
+    }
+}
+
+impl Drop for WakeOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.wake();
     }
 }
 

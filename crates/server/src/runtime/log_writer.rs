@@ -143,12 +143,12 @@ impl Writer {
         let is_lone = writes.iter().any(|write| has_one_voter(&map, write.kernel));
         let written = time_sync(|| self.log.write(writes));
         match written.and_then(|()| if is_lone { self.log.seal() } else { Ok(()) }) {
-            Ok(()) => self.inbox.written(writes),
+            Ok(()) => self.metrics.log_syncs.count(began.elapsed(), 1),
             Err(LogError::Full) => return false,
             // After a failed sync the system may drop the pages and report the next one as good.
             Err(error) => fail(format_args!("the log cannot be written: {error}")),
         }
-        self.metrics.log_syncs.count(began.elapsed(), 1);
+        self.inbox.written(writes);
         self.metrics.log_writes.add(count as u64);
         self.pending.drain(..count);
         self.unsealed = (!is_lone).then(Instant::now);

@@ -1,6 +1,7 @@
 //! The threads that drive the node and carry out its effects, and the queues between them.
 
 pub mod archives;
+mod bell;
 pub mod driver;
 pub mod hands;
 pub mod inbox;
@@ -13,5 +14,7 @@ pub mod pacer;
 pub mod packed;
 pub mod pool;
 pub mod runs;
-mod spread;
+mod shared_worker;
+mod threshold;
 mod usage;
+mod worker;

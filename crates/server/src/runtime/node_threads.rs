@@ -1,25 +1,25 @@
 //! The threads that drive a node's shards.
 //!
-//! Each round takes in all the mail that has come, polls once, and hands out the effects. So the
-//! busier the node, the more a round carries, and each round costs at most one wake-up of the log and
-//! one system call for each peer. A busy node also rests a little between rounds, so that there are fewer.
-//!
-//! The first thread has all shards, and lends each other thread one [while it is busy](Spread).
+//! The first thread has all shards. While they have little to do, it [leaves most rounds to others](super::shared_worker).
+//! While they have [much](Threshold::THREAD_FOR_EACH_SHARD), it lends each other thread one.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread::{self, Thread};
+use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::MutexGuard;
+
 use crate::metrics::Metrics;
+use crate::runtime::bell::Bell;
 use crate::runtime::driver::Driver;
-use crate::runtime::hands::{Chores, Hands};
+use crate::runtime::hands::Hands;
 use crate::runtime::pacer::cpu_time;
-use crate::runtime::spread::Spread;
-use crate::runtime::usage::UsageMeter;
+use crate::runtime::threshold::Threshold;
+use crate::runtime::worker::Worker;
 
 /// To read a thread's CPU time takes a system call.
 const COUNT_EVERY: Duration = Duration::from_millis(4);
@@ -28,108 +28,114 @@ const COUNT_EVERY: Duration = Duration::from_millis(4);
 pub struct NodeThreads {
     hands: Arc<Hands>,
     metrics: Arc<Metrics>,
+    first_bell: Arc<Bell>,
     is_apart: AtomicBool,
     /// Their CPU time, all together, since the first thread last looked.
     busy_ns: AtomicU64,
 }
 
-/// One thread, with the shards that it has just now.
-struct Worker {
-    shared: Arc<NodeThreads>,
-    drivers: Vec<Driver>,
-    chores: Chores,
-    meter: UsageMeter,
-    /// When it last added to `busy_ns`, and its CPU time then.
-    counted: (Instant, Duration),
+/// Any thread but the first, as the first sees it.
+struct Helper {
+    lend: Sender<Driver>,
+    bell: Arc<Bell>,
 }
+
+/// When a thread last added to `busy_ns`, and its CPU time then.
+type Counted = (Instant, Duration);
 
 impl NodeThreads {
     /// Starts a thread for each shard.
     pub fn start(drivers: Vec<Driver>, hands: Arc<Hands>, metrics: Arc<Metrics>) -> io::Result<()> {
-        let (is_apart, busy_ns) = Default::default();
-        let shared = Arc::new(Self { hands, metrics, is_apart, busy_ns });
+        let ((is_apart, busy_ns), first_bell) = (Default::default(), Arc::new(Bell::new()?));
+        let shared = Arc::new(Self { hands, metrics, first_bell, is_apart, busy_ns });
         let named = || thread::Builder::new().name("node".to_owned());
         let ((give_back, given_back), mut helpers) = (channel(), Vec::new());
         for _ in 1..drivers.len() {
-            let ((lend, lent), shared, give_back) = (channel(), shared.clone(), give_back.clone());
-            let helper = named().spawn(move || help(&shared, &lent, &give_back))?;
-            helpers.push((lend, helper.thread().clone()));
+            let ((lend, lent), bell) = (channel(), Arc::new(Bell::new()?));
+            let (shared, give_back, own_bell) = (shared.clone(), give_back.clone(), bell.clone());
+            named().spawn(move || shared.help(&own_bell, &lent, &give_back))?;
+            helpers.push(Helper { lend, bell });
         }
-        named().spawn(move || Worker::new(shared, drivers).lead(&helpers, &given_back)).map(drop)
-    }
-}
-
-/// The life of any thread but the first. It gets a shard together with the thread that lends it.
-fn help(shared: &Arc<NodeThreads>, lent: &Receiver<(Driver, Thread)>, give_back: &Sender<Driver>) {
-    for (driver, lender) in lent {
-        let mut worker = Worker::new(Arc::clone(shared), vec![driver]);
-        while shared.is_apart.load(Relaxed) {
-            worker.step();
-        }
-        worker.drivers.drain(..).for_each(|it| give_back.send(it).expect("the first thread lives"));
-        lender.unpark();
-    }
-}
-
-impl Worker {
-    fn new(shared: Arc<NodeThreads>, drivers: Vec<Driver>) -> Self {
-        drivers.iter().for_each(Driver::move_here);
-        let counted = (Instant::now(), cpu_time());
-        Self { shared, drivers, chores: Chores::default(), meter: UsageMeter::new(), counted }
+        named().spawn(move || shared.lead(drivers, &helpers, &given_back)).map(drop)
     }
 
     /// The life of the first thread.
-    fn lead(
-        mut self,
-        helpers: &[(Sender<(Driver, Thread)>, Thread)],
-        given_back: &Receiver<Driver>,
-    ) {
-        let mut spread = Spread::new(Instant::now());
+    fn lead(&self, drivers: Vec<Driver>, helpers: &[Helper], given_back: &Receiver<Driver>) {
+        let shared = self.hands.inbox.shared_worker();
+        let mut seat = shared.seat(self.worker(&self.first_bell));
+        drivers.into_iter().for_each(|driver| seat.worker.take(driver));
+        let mut load = Threshold::new(Threshold::THREAD_FOR_EACH_SHARD, Instant::now());
+        let mut counted = (Instant::now(), cpu_time());
         loop {
-            self.drivers.extend(given_back.try_iter().inspect(Driver::move_here));
-            let NodeThreads { is_apart, busy_ns, .. } = &*self.shared;
-            let take_busy = || Duration::from_nanos(busy_ns.swap(0, Relaxed));
-            match (is_apart.load(Relaxed), spread.is_apart(Instant::now(), take_busy)) {
-                (false, true) if self.drivers.len() > helpers.len() => {
-                    is_apart.store(true, Relaxed);
-                    for ((lend, _), driver) in helpers.iter().zip(self.drivers.drain(1..)) {
-                        lend.send((driver, thread::current())).expect("the other threads live");
-                    }
+            given_back.try_iter().for_each(|driver| seat.worker.take(driver));
+            let now = Instant::now();
+            load.add(Duration::from_nanos(self.busy_ns.swap(0, Relaxed)));
+            self.spread(&mut seat.worker, helpers, load.is_passed(now));
+            if seat.worker.may_sleep(now) {
+                MutexGuard::unlocked(&mut seat, || self.first_bell.wait());
+            } else {
+                shared.do_round(&mut seat, now);
+                if !helpers.is_empty() {
+                    self.count(&mut counted, now);
                 }
-                (true, false) => {
-                    is_apart.store(false, Relaxed);
-                    helpers.iter().for_each(|(_, helper)| helper.unpark());
+                // A light node's rest costs a wake-up only if mail comes in it.
+                if !shared.is_light() || !seat.worker.may_sleep(Instant::now()) {
+                    rest(&seat.worker);
                 }
-                _ => {}
             }
-            self.step();
         }
     }
 
-    /// Does a round if a shard needs one, and otherwise sleeps until one may.
-    fn step(&mut self) {
-        let began = Instant::now();
-        let due = self.drivers.iter().map(Driver::due).min().expect("it has a shard");
-        if due > began && self.drivers.iter().all(Driver::may_sleep) {
-            thread::park_timeout(due - began);
-            return self.meter.note_wake(Instant::now() - due);
+    /// Lends the shards out, or has them given back.
+    fn spread(&self, worker: &mut Worker, helpers: &[Helper], is_busy: bool) {
+        match (self.is_apart.load(Relaxed), is_busy) {
+            (false, true) if worker.has_all_shards() => {
+                self.is_apart.store(true, Relaxed);
+                for (helper, driver) in helpers.iter().zip(worker.give_up(1)) {
+                    helper.lend.send(driver).expect("the other threads live");
+                }
+            }
+            (true, false) => {
+                self.is_apart.store(false, Relaxed);
+                helpers.iter().for_each(|helper| helper.bell.ring());
+            }
+            _ => {}
         }
-        let (NodeThreads { hands, metrics, busy_ns, .. }, now) = (&*self.shared, Driver::now());
-        let usage = self.meter.read(began);
-        for driver in &mut self.drivers {
-            driver.poll(now, usage, hands, &mut self.chores);
-        }
-        // What takes longest is set going first: the sync, the network, the kernels, and replies last.
-        self.chores.carry_out(hands, metrics, self.drivers.iter().any(Driver::has_runs_out));
-        self.drivers.iter_mut().for_each(|driver| driver.sort_replies(hands));
-        self.drivers.iter_mut().for_each(Driver::send_replies);
-        metrics.rounds.add(1);
-        if began - self.counted.0 >= COUNT_EVERY {
-            let (_, before) = std::mem::replace(&mut self.counted, (began, cpu_time()));
-            busy_ns.fetch_add(self.counted.1.saturating_sub(before).as_nanos() as u64, Relaxed);
-        }
-        // Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
-        let rest = self.drivers.iter().map(Driver::rests_until).max().expect("it has a shard");
-        thread::sleep(self.drivers.iter().map(Driver::due).fold(rest, Ord::min) - Instant::now());
     }
+
+    /// The life of any other.
+    fn help(&self, bell: &Arc<Bell>, lent: &Receiver<Driver>, give_back: &Sender<Driver>) {
+        for driver in lent {
+            let (mut worker, mut counted) = (self.worker(bell), (Instant::now(), cpu_time()));
+            worker.take(driver);
+            while self.is_apart.load(Relaxed) {
+                let now = Instant::now();
+                if worker.may_sleep(now) {
+                    bell.wait();
+                } else {
+                    worker.do_round(now);
+                    self.count(&mut counted, now);
+                    rest(&worker);
+                }
+            }
+            worker.give_up(0).for_each(|it| give_back.send(it).expect("the first thread lives"));
+            self.first_bell.ring();
+        }
+    }
+
+    fn worker(&self, bell: &Arc<Bell>) -> Worker {
+        Worker::new(Arc::clone(&self.hands), Arc::clone(&self.metrics), Arc::clone(bell))
+    }
+
+    fn count(&self, counted: &mut Counted, now: Instant) {
+        if now - counted.0 >= COUNT_EVERY {
+            let (_, before) = std::mem::replace(counted, (now, cpu_time()));
+            self.busy_ns.fetch_add(counted.1.saturating_sub(before).as_nanos() as u64, Relaxed);
+        }
+    }
+}
+
+/// Nobody has to wake a thread that sleeps so, and one round then serves all that has come.
+fn rest(worker: &Worker) {
+    thread::sleep(worker.rests_until() - Instant::now());
 }

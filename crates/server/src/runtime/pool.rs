@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub use crate::timeouts::pool::PATIENCE;
 
@@ -28,6 +28,8 @@ struct Queue<J> {
     /// Each with the time at which it came.
     jobs: VecDeque<(Instant, J)>,
     sleepers: Vec<usize>,
+    /// Threads that are about to look for a job, and have none waiting for them.
+    finishing: usize,
 }
 
 impl<J: Send + 'static> Pool<J> {
@@ -37,7 +39,7 @@ impl<J: Send + 'static> Pool<J> {
         threads: usize,
         work: impl Fn(J, &Self) + Clone + Send + 'static,
     ) -> io::Result<Arc<Self>> {
-        let queue = Mutex::new(Queue { jobs: VecDeque::new(), sleepers: Vec::new() });
+        let queue = Mutex::new(Queue { jobs: VecDeque::new(), sleepers: Vec::new(), finishing: 0 });
         let pool = Arc::new(Self { queue, bells: (0..threads).map(|_| Condvar::new()).collect() });
         for number in 0..threads {
             let (pool, work) = (Arc::clone(&pool), work.clone());
@@ -63,7 +65,9 @@ impl<J: Send + 'static> Pool<J> {
         let now = Instant::now();
         let overdue = queue.jobs.partition_point(|&(came, _)| now - came >= PATIENCE);
         queue.jobs.extend(jobs.into_iter().map(|job| (now, job)));
-        let kept = queue.sleepers.len().saturating_sub(threads + overdue);
+        let awake = queue.finishing.min(threads);
+        queue.finishing -= awake;
+        let kept = queue.sleepers.len().saturating_sub(threads - awake + overdue);
         let sleepers = queue.sleepers.split_off(kept);
         drop(queue);
         for sleeper in sleepers.into_iter().rev() {
@@ -74,6 +78,15 @@ impl<J: Send + 'static> Pool<J> {
     /// Takes the next job, if one waits and is wanted.
     pub fn next_if(&self, is_wanted: impl FnOnce(&mut J) -> bool) -> Option<J> {
         self.queue.lock().jobs.pop_front_if(|(_, job)| is_wanted(job)).map(|(_, job)| job)
+    }
+
+    /// Does the last and short step of a job. No other thread is woken for the first job that comes meanwhile.
+    pub fn finish_with(&self, step: impl FnOnce()) {
+        let mut queue = self.queue.lock();
+        let counted = usize::from(queue.jobs.is_empty());
+        queue.finishing += counted;
+        MutexGuard::unlocked(&mut queue, step);
+        queue.finishing = queue.finishing.saturating_sub(counted);
     }
 
     fn next(&self, thread: usize) -> J {
@@ -113,4 +126,21 @@ fn a_job_behind_a_slow_one_gets_a_thread_although_no_further_jobs_come() {
         finished.recv_timeout(PATIENCE).is_ok()
     });
     assert!(is_done, "the job waits although a thread sleeps");
+}
+
+#[test]
+fn a_job_that_comes_while_one_finishes_wakes_no_other_thread() {
+    let (report, reports) = std::sync::mpsc::channel();
+    let work = move |is_first: bool, pool: &Pool<bool>| {
+        if is_first {
+            pool.finish_with(|| pool.submit(false));
+        }
+        report.send(pool.queue.lock().sleepers.len()).unwrap();
+    };
+    let pool = Pool::start("test", 2, work).unwrap();
+    while pool.queue.lock().sleepers.len() < 2 {
+        std::thread::yield_now();
+    }
+    pool.submit(true);
+    assert!(reports.iter().take(2).eq([1, 1]));
 }

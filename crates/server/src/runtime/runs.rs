@@ -7,7 +7,7 @@
 //! A beat brings many short runs at once, and waking a thread for each would cost about as much as the runs. So
 //! one thread is woken for each [`SLICE`] of work, and it wakes the node once for all that it did in that time.
 //! If a run that looked short is slow, the others of its slice wait for about [`PATIENCE`](crate::runtime::pool::PATIENCE):
-//! the node looks that often while any run is out, takes the results that were left, and has more threads woken.
+//! the node looks that often while several runs are out, takes the results that were left, and has more threads woken.
 
 use std::io;
 use std::sync::Arc;
@@ -61,5 +61,5 @@ fn perform_slice(first: Run, pool: &Pool<Run>, inbox: &Inbox) {
         inbox.leave(kernel, Event::Ran(ran));
         next = pool.next_if(|run| began.elapsed() + run.estimate() <= SLICE);
     }
-    inbox.wake();
+    pool.finish_with(|| inbox.hurry());
 }

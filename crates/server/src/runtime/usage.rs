@@ -3,34 +3,53 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
+use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use crank_node::Usage;
 use parking_lot::Mutex;
+use rustix::process::getpriority_process;
 use rustix::time::{ClockId, clock_gettime};
 
 /// How often this process has synced its log, and how long that has taken.
 static SYNCS: LazyLock<Mutex<Usage>> = LazyLock::new(Mutex::default);
 
 thread_local! {
-    /// Only Linux has it. Elsewhere no thread seems to wait for a core.
-    static SCHEDULER_STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+    static SCHEDULER_STATISTICS: Option<File> = scheduler_statistics();
 }
 
-/// Belongs to the thread that made it.
 pub struct UsageMeter {
     read_at: Instant,
     totals: Usage,
-    /// How much the thread has overslept since, and the sum of the squares of those times in microseconds.
+    /// How much the node has overslept since, and the sum of the squares of those times in microseconds.
     overslept: (Duration, u128),
+    /// The threads that do its rounds. The first has made it.
+    threads: Vec<Watched>,
+}
+
+struct Watched {
+    id: ThreadId,
+    priority: Option<i32>,
+    statistics: Option<File>,
+    /// As of the last reading.
+    cpu_wait: Duration,
 }
 
 impl UsageMeter {
     pub fn new() -> Self {
-        Self { read_at: Instant::now(), totals: totals(), overslept: Default::default() }
+        let (overslept, threads) = (Default::default(), vec![Watched::this_thread()]);
+        Self { read_at: Instant::now(), totals: totals(), overslept, threads }
     }
 
-    /// The thread has woken so much later than it meant to.
+    /// From now on, the calling thread's wait for a core counts if it is the longest.
+    pub fn count_this_thread(&mut self) {
+        let id = thread::current().id();
+        if self.threads.iter().all(|it| it.id != id) {
+            self.threads.push(Watched::this_thread());
+        }
+    }
+
+    /// A round has begun so much later than it was meant to.
     pub fn note_wake(&mut self, late: Duration) {
         self.overslept = (self.overslept.0 + late, self.overslept.1 + late.as_micros().pow(2));
     }
@@ -40,9 +59,13 @@ impl UsageMeter {
         if now - self.read_at < Usage::WINDOW {
             return None;
         }
-        let Self { totals: before, overslept: (overslept, squares), .. } =
-            std::mem::replace(self, Self { read_at: now, ..Self::new() });
-        let cpu_wait = self.totals.cpu_wait.saturating_sub(before.cpu_wait);
+        self.read_at = now;
+        let before = std::mem::replace(&mut self.totals, totals());
+        let (overslept, squares) = std::mem::take(&mut self.overslept);
+        // One of a lower priority is meant to wait.
+        let priority = self.threads[0].priority;
+        let threads = self.threads.iter_mut().filter(|it| it.priority == priority);
+        let cpu_wait = threads.map(Watched::take_cpu_wait).max().unwrap_or_default();
         // Load makes a thread late too, but only by as long as it waits for a core.
         let stopped = overslept.saturating_sub(cpu_wait);
         Some(Usage {
@@ -57,8 +80,22 @@ impl UsageMeter {
     }
 }
 
+impl Watched {
+    fn this_thread() -> Self {
+        let (statistics, priority) = (scheduler_statistics(), getpriority_process(None).ok());
+        let cpu_wait = cpu_wait_in(&statistics);
+        Self { id: thread::current().id(), priority, statistics, cpu_wait }
+    }
+
+    fn take_cpu_wait(&mut self) -> Duration {
+        let before = std::mem::replace(&mut self.cpu_wait, cpu_wait_in(&self.statistics));
+        self.cpu_wait.saturating_sub(before)
+    }
+}
+
 /// Counts a sync of the log.
 pub fn time_sync<T>(sync: impl FnOnce() -> T) -> T {
+    let cpu_wait = || SCHEDULER_STATISTICS.with(cpu_wait_in);
     let (waited, began) = (cpu_wait(), Instant::now());
     let result = sync();
     let took = began.elapsed().saturating_sub(cpu_wait().saturating_sub(waited));
@@ -69,13 +106,18 @@ pub fn time_sync<T>(sync: impl FnOnce() -> T) -> T {
 fn totals() -> Usage {
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
     let stolen = stolen_in(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
-    Usage { cpu, cpu_wait: cpu_wait(), stolen, ..*SYNCS.lock() }
+    Usage { cpu, stolen, ..*SYNCS.lock() }
 }
 
-/// For how long this thread has been ready to run without a core, which includes any time that its cgroup was throttled.
-fn cpu_wait() -> Duration {
+/// Those of the calling thread. Only Linux has them. Elsewhere no thread seems to wait for a core.
+fn scheduler_statistics() -> Option<File> {
+    File::open("/proc/thread-self/schedstat").ok()
+}
+
+/// For how long a thread has been ready to run without a core, which includes any time that its cgroup was throttled.
+fn cpu_wait_in(statistics: &Option<File>) -> Duration {
     let mut line = [0; 64];
-    let length = SCHEDULER_STATISTICS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok());
+    let length = statistics.as_ref().and_then(|file| file.read_at(&mut line, 0).ok());
     let second_field = str::from_utf8(&line[..length.unwrap_or(0)]).unwrap_or("").split(' ').nth(1);
     Duration::from_nanos(second_field.and_then(|it| it.parse().ok()).unwrap_or(0))
 }
