@@ -11,6 +11,7 @@ use crank_kernel::KernelId;
 use crank_node::{
     Event, Message, Node, NodeId, Operation, ReplicaStatus, Reply, Shards, Stop, Tally, Write,
 };
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::absence::Arrival;
@@ -294,7 +295,10 @@ impl Inbox {
         let waker = WakeOnDrop(self);
         // A thread that only blocks on this may have a low priority, or catch a panic of the node's.
         if self.worker.is_light() && tokio::task::try_id().is_some() {
-            tokio::task::yield_now().await;
+            // Among several threads, a task that yields wakes another. Those read their sockets side by side anyway.
+            if Handle::current().metrics().num_workers() == 1 {
+                tokio::task::yield_now().await;
+            }
             if self.worker.serve_in_passing() {
                 std::mem::forget(waker);
             }
