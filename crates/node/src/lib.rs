@@ -42,6 +42,7 @@ mod status;
 mod step;
 mod tally;
 mod timing;
+pub mod trial;
 mod views;
 mod way;
 

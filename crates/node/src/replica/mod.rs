@@ -164,6 +164,8 @@ pub struct Replica {
 
     /// Whether the operator has been told that the kernel is shut.
     reported_shut: bool,
+    /// Who passes this round's append on, and to whom.
+    passed: Vec<(NodeId, NodeId)>,
 }
 
 impl Replica {
@@ -229,6 +231,7 @@ impl Replica {
             owes_report: false,
 
             reported_shut: false,
+            passed: Vec::new(),
         };
         replica.follow_lost_disks(cx);
         replica.follow_members(cx);
