@@ -140,7 +140,6 @@ impl Beat {
         let period_us =
             whole.as_micros() as u64 * (at_once.clamp(QUIET, BUSY) - QUIET) / (BUSY - QUIET);
         self.period = Duration::from_micros(period_us / STEP_US * STEP_US);
-        self.period = crate::trial::micros(crate::trial::BEAT).unwrap_or(self.period);
         (self.since, self.inputs, self.waited) = (now, 0, Duration::ZERO);
     }
 }

@@ -47,9 +47,6 @@ pub struct Context {
     pub speedometer: Speedometer,
     pub beat: Beat,
     pub tally: Tally,
-    pub compression: crate::consensus::Compression,
-    /// The batches of the last append that came, as they came.
-    pub last_batches: (Option<(crate::Position, crate::Position)>, Vec<bytes::Bytes>),
     /// The followers that carry for the leaders here, with their kernels.
     carriers: Vec<(KernelId, NodeId)>,
     next_write: WriteId,
@@ -78,8 +75,6 @@ impl Context {
             speedometer: Speedometer::new(now.steady),
             beat: Beat::default(),
             tally: Tally::default(),
-            compression: Default::default(),
-            last_batches: Default::default(),
             carriers: Vec::new(),
 
             next_write: WriteId(1),
@@ -102,7 +97,7 @@ impl Context {
         let (first_hop, detour) = (way.first_hop(to), Detour::new(self.config.me, way, to));
         let message = Message { kernel, body, detour };
         match message.is_stream() && self.carriers.iter().any(|&(_, it)| it == first_hop) {
-            true => self.post_riding(first_hop, message, crate::trial::OUT),
+            true => self.post_riding(first_hop, message),
             false => self.post(first_hop, message),
         }
     }
@@ -122,9 +117,8 @@ impl Context {
     }
 
     /// Sends a message between a leader and its carrier, with the next batch or its acknowledgement.
-    pub fn post_riding(&mut self, to: NodeId, message: Message, switch: usize) {
-        let gap = crate::trial::micros(switch).unwrap_or(self.config.limits.beat * RIDE_BEATS);
-        self.post_paced(to, gap, message);
+    pub fn post_riding(&mut self, to: NodeId, message: Message) {
+        self.post_paced(to, self.config.limits.beat * RIDE_BEATS, message);
     }
 
     /// Answers a door, by the way that its latest try came. A leader gives its term and its time.
@@ -182,10 +176,7 @@ impl Context {
 
     /// Whether threads wait for cores here, or would without carriers, so that it pays to send fewer packets even if something waits for that.
     pub fn is_contended(&self) -> bool {
-        crate::trial::forced(
-            crate::trial::CONTENDED,
-            self.speedometer.is_contended() || !self.carriers.is_empty(),
-        )
+        self.speedometer.is_contended() || !self.carriers.is_empty()
     }
 
     /// The next multiple of the heartbeat. All replicas keep this beat, so that their heartbeats to a

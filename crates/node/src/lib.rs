@@ -42,7 +42,6 @@ mod status;
 mod step;
 mod tally;
 mod timing;
-pub mod trial;
 mod views;
 mod way;
 

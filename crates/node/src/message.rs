@@ -72,9 +72,6 @@ pub(crate) enum Body {
 
     /// From the leader of another kernel, by a way through carriers that has lost something. The answer goes back by the same.
     WayTrial { from: KernelId, is_answer: bool },
-
-    /// From a leader to a follower, for another. An append lacks the batches, which the first has just been sent.
-    PassOn(NodeId, Box<Body>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -97,8 +94,6 @@ pub(crate) enum Speech {
     WantEntry(Position),
     /// The answer, from a peer whose copy is intact.
     Entry(Entry),
-    /// An append whose batches are compressed.
-    PackedRaft(RaftMessage),
 }
 
 /// What a replica's clocks say.

@@ -376,11 +376,6 @@ impl Node {
         match message.detour.as_deref_mut() {
             _ if !is_known => {}
             None => self.hear(from, Way::Direct, message),
-            Some(&mut Detour { from, way: Way::Carried(..), has_arrived: true, .. })
-                if matches!(message.body, Body::Group { .. }) =>
-            {
-                self.hear(from, Way::Direct, message)
-            }
             Some(_) if !message.body.may_detour() => {}
             Some(&mut Detour { from, way, has_arrived: true, .. }) => self.hear(from, way, message),
             Some(detour) => {
@@ -399,7 +394,7 @@ impl Node {
         let is_ours = |replica: &Replica| replica.peers().contains(&next);
         match message.body {
             Body::Stream { .. } if self.replicas.get(message.kernel).is_some_and(is_ours) => {
-                self.cx.post_riding(next, message, crate::trial::IN)
+                self.cx.post_riding(next, message)
             }
             Body::Stream { carriage, .. } if carriage.may_wait => {
                 self.cx.post_paced(next, beat * STREAM_BEATS, message)
@@ -413,28 +408,7 @@ impl Node {
     /// Takes a message that has come by some way from the node that wrote it.
     fn hear(&mut self, from: NodeId, way: Way, Message { kernel, body, .. }: Message) {
         let (me, back, now) = (self.cx.config.me, way.reversed(), self.cx.now.steady);
-        use crate::message::Speech;
-        if let Body::Group { speech: Speech::Raft(it) | Speech::PackedRaft(it), .. } = &body
-            && crate::trial::get(crate::trial::PASS) > 0
-            && it.span().is_some()
-        {
-            self.cx.last_batches =
-                (it.span(), it.entries().iter().map(|it| it.batch.clone()).collect());
-        }
         match body {
-            Body::PassOn(to, mut body) => {
-                if let Body::Group { speech: Speech::Raft(it) | Speech::PackedRaft(it), .. } =
-                    &mut *body
-                {
-                    if it.span() != self.cx.last_batches.0 {
-                        return;
-                    }
-                    *it = it.clone().with_batches(self.cx.last_batches.1.clone());
-                }
-                let way = Way::Carried(me, None);
-                let detour = Some(Box::new(Detour { from, way, to, has_arrived: true }));
-                self.cx.post(to, Message { kernel, body: *body, detour });
-            }
             Body::Group { stamp, reading, speech } => match self.replicas.stir(kernel) {
                 Some(replica) if !replica.is_retired() => {
                     replica.hear_peer(&mut self.cx, from, (stamp, reading), speech);

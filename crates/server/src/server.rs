@@ -289,7 +289,6 @@ fn start(
         proofs: Proofs::new(histories.clone()),
         routes: Arc::default(),
     };
-    std::env::var("CRANK_TRIAL").into_iter().for_each(crank_node::trial::follow);
     let node_routes = Arc::clone(&desk.routes);
     let counted = Arc::clone(&metrics);
     tokio::spawn(async move { counted.pulse.beat().await });

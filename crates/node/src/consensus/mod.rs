@@ -3,7 +3,6 @@
 //! This wraps raft-rs and leaves it the log's safety and nothing else. It is never ticked: when to
 //! campaign, beat or step down is decided in `replica::election_timer`, from our clock and our seed.
 
-mod compression;
 mod entries;
 mod members;
 mod roll;
@@ -19,7 +18,6 @@ use raft::eraftpb::HardState;
 use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 use serde::{Deserialize, Serialize};
 
-pub use self::compression::Compression;
 use self::roll::Roll;
 use self::store::Store;
 pub use self::wire::{Ballot, RaftMessage, Verb};

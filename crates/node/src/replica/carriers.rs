@@ -91,7 +91,7 @@ impl Carriers {
     /// Counts a packet to or from a node outside the group. Carrying begins as soon as there are too many.
     pub fn count_packet(&mut self, cx: &mut Context) {
         self.packets += 1;
-        if !self.is_on && self.packets > limit(cx) && crate::trial::get(crate::trial::WAY) == 0 {
+        if !self.is_on && self.packets > limit(cx) {
             self.is_on = true;
             self.announce(cx);
         }
@@ -135,13 +135,9 @@ impl Carriers {
         self.quiet_ticks = if packets < limit / 2 { self.quiet_ticks + 1 } else { 0 };
         self.is_on &= self.quiet_ticks < TICKS_TO_STOP;
         self.quiet_ticks %= TICKS_TO_STOP;
-        self.is_on = !crate::trial::forced(crate::trial::WAY, !self.is_on);
-        crate::trial::count(9, cx.is_contended().into());
-        crate::trial::count(10, self.is_on.into());
         self.is_crowded = packets > limit.saturating_mul(CROWDED_FACTOR);
 
         self.followers.retain(|node, _| followers.iter().any(|it| it.0 == *node));
-        let before = self.chosen().min_by_key(|it| self.followers[it].delay);
         let robbed = if self.is_crowded { Vec::new() } else { most_robbed(followers) };
         let least = self.followers.values().map(|it| it.delay).min().unwrap_or_default();
         for (&node, follower) in &mut self.followers {
@@ -156,11 +152,6 @@ impl Carriers {
                 && is_there
                 && !robbed.contains(&node)
                 && !cx.config.placement.is_to_lead(node);
-        }
-        if crate::trial::get(crate::trial::ONE) > 0 {
-            let only =
-                before.into_iter().chain(self.chosen()).find(|it| self.followers[it].is_able);
-            self.followers.iter_mut().for_each(|(&node, it)| it.is_able = Some(node) == only);
         }
         self.announce(cx);
     }

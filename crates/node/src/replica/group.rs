@@ -134,10 +134,6 @@ impl Replica {
     fn hear_speech(&mut self, cx: &mut Context, from: NodeId, speech: Speech) {
         match speech {
             Speech::Raft(message) => self.hear_raft(cx, from, message),
-            Speech::PackedRaft(message) => match cx.compression.unpack(message) {
-                Some(message) => self.hear_raft(cx, from, message),
-                None => cx.remark(self.id, Remark::Implausible(from)),
-            },
             Speech::ReleaseNotice(notice) => self.hear_notice(cx, from, *notice),
             Speech::StatusReport(report) => {
                 if let Some(lead) = self.role.lead_mut().filter(|lead| lead.term == report.term) {
@@ -370,42 +366,13 @@ impl Replica {
             return spoken_to;
         }
         let is_running = self.executor.has_kernel() && !self.executor.is_idle();
-        let outgoing = self.consensus.take_outgoing();
-        let span = outgoing.iter().filter_map(|it| it.1.span()).max();
-        let is_shared = |it: &RaftMessage| span.is_some() && it.span() == span;
-        let sharers = Vec::from_iter(outgoing.iter().filter(|it| is_shared(&it.1)).map(|it| it.0));
-        let shared = outgoing.iter().find(|it| is_shared(&it.1) && sharers.len() > 1);
-        let packed = shared.and_then(|it| cx.compression.pack(&it.1));
-        self.passed.clear();
-        if crate::trial::get(crate::trial::PASS) > 0 && sharers.len() == 4 {
-            self.passed.extend([(sharers[0], sharers[2]), (sharers[1], sharers[3])]);
-        }
-        for (to, message) in outgoing {
+        for (to, message) in self.consensus.take_outgoing() {
             if message.entries().iter().all(|entry| self.damage.passes(entry)) {
                 spoken_to.push(to);
                 match message.verb {
-                    Verb::Append { .. } if is_shared(&message) => {
-                        let wrap = if packed.is_some() { Speech::PackedRaft } else { Speech::Raft };
-                        match self.passed.iter().find(|it| it.1 == to) {
-                            Some(&way) => {
-                                let bare =
-                                    message.with_batches(std::iter::repeat(Default::default()));
-                                self.say_through(cx, way, wrap(bare))
-                            }
-                            None => {
-                                let message =
-                                    message.with_batches(packed.iter().flatten().cloned());
-                                self.say_in_time(cx, to, wrap(message))
-                            }
-                        }
-                    }
                     Verb::Append { .. } => self.say_in_time(cx, to, Speech::Raft(message)),
                     // The leader can release nothing on this word without the hashes, so they share a packet.
-                    Verb::Appended { .. }
-                        if is_running
-                            && !self.owes_report
-                            && crate::trial::get(crate::trial::ACK_NOW) == 0 =>
-                    {
+                    Verb::Appended { .. } if is_running && !self.owes_report => {
                         let ack = self.address(cx, to, Speech::Raft(message));
                         cx.outbox.hold(to, ack, cx.now.steady + cx.config.limits.beat);
                     }
@@ -427,16 +394,6 @@ impl Replica {
             Some(gap) => cx.post_paced(to, gap, self.address(cx, to, speech)),
             None => self.say(cx, to, speech),
         }
-    }
-
-    pub(super) fn say_through(
-        &self,
-        cx: &mut Context,
-        (passer, to): (NodeId, NodeId),
-        speech: Speech,
-    ) {
-        let body = Box::new(self.address(cx, to, speech).body);
-        cx.send(passer, self.id, Body::PassOn(to, body));
     }
 
     fn address(&self, cx: &Context, to: NodeId, speech: Speech) -> Message {

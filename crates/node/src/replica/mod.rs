@@ -164,8 +164,6 @@ pub struct Replica {
 
     /// Whether the operator has been told that the kernel is shut.
     reported_shut: bool,
-    /// Who passes this round's append on, and to whom.
-    passed: Vec<(NodeId, NodeId)>,
 }
 
 impl Replica {
@@ -231,7 +229,6 @@ impl Replica {
             owes_report: false,
 
             reported_shut: false,
-            passed: Vec::new(),
         };
         replica.follow_lost_disks(cx);
         replica.follow_members(cx);

@@ -63,12 +63,6 @@ impl Stopwatch {
             beat.saved(lap.inputs, saved - lap.cut);
             let (saving, followers) = (saved - lap.cut, now - saved.max(ran));
             self.last = *first.get_or_insert(Waits { saving, kernels: now - saved, followers });
-            let times = [saving, ran - lap.cut, followers].map(|it| it.as_micros() as u64);
-            (2..)
-                .zip(times)
-                .for_each(|(figure, us)| crate::trial::count(figure, us * u64::from(lap.inputs)));
-            crate::trial::count(0, 1);
-            crate::trial::count(1, lap.inputs.into());
             tally.saving.count(saving, lap.inputs);
             tally.running.count(ran - lap.cut, lap.inputs);
             tally.gate.count(followers, lap.inputs);

@@ -285,13 +285,7 @@ impl Stream {
         for reply in &replies {
             std::hint::black_box(result_of(&reply.reply).and_then(|it| it.first().copied()));
         }
-        let (now, gathers) = (
-            Instant::now(),
-            crank_node::trial::forced(
-                crank_node::trial::GATHER,
-                self.api.metrics.is_contended.load(Relaxed),
-            ),
-        );
+        let (now, gathers) = (Instant::now(), self.api.metrics.is_contended.load(Relaxed));
         self.api.metrics.replies(replies.iter().map(|it| (&it.reply, now - it.line.came)));
         for LineReply { line, kernel, reply } in replies {
             let LineTag { index, came, type_hash } = line;

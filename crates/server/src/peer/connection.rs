@@ -83,7 +83,6 @@ struct Outbox {
     /// Something other than a ping or a stream's packet has been queued since the last flush.
     has_news: bool,
     retired: bool,
-    kinds: u8,
 }
 
 impl Queue {
@@ -141,9 +140,6 @@ impl Connection {
         self.note_use();
         let mut outbox = self.outbox.lock();
         outbox.has_news |= !matches!(frame, Frame::Message(message) if message.is_stream());
-        if let Frame::Message(message) = frame {
-            outbox.kinds |= crank_node::trial::kind(message);
-        }
         outbox.tell(&self.incarnations) && outbox.queue.push(frame)
     }
 
@@ -225,7 +221,6 @@ impl Connection {
         if queued == 0 && !outbox.stalled {
             return Ok(());
         }
-        crank_node::trial::count_packet(true, std::mem::take(&mut outbox.kinds));
         outbox.sent_this_beat = true;
         outbox.stalled = true;
         outbox.stalled = !self.socket.try_send(bytes)?;
@@ -266,13 +261,6 @@ impl Connection {
             if frames.is_empty() {
                 self.note_use();
             }
-            let kind = |it: &Frame| {
-                if let Frame::Message(it) = it { crank_node::trial::kind(it) } else { 0 }
-            };
-            crank_node::trial::count_packet(
-                false,
-                frames.iter().map(kind).fold(0, |all, it| all | it),
-            );
             for frame in &frames {
                 match frame {
                     Frame::Ping | Frame::Incarnations(_) => {}

@@ -101,10 +101,6 @@ impl Reading {
                 return Ok(input.len() - before);
             }
             sealed.reserve(READ_BYTES);
-            if crank_node::trial::get(crank_node::trial::PINGPONG) > 0 {
-                self.tcp.readable().await?;
-                socket2::SockRef::from(self.tcp.as_ref()).set_tcp_quickack(false)?;
-            }
             if self.tcp.read_buf(sealed).await? == 0 {
                 return Ok(0);
             }

@@ -265,7 +265,6 @@ impl Replica {
             _ if lead.transfer.is_under_way() || lead.streams.carriers().are_at_work() => {
                 lead.quorum.recall()
             }
-            _ if crate::trial::get(crate::trial::NO_STANDBY) > 0 => lead.quorum.recall(),
             Release::Late => lead.quorum.recall(),
             Release::InTime if can_spare => lead.quorum.stand_by(),
             Release::InTime | Release::Pending => {}
@@ -565,11 +564,7 @@ impl Replica {
                 revocation: cx.revocations.demanded(cx.now.steady),
                 roll_call,
             };
-            let passer = self.passed.iter().find(|it| it.1 == peer).map(|it| it.0);
             match is_urgent {
-                false if let Some(passer) = passer => {
-                    self.say_through(cx, (passer, peer), Speech::ReleaseNotice(Box::new(notice)))
-                }
                 true => self.say(cx, peer, Speech::ReleaseNotice(Box::new(notice))),
                 false => self.say_in_time(cx, peer, Speech::ReleaseNotice(Box::new(notice))),
             }

@@ -105,8 +105,7 @@ impl HashQuorum {
         if self.followers.values().any(|follower| follower.is_standby) {
             return;
         }
-        let spares = self.members.voters.len().saturating_sub(1) / 4
-            * usize::from(crate::trial::get(crate::trial::NO_SPARE) == 0);
+        let spares = self.members.voters.len().saturating_sub(1) / 4;
         let furthest = self.followers.values().map(|it| it.voted_through.0).max().unwrap_or(0);
         let mut ranked = Vec::from_iter(self.members.all().filter(|&node| node != self.me));
         ranked.sort_by_key(|node| {
