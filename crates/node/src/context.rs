@@ -95,11 +95,13 @@ impl Context {
 
     pub fn send_by(&mut self, way: Way, to: NodeId, kernel: KernelId, body: Body) {
         let (first_hop, detour) = (way.first_hop(to), Detour::new(self.config.me, way, to));
-        let message = Message { kernel, body, detour };
-        match message.is_stream() && self.carriers.iter().any(|&(_, it)| it == first_hop) {
-            true => self.post_riding(first_hop, message),
-            false => self.post(first_hop, message),
-        }
+        self.post(first_hop, Message { kernel, body, detour });
+    }
+
+    /// The same by a way that begins with a carrier of this node, which the message reaches with the next batch.
+    pub fn send_riding(&mut self, way: Way, to: NodeId, kernel: KernelId, body: Body) {
+        let (first_hop, detour) = (way.first_hop(to), Detour::new(self.config.me, way, to));
+        self.post_paced(first_hop, self.longest_ride_wait(), Message { kernel, body, detour });
     }
 
     /// Names the followers that now carry for a kernel's leader.
@@ -116,9 +118,9 @@ impl Context {
             .then_some(carrier)
     }
 
-    /// Sends a message between a leader and its carrier, with the next batch or its acknowledgement.
-    pub fn post_riding(&mut self, to: NodeId, message: Message) {
-        self.post_paced(to, self.config.limits.beat * RIDE_BEATS, message);
+    /// How long a message between a leader and its carrier waits for the next batch or its acknowledgement.
+    pub fn longest_ride_wait(&self) -> Duration {
+        self.config.limits.beat * RIDE_BEATS
     }
 
     /// Answers a door, by the way that its latest try came. A leader gives its term and its time.
@@ -197,5 +199,18 @@ impl Context {
 
     pub fn since(&self, earlier: Instant) -> Duration {
         self.now.steady - earlier
+    }
+}
+
+#[cfg(test)]
+impl Context {
+    /// That of node 1, which is meant to lead three kernels, with the default settings.
+    pub fn for_tests() -> Self {
+        let me = NodeId(1);
+        let (build, timing, limits) = Default::default();
+        let (placement, shard) = (crate::Placement::spread(&[me], 3, 1), crate::Shard::whole());
+        let rules = crank_kernel::RULES;
+        let config = Config { me, boot: 1, build, placement, shard, rules, timing, limits };
+        Self::new(config, Now { steady: Instant::default(), wall: Time(0) })
     }
 }

@@ -209,6 +209,8 @@ pub(crate) struct ReleaseNotice {
     pub is_standby: bool,
     /// Its turn to stand for election, if those on standby are sent their entries late and would lose.
     pub turn: Option<u8>,
+    /// Should it carry for the leader: the least time between its packets, in microseconds.
+    pub carrier_gap_us: u16,
     /// The leader wants a report, even one with no news.
     pub roll_call: bool,
 }

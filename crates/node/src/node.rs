@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::date::Arrival;
 use crate::door::Door;
 use crate::message::Body;
-use crate::replica::Replica;
+use crate::replica::{Replica, is_bare_ack};
 use crate::replicas::Replicas;
 use crate::routes::{Ask, Leader};
 use crate::sizes::BATCH_BYTES_MAX;
@@ -20,7 +20,7 @@ use crate::timing::TIDY_INTERVAL;
 use crate::way::{Detour, Way};
 use crate::{
     Config, Effect, Event, Freshness, Instant, Message, NodeId, Now, Operation, ReplicaStatus,
-    Reply, SavedLog, Stop, Tally,
+    Reply, Run, SavedLog, Stop, Tally,
 };
 
 /// A crowded stream gets a packet every so many of the shortest beats.
@@ -194,6 +194,12 @@ impl Node {
         }
         self.cx.outbox.poll(now.steady, &mut self.cx.effects);
         effects.append(&mut self.cx.effects);
+    }
+
+    /// The runs that events have called for since the last poll. A driver may start them ahead of the next, which otherwise gives them.
+    pub fn take_runs(&mut self) -> impl Iterator<Item = Run> {
+        let runs = self.cx.effects.extract_if(.., |effect| matches!(effect, Effect::Run(_)));
+        runs.filter_map(|effect| if let Effect::Run(run) = effect { Some(run) } else { None })
     }
 
     /// When to poll if nothing happens before.
@@ -391,10 +397,13 @@ impl Node {
     /// Passes a message on as a carrier, in as few packets as its hurry allows.
     fn carry(&mut self, next: NodeId, message: Message) {
         let beat = self.cx.config.limits.beat;
-        let is_ours = |replica: &Replica| replica.peers().contains(&next);
-        match message.body {
-            Body::Stream { .. } if self.replicas.get(message.kernel).is_some_and(is_ours) => {
-                self.cx.post_riding(next, message)
+        let ours = self.replicas.get(message.kernel).filter(|it| it.peers().contains(&next));
+        match &message.body {
+            Body::Stream { packet, .. } if ours.is_some() && is_bare_ack(packet) => {
+                self.cx.post_paced(next, self.cx.longest_ride_wait(), message)
+            }
+            Body::Stream { .. } if let Some(replica) = ours => {
+                self.cx.post_paced(next, replica.carrier_gap(), message)
             }
             Body::Stream { carriage, .. } if carriage.may_wait => {
                 self.cx.post_paced(next, beat * STREAM_BEATS, message)

@@ -115,7 +115,8 @@ impl Shape {
                 queued_requests: chance.scale(2..=500) as usize,
                 batches_in_flight: chance.between(1..=12),
                 beat: std::time::Duration::from_micros(chance.between(0..=3000)),
-                direct_packets: 0,
+                // The few packets of a seed then need no carriers, one and all in turn, or always all.
+                direct_packets: if heartbeat.as_millis().is_multiple_of(3) { 30 } else { 0 },
                 batch_bytes: chance.scale(64..=65_535) as usize,
                 batch_fuel: chance.scale(100_000..=fuel_max),
                 checkpoint_bytes: chance.scale(512..=65_535),

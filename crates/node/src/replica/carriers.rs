@@ -1,16 +1,17 @@
 //! Followers that carry their leader's traffic with other kernels.
 //!
 //! Among dozens of kernels, nearly every message between two of them has a packet of its own, and then an
-//! acknowledgement. On a small machine those cost a leader more than its kernel does, while its followers have time to
-//! spare. So a leader with more packets than [its limit](crate::Limits::direct_packets) makes its followers *carriers*:
+//! acknowledgement. On a small machine those cost a leader more than its kernel does, and delay its batches, while its
+//! followers have time to spare. So a leader with more packets than [its limit](crate::Limits::direct_packets) sends and
+//! receives them through *carriers*. How many it needs follows from the packets:
 //!
-//! - What it has for other kernels rides to a carrier with the next batch, and the carrier sends it on.
-//! - Other leaders send to a carrier, and that rides to the leader with the carrier's next acknowledgement.
-//!
-//! A leader then exchanges one packet a batch with each follower, however many peers and messages it has.
+//! - **One,** as long as that can manage. The leader hands it all of a batch's packets at once, and is sent what has come
+//!   for it a few times between two batches. That costs the leader about three packets a batch, and a message little time.
+//! - **All,** beyond that. A packet for each would then be too many, so messages ride to a carrier with the next batch, and back
+//!   with the next acknowledgement. That costs the leader no packet, and a message a batch's time.
 //!
 //! A carrier is a [relay](crate::way), which keeps nothing and is trusted with nothing. It must be near, about as quick as
-//! the others, and not meant to lead a kernel itself. `journal/packets.md` has the other designs.
+//! the others, and not meant to lead a kernel itself. `journal/rides-and-bytes.md` has the other designs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,8 +22,17 @@ use crate::context::Context;
 use crate::speed::Speed;
 use crate::{Instant, NodeId};
 
-/// Carrying ends once the packets have been under half of the limit for so many heartbeats.
-const TICKS_TO_STOP: u32 = 10;
+/// One carrier can manage this many times the leader's limit, since it has no clients.
+const ONE_CARRIER_FACTOR: u64 = 3;
+
+/// With more packets than this many times the limit, even all carriers have too many, and streams get a beat.
+const CROWDED_FACTOR: u64 = 6;
+
+/// A leader goes back to fewer carriers once, for so many heartbeats, those could have managed a third more packets.
+const TICKS_TO_EASE: u32 = 10;
+
+/// A lone carrier sends its leader at most so many packets between two batches, or in two of the shortest beats.
+const PACKETS_A_BATCH: u32 = 4;
 
 /// A follower whose quickest round trip takes longer is in another data centre.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(6);
@@ -38,18 +48,32 @@ const DELAY_MARGIN: Duration = Duration::from_millis(1);
 /// Under load, batches are slow and so is every answer.
 const SILENT_BATCHES: u32 = 12;
 
-/// With more packets than this many times the limit, even the carriers have too many, and streams get a beat.
-const CROWDED_FACTOR: u64 = 6;
-
 /// A leader's choice of carriers.
+///
+/// Invariant: `lone` is an able follower, if there is any.
 pub struct Carriers {
     kernel: KernelId,
     followers: BTreeMap<NodeId, Follower>,
-    /// Since the last heartbeat: the packets to and from nodes outside the group.
+    /// Since the last heartbeat: the packets to and from nodes outside the group, and the batches.
     packets: u64,
-    is_on: bool,
+    batches: u32,
+    need: Need,
+    /// For how many heartbeats fewer carriers would have done, and the most that any of those needed.
+    eased: (u32, Need),
+    /// The one that carries while one is needed.
+    lone: Option<NodeId>,
+    /// The time between the last heartbeat's batches.
+    batch_gap: Duration,
     is_crowded: bool,
-    quiet_ticks: u32,
+}
+
+/// How many carriers some traffic needs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    #[default]
+    None,
+    One,
+    All,
 }
 
 struct Follower {
@@ -59,6 +83,7 @@ struct Follower {
     round_trip: Duration,
     /// How old that reading is when the next comes, on average over time.
     delay: Duration,
+    speed: Option<Speed>,
     /// When the first batch was released since it was heard, and how many have been.
     unanswered: Option<(Instant, u32)>,
     is_able: bool,
@@ -66,33 +91,49 @@ struct Follower {
 
 impl Carriers {
     pub fn new(kernel: KernelId) -> Self {
-        let (followers, packets, is_on, is_crowded, quiet_ticks) = Default::default();
-        Self { kernel, followers, packets, is_on, is_crowded, quiet_ticks }
+        let (followers, packets, batches, need, eased, lone, batch_gap, is_crowded) =
+            Default::default();
+        Self { kernel, followers, packets, batches, need, eased, lone, batch_gap, is_crowded }
     }
 
-    /// The carrier for a peer. Both ends choose by the same sum, so each carrier has few connections in use.
+    /// The carrier for a peer. Among several, both ends choose by the same sum, so each has few connections in use.
     pub fn to(&self, peer: KernelId) -> Option<NodeId> {
+        if self.need != Need::All {
+            return self.lone.filter(|_| self.need == Need::One);
+        }
         let (sum, count) = (self.kernel.0 as usize + peer.0 as usize, self.followers.len());
         let (&usual, follower) = self.followers.iter().nth(sum.checked_rem(count)?)?;
         match follower.is_able {
-            true => self.is_on.then_some(usual),
-            false => self.chosen().nth((sum / count).checked_rem(self.chosen().count())?),
+            true => Some(usual),
+            false => self.able().nth((sum / count).checked_rem(self.able().count())?),
         }
     }
 
     pub fn are_at_work(&self) -> bool {
-        self.chosen().next().is_some()
+        self.need > Need::None && self.lone.is_some()
+    }
+
+    /// Whether messages wait for the next batch to take them to their carriers.
+    pub fn wait_for_rides(&self) -> bool {
+        self.need == Need::All
     }
 
     pub fn are_crowded(&self) -> bool {
         self.is_crowded
     }
 
-    /// Counts a packet to or from a node outside the group. Carrying begins as soon as there are too many.
+    /// The time after one of its packets in which a carrier is to begin no other, only to hand over what it has been sent.
+    pub fn packet_gap(&self, cx: &Context) -> Duration {
+        let gap = self.batch_gap.max(cx.config.limits.beat * 2) / PACKETS_A_BATCH;
+        if self.wait_for_rides() { cx.longest_ride_wait() } else { gap.min(cx.longest_ride_wait()) }
+    }
+
+    /// Counts a packet to or from a node outside the group. More carriers begin as soon as there are too many.
     pub fn count_packet(&mut self, cx: &mut Context) {
         self.packets += 1;
-        if !self.is_on && self.packets > limit(cx) {
-            self.is_on = true;
+        let need = Need::of(self.packets, limit(cx));
+        if need > self.need {
+            self.need = need;
             self.announce(cx);
         }
     }
@@ -104,6 +145,7 @@ impl Carriers {
             heard: now,
             round_trip: Duration::MAX,
             delay: Duration::ZERO,
+            speed: None,
             unanswered: None,
             is_able: false,
         });
@@ -117,12 +159,13 @@ impl Carriers {
     /// A batch was released. Returns a carrier that has fallen silent, if there is one.
     pub fn count_batch(&mut self, cx: &Context) -> Option<NodeId> {
         let mut silent = None;
+        self.batches += 1;
         for (&node, follower) in &mut self.followers {
             let (since, batches) = follower.unanswered.get_or_insert((cx.now.steady, 0));
             *batches = batches.saturating_add(1);
             let is_silence =
                 *batches >= SILENT_BATCHES && cx.since(*since) > cx.config.timing.carrier_silence();
-            if self.is_on && follower.is_able && is_silence {
+            if self.need > Need::None && follower.is_able && is_silence {
                 silent = Some(node);
             }
         }
@@ -132,16 +175,18 @@ impl Carriers {
     /// Called once a heartbeat, with the followers that are here to stay.
     pub fn tick(&mut self, cx: &mut Context, followers: &[(NodeId, Option<Speed>)]) {
         let (packets, limit) = (std::mem::take(&mut self.packets), limit(cx));
-        self.quiet_ticks = if packets < limit / 2 { self.quiet_ticks + 1 } else { 0 };
-        self.is_on &= self.quiet_ticks < TICKS_TO_STOP;
-        self.quiet_ticks %= TICKS_TO_STOP;
+        self.ease(Need::of(packets + packets / 3, limit));
         self.is_crowded = packets > limit.saturating_mul(CROWDED_FACTOR);
+        self.batch_gap = cx.config.timing.heartbeat / std::mem::take(&mut self.batches).max(1);
 
-        self.followers.retain(|node, _| followers.iter().any(|it| it.0 == *node));
+        self.followers.retain(|node, follower| {
+            let staying = followers.iter().find(|it| it.0 == *node);
+            staying.inspect(|(_, speed)| follower.speed = *speed).is_some()
+        });
         let robbed = if self.is_crowded { Vec::new() } else { most_robbed(followers) };
         let least = self.followers.values().map(|it| it.delay).min().unwrap_or_default();
         for (&node, follower) in &mut self.followers {
-            // One that carries may be slower than one that is to begin, or the carriers would change all the time.
+            // One that is able may be slower than one that is to begin, or the carriers would change all the time.
             let slack = (least / 4 + DELAY_MARGIN) * if follower.is_able { 2 } else { 1 };
             let is_quick = follower.delay <= least + slack && follower.round_trip <= ROUND_TRIP_MAX;
             let is_there = cx.since(follower.heard) < cx.config.timing.live_for()
@@ -164,12 +209,49 @@ impl Carriers {
         }
     }
 
-    fn chosen(&self) -> impl Iterator<Item = NodeId> {
-        self.followers.iter().filter(|(_, it)| self.is_on && it.is_able).map(|(&node, _)| node)
+    /// A heartbeat has passed in which so many carriers would have been plenty.
+    fn ease(&mut self, plenty: Need) {
+        let (ticks, most) = (self.eased.0 + 1, self.eased.1.max(plenty));
+        self.eased = Default::default();
+        if ticks == TICKS_TO_EASE {
+            self.need = self.need.min(most);
+        } else if most < self.need {
+            self.eased = (ticks, most);
+        }
     }
 
-    fn announce(&self, cx: &mut Context) {
-        cx.set_carriers(self.kernel, self.chosen());
+    fn able(&self) -> impl Iterator<Item = NodeId> {
+        self.followers.iter().filter(|(_, it)| it.is_able).map(|(&node, _)| node)
+    }
+
+    /// No majority hides a carrier's stall, so the lone one is the follower whose host takes least of its time. It stays until
+    /// another's takes far less.
+    fn choose_lone(&self) -> Option<NodeId> {
+        let speed = |node: &NodeId| self.followers[node].speed;
+        let rank = |node: &_| (speed(node).map(Speed::stolen_ppm), self.followers[node].delay);
+        let best = self.able().min_by_key(|node| (speed(node).is_none(), rank(node)))?;
+        let is_far_worse = |node: &_| {
+            speed(node)
+                .zip(speed(&best))
+                .is_some_and(|(it, best)| it.is_robbed_much_more_than(best))
+        };
+        self.able().find(|node| self.lone == Some(*node) && !is_far_worse(node)).or(Some(best))
+    }
+
+    /// The steps of combined reads are few and come all at once, so every able follower carries those.
+    fn announce(&mut self, cx: &mut Context) {
+        self.lone = self.choose_lone();
+        cx.set_carriers(self.kernel, self.able().filter(|_| self.need > Need::None));
+    }
+}
+
+impl Need {
+    fn of(packets: u64, limit: u64) -> Self {
+        match packets {
+            _ if packets <= limit => Self::None,
+            _ if packets <= limit.saturating_mul(ONE_CARRIER_FACTOR) => Self::One,
+            _ => Self::All,
+        }
     }
 }
 
@@ -186,4 +268,82 @@ fn most_robbed(followers: &[(NodeId, Option<Speed>)]) -> Vec<NodeId> {
 fn limit(cx: &Context) -> u64 {
     let each_way = u128::from(cx.config.limits.direct_packets);
     (2 * each_way * cx.config.timing.heartbeat.as_millis() / 1000) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::Usage;
+    use crate::speed::Speedometer;
+
+    /// A leader of four followers, with the default limit of 1,000 packets a second each way.
+    struct Leader {
+        cx: Context,
+        carriers: Carriers,
+        stolen_percent: [u32; 4],
+    }
+
+    impl Leader {
+        fn new(stolen_percent: [u32; 4]) -> Self {
+            Self { cx: Context::for_tests(), carriers: Carriers::new(KernelId(0)), stolen_percent }
+        }
+
+        /// Who carries after so many heartbeats with so many packets and batches a second.
+        fn after(&mut self, heartbeats: u32, packets: u32, batches: u32) -> Vec<u64> {
+            let Self { cx, carriers, .. } = self;
+            let speeds = self.stolen_percent.map(speed);
+            let followers = Vec::from_iter((2..).map(NodeId).zip(speeds));
+            for _ in 0..heartbeats {
+                cx.now.steady = cx.now.steady + cx.config.timing.heartbeat;
+                (0..2 * packets / 10).for_each(|_| carriers.count_packet(cx));
+                (0..batches / 10).for_each(|_| _ = carriers.count_batch(cx));
+                followers.iter().for_each(|it| carriers.hear(it.0, cx.now.steady, cx.now.steady));
+                carriers.tick(cx, &followers);
+            }
+            let all = (1..64).filter_map(|peer| Some(carriers.to(KernelId(peer))?.0));
+            Vec::from_iter(BTreeSet::from_iter(all))
+        }
+    }
+
+    fn speed(stolen_percent: u32) -> Option<Speed> {
+        let mut meter = Speedometer::default();
+        let stolen = Usage::WINDOW * stolen_percent / 100;
+        let usage = Usage { stolen, ..Usage::of_sync(Duration::from_millis(1)) };
+        (1..=5).for_each(|window| meter.note(usage, Instant(Usage::WINDOW * window)));
+        meter.read(Instant(Usage::WINDOW * 5))
+    }
+
+    #[test]
+    fn carriers_begin_at_once_and_end_after_a_second_with_room_to_spare() {
+        let mut leader = Leader::new([0; 4]);
+        let spells = [(5, 1_000), (1, 1_100), (1, 3_100), (30, 2_500), (9, 2_000), (1, 2_000)];
+        let count = |leader: &mut Leader, (ticks, packets)| leader.after(ticks, packets, 250).len();
+        assert_eq!(spells.map(|it| count(&mut leader, it)), [0, 1, 4, 4, 4, 1]);
+        assert_eq!([(30, 900), (10, 700)].map(|it| count(&mut leader, it)), [1, 0]);
+    }
+
+    #[test]
+    fn the_lone_carrier_is_the_least_robbed_and_stays_until_it_is_far_worse_or_lost() {
+        let mut leader = Leader::new([4, 3, 1, 2]);
+        assert_eq!(leader.after(2, 2_000, 250), [4]);
+        leader.stolen_percent = [1, 3, 5, 2];
+        assert_eq!(leader.after(2, 2_000, 250), [4]);
+        leader.stolen_percent = [1, 30, 20, 25];
+        assert_eq!(leader.after(2, 2_000, 250), [2]);
+        leader.carriers.lose(&mut leader.cx, NodeId(2));
+        assert_eq!(leader.carriers.to(KernelId(1)), Some(NodeId(4)));
+    }
+
+    #[test]
+    fn a_carrier_sends_fewer_packets_as_batches_grow_and_only_rides_once_all_carry() {
+        let mut leader = Leader::new([0; 4]);
+        let gaps =
+            [(2_000, 500), (2_000, 250), (2_000, 50), (4_000, 250)].map(|(packets, batches)| {
+                leader.after(2, packets, batches);
+                leader.carriers.packet_gap(&leader.cx).as_millis()
+            });
+        assert_eq!(gaps, [1, 1, 5, 10]);
+    }
 }

@@ -30,6 +30,7 @@ impl Replica {
         {
             following.is_called |= notice.roll_call;
             following.pace.set(notice.is_standby);
+            following.carrier_gap = Duration::from_micros(notice.carrier_gap_us.into());
             self.timer.set_turn(notice.turn);
             self.round_trips.follow(Duration::from_millis(notice.round_trip_ms.into()));
             self.archived = notice.archived;
@@ -124,6 +125,11 @@ impl Replica {
             && self.stops_after.is_none()
             && !self.keeper.is_backed_up()
             && !self.is_behind()
+    }
+
+    /// For how long after a packet to its leader it keeps what it [carries](super::carriers) for that.
+    pub fn carrier_gap(&self) -> Duration {
+        self.role.following().map(|following| following.carrier_gap).unwrap_or_default()
     }
 
     /// Whether its kernel has much to run before it has run all that is committed.

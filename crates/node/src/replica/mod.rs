@@ -9,7 +9,7 @@
 //! `fences`, `streams`, `carriers`, `keeper`, `clock`, `latecomers`, `election_timer`, `attendance`,  `stopwatch`, `votes`. The [`Replica`] joins them, in one file for each of its
 //! roles: `serve` (towards doors), `group` (towards peers), `lead`, `follow`, `release`, `progress`, `transfer`, `upkeep`
 //! (towards its archive), `damage`, `late_proof`, `lone_reads`, `membership`, `restart`, `retirement` and `outbound`.
-//! Events only take notes; [`Replica::poll`] acts on them, in pipeline order.
+//! Events only take notes, but for keeping a leader's kernel busy; [`Replica::poll`] acts on them, in pipeline order.
 
 mod attendance;
 mod carriers;
@@ -72,6 +72,7 @@ use self::round_trips::RoundTrips;
 use self::serve::Register;
 
 use self::steps::Steps;
+pub use self::streams::is_bare_ack;
 use self::votes::Votes;
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -362,6 +363,9 @@ impl Replica {
                     self.gate.drop_old_outputs();
                 }
                 self.halt_if_contradicted(cx, before);
+                if self.has_own_batch_waiting() {
+                    self.lend_kernel(cx);
+                }
             }
             Err((loss, askers)) => {
                 match loss {
@@ -495,6 +499,13 @@ impl Replica {
     fn released(&self) -> (BatchIndex, Hash) {
         let batch = self.gate.released();
         self.gate.hash(batch).map(|hash| (batch, hash)).unwrap_or_default()
+    }
+
+    /// Whether it leads, and has cut a batch that it has yet to run. Its kernel then goes on at once, since the poll that answers
+    /// one large batch and cuts another takes a good part of a run. A follower's polls are short, and may replace its entries.
+    fn has_own_batch_waiting(&self) -> bool {
+        let ran = self.gate.ran();
+        self.role.lead().is_some_and(|lead| lead.first <= ran && ran < self.consensus.last().index)
     }
 
     fn lend_kernel(&mut self, cx: &mut Context) {

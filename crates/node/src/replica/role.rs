@@ -1,5 +1,7 @@
 //! What a replica knows only for as long as it leads, or only for as long as it does not.
 
+use std::time::Duration;
+
 use crank_kernel::BatchIndex;
 
 use super::leader::lead::Lead;
@@ -22,6 +24,8 @@ pub struct Following {
     /// The leader has called the roll, and has yet to be answered.
     pub is_called: bool,
     pub pace: Pace,
+    /// The least time between its packets to the leader, as far as they are for what it [carries](super::carriers).
+    pub carrier_gap: Duration,
 }
 
 impl Default for Role {

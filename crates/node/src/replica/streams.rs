@@ -437,8 +437,13 @@ impl Streams {
                 };
                 cx.tally.carried_packets += u64::from(way.is_carried());
                 let (term, receiver_term) = (self.term, receiver.term);
+                let rides = carriage.carrier == Some(way.first_hop(receiver.node))
+                    && (self.carriers.wait_for_rides() || is_bare_ack(&packet));
                 let body = Body::Stream { term, receiver_term, packet, carriage };
-                cx.send_by(way, receiver.node, peer, body);
+                match rides {
+                    true => cx.send_riding(way, receiver.node, peer, body),
+                    false => cx.send_by(way, receiver.node, peer, body),
+                }
                 if cx.routes.way(peer) != Way::Direct {
                     // Or nobody would notice that the direct way works again.
                     cx.routes.want(peer, cx.now.steady);
@@ -467,6 +472,11 @@ impl Stream {
     }
 }
 
+/// Whether a packet has no message and asks nothing, so that no request waits for it.
+pub fn is_bare_ack(packet: &Packet) -> bool {
+    packet.count == 0 && !packet.probe && !packet.resend
+}
+
 /// How long to wait for an ack after so many probes have gone unanswered.
 fn patience(cx: &Context, probes: u32) -> Duration {
     let timing = cx.config.timing;
@@ -475,10 +485,7 @@ fn patience(cx: &Context, probes: u32) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use crank_kernel::Time;
-
     use super::*;
-    use crate::{Config, Limits, Now, Placement, Shard, Timing};
 
     fn acking(from: u32, ack: u64) -> Packet {
         let (era, batch, messages) = Default::default();
@@ -499,25 +506,9 @@ mod tests {
         }
     }
 
-    fn context() -> Context {
-        let (me, timing, limits) = (NodeId(1), Timing::default(), Limits::default());
-        let placement = Placement::spread(&[me], 3, 1);
-        let config = Config {
-            me,
-            boot: 1,
-            build: Default::default(),
-            placement,
-            shard: Shard::whole(),
-            rules: crank_kernel::RULES,
-            timing,
-            limits,
-        };
-        Context::new(config, Now { steady: Instant::default(), wall: Time(0) })
-    }
-
     #[test]
     fn packets_are_put_in_order_for_a_moment_after_their_way_has_changed() {
-        let (cx, mut streams) = (&mut context(), Streams::new(KernelId(0), 2));
+        let (cx, mut streams) = (&mut Context::for_tests(), Streams::new(KernelId(0), 2));
         streams.take_over(cx, Vec::new(), (BatchIndex(9), 0));
         let mut taken = |cx: &mut Context, came: &[(u64, Way)]| {
             let mut firsts = Vec::new();
@@ -542,7 +533,7 @@ mod tests {
 
     #[test]
     fn a_new_leader_keeps_each_peers_last_packet_until_it_knows_what_was_sent() {
-        let cx = &mut context();
+        let cx = &mut Context::for_tests();
         let mut streams = Streams::new(KernelId(0), 2);
         for early in [acking(1, 4), acking(1, 5), acking(2, 6)] {
             assert_eq!(streams.admit(early), None);

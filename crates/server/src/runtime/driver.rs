@@ -121,6 +121,12 @@ impl Driver {
         while let Some(letter) = self.letters.pop_front() {
             self.open(now, letter);
         }
+        let mut runs = Vec::from_iter(self.node.take_runs());
+        if !runs.is_empty() {
+            self.runs_out += runs.len();
+            self.metrics.runs.add(runs.len() as u64);
+            hands.runs.submit(&mut runs);
+        }
         self.begin_errands(now, ERRANDS_PER_ROUND);
         self.node.poll(now, &mut self.effects);
         for effect in self.effects.drain(..) {

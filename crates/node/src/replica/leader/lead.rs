@@ -547,7 +547,9 @@ impl Replica {
             }
             let is_urgent = roll_call || follower.said.eager;
             let silence = cx.since(follower.heard.unwrap_or(lead.elected));
+            let carrier_gap = lead.streams.carriers().packet_gap(cx);
             let notice = ReleaseNotice {
+                carrier_gap_us: carrier_gap.as_micros().try_into().unwrap_or(u16::MAX),
                 round_trip_ms: self.round_trips.longest().as_millis() as u8,
                 is_unheard: silence > cx.config.timing.out_of_touch_after(),
                 checkpoint: lead.quorum.agreed_among(&follower.said.sealed),
