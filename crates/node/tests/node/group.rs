@@ -170,6 +170,15 @@ impl Group {
         self.disks.extend(earlier.disks.remove_entry(&node));
     }
 
+    /// Ends the run of the [slow](Self::slow) node, and says how many that has called for without a poll.
+    pub fn end_slow_run(&mut self) -> usize {
+        let Some((node, Effect::Run(run))) = self.waiting.pop() else { panic!("no run waits") };
+        let (now, shard) = (self.now(), self.nodes.get_mut(&node).unwrap());
+        shard.handle(now, Event::Ran(run.perform()));
+        self.waiting.extend(shard.take_runs().map(|run| (node, Effect::Run(run))));
+        self.waiting.len()
+    }
+
     pub fn has_done(&self, node: NodeId, step: Stop) -> bool {
         self.nodes[&node].has_done(step)
     }

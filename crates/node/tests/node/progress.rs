@@ -44,6 +44,23 @@ fn a_leader_whose_kernel_does_not_run_steps_down() {
 }
 
 #[test]
+fn only_a_leaders_kernel_gets_its_next_batch_ahead_of_the_poll() {
+    let runs_ahead = |slow| {
+        let mut group = Group::start();
+        group.slow = Some(slow);
+        for _ in 0..2 {
+            group.ask(NODES[0], command());
+            group.pass(std::time::Duration::from_millis(10));
+        }
+        let runs = group.end_slow_run();
+        group.slow = None;
+        group.wait_until("both are done", |group| group.replies.len() == 2);
+        runs
+    };
+    assert_eq!([NODES[0], NODES[1]].map(runs_ahead), [1, 0]);
+}
+
+#[test]
 fn only_the_map_changes_while_disks_are_short_of_room() {
     for is_control in [false, true] {
         let mut group = Group::start();

@@ -221,6 +221,43 @@ fn streams_go_through_followers_of_busy_leaders_and_outlast_them() {
     }
 }
 
+/// One trade after another is then too much for a leader, and little enough for one carrier.
+fn with_lone_carriers(app: &App) -> Stage {
+    let mut shape = Shape::new(6, 2, 3);
+    shape.limits.direct_packets = 50;
+    let mut stage = Stage::trading_in(app, shape);
+    stage.trade_for_a_second();
+    stage
+}
+
+#[test]
+fn trades_wait_for_no_ride_while_one_carrier_can_manage() {
+    let (app, mut shape) = (tidewater(), Shape::new(6, 2, 3));
+    shape.limits.direct_packets = 0;
+    let mut with_all = Stage::trading_in(&app, shape);
+    with_all.trade_for_a_second();
+    let [lone, all] = [with_lone_carriers(&app), with_all].map(|mut it| it.trade_for_a_second().1);
+    assert!(lone[0] > all[0] * 5 / 4, "{lone:?} packets in a second, against {all:?}");
+}
+
+/// Which of two followers carries is left to chance, so each fails in turn.
+#[test]
+fn streams_outlast_a_lone_carrier() {
+    let app = tidewater();
+    for (follower, is_killed) in [(2, true), (3, true), (5, false), (6, false)] {
+        let mut stage = with_lone_carriers(&app);
+        match is_killed {
+            true => stage.world.stop(NodeId(follower), Death::Killed),
+            false => stage.world.pause(NodeId(follower), false),
+        }
+        let (longest, _) = stage.trade_for_a_second();
+        assert!(longest < ms(if is_killed { 100 } else { 500 }), "{follower}: {longest:?}");
+        let (longest, carried) = stage.trade_for_a_second();
+        assert!(longest < ms(100) && carried.iter().all(|&it| it > 10), "{follower}: {carried:?}");
+        stage.world.audit();
+    }
+}
+
 #[test]
 fn a_leader_with_few_packets_sends_its_streams_itself() {
     let shape = Shape { is_contended: true, ..Shape::new(6, 2, 3) };
