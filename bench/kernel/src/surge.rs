@@ -21,6 +21,8 @@ use crate::callgrind;
 use crate::exchange::{Contract, Exchange, cpu_time};
 
 const ROUND_MS: u64 = 4;
+/// Trades that take more rounds than this are counted with those that take so many.
+const ROUNDS_MAX: u64 = 9;
 const RETRY_MS: u64 = 100;
 const LINE_MS: u64 = 200;
 /// A run fails if its trades have not ended so long after the last was sent.
@@ -69,6 +71,8 @@ enum Case {
     MovingPlain,
     /// A sixth of the contracts lie beside the first firm, but it never trades and none is hot. That is `moving` without its escrows.
     Crowded,
+    /// No firm is hot, and contracts lie beside their buyers.
+    Uniform,
 }
 
 /// Each is made under a contract of its own.
@@ -178,7 +182,9 @@ impl Surge {
         let due_ms = number as u64 * 1000 / self.rate / ROUND_MS * ROUND_MS;
         let first = HOT_FIRMS * self.turn(due_ms);
         let [buyer, seller] = [(); 2].map(|()| match random.random_range(0..6) {
-            _ if self.case == Case::Crowded => random.random_range(FIRMS / 2..FIRMS),
+            _ if matches!(self.case, Case::Crowded | Case::Uniform) => {
+                random.random_range(FIRMS / 2..FIRMS)
+            }
             0 => first,
             1 | 2 => first + random.random_range(1..HOT_FIRMS),
             _ => random.random_range(FIRMS / 2..FIRMS),
@@ -198,7 +204,7 @@ impl Surge {
 
     fn contract(self, number: usize, Trade { buyer, seller, symbol, .. }: Trade) -> Contract {
         let beside = match self.case {
-            Case::Moving => Some(buyer),
+            Case::Moving | Case::Uniform => Some(buyer),
             Case::MovingPlain => None,
             Case::Crowded => Some(if number.is_multiple_of(6) { 0 } else { buyer }),
             _ => [buyer, seller].into_iter().find(|firm| *firm >= HOT_FIRMS),
@@ -356,7 +362,13 @@ impl Run {
             "a trade: {batches:.2} batches, {packets:.2} packets, {frames:.2} frames, {deliveries:.2} deliveries; {:.1} us at the home",
             self.home_cpu.as_secs_f64() * 1e6 / count as f64,
         );
+        // A trade is answered in the round of its last batch. With fuel to spare, it has a batch in each.
+        let mut by_rounds = BTreeMap::<u64, usize>::new();
+        for wait_ms in self.waits_ms[count / 2..].iter().flatten() {
+            *by_rounds.entry((wait_ms / ROUND_MS).min(ROUNDS_MAX)).or_default() += 1;
+        }
         json!({
+            "last_half_by_rounds": by_rounds,
             "p99_ms": p99_ms(&self.waits_ms),
             "last_half_p99_ms": p99_ms(&self.waits_ms[count / 2..]),
             "refused": self.refused,
