@@ -1,5 +1,23 @@
-# A method with no mark drops the fuel of the method that it forwards to
+# A method with no mark dropped the fuel of the method that it forwarded to
 
-**Open.** An independent check of [the fix for forwards](../forwards-with-no-mark.md) found it. After a rebuild, an `#[atomic(fuel = 64)]` method behind such a forward has the usual fuel, and fails whole.
+Found by an independent check of [the fix for forwards](../forwards-with-no-mark.md).
 
-The two are now one transaction, whose fuel is that of its first method. The fix stays, since the old bug kept a debit without its credit. The changelog has the step: give the first method the mark.
+## How it showed
+
+After a rebuild, an `#[atomic(fuel = 64)]` method behind such a forward had the usual fuel, and failed whole.
+
+## Cause
+
+The two had become one transaction, whose fuel was that of its first method.
+
+## Fix
+
+Such a forward raises the transaction's fuel to what its target asks for. That travels with the thread of control, so the kernels on the way back know it too, and a rerun has it from the same point on.
+
+## Test
+
+`kernel/forwards::it_has_the_fuel_that_its_callee_asks_for`
+
+## Cost
+
+None.

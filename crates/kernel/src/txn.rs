@@ -78,6 +78,8 @@ pub(crate) struct Transactions {
 struct Index {
     bytes: u64,
     behind_messages: BTreeSet<(Lane, Age)>,
+    /// The roots that have [a link](Record::link), by the lanes that they block.
+    blockers: BTreeMap<Lane, TxnId>,
     /// Each is listed under one of the kernels that it waits for.
     for_flushes: BTreeSet<(KernelId, BatchIndex, TxnId)>,
     for_rights: BTreeMap<u64, TxnId>,
@@ -235,6 +237,11 @@ impl Transactions {
         self.index.behind_messages.iter().copied()
     }
 
+    /// The root that blocks a lane, if that waits for other messages.
+    pub fn waiting_blocker_of(&self, lane: Lane) -> Option<&Record> {
+        self.get(*self.index.blockers.get(&lane)?)
+    }
+
     /// Takes in a kernel's `Flushed`, and gives those that wait for no other now.
     pub fn take_flush(&mut self, kernel: KernelId, batch: BatchIndex) -> Vec<TxnId> {
         self.flushes.note_answer(kernel, batch);
@@ -384,6 +391,7 @@ impl Index {
         if let (Some(_), Placing::MovedFrom(first)) = (&record.root, record.terms.placing) {
             self.adopted.insert(first, txn);
         }
+        record.link().inspect(|link| _ = self.blockers.insert(link.blocked, txn));
         self.callees.extend(record.caller().map(|handle| (handle, txn)));
     }
 
@@ -420,6 +428,7 @@ impl Index {
         if let (Some(_), Placing::MovedFrom(first)) = (&record.root, record.terms.placing) {
             self.adopted.remove(&first);
         }
+        record.link().inspect(|link| _ = self.blockers.remove(&link.blocked));
         record.caller().inspect(|handle| _ = self.callees.remove(handle));
     }
 }

@@ -26,7 +26,7 @@ const ROUNDS: [(usize, usize); 6] = [
 ];
 
 /// The kernel's words for a message that fails since its own could follow no others. They stand for its notes.
-pub(crate) const IN_CIRCLE: &str = "may be waiting for this transaction to end";
+pub(crate) const IN_CIRCLE: &str = "are waiting for this transaction to end";
 
 /// Something that needs a place in the order.
 #[derive(Debug)]

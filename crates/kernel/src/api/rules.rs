@@ -87,6 +87,8 @@ pub(crate) const CALL_DEPTH_MAX: u8 = 64;
 pub(crate) const CALLERS_BYTES_MAX: u64 = 512 << 20;
 /// A join's calls go out side by side only if they have no more than this together, and so have the replies from each kernel.
 pub(crate) const SIDE_BY_SIDE_BYTES_MAX: usize = 4 << 20;
+/// What each of them counts for besides its argument.
+pub(crate) const CALL_BYTES: usize = 256;
 /// What a transaction's calls to and from one kernel may have together, and all that it changes or keeps there.
 pub(crate) const TAPE_BYTES_MAX: u64 = 64 << 20;
 pub(crate) const PART_BYTES_MAX: u64 = 256 << 20;

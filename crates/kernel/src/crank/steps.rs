@@ -240,7 +240,7 @@ impl Crank<'_> {
     /// The time and the seed of the step under way.
     fn values_of_step(&self) -> (Time, u64) {
         let scope = &self.work.scope;
-        match scope.run.is_atomic {
+        match scope.run.is_atomic || scope.run.ends_at_workflow {
             true => (scope.record.terms.now, scope.record.terms.seed),
             false => {
                 let (time, seed) = self.values_of_run();

@@ -49,7 +49,7 @@ use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::guest::Halt;
-use crate::messages::message::{Body, Lane, Letter, Message, Sender};
+use crate::messages::message::{Lane, Letter, Message, Sender};
 use crate::messages::txn::{Setback, TxnMessage, side_vat};
 use crate::state::State;
 use crate::txn::scope::Interrupt;
@@ -65,7 +65,7 @@ impl State {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> Message {
         scratch.clear();
-        Letter { source, body: Body::Txn(account, &[]) }.write(scratch);
+        Letter::begin_txn(scratch, source, account);
         write(scratch);
         Letter::add_time(scratch, self.txns.tick(self.head.time));
         let lane = Lane { to, from: Sender::Vat(from) };

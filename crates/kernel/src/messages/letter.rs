@@ -4,9 +4,12 @@
 //! letter = kind (1), source: kernel (4), batch (8), position (4); then by its kind
 //! start  = lineage (8), written for (8), account (12), mark (4), flags (1); [trail]; [premise]; manner; caller; envelope; undos
 //! return = task (8), call (4), stamp (4), account (12), flags (1); result; undos
-//! txn    = account (12); a [transaction's message](crate::messages::txn::wire)
 //! other  = any body, as postcard
+//!
+//! txn    = kind (1), account (12), the length of the source (1), that as three numbers; a [transaction's message](crate::messages::txn::wire)
 //! ```
+//!
+//! The last is mostly sent to other kernels, so its head is short. In format 7 it began like the others, and the account came next.
 //!
 //! If the first bit of the kind is set, the letter ends with the logical time at which it was sent (8).
 //!
@@ -34,7 +37,8 @@ use crate::{Attempt, BatchIndex, DeliveryId, Fault, KernelId, Source, Time};
 const START: u8 = 0;
 const RETURN: u8 = 1;
 const OTHER: u8 = 2;
-const TXN: u8 = 3;
+const TXN_OF_FORMAT_7: u8 = 3;
+const TXN: u8 = 4;
 const HAS_TIME: u8 = 0x80;
 /// In a start's kind: its manner is a request. That has its attempt (12), digest (16), fingerprint (8), time of making (8), owner (8) and arrival (8).
 const IS_REQUEST: u8 = 0x40;
@@ -65,6 +69,47 @@ struct Head {
 
 impl Head {
     #[inline(always)]
+    fn of(kind: u8, source: Source) -> Self {
+        let (kernel, batch, position) = match source {
+            Source::Request(Attempt { batch, position }) => (NO_KERNEL, batch, position),
+            Source::Delivery(DeliveryId { kernel, batch, position }) => (
+                kernel.0,
+                batch,
+                u32::try_from(position).expect("no batch has four billion cranks"),
+            ),
+        };
+        Self { kind, kernel, batch, position }
+    }
+
+    #[inline(always)]
+    fn read(rest: &mut Reader<'_>) -> Option<Self> {
+        let [kind] = rest.fixed()?;
+        if kind & !HAS_TIME == TXN {
+            rest.skip(12, 0)?;
+            let (kernel, batch, position) = decode(rest.bytes().ok()?)?;
+            return Some(Self { kind, kernel, batch, position });
+        }
+        let head = rest.fixed::<16>()?;
+        let head = &mut Reader(&head);
+        let kernel = u32::from_le_bytes(head.fixed()?);
+        let batch = BatchIndex(u64::from_le_bytes(head.fixed()?));
+        Some(Self { kind, kernel, batch, position: u32::from_le_bytes(head.fixed()?) })
+    }
+
+    #[inline(always)]
+    fn source(&self) -> Source {
+        let Self { batch, position, .. } = *self;
+        match self.kernel {
+            NO_KERNEL => Source::Request(Attempt { batch, position }),
+            kernel => Source::Delivery(DeliveryId {
+                kernel: KernelId(kernel),
+                batch,
+                position: position.into(),
+            }),
+        }
+    }
+
+    #[inline(always)]
     fn write(self, pen: Pen<'_>) -> Pen<'_> {
         put!(pen, 17: [self.kind], self.kernel.to_le_bytes(), self.batch.0.to_le_bytes(), self.position.to_le_bytes())
     }
@@ -85,11 +130,41 @@ impl<'a> Letter<'a> {
         letter.first().is_some_and(|kind| kind & !(HAS_TIME | IS_REQUEST) == START)
     }
 
-    /// The message in a letter between the parts of a transaction.
+    /// Whether it goes between the parts of a transaction.
+    #[inline(always)]
+    pub fn is_txn(letter: &[u8]) -> bool {
+        letter.first().is_some_and(|kind| matches!(kind & !HAS_TIME, TXN | TXN_OF_FORMAT_7))
+    }
+
+    /// The message in such a letter.
     #[inline]
     pub fn txn_message(letter: &'a [u8]) -> Option<&'a [u8]> {
-        letter.first().filter(|kind| *kind & !HAS_TIME == TXN)?;
-        without_time(letter)?.get(17 + 12..)
+        Self::txn_body(letter).map(|(_, message)| message)
+    }
+
+    /// The same with its account.
+    #[inline(always)]
+    pub fn txn_body(letter: &'a [u8]) -> Option<(Account, &'a [u8])> {
+        let rest = &mut Reader(without_time(letter)?);
+        match rest.fixed::<1>()?[0] & !HAS_TIME {
+            TXN => {
+                let account = read_account(rest)?;
+                rest.bytes().ok().map(|_| (account, rest.0))
+            }
+            TXN_OF_FORMAT_7 => rest.skip(16, 0).and_then(|()| Some((read_account(rest)?, rest.0))),
+            _ => None,
+        }
+    }
+
+    /// Writes what comes before a transaction's message.
+    #[inline]
+    pub fn begin_txn(bytes: &mut Vec<u8>, source: Source, account: Account) {
+        let (Head { kernel, batch, position, .. }, start) = (Head::of(TXN, source), bytes.len());
+        write_within(bytes, 14 + 3 * NUMBER_BYTES_MAX, |pen| {
+            let pen = put!(pen, 14: [TXN], account_bytes(account), [0]);
+            pen.number(kernel.into()).number(batch.0).number(position.into())
+        });
+        bytes[start + 13] = (bytes.len() - start - 14) as u8;
     }
 
     /// Adds the time of its sending to a letter that has just been written.
@@ -109,6 +184,12 @@ impl<'a> Letter<'a> {
     /// The same letter, as sent by another crank.
     pub fn with_source(letter: &Stored, crank: DeliveryId) -> Result<Stored, Fault> {
         let (letter, mut bytes) = (letter.read()?, Vec::new());
+        if let Some((account, message)) = Letter::txn_body(letter) {
+            Self::begin_txn(&mut bytes, Source::Delivery(crank), account);
+            bytes.extend_from_slice(message);
+            Self::add_time(&mut bytes, Self::time_of(letter));
+            return Ok(Stored::new(bytes));
+        }
         let (&[kind, ..], rest) = letter.split_first_chunk::<17>().ok_or_else(not_a_letter)?;
         let (kernel, batch, position) = (crank.kernel.0, crank.batch, crank.position as u32);
         write_within(&mut bytes, FIXED_BYTES_MAX + rest.len(), |pen| {
@@ -119,15 +200,7 @@ impl<'a> Letter<'a> {
 
     #[inline(always)]
     pub fn write(&self, bytes: &mut Vec<u8>) {
-        let (kernel, batch, position) = match self.source {
-            Source::Request(Attempt { batch, position }) => (NO_KERNEL, batch, position),
-            Source::Delivery(DeliveryId { kernel, batch, position }) => (
-                kernel.0,
-                batch,
-                u32::try_from(position).expect("no batch has four billion cranks"),
-            ),
-        };
-        let head = |kind| Head { kind, kernel, batch, position };
+        let head = |kind| Head::of(kind, self.source);
         match &self.body {
             Body::Start(start) => write_start(head(START), start, bytes),
             Body::Reply(
@@ -141,9 +214,8 @@ impl<'a> Letter<'a> {
                 })
             }
             Body::Txn(account, message) => {
-                write_within(bytes, FIXED_BYTES_MAX + message.len(), |pen| {
-                    head(TXN).write(pen).raw(&account_bytes(*account)).raw(message)
-                })
+                Self::begin_txn(bytes, self.source, *account);
+                bytes.extend_from_slice(message);
             }
             other => {
                 write_within(bytes, FIXED_BYTES_MAX, |pen| head(OTHER).write(pen));
@@ -155,21 +227,10 @@ impl<'a> Letter<'a> {
     /// Reads a letter that fills the bytes exactly, and trusts none of them.
     #[inline]
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
-        let (head, rest) = without_time(bytes)?.split_first_chunk::<17>()?;
-        let (mut head, mut rest) = (Reader(head), Reader(rest));
-        let [kind] = head.fixed()?;
-        let kernel = u32::from_le_bytes(head.fixed()?);
-        let batch = BatchIndex(u64::from_le_bytes(head.fixed()?));
-        let position = u32::from_le_bytes(head.fixed()?);
-        let source = match kernel {
-            NO_KERNEL => Source::Request(Attempt { batch, position }),
-            _ => Source::Delivery(DeliveryId {
-                kernel: KernelId(kernel),
-                batch,
-                position: position.into(),
-            }),
-        };
-        let body = match kind & !HAS_TIME {
+        let mut rest = Reader(without_time(bytes)?);
+        let head = Head::read(&mut rest)?;
+        let source = head.source();
+        let body = match head.kind & !HAS_TIME {
             START | IS_REQUEST => {
                 return Some(Self { source, body: Body::Start(Start::read(bytes)?) });
             }
@@ -180,7 +241,10 @@ impl<'a> Letter<'a> {
                 rest.0.is_empty().then_some(())?;
                 Body::Reply(waiter, Verdict::Returned { result, handover, account })
             }
-            TXN => Body::Txn(read_account(&mut rest)?, rest.0),
+            TXN | TXN_OF_FORMAT_7 => {
+                let (account, message) = Self::txn_body(bytes)?;
+                Body::Txn(account, message)
+            }
             OTHER => return Some(Self { source, body: read_other(rest.0)? }),
             _ => return None,
         };

@@ -149,6 +149,8 @@ pub(crate) struct Thread {
     pub locked_at: Time,
     /// How many earlier attempts have let go of a kernel that was silent.
     pub silences: u8,
+    /// The most that a method has asked for which one with no mark has forwarded to. It counts if it is more than the terms give.
+    pub fuel_factor: u8,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -165,6 +167,7 @@ impl Thread {
     pub fn merge(&mut self, other: Self, fuel_before: u64) {
         self.path.branches |= other.path.branches;
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
+        self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
         self.is_at_branch |= other.is_at_branch;
         self.time_readers = self.time_readers.max(other.time_readers);
@@ -296,6 +299,21 @@ pub(crate) enum Barrier {
     Rights(VatId, u64),
 }
 
+/// Looks for [a circle](crate::crank::txn::circles) among the roots that block lanes and wait for others.
+///
+/// It may begin outside the circle. So it moves its mark along whenever its steps have doubled, as in Brent's algorithm.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Search {
+    /// The last root that it has passed waits for the messages in this lane that were sent before that time.
+    pub lane: Lane,
+    pub until: LogicalTime,
+    /// It has come round if it meets this one again.
+    pub mark: AttemptId,
+    /// Of those from the mark on, with the time of its message.
+    pub oldest: (LogicalTime, AttemptId),
+    pub steps: u32,
+}
+
 /// Why an attempt cannot go on.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Setback {
@@ -380,6 +398,8 @@ pub(crate) enum TxnMessage<'a> {
     Watch(TxnId, Barrier),
     /// To a party: the deadline of these places has come, which is the second time.
     EndWait(TxnId, Time, Need, Time),
+    /// To the kernel of a lane: see what the root that blocks it waits for.
+    Search(Box<Search>),
 
     // These have [layouts of their own](wire). They must stay last, or serde would number the others in two ways.
     #[serde(skip)]
@@ -435,6 +455,7 @@ impl fmt::Display for TxnMessage<'_> {
                 write!(out, "wait no longer at {}", need.party)
             }
             Self::Watch(..) => out.write_str("say when the way is clear"),
+            Self::Search(_) => out.write_str("look for a circle of waits"),
             Self::Check(_) => out.write_str("check for silence and deadlines"),
         }
     }

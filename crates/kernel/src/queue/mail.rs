@@ -185,7 +185,7 @@ impl Mail {
                 self.unsettled.add(sender, sent);
                 // Each message between a transaction's parts is awaited, so those cannot run away. To park a vat for
                 // one would end the attempts of its other roots, which may be older.
-                let is_awaited = || Letter::txn_message(message.letter.unchecked()).is_some();
+                let is_awaited = || Letter::is_txn(message.letter.unchecked());
                 if sent < self.quotas.runaway_backlog || !is_awaited() {
                     self.sent_up_to = self.sent_up_to.max((sent, sender));
                 }

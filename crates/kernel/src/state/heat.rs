@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::actors::ActorName;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Body, Letter, Message};
+use crate::messages::txn::wire::first_callee;
 use crate::messages::txn::{TxnMessage, side_vat};
 use crate::{NAME_BYTES_MAX, Time};
 
@@ -57,12 +58,14 @@ pub(crate) struct Share {
 /// The vat that a message's work is for, and its actor if it names one. A transaction's own messages go to a side vat.
 fn receiver(message: &Message) -> (VatId, Option<Address<'_>>) {
     let vat = message.lane.to;
+    if let Some(bytes) = Letter::txn_message(message.letter.unchecked())
+        && TxnMessage::root_in(bytes).is_some()
+    {
+        return (side_vat(vat), first_callee(bytes));
+    }
     match message.open().map(|letter| letter.body) {
         Ok(Body::Start(start)) => (vat, Some(start.envelope.to)),
         Ok(Body::Txn(_, bytes)) => match TxnMessage::read(bytes) {
-            Some(TxnMessage::Calls(calls)) => {
-                (side_vat(vat), calls.calls.first().map(|call| call.envelope.to))
-            }
             Some(TxnMessage::Probe(..)) => (vat, None),
             _ => (side_vat(vat), None),
         },

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::admission::backpressure::{Queue, Report};
 use crate::admission::limits::{Culprits, Limits};
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{append, take};
-use crate::messages::message::{Lane, Message};
+use crate::collections::encoding::{NUMBER_BYTES_MAX, Reader, append, write_within};
+use crate::messages::message::{Lane, Letter, Message, Sender};
+use crate::messages::txn::{TxnMessage, side_vat};
 use crate::{BatchIndex, Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
 
 /// One numbered item of a stream.
@@ -40,7 +41,56 @@ pub(crate) enum Frame {
     LaneIsEmpty(Lane, BatchIndex),
 }
 
+/// In the first byte of a frame with a short layout. Any other begins with its variant's number.
+const IS_SHORT: u8 = 0x40;
+const IS_PROMPT: u8 = 1;
+/// Which end of its lane is the side vat of its transaction's root, and so is left out.
+const IS_FROM_ROOT: u8 = 2;
+/// The other end stands for a kernel, and is a short number.
+const IS_FOR_KERNEL: u8 = 4;
+
 impl Frame {
+    /// Most frames are a transaction's usual messages to or from its root. Those are a byte of flags, the lane's other end, and the letter.
+    /// All others are postcard.
+    #[inline]
+    fn write(&self, bytes: &mut Vec<u8>) {
+        let Some((Message { letter, .. }, is_from_root, other)) = self.message().and_then(ends_of)
+        else {
+            return append(bytes, self);
+        };
+        let kernel = u32::try_from(side_vat(other).0).ok();
+        let flags = IS_SHORT
+            | (IS_PROMPT * u8::from(matches!(self, Self::Prompt(_))))
+            | (IS_FROM_ROOT * u8::from(is_from_root))
+            | (IS_FOR_KERNEL * u8::from(kernel.is_some()));
+        write_within(bytes, 1 + 2 * NUMBER_BYTES_MAX + letter.len(), |pen| {
+            let pen = match kernel {
+                Some(kernel) => pen.byte(flags).number(kernel.into()),
+                None => pen.byte(flags).raw(&other.0.to_le_bytes()),
+            };
+            pen.bytes(letter.unchecked())
+        });
+    }
+
+    /// Reads the next one, and trusts none of its bytes.
+    #[inline]
+    pub fn read(rest: &mut Reader<'_>) -> Option<Self> {
+        if rest.0.first()? & IS_SHORT == 0 {
+            return rest.value();
+        }
+        let [flags] = rest.fixed()?;
+        let other = match flags & IS_FOR_KERNEL {
+            0 => VatId(u64::from_le_bytes(rest.fixed()?)),
+            _ => side_vat(VatId(rest.value()?)),
+        };
+        let letter = rest.bytes().ok()?;
+        let root = root_in(letter)?;
+        let (from, to) = if flags & IS_FROM_ROOT == 0 { (other, root) } else { (root, other) };
+        let lane = Lane { to, from: Sender::Vat(from) };
+        let message = Message { lane, letter: Stored::new(letter), is_urgent: false };
+        Some(if flags & IS_PROMPT == 0 { Self::Message(message) } else { Self::Prompt(message) })
+    }
+
     pub fn len(&self) -> u64 {
         match self {
             Self::Message(message) => message.letter.len() as u64,
@@ -50,6 +100,24 @@ impl Frame {
 
     pub fn message(&self) -> Option<&Message> {
         if let Self::Message(message) | Self::Prompt(message) = self { Some(message) } else { None }
+    }
+}
+
+/// The side vat of the root of the transaction whose letter this is.
+#[inline(always)]
+fn root_in(letter: &[u8]) -> Option<VatId> {
+    TxnMessage::root_in(Letter::txn_message(letter)?).map(side_vat)
+}
+
+/// For a message that can have the short layout: whether it is from its root, and its lane's other end.
+#[inline(always)]
+fn ends_of(message: &Message) -> Option<(&Message, bool, VatId)> {
+    let root = root_in(message.letter.unchecked()).filter(|_| !message.is_urgent)?;
+    let Lane { to, from: Sender::Vat(from) } = message.lane else { return None };
+    if from == root {
+        Some((message, true, to))
+    } else {
+        (to == root).then_some((message, false, from))
     }
 }
 
@@ -78,7 +146,7 @@ impl Parcel {
             if let Frame::Message(message) | Frame::Prompt(message) = frame {
                 message.letter.check()?;
             }
-            append(scratch, frame);
+            frame.write(scratch);
             (count, letter_bytes) = (count + 1, letter_bytes + frame.len());
         }
         let last = first + u64::from(count) - 1;
@@ -87,12 +155,9 @@ impl Parcel {
 
     /// Its frames with their numbers.
     pub fn open(&self) -> Result<impl Iterator<Item = (u64, Frame)>, Fault> {
-        let mut rest = &self.frames.read()?[..];
-        Ok((self.first()..=self.last).map(move |number| {
-            let frame;
-            (frame, rest) = take(rest).expect("its checksum is right");
-            (number, frame)
-        }))
+        let mut rest = Reader(self.frames.read()?);
+        let next = move |number| (number, Frame::read(&mut rest).expect("its checksum is right"));
+        Ok((self.first()..=self.last).map(next))
     }
 
     pub fn first(&self) -> u64 {
@@ -105,8 +170,9 @@ impl Packet {
     pub fn frames(&self) -> impl Iterator<Item = (u64, &[u8])> {
         let mut rest = postcard::take_from_bytes::<(u8, u64)>(&self.messages).unwrap_or_default().1;
         (self.first..).take(self.count as usize).map_while(move |number| {
-            let (_, after) = postcard::take_from_bytes::<Frame>(rest).ok()?;
-            Some((number, rest.split_off(..rest.len() - after.len())?))
+            let after = &mut Reader(rest);
+            Frame::read(after)?;
+            Some((number, rest.split_off(..rest.len() - after.0.len())?))
         })
     }
 }

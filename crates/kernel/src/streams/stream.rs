@@ -18,7 +18,7 @@ use crate::api::rules::FORMAT;
 use crate::api::slots::Slots;
 use crate::checkpoint::changes::{Changes, Register, Tracked};
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::{encode, take};
+use crate::collections::encoding::{Reader, encode};
 use crate::collections::prefetch::prefetch;
 use crate::messages::cancel::Cancel;
 use crate::messages::message::{Body, Letter, Manner, Message, Start, Waiter};
@@ -333,16 +333,16 @@ impl Streams {
         frames: &mut Frames,
         needs: &mut Needs,
     ) -> Option<()> {
-        let (header, mut rest) = take::<(u8, u64)>(&packet.messages)?;
+        let rest = &mut Reader(&packet.messages);
+        let header = rest.value::<(u8, u64)>()?;
         for number in 0..u64::from(packet.count) {
-            let frame;
-            (frame, rest) = take(rest)?;
+            let frame = Frame::read(rest)?;
             self.may_come_from(packet.from, &frame, needs).then_some(())?;
             if number >= repeated {
                 frames.push(frame);
             }
         }
-        (header == (FORMAT, self.slots.epoch) && rest.is_empty()).then_some(())
+        (header == (FORMAT, self.slots.epoch) && rest.0.is_empty()).then_some(())
     }
 
     fn may_come_from(&self, peer: KernelId, frame: &Frame, needs: &mut Needs) -> bool {

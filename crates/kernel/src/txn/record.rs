@@ -86,6 +86,20 @@ pub(crate) struct Root {
     /// When each of those ends, unless it has. One of format 7 lasts as long as its transaction.
     #[serde(deserialize_with = "format_7::added")]
     pub need_deadlines: Vec<(Need, Time)>,
+    /// If its last attempt has let go behind messages: their lane, and the time before which they were sent.
+    #[serde(deserialize_with = "format_7::added")]
+    pub behind: Option<Box<(Lane, LogicalTime)>>,
+}
+
+/// How a root makes one lane wait for another.
+#[derive(Clone, Copy)]
+pub(crate) struct Link {
+    /// The lane of its own message, and when that was sent.
+    pub blocked: Lane,
+    pub sent: LogicalTime,
+    /// It waits for the messages in this lane that were sent before that time.
+    pub awaited: Lane,
+    pub until: LogicalTime,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -213,6 +227,23 @@ impl Record {
         }
     }
 
+    /// Whether anybody could be waiting for it: for a lock, an amount or its lane.
+    pub fn holds_up_others(&self) -> bool {
+        self.holds_any() || self.root.as_ref().is_some_and(|root| root.blocks_lane)
+    }
+
+    /// It has one if it blocks a lane, and only other messages can end its wait.
+    #[inline]
+    pub fn link(&self) -> Option<Link> {
+        let root = self.root.as_ref().filter(|it| it.blocks_lane)?;
+        let (awaited, until) = match self.wait {
+            Wait::Messages(lane) => (lane, self.terms.began),
+            Wait::Wake => **root.behind.as_ref()?,
+            _ => return None,
+        };
+        Some(Link { blocked: root.message.lane, sent: root.message.sent(), awaited, until })
+    }
+
     /// Whether it waits for a lock that it will keep.
     pub fn waits_to_keep(&self) -> bool {
         self.takes_locks && matches!(self.wait, Wait::Lock { .. })
@@ -305,6 +336,7 @@ impl Root {
             doom,
             needs,
             need_deadlines,
+            behind: None,
         }
     }
 

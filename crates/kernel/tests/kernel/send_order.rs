@@ -1,5 +1,6 @@
 //! A call follows the messages that its own transaction has sent to the same actor.
 
+use crank_kernel::Command;
 use deals_actors::Op::{self, *};
 
 use crate::cluster::Cluster;
@@ -85,10 +86,76 @@ fn one_of_two_messages_fails_if_each_must_follow_the_other() {
         let script = vec![send(from, "sent"), call(from, &[note("called")])];
         cluster.begin_deal(from, &[Send(to.clone(), script)]);
     }
+    let_waits_end(&mut cluster);
+    assert_eq!([cluster.notes_of(&ada), cluster.notes_of(&bob)].concat(), ["sent", "called"]);
+    cluster.assert_replays(1);
+}
+
+/// A message to a firm, whose transaction sends to the next and then calls it.
+fn relay(at: &str, next: &str) -> Op {
+    Send(at.into(), vec![send(next, "sent"), call(next, &[note("called")])])
+}
+
+fn let_waits_end(cluster: &mut Cluster) {
     for _ in 0..10 {
         cluster.run_for(50);
         cluster.pass_time(300);
     }
-    assert_eq!([cluster.notes_of(&ada), cluster.notes_of(&bob)].concat(), ["sent", "called"]);
+}
+
+#[test]
+fn only_one_message_fails_in_a_longer_circle() {
+    let (mut cluster, ring) = firms(3, [0, 1, 2, 0, 1]);
+    let at = |nth: usize| &ring[nth % ring.len()];
+    // One transaction sends all of them, so that each is in its lane before any runs.
+    let script = (0..ring.len()).map(|nth| call(at(nth), &[relay(at(nth + 1), at(nth + 2))]));
+    cluster.deal(at(0), &Vec::from_iter(script));
+    let_waits_end(&mut cluster);
+    let notes = ring.each_ref().map(|id| cluster.notes_of(id)).concat();
+    assert_eq!(notes, ["sent", "called"].repeat(ring.len() - 1));
     cluster.assert_replays(1);
+}
+
+#[test]
+fn no_message_fails_behind_one_that_only_waits_for_a_pause() {
+    let (mut cluster, [ada, bob, cyd, dan, eve, pat]) = firms(2, [0, 1, 0, 1, 0, 1]);
+    cluster.order_for_firm(&pat, Command::Pause);
+    cluster.order_for_firm(&eve, Command::Pause);
+    // The oldest waits for the pause, the youngest for the oldest, and the second for the youngest.
+    cluster.deal(&cyd, &[Send(dan.clone(), vec![call(&pat, &[])])]);
+    let second = call(&ada, &[send(&bob, "sent"), call(&bob, &[note("called")])]);
+    cluster.deal(&cyd, &[Send(eve.clone(), vec![second])]);
+    cluster.deal(&ada, &[Send(bob.clone(), vec![call(&cyd, &[call(&dan, &[])]), note("first")])]);
+    cluster.order_for_firm(&eve, Command::Resume);
+    let_waits_end(&mut cluster);
+    cluster.order_for_firm(&pat, Command::Resume);
+    let_waits_end(&mut cluster);
+    assert_eq!(cluster.notes_of(&bob), ["first", "sent", "called"]);
+}
+
+#[test]
+fn many_messages_and_a_call_take_no_more_round_trips_than_a_few() {
+    let [few, many] = [3, 300].map(|count| {
+        let (mut cluster, [ada, bob, cyd]) = firms(3, [0, 1, 2]);
+        let mut words = Vec::from_iter((0..count).map(|nth| nth.to_string()));
+        let sends = words.iter().flat_map(|word| [send(&bob, word), send(&cyd, word)]);
+        let calls = [&bob, &cyd].map(|to| call(to, &[note("called")]));
+        let before = cluster.deliveries();
+        cluster.deal(&ada, &Vec::from_iter(sends.chain(calls)));
+        words.push("called".into());
+        assert_eq!([&bob, &cyd].map(|id| cluster.notes_of(id)), [words.clone(), words]);
+        cluster.deliveries() - before
+    });
+    assert_eq!(many, few);
+}
+
+#[test]
+fn messages_whose_handlers_call_back_keep_their_order() {
+    for (mut cluster, [root, from, to]) in placements() {
+        let back = call(&from, &[call(&to, &[note("back")])]);
+        let script =
+            [Send(to.clone(), vec![note("a"), back]), send(&to, "b"), call(&to, &[note("c")])];
+        cluster.deal(&root, &[call(&from, &script)]);
+        assert_eq!(cluster.notes_of(&to), ["a", "b", "back", "c"]);
+    }
 }

@@ -24,6 +24,16 @@ impl<'de> Reader<'de> {
         Some(value)
     }
 
+    /// Passes over so many bytes, and then so many numbers.
+    #[inline(always)]
+    pub fn skip(&mut self, bytes: usize, numbers: usize) -> Option<()> {
+        self.0 = self.0.get(bytes..)?;
+        for _ in 0..numbers {
+            while *self.0.split_off_first()? >= 0x80 {}
+        }
+        Some(())
+    }
+
     #[inline(always)]
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (bytes, rest) = self.0.split_first_chunk().ok_or(Malformed)?;

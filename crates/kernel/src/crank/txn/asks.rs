@@ -60,6 +60,10 @@ impl Writer<'_, '_> {
         let keeps_undos = self.crank.work.scope.record.terms.keeps_undos;
         Ok(Some(match ask {
             Ask::RollBack(result) => return Err(self.roll_back_with(result)),
+            Ask::Random if role != Role::Alone || self.crank.work.scope.run.ends_at_workflow => {
+                answer.extend_from_slice(self.draw().as_bytes());
+                EFFECT_FUEL
+            }
             _ if role == Role::Alone => return Ok(None),
             Ask::CallNow(envelope) => self.call_now(*envelope, answer, converted)?,
             Ask::CallAllNow(envelopes) => self.call_all_now(envelopes, answer, converted)?,
@@ -71,10 +75,6 @@ impl Writer<'_, '_> {
             Ask::SetTimer { .. } => {
                 self.number_timer()?;
                 return Ok(None);
-            }
-            Ask::Random => {
-                answer.extend_from_slice(self.draw().as_bytes());
-                EFFECT_FUEL
             }
             Ask::ReadTime => {
                 self.crank.work.scope.run.has_read_time = true;

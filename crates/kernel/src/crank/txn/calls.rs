@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::api::rules::{
-    BYTE_FUEL, CALL_DEPTH_MAX, CALL_FUEL, CALLERS_BYTES_MAX, CRANK_FUEL, SIDE_BY_SIDE_BYTES_MAX,
-    TAPE_BYTES_MAX,
+    BYTE_FUEL, CALL_BYTES, CALL_DEPTH_MAX, CALL_FUEL, CALLERS_BYTES_MAX, CRANK_FUEL,
+    SIDE_BY_SIDE_BYTES_MAX, TAPE_BYTES_MAX,
 };
 use crate::apps::{Program, unknown_type};
 use crate::checkpoint::stored::Stored;
@@ -26,10 +26,9 @@ use crate::crank::writer::{Writer, check_envelope};
 use crate::guest::Halt;
 use crate::guest::wire::read_result;
 use crate::messages::message::{Handover, Lane, Letter, Message, Sender, Start};
-use crate::messages::txn::wire::write_calls;
+use crate::messages::txn::wire::{write_calls, write_replies};
 use crate::messages::txn::{
-    Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, TxnMessage,
-    side_vat,
+    Call, Calls, Ended, LogicalTime, Obstacle, Replies, Returned, Setback, Thread, side_vat,
 };
 use crate::parts::ESCROW;
 use crate::tasks::undo::Status;
@@ -37,7 +36,7 @@ use crate::txn::prepared::start_of_dropped;
 use crate::txn::record::{Kernels, Wait};
 use crate::txn::scope::{Frame, Interrupt, Role, Scope};
 use crate::txn::tape::Entry;
-use crate::{ActorId, Fault, KernelId};
+use crate::{ActorId, Fault, KernelId, Source};
 
 /// What a callee that has succeeded gives its caller.
 pub(super) struct Success {
@@ -301,8 +300,8 @@ impl Crank<'_> {
     /// What the transaction's handlers may yet spend.
     fn fuel_left(&self) -> u64 {
         let scope = &self.work.scope;
-        (CRANK_FUEL * u64::from(scope.record.terms.fuel_factor))
-            .saturating_sub(scope.run.thread.fuel)
+        let factor = scope.record.terms.fuel_factor.max(scope.run.thread.fuel_factor);
+        (CRANK_FUEL * u64::from(factor)).saturating_sub(scope.run.thread.fuel)
     }
 
     /// Takes note that the running handler has spent so much in all.
@@ -322,7 +321,8 @@ impl Crank<'_> {
         }
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
-        let bytes = || calls.iter().map(|it| it.envelope.argument.len() + 256).sum::<usize>();
+        let bytes =
+            || calls.iter().map(|it| it.envelope.argument.len() + CALL_BYTES).sum::<usize>();
         let scope = &self.work.scope;
         if far > 0 && scope.run.is_leaf {
             return Err(self.set_back(Setback::NotALeaf));
@@ -413,7 +413,7 @@ impl Crank<'_> {
             self.follow_messages(lane, left)?;
         } else if call.is_one_way
             && (self.is_past_tape() || !self.work.scope.record.takes_locks)
-            && let Err(failure) = self.follow_whole_lane(call, lane)?
+            && let Err(failure) = self.follow_whole_lane(lane)?
         {
             return Ok(Err(failure));
         }
@@ -573,7 +573,7 @@ impl Crank<'_> {
             match (self.is_past_tape(), call.is_one_way) {
                 (true, false) => self.follow_messages(lane, None)?,
                 // Only the callee's kernel can find that it never could.
-                (true, true) => _ = self.follow_whole_lane(&call, lane)?,
+                (true, true) => _ = self.follow_whole_lane(lane)?,
                 (false, _) => {}
             }
             self.work.effects.located.push(vat);
@@ -601,8 +601,9 @@ impl Crank<'_> {
                 // A moved request is called in the name of the side vat. Its reply must go there too, since that is never paused.
                 self.vat =
                     if first.depth == 0 { side_vat(first.caller_vat) } else { first.caller_vat };
-                let (lane, source) = (self.lane_to(side_vat(vat)), self.source());
+                let lane = self.lane_to(side_vat(vat));
                 let Work { scope, scratch, .. } = self.work;
+                let source = (Source::Delivery(self.id), scope.record.terms.origin.account);
                 scope.run.thread.silences = scope.record.silences;
                 let message = self.state.txn_message(lane, source, scratch, |bytes| {
                     let control = (&scope.record.terms, &scope.run.thread);
@@ -626,8 +627,12 @@ impl Crank<'_> {
             replies.iter_mut().find(|it| it.0 == kernel)?.1.pop()
         };
         let outcomes: Option<_> = calls.iter().map(next).collect();
-        outcomes
-            .ok_or_else(|| self.fail_whole(FailureKind::Violation, "a reply is malformed".into()))
+        outcomes.ok_or_else(|| self.malformed_reply())
+    }
+
+    #[cold]
+    fn malformed_reply(&mut self) -> Halt {
+        self.fail_whole(FailureKind::Violation, "a reply is malformed".into())
     }
 
     /// Notes on the tape that control leaves with what `write` encodes, and says whether that is news. Otherwise it has left just so before.
@@ -702,7 +707,7 @@ impl Crank<'_> {
     pub(super) fn serve<'m>(&mut self, message: &'m Message) -> Result<Option<Replies<'m>>, Halt> {
         let bytes = Letter::txn_message(message.letter.read()?).ok_or_else(not_for_a_tape)?;
         if !Calls::is_in(bytes) {
-            return Replies::read(bytes).map(Some).ok_or_else(not_for_a_tape);
+            return Replies::read(bytes).map(Some).ok_or_else(|| self.malformed_reply());
         }
         let calls = Calls::read(bytes).filter(|it| it.calls.iter().all(is_valid));
         let Some(Calls { thread, number, are_side_by_side, calls, .. }) = calls else {
@@ -756,15 +761,18 @@ impl Crank<'_> {
             let success = Outcome::as_ref(it).map_err(Failure::clone)?;
             Ok(Returned { result: &success.result, handover: success.handover() })
         };
-        let (id, thread) = (self.work.scope.record.terms.id, self.work.scope.run.thread.clone());
-        let replies =
-            Replies { id, thread, number, replies: outcomes.iter().map(returned).collect() };
         let (Sender::Vat(caller), to) = (message.lane.from, message.lane.to) else {
             return Err(not_for_a_tape());
         };
         self.vat = side_vat(to);
-        let reply = self.txn_message(caller, &TxnMessage::Replies(replies));
-        self.work.scope.run.outgoing.push(reply);
+        let (lane, source) = (self.lane_to(caller), self.source());
+        let Work { scope: Scope { record, run, .. }, scratch, .. } = self.work;
+        let reply = self.state.txn_message(lane, source, scratch, |bytes| {
+            let replies = outcomes.iter().map(returned);
+            write_replies(bytes, (record.terms.id, &run.thread), number, replies)
+        });
+        self.fuel += BYTE_FUEL * reply.letter.len() as u64;
+        run.outgoing.push(reply);
         Err(self.await_control())
     }
 

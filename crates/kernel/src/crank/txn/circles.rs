@@ -1,97 +1,49 @@
 //! Transactions that block their lanes, and wait for each other's.
 //!
 //! All other waits for messages are for older ones. Only a message that is [delivered within its transaction](super::sends) waits for younger
-//! ones too, and those may in turn wait for the lane that this transaction blocks. The youngest in such a circle waits for older messages.
+//! ones too, and those may in turn wait for the lane that this transaction blocks. No order then keeps every promise.
 //!
-//! So a transaction that a message has begun never sleeps behind a younger one, but looks again and again. If that one has stood still for
-//! [`FOLLOW_MS`] and waits for older messages, it fails. To pass that lane would reorder its messages.
+//! So a root that blocks a lane and falls asleep behind another starts a [`Search`], which goes from each awaited lane to the root that
+//! blocks it. It ends at one that does not wait for messages. If it comes round, none of those can ever go on, and the oldest fails:
+//! that one waits for a younger message. The last to fall asleep closes a circle, so its search finds that.
 
-use crank_abi::FailureKind;
+use crank_abi::{Failure, FailureKind};
 
-use crate::Time;
-use crate::api::rules::FOLLOW_MS;
+use crate::Fault;
 use crate::crank::Crank;
-use crate::guest::Halt;
-use crate::messages::message::Lane;
-use crate::messages::txn::{Barrier, Call, LogicalTime};
-use crate::state::State;
-use crate::txn::locks::Lock;
-use crate::txn::record::{Record, Wait};
+use crate::messages::txn::{Search, Setback, TxnMessage};
+use crate::txn::record::Record;
 
-/// What a record notes once its wait for the message that was sent at this time may be in a circle.
-fn in_circle(lane: Lane, oldest: LogicalTime) -> Lock {
-    Lock::of_lane(lane).with_note(oldest.0)
-}
-
-/// What the root that blocks a lane notes as it lets go because of older messages.
-fn follows_older(blocked: Lane) -> Lock {
-    Lock::of_lane(blocked).with_note(1)
-}
-
-impl Record {
-    /// Has a root that has let go wait for this barrier. Says whether the barrier's kernel is to wake it.
-    pub(super) fn sleep_behind(&mut self, barrier: &Barrier, now: Time) -> bool {
-        self.wait = Wait::Wake;
-        let blocked = self.root.as_ref().filter(|it| it.blocks_lane).map(|it| it.message.lane);
-        let (Some(blocked), Barrier::Messages(_, until)) = (blocked, barrier) else { return true };
-        if *until > self.terms.began {
-            self.wait = Wait::Time(Time(now.0.saturating_add(FOLLOW_MS)));
-            return false;
-        }
-        self.flushed.push(follows_older(blocked));
-        true
-    }
-}
-
-impl State {
-    fn blocker_of(&self, lane: Lane) -> Option<&Record> {
-        let blocks = |record: &&Record| {
-            record.root.as_ref().is_some_and(|it| it.blocks_lane && it.message.lane == lane)
-        };
-        self.txns.unordered().find(blocks)
-    }
-
-    /// What a record lets go for, which has waited long enough for a whole lane.
-    pub(super) fn barrier_in(&self, lane: Lane, oldest: LogicalTime, record: &Record) -> Barrier {
-        let began = record.terms.began;
-        let is_older = record.terms.is_from_message && oldest < began;
-        Barrier::Messages(lane, if is_older { began } else { self.txns.next_tick(self.head.time) })
-    }
-}
+const IN_CIRCLE: &str = "a call must follow a message that its transaction has sent to the same actor, but earlier \
+                         ones on that path are waiting for this transaction to end; send that after the call";
 
 impl Crank<'_> {
-    /// Follows a long wait for a whole lane. If that may be in a circle, the record in the scope notes that, and is to run again.
-    pub(super) fn finds_circle(&mut self) -> bool {
-        let record = &mut self.work.scope.record;
-        let Wait::Lane(lane, oldest) = record.wait else { return false };
-        let waits_for_older = |blocker: &Record| match blocker.wait {
-            Wait::Messages(_) => true,
-            Wait::Wake => blocker.flushed.contains(&follows_older(lane)),
-            _ => false,
-        };
-        let is_circle = record.terms.is_from_message
-            && oldest >= record.terms.began
-            && self.state.blocker_of(lane).is_some_and(waits_for_older);
-        record.flushed.extend(is_circle.then(|| in_circle(lane, oldest)));
-        is_circle
+    /// Follows a root's falling asleep.
+    pub(super) fn begin_search(&mut self, root: &Record) -> Result<(), Fault> {
+        let Some(link) = root.link() else { return Ok(()) };
+        let (mark, oldest) = (root.terms.id, (link.sent, root.terms.id));
+        let search = Search { lane: link.awaited, until: link.until, mark, oldest, steps: 1 };
+        self.signal(search.lane.to, &TxnMessage::Search(Box::new(search)))
     }
 
-    /// Fails the transaction if the wait of this message for its lane has been found in a circle.
-    pub(super) fn check_circle(
-        &mut self,
-        call: &Call<'_>,
-        lane: Lane,
-        oldest: LogicalTime,
-    ) -> Result<(), Halt> {
-        if !self.work.scope.record.flushed.contains(&in_circle(lane, oldest)) {
+    /// Takes a search one step further, on the kernel of its lane.
+    pub(super) fn take_search(&mut self, mut search: Box<Search>) -> Result<(), Fault> {
+        let blocker = self.state.txns.waiting_blocker_of(search.lane);
+        let found = blocker.and_then(|root| Some((root.terms.id, root.link()?)));
+        let Some((id, link)) = found.filter(|(_, link)| link.sent < search.until) else {
             return Ok(());
+        };
+        if id == search.mark {
+            let (_, oldest) = search.oldest;
+            let why = Setback::Failed(Failure::new(FailureKind::Error, IN_CIRCLE));
+            return self.signal(oldest.txn.vat, &TxnMessage::Report(oldest, why));
         }
-        let (to, method) = (call.envelope.to, call.envelope.method);
-        let words = format!(
-            "a call must follow the message `{method}` that its transaction has sent to {}/{}, but earlier \
-             ones on that path may be waiting for this transaction to end; send that after the call",
-            to.actor_type, to.id
-        );
-        Err(self.fail_whole(FailureKind::Error, words))
+        (search.lane, search.until) = (link.awaited, link.until);
+        search.steps = search.steps.wrapping_add(1);
+        search.oldest = search.oldest.min((link.sent, id));
+        if search.steps.is_power_of_two() {
+            (search.mark, search.oldest) = (id, (link.sent, id));
+        }
+        self.signal(search.lane.to, &TxnMessage::Search(search))
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! No transaction can call a workflow. But a [forwarder](crank_abi::MethodKind::Forwarder) has no mark, and only its run shows
 //! where it leads. So it begins as a transaction. If its forwards end at a workflow, that attempt is dropped, and it runs again
-//! as the workflow's first step.
+//! as the workflow's first step, with the same time and the same random values. If they end at a transaction, it has that one's fuel.
 
 use std::{mem, slice};
 
-use crank_abi::{Ask, Caller, Envelope, Failure, FailureKind, MethodKind};
+use crank_abi::{Ask, Caller, Envelope, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 
 use crate::Fault;
 use crate::collections::encoding::decode;
@@ -30,7 +30,12 @@ impl Writer<'_, '_> {
         };
         let frame = &self.crank.work.scope.run.frame;
         let (is_forwarder, is_root) = (frame.role == Role::Plain, frame.depth == 0);
-        let outcome = if is_forwarder && self.is_for_workflow(envelope) {
+        let target = is_forwarder.then(|| self.kind_of_target(envelope)).flatten();
+        if let Some(MethodKind::Transaction { fuel_factor }) = target {
+            let thread = &mut self.crank.work.scope.run.thread;
+            thread.fuel_factor = thread.fuel_factor.max(fuel_factor.min(FUEL_FACTOR_MAX));
+        }
+        let outcome = if target == Some(MethodKind::Workflow) {
             Err(Failure::new(FailureKind::Violation, ENDS_AT_WORKFLOW))
         } else {
             self.leave_for_guests()?;
@@ -41,6 +46,9 @@ impl Writer<'_, '_> {
         match outcome {
             Ok(success) => self.crank.answer_instead(&success.result),
             Err(it) if is_forwarder && is_root && it.message == ENDS_AT_WORKFLOW => {
+                // The workflow's step will be told the same time, so that must be right.
+                self.crank.check_time();
+                self.crank.pass_on_interrupt()?;
                 self.crank.work.scope.run.ends_at_workflow = true;
                 return Err(self.crank.interrupt(Interrupt::Again));
             }
@@ -49,11 +57,12 @@ impl Writer<'_, '_> {
         Ok(())
     }
 
-    fn is_for_workflow(&mut self, envelope: Envelope<'_>) -> bool {
+    /// All methods of format 5 count as workflows.
+    fn kind_of_target(&mut self, envelope: Envelope<'_>) -> Option<MethodKind> {
         let written_for = self.crank.state.apps.written_for(self.program, envelope.to);
         let start = Start::nested(Caller::Actor(self.actor), envelope, written_for);
         let target = self.crank.state.route(&start, &mut self.crank.fuel);
-        target.is_ok_and(|it| it.kind == MethodKind::Workflow || it.program.is_old)
+        target.ok().map(|it| if it.program.is_old { MethodKind::Workflow } else { it.kind })
     }
 }
 
@@ -62,6 +71,9 @@ impl Crank<'_> {
     pub(super) fn prepare_next_run(&mut self) -> Result<(), Fault> {
         let ends_at_workflow = self.work.scope.run.ends_at_workflow;
         if ends_at_workflow && self.work.scope.run.is_atomic {
+            if !self.work.scope.run.rests_on_time() {
+                self.work.scope.record.terms.now = self.time_of_step();
+            }
             self.end_attempt()?;
             let terms = &mut self.work.scope.record.terms;
             (terms.id.attempt, terms.keeps_undos) = (terms.id.attempt.saturating_add(1), false);

@@ -7,9 +7,9 @@ use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
 
 use crate::crank::Crank;
 use crate::crank::txn::transfer::Move;
-use crate::messages::message::{Manner, Message, Start};
+use crate::messages::message::{Letter, Manner, Message, Start, not_a_letter};
 use crate::messages::txn::{
-    AttemptId, Calls, Obstacle, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
+    AttemptId, Calls, Commit, Obstacle, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
 };
 use crate::txn::record::{Record, Strife, Wait};
 use crate::txn::tape::Entry;
@@ -18,16 +18,40 @@ use crate::{Fault, KernelId};
 impl Crank<'_> {
     /// One that no kernel could have written does nothing.
     #[inline(never)]
-    pub fn take_txn_message(&mut self, message: &Message, bytes: &[u8]) -> Result<(), Fault> {
+    pub fn take_txn_message(&mut self, message: &Message) -> Result<(), Fault> {
+        let (account, bytes) = Letter::txn_body(message.letter.read()?).ok_or_else(not_a_letter)?;
         self.state.txns.see(message.sent());
         let sender = message.lane.from.kernel(self.state.mail.slots).unwrap_or(self.state.id);
-        if let Some(head) = Calls::read_head(bytes) {
-            return self.take_calls(message, sender, head);
+        if Calls::is_in(bytes) {
+            let head = Calls::read_head(bytes, account);
+            head.map_or(Ok(()), |head| self.take_calls(message, sender, head))
+        } else if Replies::is_in(bytes) {
+            let head = Replies::read_head(bytes);
+            head.map_or(Ok(()), |(head, _)| self.take_reply_to_part(message, sender, &head))
+        } else if Commit::is_in(bytes) {
+            Commit::read(bytes).map_or(Ok(()), |commit| self.take_commit(message, &commit))
+        } else {
+            TxnMessage::read(bytes).map_or(Ok(()), |other| self.take_other(sender, other))
         }
-        let Some(content) = TxnMessage::read(bytes) else { return Ok(()) };
+    }
+
+    fn take_commit(&mut self, message: &Message, commit: &Commit) -> Result<(), Fault> {
+        if !self.load(commit.id.txn, |it| it.terms.id == commit.id && it.root.is_none()) {
+            return Ok(());
+        }
+        if self.state.handler_log.is_some() {
+            self.change_draft(|draft| draft.drop_calls(|it| commit.dropped.contains(it)));
+            self.log_decision(Some(message.sent()))?;
+        }
+        self.commit_part(commit)
+    }
+
+    #[inline(never)]
+    fn take_other(&mut self, sender: KernelId, content: TxnMessage<'_>) -> Result<(), Fault> {
         match content {
-            TxnMessage::Calls(_) => unreachable!("they have a head"),
-            TxnMessage::Replies(replies) => self.take_reply_to_part(message, sender, &replies),
+            TxnMessage::Calls(_) | TxnMessage::Replies(_) | TxnMessage::Commit(_) => {
+                unreachable!("they have layouts of their own")
+            }
             TxnMessage::Retry(txn) => self
                 .run_if(txn, |wait| matches!(wait, Wait::Turn | Wait::Lock { is_woken: true, .. })),
             TxnMessage::Rights(ticket) => {
@@ -43,17 +67,6 @@ impl Crank<'_> {
             TxnMessage::Probe(txn, obstacle) => self.take_probe(txn, &obstacle),
             TxnMessage::Adopt(adoption) => self.adopt(adoption.0, adoption.1),
             TxnMessage::FailMoved(first, failure) => self.fail_moved(first, failure),
-            TxnMessage::Commit(commit) => {
-                let has_voted = |it: &Record| it.terms.id == commit.id && it.root.is_none();
-                if !self.load(commit.id.txn, has_voted) {
-                    return Ok(());
-                }
-                if self.state.handler_log.is_some() {
-                    self.change_draft(|draft| draft.drop_calls(|it| commit.dropped.contains(it)));
-                    self.log_decision(Some(message.sent()))?;
-                }
-                self.commit_part(&commit)
-            }
             TxnMessage::Abort(id) => self.abort_part(id),
             TxnMessage::Report(id, why) => match self.load(id.txn, |it| is_open_root(it, id)) {
                 true => self.start_again(why),
@@ -71,6 +84,7 @@ impl Crank<'_> {
             TxnMessage::EndWait(txn, since, need, deadline) => {
                 self.change_places((txn, since), &need, Move::End(deadline))
             }
+            TxnMessage::Search(search) => self.take_search(search),
             TxnMessage::Check(txn) => self.check(txn),
         }
     }

@@ -18,7 +18,7 @@ use crate::collections::encoding::Reader;
 use crate::crank::Crank;
 use crate::crank::txn::calls::actor_id;
 use crate::messages::txn::{
-    Barrier, Call, Deadline, Obstacle, Path, Setback, TxnId, TxnMessage, side_vat,
+    Barrier, Call, Deadline, LogicalTime, Obstacle, Path, Setback, TxnId, TxnMessage, side_vat,
 };
 use crate::state::State;
 use crate::txn::followers::Follower;
@@ -60,7 +60,6 @@ impl Crank<'_> {
         }
         let now = self.state.head.time;
         let is_due = self.work.scope.record.check_at.is_some_and(|at| at <= now);
-        let is_in_circle = is_due && self.finds_circle();
         let record = &self.work.scope.record;
         let behind = self.behind_silence(&record.wait, record.deadline.as_deref());
         let why = match (record.running_deadline(), &record.wait) {
@@ -73,7 +72,7 @@ impl Crank<'_> {
                 Some(Setback::Late(Box::new(Deadline { party, ..deadline.clone() })))
             }
             _ if behind.is_some() => behind,
-            _ if is_in_circle || self.state.goes_on_by_itself(record) => {
+            _ if self.state.goes_on_by_itself(record) => {
                 let mut record = self.work.scope.take_record();
                 record.wait = Wait::Turn;
                 self.keep_record(record);
@@ -81,10 +80,13 @@ impl Crank<'_> {
                 return Ok(());
             }
             (_, &Wait::Lane(lane, oldest)) if is_due => {
-                let barrier = self.state.barrier_in(lane, oldest, record);
+                // The sender's clock may be ahead.
+                let until =
+                    self.state.txns.next_tick(now).max(LogicalTime(oldest.0.saturating_add(1)));
+                let barrier = Barrier::Messages(lane, until);
                 Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
             }
-            (_, &Wait::Messages(lane)) if is_due && record.holds_any() => {
+            (_, &Wait::Messages(lane)) if is_due && record.holds_up_others() => {
                 let barrier = Barrier::Messages(lane, record.terms.began);
                 Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
             }
@@ -194,7 +196,7 @@ impl State {
             None => record.told_root == Told::Due,
         };
         let waited = match record.wait {
-            Wait::Messages(_) if record.holds_any() => Some(after(FOLLOW_MS)),
+            Wait::Messages(_) if record.holds_up_others() => Some(after(FOLLOW_MS)),
             Wait::Lane(..) => Some(after(FOLLOW_MS)),
             Wait::Rights { .. } => Some(self.next_check()),
             _ => is_awaited.then(|| self.next_check()),

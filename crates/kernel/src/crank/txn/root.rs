@@ -331,7 +331,7 @@ impl Crank<'_> {
             lessons.deadlines.retain(|it| it.wait != deadline.wait);
             lessons.deadlines.push(deadline.clone());
         };
-        record.wait = Wait::Turn;
+        (record.wait, root.behind) = (Wait::Turn, None);
         match why {
             // It was cancelled while it was away.
             Setback::Stuck(..) | Setback::Behind(..) | Setback::Short(..)
@@ -366,13 +366,16 @@ impl Crank<'_> {
             }
             Setback::Behind(kernel, barrier, deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));
-                record.deadline = deadline;
-                if let Barrier::Silence(_) = barrier {
-                    record.silences = (record.silences + 1).min(SILENCES_MAX);
+                (record.wait, record.deadline) = (Wait::Wake, deadline);
+                match barrier {
+                    Barrier::Silence(_) => {
+                        record.silences = (record.silences + 1).min(SILENCES_MAX)
+                    }
+                    Barrier::Messages(lane, until) => root.behind = Some(Box::new((lane, until))),
+                    Barrier::Rights(..) => {}
                 }
-                if record.sleep_behind(&barrier, self.state.head.time) {
-                    self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
-                }
+                self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
+                self.begin_search(&record)?;
             }
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
@@ -518,7 +521,7 @@ impl Crank<'_> {
     #[inline]
     pub fn handlers_time(&self, name: &ActorName) -> Time {
         let scope = &self.work.scope;
-        match scope.run.is_atomic {
+        match scope.run.is_atomic || scope.run.ends_at_workflow {
             true => scope.record.terms.now,
             false => self.turn().map_or_else(|| self.state.time_for(name), |it| it.time),
         }

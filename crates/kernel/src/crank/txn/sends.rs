@@ -8,11 +8,12 @@ use std::collections::BTreeSet;
 
 use crank_abi::{Caller, Envelope, Failure, FailureKind};
 
+use crate::api::rules::{CALL_BYTES, SIDE_BY_SIDE_BYTES_MAX};
 use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
-use crate::messages::message::{Lane, Sender, Start};
+use crate::messages::message::{Lane, Message, Sender, Start};
 use crate::messages::txn::{Call, Setback};
 use crate::parts::ESCROW;
 use crate::tasks::task::open_start;
@@ -58,14 +59,8 @@ impl Crank<'_> {
         let (beginning, mut seen, first) = (self.beginning(), BTreeSet::new(), calls[0]);
         let mut pairs =
             Vec::from_iter(calls.iter().filter_map(Call::pair).filter(|it| seen.insert(*it)));
-        // One for each receiver at a time, so that those on other kernels can travel side by side.
         loop {
-            let (Work { effects, scope, .. }, mut messages) = (&mut *self.work, Vec::new());
-            pairs.retain(|pair| {
-                let next = scope.run.sends.deliver_next(*pair);
-                messages.extend(next.map(|place| effects.messages[place].clone()));
-                next.is_some()
-            });
+            let messages = self.take_next_sends(&mut pairs);
             if messages.is_empty() {
                 return Ok(None);
             }
@@ -105,13 +100,32 @@ impl Crank<'_> {
         }
     }
 
+    /// The messages that are delivered next: one for each pair in turn, and so on for as long as all can travel side by side.
+    ///
+    /// No handler can then call back, and so none can add a message or a call that would have to come between them.
+    fn take_next_sends(&mut self, pairs: &mut Vec<Pair>) -> Vec<Message> {
+        let (Work { effects, scope, .. }, slots) = (&mut *self.work, self.state.mail.slots);
+        let (sends, mut messages, mut bytes) = (&mut scope.run.sends, Vec::new(), 0);
+        let mut are_together = !scope.record.terms.lessons.calls_in_turn;
+        loop {
+            pairs.retain(|pair| sends.next(*pair).is_some());
+            for place in pairs.iter().filter_map(|pair| sends.next(*pair)) {
+                let message = &effects.messages[place];
+                bytes += message.letter.len() + CALL_BYTES;
+                are_together &= slots.owner(message.lane.to) != self.state.id;
+            }
+            are_together &= bytes <= SIDE_BY_SIDE_BYTES_MAX;
+            if pairs.is_empty() || !are_together && !messages.is_empty() {
+                return messages;
+            }
+            let places = pairs.iter().filter_map(|pair| sends.deliver_next(*pair));
+            messages.extend(places.map(|place| effects.messages[place].clone()));
+        }
+    }
+
     /// Has a message that is delivered within its transaction follow all others in its lane, as far as this kernel has those.
     #[cold]
-    pub(super) fn follow_whole_lane(
-        &mut self,
-        call: &Call<'_>,
-        lane: Lane,
-    ) -> Result<Result<(), Failure>, Halt> {
+    pub(super) fn follow_whole_lane(&mut self, lane: Lane) -> Result<Result<(), Failure>, Halt> {
         let (record, mail) = (&self.work.scope.record, &self.state.mail);
         let is_local = self.kernel_of(lane.to) == self.state.id;
         if record.root.as_ref().is_some_and(|it| it.blocks_lane && it.message.lane == lane) {
@@ -128,7 +142,6 @@ impl Crank<'_> {
             // Only a root with a record knows whether this is the lane that it blocks.
             return Err(self.set_back(Setback::Wounded));
         }
-        self.check_circle(call, lane, oldest)?;
         Err(self.wait(Wait::Lane(lane, oldest)))
     }
 

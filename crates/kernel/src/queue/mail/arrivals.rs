@@ -77,7 +77,7 @@ impl Mail {
         if self.arrivals.is_open
             && message.weight() == 1
             && (matches!(message.lane.from, Sender::Client(_))
-                || Letter::txn_message(message.letter.unchecked()).is_some())
+                || Letter::is_txn(message.letter.unchecked()))
             && let count @ ..PER_VAT_MAX = self.arrivals.count(vat)
         {
             *count += 1;

@@ -126,6 +126,14 @@ impl Firm {
         Ok(ctx.actor::<Self>(&to).run(second).forward())
     }
 
+    /// It has no mark. It notes a random side of a coin, and leaves the script to a firm's workflow for heads, and else to its transaction.
+    #[public]
+    fn toss(&mut self, ctx: Context<Self>, (to, script): (String, Vec<Op>)) -> Answer<Report> {
+        let (to, is_heads) = (ctx.actor::<Self>(&to), ctx.random().is_multiple_of(2));
+        self.notes.push(if is_heads { "heads" } else { "tails" }.into());
+        if is_heads { to.work(script).forward() } else { to.run(script).forward() }
+    }
+
     #[internal]
     fn note(&mut self, word: String) {
         self.notes.push(word);

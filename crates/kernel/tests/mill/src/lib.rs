@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use crankworks::{Context, Leg, Result};
+use crankworks::{Answer, Context, Leg, Result};
 
 /// An actor whose transactions lock its field.
 #[crankworks::state]
@@ -95,6 +95,17 @@ impl Account {
             ctx.me().spin().await?;
         }
         Ok(())
+    }
+
+    /// It has no mark. It has the first account do the same with the rest, and the last one compute.
+    #[public]
+    fn pass_on(ctx: Context<Self>, (accounts, calls): (Vec<String>, u32)) -> Answer<()> {
+        match accounts.split_first() {
+            Some((next, rest)) => {
+                ctx.actor::<Account>(next).pass_on((rest.to_vec(), calls)).forward()
+            }
+            None => ctx.me().compute(calls).forward(),
+        }
     }
 
     #[internal]
