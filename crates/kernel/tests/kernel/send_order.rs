@@ -105,11 +105,11 @@ fn let_waits_end(cluster: &mut Cluster) {
 
 #[test]
 fn only_one_message_fails_in_a_longer_circle() {
-    let (mut cluster, ring) = firms(3, [0, 1, 2, 0, 1]);
+    let (mut cluster, [root, ring @ ..]) = firms(3, [0, 0, 1, 2, 0, 1]);
     let at = |nth: usize| &ring[nth % ring.len()];
     // One transaction sends all of them, so that each is in its lane before any runs.
     let script = (0..ring.len()).map(|nth| call(at(nth), &[relay(at(nth + 1), at(nth + 2))]));
-    cluster.deal(at(0), &Vec::from_iter(script));
+    cluster.deal(&root, &Vec::from_iter(script));
     let_waits_end(&mut cluster);
     let notes = ring.each_ref().map(|id| cluster.notes_of(id)).concat();
     assert_eq!(notes, ["sent", "called"].repeat(ring.len() - 1));
@@ -124,7 +124,9 @@ fn no_message_fails_behind_one_that_only_waits_for_a_pause() {
     // The oldest waits for the pause, the youngest for the oldest, and the second for the youngest.
     cluster.deal(&cyd, &[Send(dan.clone(), vec![call(&pat, &[])])]);
     let second = call(&ada, &[send(&bob, "sent"), call(&bob, &[note("called")])]);
-    cluster.deal(&cyd, &[Send(eve.clone(), vec![second])]);
+    // A request that sent to a paused vat would be refused.
+    cluster.deal(&cyd, &[At(cluster.time.0 + 20, vec![Send(eve.clone(), vec![second])])]);
+    cluster.run_for(40);
     cluster.deal(&ada, &[Send(bob.clone(), vec![call(&cyd, &[call(&dan, &[])]), note("first")])]);
     cluster.order_for_firm(&eve, Command::Resume);
     let_waits_end(&mut cluster);
