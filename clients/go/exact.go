@@ -11,7 +11,7 @@ import (
 
 var unmarshaler = reflect.TypeOf((*json.Unmarshaler)(nil)).Elem()
 
-// decodeValue stores an actor's value, unless JSON could not hold it or the type would alter it.
+// decodeValue stores an actor's value in place of all that was there, unless JSON could not hold it or the type would alter it.
 func decodeValue(text []byte, cborHex string, into any) error {
 	if cborHex != "" {
 		return fmt.Errorf("JSON cannot hold this value; its CBOR is in ResultCBOR or CBORHex")
@@ -20,12 +20,23 @@ func decodeValue(text []byte, cborHex string, into any) error {
 	if err := decodeNumbers(text, &value); err != nil {
 		return err
 	}
-	if kind := reflect.TypeOf(into); kind != nil && kind.Kind() == reflect.Pointer {
-		if err := checkFit(value, kind.Elem()); err != nil {
-			return err
-		}
+	target := reflect.ValueOf(into)
+	if target.Kind() != reflect.Pointer || target.IsNil() {
+		return &json.InvalidUnmarshalError{Type: reflect.TypeOf(into)}
 	}
-	return decodeNumbers(text, into)
+	// encoding/json decodes into the pointer that an interface holds.
+	if held := target.Elem(); held.Kind() == reflect.Interface && held.Elem().Kind() == reflect.Pointer && !held.Elem().IsNil() && held.Elem().Type() != target.Type() {
+		target = held.Elem()
+	}
+	if err := checkFit(value, target.Type().Elem()); err != nil {
+		return err
+	}
+	fresh := reflect.New(target.Type().Elem())
+	if err := decodeNumbers(text, fresh.Interface()); err != nil {
+		return err
+	}
+	target.Elem().Set(fresh.Elem())
+	return nil
 }
 
 func decodeNumbers(text []byte, into any) error {

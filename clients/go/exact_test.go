@@ -2,6 +2,7 @@ package crankworks
 
 import (
 	"math/big"
+	"reflect"
 	"testing"
 )
 
@@ -37,6 +38,20 @@ func TestAValueIsDecodedExactlyOrNotAtAll(t *testing.T) {
 				t.Errorf("%s into %T: %v", text, each.into, err)
 			}
 		}
+	}
+}
+
+func TestNothingOfAnEarlierValueIsKept(t *testing.T) {
+	type order struct {
+		Memo string
+		Legs map[string]int
+	}
+	got := order{Memo: "earlier", Legs: map[string]int{"a": 1}}
+	if err := (Event{Data: []byte(`{"memo": null, "legs": {"b": 2}}`)}).Decode(&got); err != nil {
+		t.Fatal(err)
+	}
+	if want := (order{Legs: map[string]int{"b": 2}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
 	}
 }
 

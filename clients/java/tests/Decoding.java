@@ -3,11 +3,14 @@ import crankworks.*;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** A value is decoded exactly, or not at all. */
 final class Decoding {
   public record Priced(long amount, List<Double> rates) {}
+
+  public record Keyed(Map<Byte, Integer> bytes, Map<Float, Integer> floats) {}
 
   public static void main(String[] arguments) throws IOException {
     check("9007199254740992", null, Double.class, 9007199254740992.0);
@@ -15,6 +18,13 @@ final class Decoding {
     check("9007199254740993", null, Object.class, 9007199254740993L);
     check("16777217", null, float.class, null);
     check("0.5", null, float.class, 0.5f);
+    check("1e300", null, float.class, null);
+    check("1e-300", null, Float.class, null);
+    check("[1e300]", null, float[].class, null);
+    check("0.0", null, float.class, 0f);
+    check("{\"bytes\": {\"-7\": 1}, \"floats\": {\"2\": 1}}", null, Keyed.class, new Keyed(Map.of((byte) -7, 1), Map.of(2f, 1)));
+    check("{\"bytes\": {\"200\": 1}}", null, Keyed.class, null);
+    check("{\"floats\": {\"16777217\": 1}}", null, Keyed.class, null);
     check("127", null, Byte.class, (byte) 127);
     check("200", null, Byte.class, null);
     check("2", null, Boolean.class, null);

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.IOException;
 import java.math.BigDecimal;
 
-/** Fails where Jackson would round an integer into a float, or wrap it round into a byte. */
+/** Fails where Jackson would round an integer into a float, wrap it round into a byte, or take a number for infinity or zero. */
 final class ExactParser extends JsonParserDelegate {
   ExactParser(JsonParser tokens) {
     super(tokens);
@@ -30,7 +30,9 @@ final class ExactParser extends JsonParserDelegate {
 
   private double exactly(double got, String type) throws IOException {
     boolean isInteger = hasToken(JsonToken.VALUE_NUMBER_INT);
-    if (isInteger && (Double.isInfinite(got) || new BigDecimal(got).compareTo(getDecimalValue()) != 0)) {
+    boolean isOutOfRange =
+        currentToken().isNumeric() && (Double.isInfinite(got) || got == 0 && getDecimalValue().signum() != 0);
+    if (isOutOfRange || isInteger && new BigDecimal(got).compareTo(getDecimalValue()) != 0) {
       throw new JsonParseException(this, getText() + " does not fit a " + type);
     }
     return got;

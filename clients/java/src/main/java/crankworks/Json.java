@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
@@ -30,7 +31,10 @@ final class Json {
           .addModule(
               new SimpleModule()
                   .addSerializer(byte[].class, new BytesAsNumbers())
-                  .addDeserializer(byte[].class, new NumbersAsBytes()))
+                  .addDeserializer(byte[].class, new NumbersAsBytes())
+                  .addKeyDeserializer(Byte.class, new ExactKeys(Byte.class))
+                  .addKeyDeserializer(Float.class, new ExactKeys(Float.class))
+                  .addKeyDeserializer(Double.class, new ExactKeys(Double.class)))
           .build();
 
   static {
@@ -66,6 +70,21 @@ final class Json {
       throw new IllegalArgumentException(error.getOriginalMessage(), error);
     } catch (IOException never) {
       throw new IllegalStateException(never);
+    }
+  }
+
+  /** Reads a map's keys as exactly as its values. */
+  private static final class ExactKeys extends KeyDeserializer {
+    private final Class<? extends Number> type;
+
+    ExactKeys(Class<? extends Number> type) {
+      this.type = type;
+    }
+
+    @Override
+    public Object deserializeKey(String key, DeserializationContext context) throws IOException {
+      JsonNode number = MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(key);
+      return number.isNumber() ? convert(number, null, type) : context.handleWeirdKey(type, key, "it is no number");
     }
   }
 
