@@ -9,7 +9,7 @@ use crank_forge::{At, lay, lock_folder};
 use include_dir::{Dir, include_dir};
 
 use crate::link::Engine;
-use crate::tools;
+use crate::{dependencies, tools};
 
 /// Where the SDK and the compiler are laid. The project's `tsconfig.json` leads editors there.
 const FOLDER: &str = ".crankworks/typescript";
@@ -52,9 +52,7 @@ pub fn build(project: &Path) -> Result<PathBuf, Error> {
     let link = compiler.join("node_modules");
     let _ = fs::remove_file(&link);
     std::os::unix::fs::symlink(&packages, &link).at(&link)?;
-    if project.join("package-lock.json").exists() && !project.join("node_modules").exists() {
-        tools::npm(project, "ci")?;
-    }
+    dependencies::install(project)?;
 
     let read = |path: PathBuf| fs::read(&path).at(&path);
     node(&compiler.join("compile.mjs"), project, &scratch)?;

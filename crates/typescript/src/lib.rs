@@ -13,6 +13,7 @@
 //! This crate holds only text. The tools come from npm when the first app is built (`tools`).
 
 mod build;
+mod dependencies;
 mod hot;
 mod inline;
 mod link;
