@@ -14,9 +14,7 @@ fn stage(kernels: u32) -> Cluster {
     cluster
 }
 
-/// `ts-timer-after-destroy-is-lost`
 #[test]
-#[should_panic(expected = "the timer never fires")]
 fn a_timer_that_is_set_after_a_destroy_fires() {
     let mut cluster = stage(1);
     let [control, status] = [false, true].map(|keeps_event| {

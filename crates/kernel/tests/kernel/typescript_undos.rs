@@ -44,6 +44,7 @@ fn a_request_fails_only_if_each_change_was_undone_or_kept_and_otherwise_stalls()
         // The actor ends as it began, so the undo alone would take a coin that was never added.
         assert_eq!(regret(&[&format!("undone:{at}"), &format!("back:{at}")]), None, "{at}");
         assert_eq!(regret(&[&format!("bare:{at}"), "ends"]), None, "{at}");
+        assert_eq!(regret(&[&format!("bare:{at}"), "goes"]), None, "{at}");
         assert_eq!(regret(&[&format!("nested:{at}")]), Some(0.0), "{at}");
     }
     assert_eq!(regret(&["labels", "undone:lid"]), Some(0.0));

@@ -18,7 +18,7 @@ import type { Method } from "./registry.ts";
 import { scene } from "./scene.ts";
 import { readStored, writeStored } from "./stored.ts";
 import { isTransaction } from "./transaction.ts";
-import { Ask, at, begin, cut, ENTRY, here, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive, writeVarint } from "./wire.ts";
+import { Ask, at, begin, cut, ENTRY, here, paste, readByte, readVarint, seek, setBookkeeping, skip, tell, waive, withoutWaivers, writeVarint } from "./wire.ts";
 
 const enum Standing {
   /** Its fields are written back. */
@@ -182,7 +182,6 @@ function keepAsStored(value: number, length: number): void {
 
 /** Returns the length of the value that it has stored, which is still in the wire, or -1. The changes must have been noted. */
 function store(goesOn: boolean): number {
-  if (standing === Standing.Destroyed && hasBareChange && scene.type.escrow === undefined) destroyBare();
   if (standing !== Standing.Live || isOvertaken) return -1;
   // The fields that a crank is given may be a migration's result, which is not what is stored.
   const mayBeUnstored = scene.type.migratesFields && hasCopies;
@@ -215,12 +214,14 @@ function showCancelledChange(): void {
   tell(start);
 }
 
-/** Shows the kernel a change with no undo that came before a `destroy` with one. */
-function destroyBare(): void {
-  const start = begin(Ask.SetRoot);
-  writeValue(scene.type.state, fields, "state");
-  tell(start);
-  tell(begin(Ask.Destroy));
+/** Shows the kernel a change with no undo, as a step of its own, before a `destroy` with an undo or a waiver hides it. */
+function showBareChange(): void {
+  withoutWaivers(() => {
+    const start = begin(Ask.SetRoot);
+    writeValue(scene.type.state, fields, "state");
+    tell(start);
+    tell(begin(Ask.Step));
+  });
 }
 
 /** Gives a test of whether the fields are still as they are now. Nothing if the handler has not touched them in this crank. */
@@ -306,6 +307,7 @@ function letGo(name: string): void {
 
 export function destroy(): void {
   checkNoOpenAwait();
+  if (hasBareChange && cover !== Cover.None && standing === Standing.Live) showBareChange();
   tell(begin(Ask.Destroy));
   stored = 0;
   if (standing === Standing.Live) standing = Standing.Destroyed;

@@ -302,14 +302,33 @@ export function setBookkeeping(isOn: boolean): void {
   tellFlag(Ask.Bookkeeping, isOn);
 }
 
+/** How many waivers are open. */
+let waivers = 0;
+
 /** Makes changes that need no undo, or that register one for themselves alone. */
 export function waive<R>(change: () => R): R {
-  tellFlag(Ask.Waive, true);
+  setWaivers(waivers + 1);
   try {
     return change();
   } finally {
-    tellFlag(Ask.Waive, false);
+    setWaivers(waivers - 1);
   }
+}
+
+/** Makes a change that the open waivers do not cover. */
+export function withoutWaivers(change: () => void): void {
+  const open = waivers;
+  setWaivers(0);
+  try {
+    change();
+  } finally {
+    setWaivers(open);
+  }
+}
+
+function setWaivers(count: number): void {
+  for (; waivers < count; waivers++) tellFlag(Ask.Waive, true);
+  for (; waivers > count; waivers--) tellFlag(Ask.Waive, false);
 }
 
 function tellFlag(ask: Ask, flag: boolean): void {

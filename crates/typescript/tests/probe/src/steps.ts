@@ -30,6 +30,7 @@ export class Jar {
       if (how === "half") swallow(() => undoable(place, () => [add(), ctx.keepOnFailure(() => {}), JSON.parse("")]));
       if (how === "nested") undoable(place, () => undoable(place, add));
       if (how === "ends") ctx.undoBy(ctx.me(Jar).add(["field", this.coins]), () => ctx.destroy());
+      if (how === "goes") ctx.keepOnFailure(() => ctx.keepOnFailure(() => ctx.destroy()));
       if (how === "labels") ctx.keepOnFailure(() => (this.label = ["x".repeat(9_000) + "é".repeat(9_000) + ctx.id, 1n << 62n]));
       if (how === "wait") lid = void (await ctx.sleep(0));
     }
