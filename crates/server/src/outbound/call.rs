@@ -283,9 +283,7 @@ async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
     assert!(response.headers.contains(&("x-bad".into(), "{{secret:pay}}".into())));
 }
 
-/// This is the known issue `undo-overtakes-beyond-128-timeouts`, so the test is expected to fail.
 #[tokio::test]
-#[should_panic(expected = "only 128 undos wait")]
 async fn an_undo_waits_for_its_late_call_however_many_others_are_late() {
     use futures_util::FutureExt;
 
@@ -299,11 +297,13 @@ async fn an_undo_waits_for_its_late_call_however_many_others_are_late() {
         patience: PATIENCE,
         open: Mutex::new(open),
     };
-    let overdue = super::Overdue::default();
+    let (overdue, turns) = (super::Overdue::default(), Arc::new(tokio::sync::Semaphore::new(300)));
     let requests = (0..300_u32).map(|it| crank_kernel::Requester(Some(it.to_le_bytes())));
     for request in requests.clone() {
-        overdue.keep(request, post(vec![std::future::pending().boxed()]));
+        let turn = Arc::clone(&turns).try_acquire_owned().unwrap();
+        overdue.keep(request, post(vec![std::future::pending().boxed()]), turn);
     }
+    assert_eq!(turns.available_permits(), 0, "late calls keep their turns");
     // Nothing here yields, so no wait can run out.
     let undo = post(Vec::new());
     let waiting = requests.filter(|it| overdue.make_way(*it, &undo).now_or_never().is_none());

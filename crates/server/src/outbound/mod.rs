@@ -49,7 +49,7 @@ struct Caller {
     allowed: Allowed,
     secrets: Secrets,
     /// One for each entry of `allowed`.
-    turns: Vec<Semaphore>,
+    turns: Vec<Arc<Semaphore>>,
     /// Made at the first call, since it reads the system's certificates.
     client: OnceLock<Result<Client, String>>,
     overdue: Overdue,
@@ -59,7 +59,7 @@ struct Caller {
 impl Calls {
     pub fn new(allowed: Allowed, secrets: Secrets, inbox: Inbox) -> Self {
         let share = (open_files_max() / 8 / allowed.len().max(1)).clamp(TURNS_MIN, TURNS_MAX);
-        let turns = (0..allowed.len()).map(|_| Semaphore::new(share)).collect();
+        let turns = (0..allowed.len()).map(|_| Arc::new(Semaphore::new(share))).collect();
         let caller = Arc::new(Caller {
             allowed,
             secrets,
@@ -98,7 +98,9 @@ impl Caller {
                 };
                 span.into_iter().for_each(|span| call.end_span(span, &answer));
                 let effects = attempts.may_have_acted() && !call.only_reads();
-                self.overdue.keep(fetch.requester, call);
+                if let Some(turn) = attempts.into_turn() {
+                    self.overdue.keep(fetch.requester, call, turn);
+                }
                 (answer, effects)
             }
             // Another node's list may have let it through.

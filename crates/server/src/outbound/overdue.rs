@@ -1,21 +1,19 @@
 //! Attempts that were still open when their call timed out.
 //!
 //! A slow server may yet carry one out, and an undo that overtook it would leave the charge standing. So such an attempt
-//! stays open for a while, and the next calls of its request to that server wait for its end.
+//! stays open for a while, and the next calls of its request to that server wait for its end. Its call keeps its turn
+//! meanwhile, which bounds the open sockets.
 
 use std::collections::BTreeMap;
 
 use crank_kernel::Requester;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::timeout;
 
 use super::call::Call;
 use crate::timeouts::outbound_attempts::{PATIENCE, SILENCE_MIN};
-
-/// Beyond so many calls, attempts are closed at once.
-const CALLS_MAX: usize = 128;
 
 /// A request, and a place in the list of allowed servers.
 type Pair = ([u8; 4], usize);
@@ -26,23 +24,22 @@ pub struct Overdue(Mutex<BTreeMap<Pair, watch::Receiver<()>>>);
 
 impl Overdue {
     /// Takes over what an ended call has left open.
-    pub fn keep(&self, Requester(request): Requester, call: Call) {
+    pub fn keep(&self, Requester(request): Requester, call: Call, turn: OwnedSemaphorePermit) {
         let (server, limit) = (call.origin, call.patience.clamp(SILENCE_MIN, PATIENCE));
         let attempts = call.into_open_attempts();
         let Some(request) = request.filter(|_| !attempts.is_empty()) else { return };
         let mut calls = self.0.lock();
         calls.retain(|_, ended| ended.has_changed().is_ok());
-        if calls.len() < CALLS_MAX {
-            let (open, ended) = watch::channel(());
-            let earlier = calls.insert((request, server), ended);
-            tokio::spawn(async move {
-                _ = timeout(limit, join_all(attempts)).await;
-                if let Some(mut earlier) = earlier {
-                    _ = earlier.changed().await;
-                }
-                drop(open);
-            });
-        }
+        let (open, ended) = watch::channel(());
+        let earlier = calls.insert((request, server), ended);
+        tokio::spawn(async move {
+            _ = timeout(limit, join_all(attempts)).await;
+            drop(turn);
+            if let Some(mut earlier) = earlier {
+                _ = earlier.changed().await;
+            }
+            drop(open);
+        });
     }
 
     /// Waits until a call can overtake no attempt that is kept.
