@@ -8,7 +8,6 @@ use std::io::IsTerminal;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use crank_client::Method;
 use crank_client::api::{Cluster, Kernel, Node, Replica, ReplicaState};
 use serde_json::{Value, json};
 
@@ -60,7 +59,7 @@ impl Options {
     }
 
     async fn look(&self) -> Result<(Value, String)> {
-        let json: Value = self.remote.ask(Method::GET, "/v1/cluster").await?;
+        let json: Value = self.remote.survey("/v1/cluster").await?;
         let cluster = &serde_json::from_value(json.clone())?;
         let rows_max = if self.all { usize::MAX } else { ROWS_MAX };
         Ok((json, Tables { cluster, rows_max }.to_string()))

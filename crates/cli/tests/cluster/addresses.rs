@@ -160,6 +160,8 @@ fn commands_pass_over_a_node_that_is_cut_off_from_its_peers() {
         seen.nodes.iter().all(|node| node.up == (node.id == 1)).then_some(())
     };
     cluster.wait_for("node 1 to call the others down", is_alone).unwrap();
-    assert_eq!(crank(&cluster, &["nodes", "list"])["nodes"][1]["up"], true);
+    for words in [&["nodes", "list"][..], &["status"]] {
+        assert_eq!(crank(&cluster, words)["nodes"][1]["up"], true, "{words:?}");
+    }
     crank(&cluster, &["history", "export", cluster.folder().join("export").to_str().unwrap()]);
 }
