@@ -193,7 +193,10 @@ impl Apps {
             return Err(Failure::new(FailureKind::Violation, message));
         }
         let entry = self.types.get(type_name).ok_or_else(|| unknown_type(type_name))?;
-        let others = if let Some(Caller::Client(_)) = caller { &[] } else { &entry.others[..] };
+        // A request names a module once it is admitted.
+        let is_new =
+            matches!(caller, Some(Caller::Client(_))) && written_for == ModuleTag::default();
+        let others = if is_new { &[] } else { &entry.others[..] };
         let detour = self.detour(&entry.detours, written_for, name);
         let mut programs = detour.into_iter().chain(&entry.active).chain(others).peekable();
         programs.peek().ok_or_else(|| unknown_type(type_name))?;

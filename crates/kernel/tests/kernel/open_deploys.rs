@@ -24,9 +24,7 @@ fn has_failed_as(fate: &Fate, kind: FailureKind) -> bool {
     matches!(fate, Fate::Finished(Finished { outcome: Outcome::Failed(why), .. }) if why.kind == kind)
 }
 
-/// `rollback-drops-saved-requests-limit`
 #[test]
-#[should_panic(expected = "the order has lost its limit")]
 fn a_saved_request_keeps_its_whole_argument_across_a_rollback() {
     let (mut cluster, [old, new]) = stage();
     cluster.deploy(&new).unwrap();
@@ -40,9 +38,7 @@ fn a_saved_request_keeps_its_whole_argument_across_a_rollback() {
     assert_eq!(answer, "declined", "the order has lost its limit");
 }
 
-/// `rollback-drops-saved-requests-limit`
 #[test]
-#[should_panic(expected = "the request has lost its method")]
 fn a_saved_request_outlasts_the_retirement_of_its_method() {
     let (mut cluster, [_, new]) = stage();
     let payment = cluster.start("buyer/b", "pay", &10);

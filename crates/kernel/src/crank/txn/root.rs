@@ -8,6 +8,7 @@ use crank_abi::{Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
+use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
 use crate::api::rules::{OPEN_BYTES_MAX, SILENCES_MAX};
 use crate::crank::Crank;
@@ -118,13 +119,22 @@ impl Crank<'_> {
         }
     }
 
-    /// Notes that it has.
+    /// Notes that it has. Its later runs are routed like a message to the version that has admitted it.
     pub fn note_admitted(&mut self, message: &Message) -> Result<(), Fault> {
         let placing = &mut self.work.scope.record.terms.placing;
         if *placing == Placing::OnTrial {
             *placing = Placing::Free;
         }
-        self.root(message).map(|root| root.is_admitted = true)
+        let mut letter = message.open()?;
+        if let Body::Start(start) = &mut letter.body
+            && let Some(program) = self.state.apps.active_for(start.envelope.to.actor_type)
+        {
+            start.written_for = ModuleTag::of(program.hash);
+        }
+        let admitted = Message::new(message.lane, &letter, &mut self.work.scratch);
+        let root = self.root(message)?;
+        (root.is_admitted, root.message) = (true, admitted);
+        Ok(())
     }
 
     /// Has a request that is refused after all end like any other run.
