@@ -25,7 +25,16 @@ Four things had to be right, and two of them were wrong at first.
 
 A node's wait for a core is now that of whichever thread of its priority has waited longest, since its own thread seldom asks for one.
 
-RESULTS
+`bench/run small-packets --kernels 4 --generators 2`, with its data on a disk, has the peak's rate for each kernel. A switch is any time that a thread got a core, by `/proc`. Thousandths of a core follow each count.
+
+| A second | Node | Peers | Log | Kernel | HTTP | All |
+|---|---|---|---|---|---|---|
+| A follower, before | 932; 28 | 746; 30 | 1,143; 38 | 690; 66 | | 3,542; 167 |
+| After | 21; 1 | 505; 41 | 963; 47 | 756; 74 | | **2,277**; 167 |
+| A leader, before | 1,903; 82 | 1,287; 40 | 1,109; 40 | 768; 72 | 613; 42 | 5,706; 277 |
+| After | 414; 30 | 686; 64 | 992; 48 | 758; 83 | 603; 45 | **3,482**; 272 |
+
+Packets were the same, and p50 was 10.5 and 10.3 ms. **So over a third of the switches are gone, and no gain in CPU is shown:** no core of that machine was ever idle. A lone client's settlement went from 130 switches to 92, and from 118 to 65 with one thread for sockets, as small machines have.
 
 ## A client's packets
 
@@ -34,9 +43,9 @@ They no longer count, and the part grows to a quarter as the time in the node's 
 
 | A line each millisecond, half of them refused at once; the rest answered in | Writes a second, in simulated time |
 |---|---|
-| 20 ms | 1,000, as before |
-| 100 ms, because the node is far | Over 300, as before |
-| 100 ms, of which 95 in its queue | Under 90; over 300 before |
+| 20 ms | 1,000 |
+| 100 ms, because the node is far | Over 300 |
+| 100 ms, of which 95 in its queue | Under 90. By arithmetic, over 300 before |
 
 It was not measured on separate machines. The peak's packets stay: each of eight clients writes to a leader 156 times a second, which is less often than it cuts batches, so fewer would be a longer wait.
 A client of few nodes writes more often, and every second write in a row draws a bare ACK. To hold it to the beat would add about 1.2 ms to each request, and save about 0.5 for each batch. That is arithmetic, and it was not built.
@@ -68,7 +77,7 @@ TLS and tokens are 3 µs a settlement in one pair of `secure`, and under 1 by it
 ## Wrong guesses
 
 - That a third fewer wake-ups would show as CPU on a crowded machine. A core that is not idle is cheap to wake, and a round on another thread meets colder caches.
-- That faults on huge pages made a small node slow. Each stops its thread for 4 to 8 ms, and they were a sixth of the CPU while a market opened. But in steady trading a node's busy threads meet about one in ten seconds.
+- That faults on huge pages made a small node slow. Each stops its thread for 4 to 8 ms, and they were a sixth of the CPU while a market opened. But in steady trading a node's busy threads meet about one in seven seconds.
 - That checkpoints raised the p99 on 320 machines from 57 to 75 ms after twelve seconds. It follows the time that hosts took, which went from 0.26 to 0.34 cores.
 
 ## What stands in the way
