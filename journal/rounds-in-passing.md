@@ -21,7 +21,7 @@ Four things had to be right, and two of them were wrong at first.
 - **The node's thread must sleep on while others move its deadline.** It sleeps on a timer descriptor (`bell.rs`). A lone run needs no deadline at all, since nothing can wait behind it.
 - **Nobody is woken while a round is under way.** At first, mail that came during a round woke the node's thread. A short run ends during the round that began it, so a lone client still woke it 30 times a settlement. It is now 3 or 4.
 - **Sockets that are ready together share a round,** because the task yields first. But among several threads, a task that yields wakes another: peers' threads woke 32 times a settlement with two threads, and 15 with one. So only a lone thread yields.
-- A kernel's thread that begins the next run in its round takes it itself, and wakes no other.
+- A kernel's thread that begins the next run in its round takes it itself, and wakes no other. After a run of 2 ms or more it leaves the round to the node's thread, or a full kernel would stand still for it.
 
 A node's wait for a core is now that of whichever thread of its priority has waited longest, since its own thread seldom asks for one.
 

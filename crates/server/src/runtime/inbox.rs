@@ -114,9 +114,15 @@ impl Inbox {
 
     /// Has the node take what was left for it, perhaps on this thread.
     pub fn hurry(&self) {
-        if self.mail.iter().filter(|mailbox| mailbox.hurry()).count() > 0 {
-            self.serve();
+        let is_urgent = self.mail.iter().filter(|mailbox| mailbox.hurry()).count() > 0;
+        if is_urgent && !self.worker.serve_in_passing() {
+            self.wake();
         }
+    }
+
+    /// The same, on its own threads.
+    pub fn hurry_elsewhere(&self) {
+        self.mail.iter().filter(|mailbox| mailbox.hurry()).for_each(|mailbox| mailbox.wake());
     }
 
     /// Tells it of one that concerns them all.
@@ -283,14 +289,8 @@ impl Inbox {
         self.mail[shard].put(mail, if is_input { Urgency::NextBeat } else { Urgency::Now })
     }
 
-    /// Sees that urgent mail gets a round, on this thread if the node has little to do.
-    fn serve(&self) {
-        if !self.worker.serve_in_passing() {
-            self.wake();
-        }
-    }
-
-    /// The same, once the other sockets that are ready have been read, so that one round serves them all.
+    /// Sees that urgent mail gets a round. If the node has little to do, that is on this thread, once the other sockets that
+    /// are ready have been read.
     async fn serve_after_other_tasks(&self) {
         let waker = WakeOnDrop(self);
         // A thread that only blocks on this may have a low priority, or catch a panic of the node's.

@@ -23,6 +23,8 @@ use crate::tracer::Tracer;
 
 /// About as long as a sync of the log, which a batch must wait for anyway.
 const SLICE: Duration = Duration::from_micros(500);
+/// After a run of this length a wake-up hardly counts, and the kernel is likely to have more to do. Its next run must not wait for a round.
+const LONG_RUN: Duration = Duration::from_millis(2);
 
 /// Holds at most one run for each replica, since a run owns its kernel.
 pub struct Runs {
@@ -61,5 +63,8 @@ fn perform_slice(first: Run, pool: &Pool<Run>, inbox: &Inbox) {
         inbox.leave(kernel, Event::Ran(ran));
         next = pool.next_if(|run| began.elapsed() + run.estimate() <= SLICE);
     }
-    pool.finish_with(|| inbox.hurry());
+    match began.elapsed() < LONG_RUN {
+        true => pool.finish_with(|| inbox.hurry()),
+        false => inbox.hurry_elsewhere(),
+    }
 }
