@@ -2,10 +2,9 @@
 //!
 //! Time is counted in rounds, and not read from a clock. In each round every kernel that has fuel left runs one batch, and its
 //! packets arrive in the next. So every figure is the same on any machine, however busy that is. Fuel leaves out what it costs
-//! to take in and send packets, so under callgrind this counts the instructions of the first hot firm's kernel too.
+//! to take in and send packets, so under callgrind this counts the instructions of one kernel too.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
@@ -19,6 +18,7 @@ use serde_json::{Value, json};
 
 use crate::callgrind;
 use crate::exchange::{Contract, Exchange, cpu_time};
+use crate::shares::Shares;
 
 const ROUND_MS: u64 = 4;
 const RETRY_MS: u64 = 100;
@@ -28,6 +28,7 @@ const DRAIN_MS_MAX: u64 = 120_000;
 /// An idle actor has merged after this long.
 const MERGED_MS: u64 = 40_000;
 const STALL_MS: u64 = 4_000;
+const PAUSE_AT_MS: u64 = 400;
 const TURN_MS: u64 = 2_000;
 const FIRMS: usize = 2_000;
 /// So many firms at a time are on half of all sides, and the first of them on a sixth.
@@ -53,6 +54,12 @@ pub struct Surge {
     /// Each kernel has so many times the fuel that an even share of the trades takes.
     #[arg(long, default_value_t = 2.0)]
     headroom: f64,
+    /// The first hot firm's kernel is stopped for so many milliseconds, after the first 400.
+    #[arg(long, default_value_t = 0)]
+    pause_ms: u64,
+    /// The kernel whose instructions callgrind counts. Without this, the first hot firm's.
+    #[arg(long)]
+    counted: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -113,11 +120,13 @@ struct Run {
     waits_ms: Vec<Option<u64>>,
     answered: usize,
     rejected: usize,
+    /// How many would be, if each trade ended before the next began.
+    rejected_in_turn: usize,
     refused: usize,
     stream_bytes: usize,
     /// Batches, packets with messages, those messages, and deliveries, on all kernels.
     counts: [u64; 4],
-    home_cpu: Duration,
+    shares: Shares,
     /// For each line of the report.
     work: Vec<Work>,
 }
@@ -149,10 +158,11 @@ impl Surge {
             waits_ms: vec![None; count],
             answered: 0,
             rejected: 0,
+            rejected_in_turn: rejected_in_turn(books.clone(), &trades),
             refused: 0,
             stream_bytes: 0,
             counts: [0; 4],
-            home_cpu: Duration::ZERO,
+            shares: Shares::new(exchange.kernels.len()),
             work: Vec::new(),
             exchange,
             trades,
@@ -288,7 +298,9 @@ impl Run {
         let (time, pressure) = (Time(self.start.0 + self.now_ms), kernel.pressure());
         let is_due = pressure.runnable || pressure.next_due.is_some_and(|due| due <= time);
         let is_home = number == self.home;
-        let is_stopped = is_home && self.surge.case == Case::Stall && self.now_ms < STALL_MS;
+        let is_stalled = self.surge.case == Case::Stall && self.now_ms < STALL_MS;
+        let is_paused = (PAUSE_AT_MS..PAUSE_AT_MS + self.surge.pause_ms).contains(&self.now_ms);
+        let is_stopped = is_home && (is_stalled || is_paused);
         if *credit <= 0 || is_stopped || !is_due && self.inboxes[number].is_empty() {
             return Ok(None);
         }
@@ -296,8 +308,9 @@ impl Run {
         let batch = Batch { time, fuel: *credit as u64, seed: 1, inputs, ..Batch::default() };
         let mut run = || kernel.run(&batch);
         let before = cpu_time();
-        let outputs = if is_home { callgrind::count(run) } else { run() }?;
-        self.home_cpu += if is_home { cpu_time() - before } else { Duration::ZERO };
+        let is_counted = number == self.surge.counted.unwrap_or(self.home);
+        let outputs = if is_counted { callgrind::count(run) } else { run() }?;
+        self.shares.add(number, &batch, &outputs, cpu_time() - before);
         *credit -= outputs.fuel_used as i64;
         for (position, trade) in (0..).zip(trades) {
             self.attempts.extend(trade.map(|trade| ((number, outputs.batch, position), trade)));
@@ -353,14 +366,15 @@ impl Run {
         let count = self.trades.len();
         let [batches, packets, frames, deliveries] = self.counts.map(|it| it as f64 / count as f64);
         println!(
-            "a trade: {batches:.2} batches, {packets:.2} packets, {frames:.2} frames, {deliveries:.2} deliveries; {:.1} us at the home",
-            self.home_cpu.as_secs_f64() * 1e6 / count as f64,
+            "a trade: {batches:.2} batches, {packets:.2} packets, {frames:.2} frames, {deliveries:.2} deliveries"
         );
         json!({
             "p99_ms": p99_ms(&self.waits_ms),
             "last_half_p99_ms": p99_ms(&self.waits_ms[count / 2..]),
             "refused": self.refused,
             "rejected": self.rejected,
+            "rejected_in_turn": self.rejected_in_turn,
+            "shares": self.shares.report(count),
             "home_deliveries": self.work.iter().map(|it| it.deliveries).sum::<u64>(),
             "home_fuel": self.work.iter().map(|it| it.fuel).sum::<u64>(),
             "stream_bytes_each": self.stream_bytes / count,
@@ -394,6 +408,18 @@ impl Run {
         }
         Ok(())
     }
+}
+
+fn rejected_in_turn(mut books: Amounts, trades: &[Trade]) -> usize {
+    let is_rejected = |trade: &&Trade| {
+        let changes = trade.changes();
+        let is_short = changes.iter().any(|it| books.get(&it.0).unwrap_or(&0) + it.1 < 0);
+        for (account, change) in changes.into_iter().filter(|_| !is_short) {
+            *books.entry(account).or_default() += change;
+        }
+        is_short
+    };
+    trades.iter().filter(is_rejected).count()
 }
 
 /// As long as those of the load generator.

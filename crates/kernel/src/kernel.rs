@@ -163,9 +163,9 @@ impl Kernel {
         open
     }
 
-    /// How many transactions it has a part in that have not ended.
+    /// How many transactions it has a part in that have not ended. A reservation counts as a part.
     pub fn open_transactions(&self) -> usize {
-        self.state.txns.unordered().count()
+        self.state.txns.unordered().count() + self.state.txns.reservations.held.count()
     }
 
     /// Whether it has a part in a transaction that another kernel may have committed.

@@ -22,6 +22,7 @@ pub mod holds;
 pub mod locks;
 pub mod prepared;
 pub mod record;
+pub mod reservations;
 pub mod restarts;
 pub mod run_size;
 pub mod scope;
@@ -42,6 +43,7 @@ use self::flushes::Flushes;
 use self::followers::Followers;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
+use self::reservations::Reservations;
 use self::restarts::Restarts;
 use self::time::TimesAhead;
 use crate::api::rules::WAITING_MAX;
@@ -54,7 +56,7 @@ use crate::messages::txn::{AttemptId, LogicalTime, Placing, TxnId};
 use crate::streams::stream::Streams;
 use crate::{BatchIndex, Fault, KernelId, KeyDigest, Time};
 
-/// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
+/// Invariant: `locks` has the locks of every reservation and every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
     records: HashedTable<TxnId, Box<Record>>,
     clock: Register<(), LogicalTime>,
@@ -68,6 +70,7 @@ pub(crate) struct Transactions {
     pub locks: Locks,
     pub decisions: Decisions,
     pub doubts: Doubts,
+    pub reservations: Reservations,
     index: Index,
     /// The locks whose next claimant may be due, since the last crank.
     freed: Vec<Lock>,
@@ -109,6 +112,7 @@ impl Transactions {
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
         let held_up_at = saved.take::<(), _>(Section::HeldUpAt)?.remove(&());
         let times_ahead = saved.take::<(), _>(Section::TimesAhead)?.remove(&());
+        let mut locks = Locks::new(slots);
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
@@ -118,7 +122,8 @@ impl Transactions {
             restarts: Restarts::restore(saved, slots.kernels)?,
             followers: Followers::restore(saved)?,
             times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
-            locks: Locks::new(slots),
+            reservations: Reservations::restore(saved, &mut locks)?,
+            locks,
             decisions: Decisions::of(streams)?,
             doubts: Doubts::default(),
             index: Index { awaited: vec![0; slots.kernels as usize], ..Index::default() },
@@ -203,6 +208,11 @@ impl Transactions {
         }
     }
 
+    pub fn release_lock(&mut self, lock: Lock, age: Age) {
+        self.locks.release(lock, age);
+        self.freed.extend(self.locks.has_claims().then_some(lock));
+    }
+
     /// Releases the locks of fields and rows that it had not yet at this place of its list. It keeps those that guard holds.
     pub fn release_data_locks(&mut self, record: &mut Record, first: usize) {
         let (age, later) = (record.age(), record.locks.split_off(first));
@@ -262,7 +272,8 @@ impl Transactions {
         let woken = self.restarts.has_woken().then_some(Time(0));
         let restart = woken.or(self.index.deadlines.first().map(|it| it.0));
         let restart = restart.map(|due| due.max(self.restarts.next_room()));
-        self.index.checks.first().map(|check| check.0).into_iter().chain(restart).min()
+        let check = self.index.checks.first().map(|check| check.0);
+        check.into_iter().chain(restart).chain(self.reservations.held.next_due()).min()
     }
 
     /// The roots that wait with nothing held, and whose deadlines have come.
@@ -371,6 +382,7 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
+            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat() {
@@ -405,6 +417,7 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
+            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat()
@@ -434,6 +447,7 @@ impl Part for Transactions {
         self.restarts.checkpoint(delta);
         self.followers.checkpoint(delta);
         self.times_ahead.checkpoint(delta);
+        self.reservations.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -449,6 +463,7 @@ impl Part for Transactions {
             locks,
             decisions,
             doubts,
+            reservations,
             index,
             freed,
         } = self;
@@ -460,6 +475,7 @@ impl Part for Transactions {
         restarts.list(listing);
         followers.list(listing);
         times_ahead.list(listing);
+        reservations.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::doubts", || doubts);

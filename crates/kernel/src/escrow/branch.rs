@@ -65,6 +65,14 @@ impl<'a, S: Store> Branch<'a, S> {
         self.save(&status, changes, &accounts, action == Action::Apply)
     }
 
+    /// Makes all of some changes that the home has [reserved](super::Home::reserve), or none.
+    pub fn make_reserved(self, changes: &[Change<'_>]) -> Result<(), AskHome> {
+        let status = self.open_status()?;
+        let mut accounts: Accounts = changes.iter().map(|it| self.account(it.0)).collect();
+        changes.iter().zip(&mut accounts).for_each(|(it, account)| account.add_reserved(it.1));
+        self.save(&status, changes, &accounts, true)
+    }
+
     /// Ends a hold that was set aside under the given recovery, wherever it was taken, or writes nothing.
     ///
     /// That frees rights, which only a borrower may gain: the home would not know of them, and could refuse a change

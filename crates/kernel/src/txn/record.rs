@@ -13,6 +13,7 @@ use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
+use crate::txn::reservations::asked::Wanted;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
@@ -116,6 +117,8 @@ pub(crate) enum Wait {
     Lane(Lane, LogicalTime),
     /// For the open debits of an asset, without which a change would have so much to spare.
     Debits { lock: Lock, vat: VatId, slack: u64, until: Time },
+    /// At a root: for a home's answer.
+    Reservation(Box<Wanted>),
 }
 
 /// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
@@ -252,7 +255,7 @@ impl Record {
     pub fn running_deadline(&self) -> Option<&Deadline> {
         let is_only_slow = matches!(
             self.wait,
-            Wait::Replies { .. } | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
+            Wait::Replies { .. } | Wait::Reservation(_) | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
         );
         self.deadline.as_deref().filter(|it| !(is_only_slow && it.last_try_ends.is_some()))
     }
@@ -326,13 +329,14 @@ impl Root {
 impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
-        !matches!(self, Self::Replies { .. } | Self::Decision | Self::Time(_))
+        !matches!(self, Self::Replies { .. } | Self::Reservation(_) | Self::Decision | Self::Time(_))
     }
 
     /// The kernels that owe it an answer.
     pub fn kernels(&self) -> &[KernelId] {
         match self {
             Self::Replies { missing: kernels, .. } | Self::Flush { kernels, .. } => kernels,
+            Self::Reservation(wanted) => std::slice::from_ref(&wanted.kernel),
             _ => &[],
         }
     }
@@ -350,6 +354,7 @@ impl Wait {
             | Self::Wake
             | Self::Turn
             | Self::Moved(_)
+            | Self::Reservation(_)
             | Self::Time(_) => None,
         }
     }

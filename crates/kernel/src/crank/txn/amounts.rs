@@ -1,7 +1,7 @@
 //! A transaction's changes to escrows.
 //!
 //! A root that takes no locks makes them in place, like any write. Any other part [holds](crate::txn::holds) what they need, and makes
-//! them at the commit. A branch that lacks the rights calls its home, in a call with no guest.
+//! them at the commit. A branch that lacks the rights asks its home for [a reservation](crate::txn::reservations) if it can, and otherwise makes a call with no guest.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -361,21 +361,17 @@ impl Writer<'_, '_> {
             false => self.make_changes(changes, manner)?,
         };
         self.crank.pass_on_interrupt()?;
-        let Address { actor_type, id } = self.actor;
-        let bit = || {
-            1 << (xxh3_64_with_seed(home_id(id).as_bytes(), xxh3_64(actor_type.as_bytes())) % 64)
-        };
         let pin = match &tried {
             Tried::Ruled(Ruling::Refused(refusal, need)) => {
-                self.check_own_branches(bit(), manner)?;
+                self.check_own_branches(self.branch_bit(), manner)?;
                 let takes_locks = self.crank.work.scope.record.takes_locks;
                 takes_locks.then(|| Pin::Refused(Box::new((refusal.clone(), need.clone()))))
             }
             Tried::Ruled(_) => {
                 if is_branch {
                     let root = self.crank.kernel_of(self.crank.work.scope.record.id().vat);
-                    let thread = &mut self.crank.work.scope.run.thread;
-                    thread.path.branches |= bit();
+                    let (bit, thread) = (self.branch_bit(), &mut self.crank.work.scope.run.thread);
+                    thread.path.branches |= bit;
                     thread.is_at_branch |= root != self.crank.state.id;
                 }
                 None
@@ -387,6 +383,12 @@ impl Writer<'_, '_> {
             self.crank.work.scope.record.tape.pin(ask, what, pin);
         }
         Ok(tried)
+    }
+
+    /// What stands for the running actor among those that a transaction has changed at a branch.
+    pub(super) fn branch_bit(&self) -> u64 {
+        let Address { actor_type, id } = self.actor;
+        1 << (xxh3_64_with_seed(home_id(id).as_bytes(), xxh3_64(actor_type.as_bytes())) % 64)
     }
 
     /// Tells the changes of one pinned answer from others.
@@ -413,6 +415,9 @@ impl Writer<'_, '_> {
     }
 
     fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
+        if let Some(ruling) = self.rule_by_reservation(changes)? {
+            return Ok(Tried::Ruled(ruling));
+        }
         let mut part = Part::new(self).expect("its program has an escrow");
         let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
         let tried = part.attempt(action, changes, manner);
@@ -430,6 +435,9 @@ impl Writer<'_, '_> {
                 let assets = wants.iter().flatten().map(|place| changes[*place].0.to_owned());
                 let asked = (self.name.clone(), Vec::from_iter(assets));
                 self.crank.work.scope.run.asked.extend(Some(asked).filter(|it| !it.1.is_empty()));
+                if let Some(wants) = &wants {
+                    self.wait_for_reservation(changes, wants)?;
+                }
                 Tried::AskHome(wants)
             }
         })
@@ -589,8 +597,9 @@ impl Crank<'_> {
         Ok(Some(result))
     }
 
-    /// Frees the running transaction's holds, and makes the changes of its run.
+    /// Frees the running transaction's holds and reservations, and makes the changes of its run.
     pub(super) fn settle_holds(&mut self) -> Result<(), Fault> {
+        self.end_reservations(true);
         if self.work.scope.record.holds.is_empty() {
             return Ok(());
         }
@@ -614,7 +623,7 @@ impl Crank<'_> {
         }
         let held =
             SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
-        if !self.state.txns.doubts.is_empty() {
+        if self.state.txns.has_doubts() {
             for &(actor, asset, hold) in held.iter().filter(|it| sums.of(it.2) < 0) {
                 let lock = Lock::of(actor, Item::Asset(asset));
                 self.state.txns.doubts.spend(lock, sums.of(hold).unsigned_abs());

@@ -72,6 +72,8 @@ impl Crank<'_> {
                 self.change_places((txn, since), &need, Move::End(deadline))
             }
             TxnMessage::Check(txn) => self.check(txn),
+            TxnMessage::Notes(written, notes) => self.take_notes(sender, (written, notes)),
+            TxnMessage::ReviewAsks => self.review_asks(),
         }
     }
 

@@ -41,6 +41,9 @@ impl Crank<'_> {
             deadline.iter_mut().for_each(|it| it.party = callee.0.clone());
             vat = callee.1;
         }
+        if let Wait::Reservation(wanted) = wait {
+            vat = wanted.home;
+        }
         Some(Setback::Behind(self.state.id, Barrier::Silence(vat), deadline.map(Box::new)))
     }
 
@@ -172,6 +175,7 @@ impl State {
             })
         };
         match wait {
+            Wait::Reservation(wanted) => Some(wanted.kernel).filter(is_silent),
             _ if !record.holds_any() && deadline.is_none() => None,
             Wait::Lock { lock, .. } => {
                 self.txns.locks.roots_of_others(*lock, record.age()).into_iter().find(is_silent)

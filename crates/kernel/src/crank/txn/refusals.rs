@@ -9,12 +9,13 @@
 
 use crate::Time;
 use crate::actors::ActorName;
-use crate::api::rules::DOUBT_MS;
+use crate::api::rules::{DOUBT_MS, GLANCE_FUEL};
 use crate::crank::Crank;
 use crate::crank::parts::asks::Part;
 use crate::crank::writer::Writer;
-use crate::escrow::{Change, Refusal};
+use crate::escrow::{Change, Lack, Refusal};
 use crate::state::State;
+use crate::txn::Transactions;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::Wait;
 
@@ -36,10 +37,10 @@ impl Part<'_, '_, '_> {
         let (Refusal::Short(asset) | Refusal::Overflow(asset)) = refusal;
         if !self.store().writer().crank.state.txns.locks.is_empty()
             && let Some(&change) = changes.iter().find(|it| it.0 == asset)
-            && let Some(slack) = self.home().slack_without_holds(change)
+            && let Some(lack) = self.home().lack(change)
         {
             let Writer { crank, name, .. } = self.store().writer();
-            crank.doubt_refusal(name, change, slack, is_urgent);
+            crank.doubt_refusal(name, change, lack, is_urgent);
         }
     }
 }
@@ -49,7 +50,7 @@ impl Crank<'_> {
         &mut self,
         home: &ActorName,
         (asset, change): Change<'_>,
-        slack: u64,
+        Lack { missing, set_aside }: Lack,
         is_urgent: bool,
     ) {
         let (lock, vat) = (Lock::of(home, Item::Asset(asset)), home.vat());
@@ -63,10 +64,13 @@ impl Crank<'_> {
         }
         let own = record.holds.iter().find(|it| it.0 == home && it.1 == asset);
         let own = own.map_or(0, |(.., hold)| if change < 0 { hold.lowest } else { hold.highest });
-        let Some(slack) = slack.checked_sub(own.unsigned_abs()) else { return };
-        let locks = &self.state.txns.locks;
-        let is_busy = locks.unordered_holders(lock).nth(QUIET_HOLDERS_MAX).is_some()
-            || locks.has_claims_on(lock, 1);
+        let others = match set_aside {
+            Some(all) => all.saturating_sub(own.unsigned_abs()),
+            None => self.set_aside_by_others(home, (asset, change)),
+        };
+        let Some(slack) = others.checked_sub(missing) else { return };
+        let record = &mut self.work.scope.record;
+        let is_busy = self.state.txns.is_busy(lock) || self.state.txns.locks.has_claims_on(lock, 1);
         if change > 0
             || is_urgent
             || !is_busy
@@ -80,6 +84,36 @@ impl Crank<'_> {
         let slack = slack.saturating_add(self.state.txns.doubts.spent(lock));
         let until = Time(self.state.head.time.0.saturating_add(DOUBT_MS));
         self.wait(Wait::Debits { lock, vat, slack, until });
+    }
+
+    /// What parts and reservations have set aside of the rights that a change needs. That leaves out the record in the scope.
+    pub(super) fn set_aside_by_others(&mut self, home: &ActorName, (asset, change): Change<'_>) -> u64 {
+        let (txns, mut sum) = (&self.state.txns, 0_u64);
+        for holder in txns.locks.unordered_holders(Lock::of(home, Item::Asset(asset))) {
+            let reserved = txns.reservations.held.get(holder.txn).filter(|it| it.home == *home);
+            let reserved = reserved.map(|it| [it.changes.of(asset); 2]);
+            let held = || {
+                let mut holds = txns.get(holder.txn)?.holds.iter();
+                holds.find(|it| it.0 == home && it.1 == asset).map(|it| [it.2.lowest, it.2.highest])
+            };
+            let [lowest, highest] = reserved.or_else(held).unwrap_or_default();
+            let amount = if change < 0 { lowest.min(0) } else { highest.max(0) };
+            (sum, self.fuel) = (sum.saturating_add(amount.unsigned_abs()), self.fuel + GLANCE_FUEL);
+        }
+        sum
+    }
+}
+
+impl Transactions {
+    /// Whether any refusal may be waiting for open debits.
+    #[inline]
+    pub fn has_doubts(&self) -> bool {
+        !self.doubts.is_empty() || self.reservations.held.next_due().is_some()
+    }
+
+    /// Whether too many are open at the asset of this lock for it to stand still at each refusal.
+    pub fn is_busy(&self, asset: Lock) -> bool {
+        self.locks.unordered_holders(asset).nth(QUIET_HOLDERS_MAX).is_some()
     }
 }
 

@@ -209,6 +209,7 @@ impl Crank<'_> {
                 record.flushed.push(reason);
             }
             Wait::Replies { missing, .. } => missing.iter().for_each(|it| record.add_peer(*it)),
+            Wait::Reservation(wanted) => self.ask_for_reservation(record.id(), wanted),
             // The rights may be at a branch that is down.
             Wait::Rights { .. } => self.let_others_pass(&mut record),
             _ => {}
@@ -253,6 +254,7 @@ impl Crank<'_> {
         }
         for holder in self.state.txns.locks.holders(lock) {
             self.fuel += GLANCE_FUEL;
+            self.revoke_reservation(holder.txn);
             let told = if holder > waiter.age() { Told::Wounded } else { Told::Due };
             // The waiter's own record is out of the table.
             if self.state.txns.get(holder.txn).is_none_or(|it| it.told_root >= told) {
