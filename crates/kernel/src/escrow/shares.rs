@@ -52,22 +52,30 @@ impl Shares {
 
     /// What to store, unless it was garbled on its way.
     pub fn checked_bytes(&self) -> Option<&[u8]> {
-        fst::raw::Fst::new(&self.0).and_then(|table| table.verify()).ok().map(|()| &*self.0)
+        open(&self.0).map(|_| &*self.0)
     }
 
     /// All that such bytes say, unless they are damaged.
     pub fn list(bytes: &[u8]) -> Option<Vec<(String, Share)>> {
-        fst::raw::Fst::new(bytes).and_then(|table| table.verify()).ok()?;
-        let all = fst::Map::new(bytes).ok()?.stream().into_str_vec().ok()?.into_iter();
+        let all = open(bytes)?.stream().into_str_vec().ok()?.into_iter();
         all.map(|(asset, share)| Some((asset, Share(share.try_into().ok()?)))).collect()
     }
 
-    /// Looks in such bytes, unless they are damaged. The library would then panic, or find a wrong share.
+    /// Looks in such bytes, unless they are damaged.
     pub fn find(bytes: &[u8], asset: &str) -> Option<Share> {
-        fst::raw::Fst::new(bytes).and_then(|table| table.verify()).ok()?;
-        let found = fst::Map::new(bytes).ok()?.get(asset);
+        let found = open(bytes)?.get(asset);
         found.map_or(Some(Share::UNLISTED), |share| share.try_into().ok().map(Share))
     }
+}
+
+/// Checks a table before it is used, since the library would panic on a damaged one, or find a wrong share.
+///
+/// A table ends with its CRC-32C, masked as in Snappy's frames. The library's own check does not use the processor's instruction
+/// for that, and every first use of an asset at a branch pays for it.
+fn open(bytes: &[u8]) -> Option<fst::Map<&[u8]>> {
+    let (table, checksum) = bytes.split_last_chunk()?;
+    let masked = crc_fast::crc32_iscsi(table).rotate_right(15).wrapping_add(0xa282_ead8);
+    (masked == u32::from_le_bytes(*checksum)).then(|| fst::Map::new(bytes).ok())?
 }
 
 #[test]

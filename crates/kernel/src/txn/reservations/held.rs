@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use super::{Changes, Ticket};
 use crate::actors::ActorName;
 use crate::api::slots::Slots;
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::escrow::Change;
 use crate::messages::txn::{LogicalTime, TxnId};
 use crate::txn::locks::{Age, Item, Lock, Locks, Mode};
 use crate::txn::record::Kernels;
@@ -61,13 +63,11 @@ pub(crate) fn holder_of(slots: Slots, branch: KernelId, Ticket(number): Ticket) 
     TxnId { vat: slots.vat_on(branch), number }
 }
 
-impl Entry {
-    /// Those that a part would take for the same changes.
-    pub fn locks(&self) -> smallvec::SmallVec<[(Lock, Mode); 3]> {
-        let assets = self.changes.list().into_iter().map(|it| (Item::Asset(it.0), Mode::Partial));
-        let items = [(Item::Escrow, Mode::Shared)].into_iter().chain(assets);
-        items.map(|(item, mode)| (Lock::of(&self.home, item), mode)).collect()
-    }
+/// The locks that a part would take for these changes: the escrow's, and then each asset's.
+pub(crate) fn locks_of(home: &ActorName, changes: &[Change<'_>]) -> SmallVec<[(Lock, Mode); 3]> {
+    let mut locks: SmallVec<_> = smallvec![(Lock::of(home, Item::Escrow), Mode::Shared)];
+    changes.iter().for_each(|it| locks.push((Lock::of(home, Item::Asset(it.0)), Mode::Partial)));
+    locks
 }
 
 impl Held {
@@ -77,7 +77,9 @@ impl Held {
         for (&txn, entry) in all.sorted() {
             match &entry.stage {
                 &Stage::Reserved { since: began, .. } => {
-                    entry.locks().into_iter().for_each(|it| locks.add(it.0, it.1, Age { began, txn }))
+                    for (lock, mode) in locks_of(&entry.home, &entry.changes.list()) {
+                        locks.add(lock, mode, Age { began, txn });
+                    }
                 }
                 Stage::Short(shortage) => _ = short.insert((shortage.until, txn)),
             }

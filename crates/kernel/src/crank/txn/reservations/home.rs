@@ -18,7 +18,7 @@ use crate::escrow::{Change, Offer};
 use crate::messages::txn::TxnId;
 use crate::streams::parcel::Frame;
 use crate::txn::locks::{Age, Item, Lock};
-use crate::txn::reservations::held::{Entry, Proof, Shortage, Stage};
+use crate::txn::reservations::held::{Entry, Proof, Shortage, Stage, locks_of};
 use crate::txn::reservations::notes::{Answer, Note};
 use crate::txn::reservations::{Changes, Ticket};
 use crate::{Fault, Memory, NAME_BYTES_MAX, Time};
@@ -68,7 +68,8 @@ impl Crank<'_> {
         let Some(entry @ Entry { stage: Stage::Reserved { since, .. }, .. }) = &entry else {
             return Ok(());
         };
-        let (changes, locks) = (entry.changes.list(), entry.locks());
+        let changes = entry.changes.list();
+        let locks = locks_of(&entry.home, &changes);
         self.with_part(&entry.home, TaskId(0), |it| it.home().end_reservation(&changes, is_made))?;
         let txns = &mut self.state.txns;
         if is_made && txns.has_doubts() {
@@ -130,7 +131,8 @@ impl Crank<'_> {
     ) -> Result<Option<(Entry, u8, u64)>, Fault> {
         // As the youngest, it leaves a lock to whoever waits for that.
         let age = Age { began: self.state.txns.tick(self.state.head.time), txn: holder };
-        let (locks, table) = (entry.locks(), &mut self.state.txns.locks);
+        let changes = entry.changes.list();
+        let (locks, table) = (locks_of(&entry.home, &changes), &mut self.state.txns.locks);
         self.fuel += LOCK_FUEL * locks.len() as u64;
         let may_reserve = locks.iter().all(|it| table.take(it.0, it.1, age).is_ok())
             && !self.state.mail.is_suspended(entry.home.vat())
@@ -139,9 +141,10 @@ impl Crank<'_> {
         if may_reserve {
             let places = (0..u8::BITS as usize).filter(|it| wants >> it & 1 != 0);
             let places = SmallVec::<[_; 2]>::from_iter(places);
-            let (changes, wants) = (entry.changes.list(), (self.kernel_of(holder.vat).0, &*places));
+            let wants = (self.kernel_of(holder.vat).0, &*places);
             offer = self.with_part(&entry.home, TaskId(0), |it| it.home().reserve(&changes, wants))?;
         }
+        drop(changes);
         if offer == Some(Offer::Reserved) {
             entry.stage = Stage::Reserved { since: age.began, is_revoked: false };
             self.state.txns.reservations.held.put(holder, entry);
