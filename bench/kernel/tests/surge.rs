@@ -32,17 +32,38 @@ fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() 
     assert!(figure("home_deliveries") < TRADES * 5 / 12 + EVEN_DELIVERIES * 3 / 2);
 }
 
-/// Runs the workload, which checks every answer and the books, and gives its figures by name.
+/// With a part at the home for each of its trades, that kernel made seven times the median's deliveries.
+#[test]
+fn transactions_spread_the_work_of_a_firm_with_thin_funds_and_recover_from_a_pause() {
+    let thin = ["--case=thin", "--rate=50000", "--headroom=16"];
+    let figures = run("tidewater", &thin);
+    let share = |kernel: &str, name: &str| figures["shares"][kernel][name].as_f64().unwrap();
+    assert!(share("busiest", "deliveries") < 3.5 * share("median", "deliveries"));
+    assert!(share("busiest", "fuel") < 2.2 * share("median", "fuel"));
+    let figure = |name: &str| figures[name].as_u64().unwrap();
+    assert!(figure("rejected_in_turn") > 0 && figure("refused") == 0);
+    assert!(figure("rejected") < figure("rejected_in_turn") + TRADES / 100);
+
+    let figures = run("tidewater", &[&thin[..], &["--pause-ms=100"]].concat());
+    assert!(figures["p99_ms"].as_u64().unwrap() < 100 + 60 && figures["refused"] == 0);
+}
+
+/// Runs the workload with Tidewater's workflow, and gives its figures by name.
 fn surge(options: &[&str]) -> impl Fn(&str) -> u64 + use<> {
+    let figures = run("tidewater-five", options);
+    move |name| figures[name].as_u64().unwrap()
+}
+
+/// The workload checks every answer and the books.
+fn run(app: &str, options: &[&str]) -> Value {
     let output = Command::new(env!("CARGO_BIN_EXE_bench-kernel"))
         .args(["surge", &format!("--kernels={KERNELS}"), &format!("--settlements={TRADES}")])
-        .arg("--app=tidewater-five")
+        .args(["--app", app])
         .args(options)
         .output()
         .unwrap();
     let [report, log] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     println!("{report}");
     assert!(output.status.success(), "{log}");
-    let figures: Value = serde_json::from_str(report.lines().last().unwrap()).unwrap();
-    move |name| figures[name].as_u64().unwrap()
+    serde_json::from_str(report.lines().last().unwrap()).unwrap()
 }

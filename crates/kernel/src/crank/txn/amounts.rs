@@ -419,6 +419,16 @@ impl Writer<'_, '_> {
             return Ok(Tried::Ruled(ruling));
         }
         let mut part = Part::new(self).expect("its program has an escrow");
+        if let Some(number) = part.branch() {
+            let applied = Branch::load(part.store(), number).apply(changes);
+            self.crank.fuel += part.finish()?;
+            match applied {
+                Ok(()) => return Ok(Tried::Ruled(Ruling::Done)),
+                Err(AskHome { wants: Some(wants) }) => self.wait_for_reservation(changes, &wants)?,
+                Err(AskHome { wants: None }) => {}
+            }
+            part = Part::new(self).expect("its program has an escrow");
+        }
         let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
         let tried = part.attempt(action, changes, manner);
         self.crank.fuel += part.finish()?;
@@ -435,9 +445,6 @@ impl Writer<'_, '_> {
                 let assets = wants.iter().flatten().map(|place| changes[*place].0.to_owned());
                 let asked = (self.name.clone(), Vec::from_iter(assets));
                 self.crank.work.scope.run.asked.extend(Some(asked).filter(|it| !it.1.is_empty()));
-                if let Some(wants) = &wants {
-                    self.wait_for_reservation(changes, wants)?;
-                }
                 Tried::AskHome(wants)
             }
         })

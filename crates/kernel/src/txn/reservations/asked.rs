@@ -1,6 +1,6 @@
 //! The [reservations](super) that this kernel's roots have asked for, in their present attempts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
@@ -12,13 +12,16 @@ use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::lookup::Lookup;
 use crate::messages::txn::TxnId;
+use crate::txn::locks::{Item, Lock};
 use crate::{Fault, KernelId};
 
 /// Invariant: an attempt has at most one at each branch.
 pub(crate) struct Asked {
     by_root: HashedTable<TxnId, Vec<Entry>>,
-    /// It follows from those.
+    /// These two follow from those.
     roots: Lookup<Ticket, TxnId>,
+    /// The assets to which one of them wants rights. Each of a burst of changes would otherwise draw a grant.
+    wanted_assets: Lookup<Lock, ()>,
 }
 
 /// What a root waits for.
@@ -40,6 +43,15 @@ pub(crate) struct Entry {
     pub answer: Option<Answer>,
 }
 
+impl Wanted {
+    /// The assets to which it wants rights, each with its bit.
+    fn assets(&self) -> impl Iterator<Item = (u8, Lock)> {
+        let assets = self.changes.list().into_iter().enumerate().map(|(at, it)| (1 << at, it.0));
+        let wanted = assets.filter(|it| self.wants & it.0 != 0);
+        wanted.map(|(bit, asset)| (bit, Lock::of(&self.branch, Item::Asset(asset))))
+    }
+}
+
 impl Entry {
     /// Whether the home must yet hear of its end.
     pub fn is_open(&self) -> bool {
@@ -51,7 +63,8 @@ impl Asked {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let by_root = HashedTable::<_, Vec<Entry>>::restore(Section::AskedReservations, saved)?;
         let tickets = by_root.sorted().flat_map(|(txn, all)| all.iter().map(|it| (it.ticket, *txn)));
-        Ok(Self { roots: tickets.collect(), by_root })
+        let assets = by_root.values().flatten().flat_map(|it| it.wanted.assets());
+        Ok(Self { roots: tickets.collect(), wanted_assets: assets.map(|it| (it.1, ())).collect(), by_root })
     }
 
     #[inline(always)]
@@ -63,11 +76,21 @@ impl Asked {
         self.by_root.get(&root).map_or(&[], |it| it)
     }
 
-    pub fn add(&mut self, root: TxnId, ticket: Ticket, wanted: Box<Wanted>) {
+    /// Gives the bits of the assets to which it wants rights, and no other does.
+    pub fn add(&mut self, root: TxnId, ticket: Ticket, wanted: &Wanted) -> u8 {
+        let mut wants = 0;
+        for (bit, asset) in wanted.assets() {
+            if self.wanted_assets.get(&asset).is_none() {
+                self.wanted_assets.add(asset, ());
+                wants |= bit;
+            }
+        }
+        let wanted = Box::new(Wanted { wants, ..wanted.clone() });
         let mut all = self.by_root.remove(&root).unwrap_or_default();
         all.push(Entry { ticket, wanted, answer: None });
         self.by_root.add(&root, all);
         self.roots.add(ticket, root);
+        wants
     }
 
     /// Notes an answer from this kernel, unless the reservation has ended. Gives its root, and the answer that it had before.
@@ -86,7 +109,10 @@ impl Asked {
 
     pub fn remove(&mut self, root: TxnId) -> Vec<Entry> {
         let all = self.by_root.remove(&root).unwrap_or_default();
-        all.iter().for_each(|it| _ = self.roots.remove(&it.ticket));
+        for Entry { ticket, wanted, .. } in &all {
+            self.roots.remove(ticket);
+            wanted.assets().for_each(|it| _ = self.wanted_assets.remove(&it.1));
+        }
         all
     }
 }
@@ -97,8 +123,9 @@ impl Part for Asked {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { by_root, roots } = self;
+        let Self { by_root, roots, wanted_assets } = self;
         by_root.list(listing);
         listing.unsaved("Asked::roots", || BTreeMap::from_iter(roots.unordered(0).copied()));
+        listing.unsaved("Asked::wanted_assets", || BTreeSet::from_iter(wanted_assets.unordered(0)));
     }
 }

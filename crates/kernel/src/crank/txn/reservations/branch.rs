@@ -9,6 +9,7 @@ use crate::crank::txn::amounts::Ruling;
 use crate::crank::writer::Writer;
 use crate::escrow::{Branch, Change, Refusal, own_all};
 use crate::guest::Halt;
+use crate::messages::txn::TxnId;
 use crate::txn::record::Wait;
 use crate::txn::reservations::asked::{Entry, Wanted};
 use crate::txn::reservations::notes::{Answer, Note};
@@ -95,7 +96,7 @@ impl Crank<'_> {
     /// Asks for what a root has begun to wait for, unless that has been done.
     pub(in crate::crank::txn) fn ask_for_reservation(
         &mut self,
-        root: crate::messages::txn::TxnId,
+        root: TxnId,
         wanted: &Wanted,
     ) {
         let asked = self.state.txns.reservations.asked.of(root);
@@ -103,9 +104,9 @@ impl Crank<'_> {
         if asked.iter().all(|it| it.wanted.branch != wanted.branch) {
             let ticket = Ticket(self.state.head.next_number());
             let home = Address { id: home_id(branch.id), ..branch };
-            let ask = Note::Ask { ticket, home, changes: wanted.changes.list(), wants: wanted.wants };
+            let wants = self.state.txns.reservations.asked.add(root, ticket, wanted);
+            let ask = Note::Ask { ticket, home, changes: wanted.changes.list(), wants };
             self.add_note(wanted.kernel, &ask);
-            self.state.txns.reservations.asked.add(root, ticket, Box::new(wanted.clone()));
         }
     }
 
