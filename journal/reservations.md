@@ -1,0 +1,52 @@
+# Reservations: scarce assets with no part at the home
+
+**Problem.** With `--funding thin` the largest firm's kernel made fifteen times the deliveries of the median one, and took in twenty times its bytes. A third of all trades had a part there: a guest's run, locks, a record, a reply and a `Commit`.
+On 320 machines the p99 was the clients' timeout. On one crowded machine, `paced-thin --rate 70000 --seconds 10` settled 45,000 a second with 627c58c1 and 23,000 with 1b38cdb1, once each.
+
+**Method.** `bench-kernel surge --case thin --rate 135000 --headroom 30`: 64 bare kernels, and 4 ms for each hop. It now prints each figure for the busiest and the median kernel, and `--pause-ms` stops the busiest one.
+Counts are of 200,000 trades. Instructions are callgrind's for 60,000, so they include the split and the first use of every row. `--counted` chooses the kernel.
+
+## What cannot be spread
+
+Sales that are rejected for want of shares leave purchases in excess, so a thin firm's cash drifts down and then stays near zero. Every leg changes cash, and a refusal is exact. So all legs of that firm must be ordered in one place.
+The limit is two accounts read and written twice, and some 50 bytes, for each.
+
+| Design | Verdict |
+|---|---|
+| A home for each asset, by its name | Not built. Cash would still have one, and a leg would need two |
+| Send the debit to where the rights are | Not built. Near zero no branch has enough, and a refusal needs them all |
+| Branches keep what they earn, and net it | Not built. Each of 900 refusals a second would need a recall from 64 kernels |
+| The home decides, as the last agent | Not built. It saves the `Commit` but keeps the guest and the call, and every reader of decisions would have to learn of it |
+| Lend just one change's rights, and count the branch as a borrower | Not built. A caller that is short at the home would recall them, which sends their roots to the home too, where some are short in turn |
+| **Reserve at the home, and make the change at the branch** | Chosen |
+
+The change is made at the branch, so reads, closes, merges and recoveries need nothing new. At the home a reservation is a holder of the usual locks, so the rules for refusals see it as they see a part.
+An ask that is short is not simply declined, since the call would then cost a round trip more, and as much as ten reservations.
+
+## What it gained
+
+TABLE
+
+## Wrong guesses
+
+- That the home would take 6,000 instructions for a leg. It takes about 18,000, and finding and writing rows is half of that.
+- That the sum over all kernels would fall too. A root now runs the firm's code twice, where the home ran it once, and every branch gets a row for every asset that it uses.
+- That a branch could remember its asks for rights as before, in the account's row. With 2,000 symbols nearly every leg is the first in 1.6 s, and those writes were 8% of the median kernel's work. Now one open ask for each asset carries the wish.
+
+## Moving firms
+
+A contract's id names its kernel, so a busy buyer's kernel has a sixth of all requests, and no split can change that. With `--case moving` it makes 0.275 deliveries a trade: 0.167 requests, half of which come back from another kernel, and its even share of the others.
+A tenth of its instructions in the first half second went to the table of shares, which is checked whole at each first use of an asset. That table had 5 KB, and one with random names has 15 to 24. The check now uses the processor's CRC.
+
+MOVING
+
+| Not built | Why |
+|---|---|
+| Contracts elsewhere | Their routes are public and stored |
+| Tidewater calls the far firm first, so that the near one runs once | It would save about 8% there. But a buyer that is short would wait for the seller's kernel, and hold the seller's shares meanwhile |
+| A root goes on as if it had its reservation, and asks for both firms' at once | It saves 18% of thin trades a round trip. But the slowest are those that are short, and it would run more code in vain |
+| Split at fewer changes | A firm is whole for 28 ms after it becomes hot, of which the count takes 12 and the messages 16. That leaves a p99 of 20 ms in the first 200, so it is not why a first second takes 130 to 630 on real machines |
+
+## What is left
+
+A part of a transaction, a root that takes locks and a workflow still call the home. So does a second change to one actor in the same transaction.
