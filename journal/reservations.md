@@ -25,7 +25,20 @@ An ask that is short is not simply declined, since the call would then cost a ro
 
 ## What it gained
 
-TABLE
+| For each trade of the market | The busiest kernel, before | After | The median, before | After | All, before | After |
+|---|---|---|---|---|---|---|
+| Deliveries | 0.657 | 0.161 | 0.044 | 0.051 | 4.60 | 3.69 |
+| Messages in and out | 1.08 | 0.39 | 0.076 | 0.047 | 7.7 | 4.3 |
+| Bytes of its batches | 98 | 29 | 4.8 | 3.9 | 591 | 338 |
+| Bytes sent | 33 | 11 | 6.4 | 3.1 | 476 | 224 |
+| Fuel | 8,237 | 3,953 | 1,303 | 1,671 | 101,400 | 110,100 |
+
+| | Before | After |
+|---|---|---|
+| p99 of the last half | 40 ms | 28 |
+| Rejected, where trades in turn would have 1.76% | 2.25% | 1.87% |
+| With a pause of 300 ms: rejected; refused | 3.24%; 2,263 | 2.49%; 0 |
+| The same: the busiest kernel's deliveries in the 400 ms from 600 | 56,274 | 11,630 |
 
 ## Wrong guesses
 
@@ -37,8 +50,6 @@ TABLE
 
 A contract's id names its kernel, so a busy buyer's kernel has a sixth of all requests, and no split can change that. With `--case moving` it makes 0.275 deliveries a trade: 0.167 requests, half of which come back from another kernel, and its even share of the others.
 A tenth of its instructions in the first half second went to the table of shares, which is checked whole at each first use of an asset. That table had 5 KB, and one with random names has 15 to 24. The check now uses the processor's CRC.
-
-MOVING
 
 | Not built | Why |
 |---|---|

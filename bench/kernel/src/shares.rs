@@ -51,7 +51,8 @@ impl Shares {
             let (deliveries, messages) = (each(|it| it.deliveries), each(|it| it.messages));
             let (log_bytes, sent_bytes) = (each(|it| it.log_bytes), each(|it| it.sent_bytes));
             let (fuel, cpu_ns) = (each(|it| it.fuel), each(|it| it.cpu_ns));
-            let name = if let [(number, _)] = shares { &format!("{name} ({number})") } else { name };
+            let name =
+                if let [(number, _)] = shares { &format!("{name} ({number})") } else { name };
             println!(
                 "{name:<18}{deliveries:11.3}{messages:10.3}{log_bytes:11.1}{sent_bytes:12.1}{fuel:8.0}{cpu_ns:8.0}"
             );

@@ -101,7 +101,12 @@ impl<'a, S: Store> Lifecycle<'a, S> {
 
     /// Counts a change, and prepares a split if the actor is hot.
     #[inline]
-    pub(super) fn count_change(mut self, action: Action, changes: &[Change<'_>], accounts: &[Account]) {
+    pub(super) fn count_change(
+        mut self,
+        action: Action,
+        changes: &[Change<'_>],
+        accounts: &[Account],
+    ) {
         self.count(1);
         // The count stays high enough for a backlog to split it.
         let least = self.split_above / (1000 / HOT_WINDOW_MS) / BACKLOG_RATIO + 1;

@@ -255,7 +255,11 @@ impl Record {
     pub fn running_deadline(&self) -> Option<&Deadline> {
         let is_only_slow = matches!(
             self.wait,
-            Wait::Replies { .. } | Wait::Reservation(_) | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
+            Wait::Replies { .. }
+                | Wait::Reservation(_)
+                | Wait::Lock { .. }
+                | Wait::Flush { .. }
+                | Wait::Turn
         );
         self.deadline.as_deref().filter(|it| !(is_only_slow && it.last_try_ends.is_some()))
     }
@@ -329,7 +333,10 @@ impl Root {
 impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
-        !matches!(self, Self::Replies { .. } | Self::Reservation(_) | Self::Decision | Self::Time(_))
+        !matches!(
+            self,
+            Self::Replies { .. } | Self::Reservation(_) | Self::Decision | Self::Time(_)
+        )
     }
 
     /// The kernels that owe it an answer.

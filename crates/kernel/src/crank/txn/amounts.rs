@@ -424,7 +424,9 @@ impl Writer<'_, '_> {
             self.crank.fuel += part.finish()?;
             match applied {
                 Ok(()) => return Ok(Tried::Ruled(Ruling::Done)),
-                Err(AskHome { wants: Some(wants) }) => self.wait_for_reservation(changes, &wants)?,
+                Err(AskHome { wants: Some(wants) }) => {
+                    self.wait_for_reservation(changes, &wants)?
+                }
                 Err(AskHome { wants: None }) => {}
             }
             part = Part::new(self).expect("its program has an escrow");

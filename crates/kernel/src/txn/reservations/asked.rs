@@ -62,9 +62,14 @@ impl Entry {
 impl Asked {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let by_root = HashedTable::<_, Vec<Entry>>::restore(Section::AskedReservations, saved)?;
-        let tickets = by_root.sorted().flat_map(|(txn, all)| all.iter().map(|it| (it.ticket, *txn)));
+        let tickets =
+            by_root.sorted().flat_map(|(txn, all)| all.iter().map(|it| (it.ticket, *txn)));
         let assets = by_root.values().flatten().flat_map(|it| it.wanted.assets());
-        Ok(Self { roots: tickets.collect(), wanted_assets: assets.map(|it| (it.1, ())).collect(), by_root })
+        Ok(Self {
+            roots: tickets.collect(),
+            wanted_assets: assets.map(|it| (it.1, ())).collect(),
+            by_root,
+        })
     }
 
     #[inline(always)]

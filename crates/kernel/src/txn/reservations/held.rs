@@ -53,9 +53,14 @@ pub(crate) struct Shortage {
 pub(crate) enum Proof {
     NotBegun,
     /// These kernels may have decided on credits before this batch.
-    Flushing { batch: BatchIndex, kernels: Kernels },
+    Flushing {
+        batch: BatchIndex,
+        kernels: Kernels,
+    },
     /// Without the open debits it would have so much to spare.
-    InDoubt { slack: u64 },
+    InDoubt {
+        slack: u64,
+    },
 }
 
 /// The name of a reservation among the holders of locks. It is that of no transaction, but leads to the kernel that decides on it.

@@ -25,7 +25,10 @@ pub(crate) enum Note<'a> {
     },
     Answer(Ticket, Answer),
     /// To the home: the changes were made at the branch, or never will be.
-    End { ticket: Ticket, is_made: bool },
+    End {
+        ticket: Ticket,
+        is_made: bool,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,10 +68,11 @@ impl<'a> Note<'a> {
 impl Notes {
     pub fn add(&mut self, to: KernelId, source: DeliveryId, note: &Note<'_>) {
         let last = self.0.iter().rposition(|it| it.to == to);
-        let place = last.filter(|it| self.0[*it].bytes.len() < MESSAGE_BYTES).unwrap_or_else(|| {
-            self.0.push(Unsent { to, source, bytes: Vec::with_capacity(256) });
-            self.0.len() - 1
-        });
+        let place =
+            last.filter(|it| self.0[*it].bytes.len() < MESSAGE_BYTES).unwrap_or_else(|| {
+                self.0.push(Unsent { to, source, bytes: Vec::with_capacity(256) });
+                self.0.len() - 1
+            });
         append(&mut self.0[place].bytes, note);
     }
 

@@ -94,11 +94,7 @@ impl Writer<'_, '_> {
 
 impl Crank<'_> {
     /// Asks for what a root has begun to wait for, unless that has been done.
-    pub(in crate::crank::txn) fn ask_for_reservation(
-        &mut self,
-        root: TxnId,
-        wanted: &Wanted,
-    ) {
+    pub(in crate::crank::txn) fn ask_for_reservation(&mut self, root: TxnId, wanted: &Wanted) {
         let asked = self.state.txns.reservations.asked.of(root);
         let branch = wanted.branch.address().expect("it has just run");
         if asked.iter().all(|it| it.wanted.branch != wanted.branch) {
@@ -110,7 +106,11 @@ impl Crank<'_> {
         }
     }
 
-    pub(super) fn hear_of_reservation(&mut self, (home, ticket): (KernelId, Ticket), answer: Answer) {
+    pub(super) fn hear_of_reservation(
+        &mut self,
+        (home, ticket): (KernelId, Ticket),
+        answer: Answer,
+    ) {
         match self.state.txns.reservations.asked.answer((home, ticket), answer) {
             // Nothing rests on it yet, since a root without locks runs again before it commits.
             Some((_, Some(_))) if answer != Answer::Reserved => {

@@ -76,7 +76,9 @@ impl Crank<'_> {
             let debits = changes.iter().zip(&locks[1..]).filter(|it| it.0.1 < 0);
             debits.for_each(|(debit, lock)| txns.doubts.spend(lock.0, debit.1.unsigned_abs()));
         }
-        locks.into_iter().for_each(|it| txns.release_lock(it.0, Age { began: *since, txn: holder }));
+        locks
+            .into_iter()
+            .for_each(|it| txns.release_lock(it.0, Age { began: *since, txn: holder }));
         Ok(())
     }
 
@@ -142,7 +144,8 @@ impl Crank<'_> {
             let places = (0..u8::BITS as usize).filter(|it| wants >> it & 1 != 0);
             let places = SmallVec::<[_; 2]>::from_iter(places);
             let wants = (self.kernel_of(holder.vat).0, &*places);
-            offer = self.with_part(&entry.home, TaskId(0), |it| it.home().reserve(&changes, wants))?;
+            offer =
+                self.with_part(&entry.home, TaskId(0), |it| it.home().reserve(&changes, wants))?;
         }
         drop(changes);
         if offer == Some(Offer::Reserved) {
