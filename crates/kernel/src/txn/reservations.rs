@@ -46,7 +46,8 @@ pub(crate) struct Changes(SmallVec<[(Name, i64); 2]>);
 
 impl Reservations {
     pub fn restore(saved: &mut Saved, locks: &mut Locks) -> Result<Self, Fault> {
-        let (asked, held) = (Asked::restore(saved)?, Held::restore(saved, locks)?);
+        let asked = Asked::restore(saved, locks.slots().kernels)?;
+        let held = Held::restore(saved, locks)?;
         Ok(Self { asked, held, notes: Notes::default() })
     }
 }

@@ -253,8 +253,8 @@ impl Crank<'_> {
             return;
         }
         for holder in self.state.txns.locks.holders(lock) {
-            self.fuel += GLANCE_FUEL;
             self.revoke_reservation(holder.txn);
+            self.fuel += GLANCE_FUEL;
             let told = if holder > waiter.age() { Told::Wounded } else { Told::Due };
             // The waiter's own record is out of the table.
             if self.state.txns.get(holder.txn).is_none_or(|it| it.told_root >= told) {

@@ -18,10 +18,12 @@ use crate::{Fault, KernelId};
 /// Invariant: an attempt has at most one at each branch.
 pub(crate) struct Asked {
     by_root: HashedTable<TxnId, Vec<Entry>>,
-    /// These two follow from those.
+    /// The rest follows from those.
     roots: Lookup<Ticket, TxnId>,
     /// The assets to which one of them wants rights. Each of a burst of changes would otherwise draw a grant.
     wanted_assets: Lookup<Lock, ()>,
+    /// How many each kernel has yet to answer, by its number.
+    unanswered: Vec<u64>,
 }
 
 /// What a root waits for.
@@ -60,16 +62,21 @@ impl Entry {
 }
 
 impl Asked {
-    pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
+    pub fn restore(saved: &mut Saved, kernels: u32) -> Result<Self, Fault> {
         let by_root = HashedTable::<_, Vec<Entry>>::restore(Section::AskedReservations, saved)?;
         let tickets =
             by_root.sorted().flat_map(|(txn, all)| all.iter().map(|it| (it.ticket, *txn)));
         let assets = by_root.values().flatten().flat_map(|it| it.wanted.assets());
-        Ok(Self {
-            roots: tickets.collect(),
-            wanted_assets: assets.map(|it| (it.1, ())).collect(),
-            by_root,
-        })
+        let (roots, wanted_assets) = (tickets.collect(), assets.map(|it| (it.1, ())).collect());
+        let mut unanswered = vec![0; kernels as usize];
+        for entry in by_root.values().flatten().filter(|it| it.answer.is_none()) {
+            unanswered[entry.wanted.kernel.0 as usize] += 1;
+        }
+        Ok(Self { by_root, roots, wanted_assets, unanswered })
+    }
+
+    pub fn unanswered_by(&self, kernel: KernelId) -> u64 {
+        self.unanswered[kernel.0 as usize]
     }
 
     #[inline(always)]
@@ -90,6 +97,7 @@ impl Asked {
                 wants |= bit;
             }
         }
+        self.unanswered[wanted.kernel.0 as usize] += 1;
         let wanted = Box::new(Wanted { wants, ..wanted.clone() });
         let mut all = self.by_root.remove(&root).unwrap_or_default();
         all.push(Entry { ticket, wanted, answer: None });
@@ -109,12 +117,14 @@ impl Asked {
         let entry = all.iter_mut().find(|it| it.ticket == ticket && it.wanted.kernel == home);
         let before = entry.filter(|it| it.is_open()).map(|it| it.answer.replace(answer));
         self.by_root.add(&root, all);
+        self.unanswered[home.0 as usize] -= u64::from(before == Some(None));
         Some((root, before?))
     }
 
     pub fn remove(&mut self, root: TxnId) -> Vec<Entry> {
         let all = self.by_root.remove(&root).unwrap_or_default();
-        for Entry { ticket, wanted, .. } in &all {
+        for Entry { ticket, wanted, answer } in &all {
+            self.unanswered[wanted.kernel.0 as usize] -= u64::from(answer.is_none());
             self.roots.remove(ticket);
             wanted.assets().for_each(|it| _ = self.wanted_assets.remove(&it.1));
         }
@@ -128,8 +138,9 @@ impl Part for Asked {
     }
 
     fn list(&self, listing: &mut Listing) {
-        let Self { by_root, roots, wanted_assets } = self;
+        let Self { by_root, roots, wanted_assets, unanswered } = self;
         by_root.list(listing);
+        listing.unsaved("Asked::unanswered", || unanswered);
         listing.unsaved("Asked::roots", || BTreeMap::from_iter(roots.unordered(0).copied()));
         listing.unsaved("Asked::wanted_assets", || BTreeSet::from_iter(wanted_assets.unordered(0)));
     }

@@ -65,7 +65,12 @@ impl Writer<'_, '_> {
             return Ok(());
         };
         let kernel = self.crank.kernel_of(home);
-        let may_ask = || state.txns.reservations.asked.of(record.id()).len() < RESERVATIONS_MAX;
+        let asked = &state.txns.reservations.asked;
+        // Notes wait for no room in a stream. Calls do, and so have requests refused for a kernel that is far behind.
+        let may_ask = || {
+            asked.of(record.id()).len() < RESERVATIONS_MAX
+                && asked.unanswered_by(kernel) < state.mail.quotas().vat_backlog
+        };
         // A redo gives each step its turn, and a call to this kernel costs no message.
         if !self.reservation().map_or_else(may_ask, |it| it.answer.is_none())
             || record.takes_locks
