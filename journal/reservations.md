@@ -45,7 +45,7 @@ An ask that is short is not simply declined, since the call would then cost a ro
 - That the home would take 6,000 instructions for a leg. It takes about 18,000, and finding and writing rows is half of that.
 - That the sum over all kernels would fall too. A root now runs the firm's code twice, where the home ran it once, and every branch gets a row for every asset that it uses.
 - That a branch could remember its asks for rights as before, in the account's row. With 2,000 symbols nearly every leg is the first in 1.6 s, and those writes were 8% of the median kernel's work. Now one open ask for each asset carries the wish.
-- That the stream's own backpressure would bound the asks. Many are one frame, so 450 of 450 trades waited for a home that was down. Beyond a vat's backlog of unanswered asks, roots now call.
+- That the stream's own backpressure would bound the asks. Many are one frame, so 450 of 450 trades waited for a home that was down. Beyond a quarter of a window of unanswered asks, roots now call.
 
 ## Moving firms
 

@@ -69,7 +69,7 @@ impl Writer<'_, '_> {
         // Notes wait for no room in a stream. Calls do, and so have requests refused for a kernel that is far behind.
         let may_ask = || {
             asked.of(record.id()).len() < RESERVATIONS_MAX
-                && asked.unanswered_by(kernel) < state.mail.quotas().vat_backlog
+                && asked.unanswered_by(kernel) < state.mail.quotas().window_messages.div_ceil(4)
         };
         // A redo gives each step its turn, and a call to this kernel costs no message.
         if !self.reservation().map_or_else(may_ask, |it| it.answer.is_none())
