@@ -17,7 +17,7 @@ use crate::escrow::{Change, Lack, Refusal};
 use crate::state::State;
 use crate::txn::Transactions;
 use crate::txn::locks::{Item, Lock, Mode};
-use crate::txn::record::Wait;
+use crate::txn::record::{Record, Wait};
 
 /// With more open transactions than this, an asset is busy.
 const QUIET_HOLDERS_MAX: usize = 4;
@@ -55,7 +55,7 @@ impl Crank<'_> {
     ) {
         let (lock, vat) = (Lock::of(home, Item::Asset(asset)), home.vat());
         let (is_interrupted, record) =
-            (self.work.scope.is_interrupted(), &mut self.work.scope.record);
+            (self.work.scope.is_interrupted(), &self.work.scope.record);
         if is_interrupted
             || !self.state.txns.locks.is_held_against(lock, Mode::Exclusive, record.id())
             || record.flushed.contains(&lock.with_note(STANDS))
@@ -69,7 +69,7 @@ impl Crank<'_> {
             None => self.set_aside_by_others(home, (asset, change)),
         };
         let Some(slack) = others.checked_sub(missing) else { return };
-        let record = &mut self.work.scope.record;
+        let record = &self.work.scope.record;
         let is_busy = self.state.txns.is_busy(lock) || self.state.txns.locks.has_claims_on(lock, 1);
         if change > 0
             || is_urgent
@@ -79,7 +79,6 @@ impl Crank<'_> {
             _ = self.pass_lock(lock, Mode::Exclusive, vat);
             return;
         }
-        record.flushed.push(lock.with_note(HAS_WAITED));
         // What this batch has spent so far is in that figure, and will be taken off again at its end.
         let slack = slack.saturating_add(self.state.txns.doubts.spent(lock));
         let until = Time(self.state.head.time.0.saturating_add(DOUBT_MS));
@@ -105,6 +104,13 @@ impl Crank<'_> {
             (sum, self.fuel) = (sum.saturating_add(amount.unsigned_abs()), self.fuel + GLANCE_FUEL);
         }
         sum
+    }
+}
+
+impl Record {
+    /// Notes that it begins to wait for the open debits of an asset. A run must not, since its request may yet be refused.
+    pub(super) fn note_doubt(&mut self, asset: Lock) {
+        self.flushed.push(asset.with_note(HAS_WAITED));
     }
 }
 

@@ -209,6 +209,7 @@ impl Crank<'_> {
                 record.flushed.push(reason);
             }
             Wait::Replies { missing, .. } => missing.iter().for_each(|it| record.add_peer(*it)),
+            &Wait::Debits { lock, .. } => record.note_doubt(lock),
             Wait::Reservation(wanted) => self.ask_for_reservation(record.id(), wanted),
             // The rights may be at a branch that is down.
             Wait::Rights { .. } => self.let_others_pass(&mut record),
