@@ -79,7 +79,7 @@ impl<T> Bulk<T> {
         for (place, told) in all_told {
             let (request, begun, tag) = self.first_attempts.remove(place);
             match told {
-                Some(Ok(answer)) if self.client.is_final(&request, &begun, &answer) => {
+                Some(Ok(answer)) if self.client.ends_with(&request, &begun, &answer) => {
                     ended.push(Ended { request, tag, result: Ok(answer) })
                 }
                 told => self.spawn(request, tag, Some(Box::new(FirstAttempt { begun, told }))),

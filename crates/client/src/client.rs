@@ -16,10 +16,10 @@ use crate::api::{Cluster, Deployed, Outcome, Problem, Route};
 use crate::link::Link;
 use crate::pipeline::Told;
 use crate::probe::{Probe, watched};
-use crate::rations::{Rations, Target};
+use crate::rations::{HELD_BACK, Rations, Target};
 use crate::recipient::Recipient;
 use crate::routes::Routes;
-use crate::throttle::{Throttle, Throttles};
+use crate::throttle::{Retry, Throttle, Throttles};
 use crate::{
     Answer, Attempts, Bulk, Credentials, Endpoint, Error, Request, Response, TransportError,
 };
@@ -34,8 +34,9 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 86_400);
 const FULL_WAIT: Duration = Duration::from_secs(2);
 /// Pauses shrink to this as a request's time runs out.
 const LAST_PAUSE: Duration = Duration::from_millis(600);
-/// A retry that must wait for a full kernel is given up with this long left. Later it would often be run, and yet not be answered in time.
-const RETRY_NEEDS: Duration = Duration::from_millis(400);
+/// A retry that must wait for a full kernel is given up with this long left, or half of a shorter timeout. Later it would
+/// often be run, and yet not be answered in time.
+const RETRY_NEEDS: Duration = Duration::from_secs(1);
 /// Describing the cluster takes a node no durable step, so it is soon worth asking another.
 const GET_LIMIT: Duration = Duration::from_secs(3);
 
@@ -178,7 +179,7 @@ impl Client {
         recipient: impl FnOnce() -> Recipient,
     ) -> Option<Begun> {
         let (kernel, at) = (self.known_kernel(request.actor()), Instant::now());
-        if self.throttles.of(kernel).has_debt() || self.routes.check_cluster().is_err() {
+        if self.routes.check_cluster().is_err() || !self.take_ration(request, kernel) {
             return None;
         }
         let (node, hurried) = (self.routes.choose(kernel, 0), self.hurried(request));
@@ -188,9 +189,14 @@ impl Client {
         begun.inspect_err(|_| request.forget_attempt()).ok().map(|()| Begun { at, kernel, node })
     }
 
-    /// Whether nothing is left to do or to note once such an attempt has this answer.
-    pub(crate) fn is_final(&self, request: &Request, begun: &Begun, answer: &Answer) -> bool {
-        !answer.leaves_running(request) && !self.throttles.of(begun.kernel).has_debt()
+    /// Takes note of such an attempt's answer, unless that leaves more to do.
+    pub(crate) fn ends_with(&self, request: &Request, begun: &Begun, answer: &Answer) -> bool {
+        let is_final = !answer.leaves_running(request);
+        if is_final {
+            self.earn_ration(request, begun.kernel);
+            self.throttles.of(begun.kernel).note_answer(false);
+        }
+        is_final
     }
 
     /// As [`send`](Self::send), for a request that may have had its first attempt.
@@ -232,33 +238,34 @@ impl Client {
         (failures, deadline): (u32, Instant),
         made: Option<Box<FirstAttempt>>,
     ) -> Told {
-        let actor = Target::Actor(request.actor());
-        let all_alike = kernel
-            .filter(|_| request.needs_leader())
-            .map(|kernel| Target::Kernel(kernel, request.actor().actor_type));
-        let targets = || [actor].into_iter().chain(all_alike);
-        // While nothing is being refused, no ration is looked up.
-        let lately = || self.throttles.of(kernel).has_debt().then(Instant::now);
-        let is_beyond_ration = |now| !targets().all(|it| self.rations.admit(it, now));
-        if made.is_none() && lately().is_some_and(is_beyond_ration) {
-            return Err(Problem::held_back(
-                "this actor or its kernel is sent far more than it can do",
-            ));
+        if made.is_none() && !self.take_ration(request, kernel) {
+            return Err(Problem::held_back(HELD_BACK));
         }
         let told = self.attempt(request, (failures, deadline), made).await;
         match &told {
             Err(problem) if problem.status == 429 => {
-                let target =
-                    all_alike.filter(|_| problem.detail == KERNEL_IS_FULL).unwrap_or(actor);
-                self.rations.note_refusal(target, Instant::now())
+                let [actor, all_alike] = targets(request, kernel);
+                let target = all_alike.filter(|_| problem.detail == KERNEL_IS_FULL).or(actor);
+                target.into_iter().for_each(|it| self.rations.note_refusal(it, Instant::now()))
             }
             Err(problem) if problem.outcome != Outcome::Failed => {}
-            _ if let Some(now) = lately() => {
-                targets().for_each(|it| self.rations.note_answer(it, now))
-            }
-            _ => {}
+            _ => self.earn_ration(request, kernel),
         }
         told
+    }
+
+    /// Whether an attempt may be sent. While nothing is being refused, no ration is looked up.
+    fn take_ration(&self, request: &Request, kernel: Option<u32>) -> bool {
+        self.throttles.of(kernel).is_at_work().then(Instant::now).is_none_or(|now| {
+            targets(request, kernel).into_iter().flatten().all(|it| self.rations.admit(it, now))
+        })
+    }
+
+    fn earn_ration(&self, request: &Request, kernel: Option<u32>) {
+        if let Some(now) = self.throttles.of(kernel).is_at_work().then(Instant::now) {
+            let targets = targets(request, kernel).into_iter().flatten();
+            targets.for_each(|it| self.rations.note_answer(it, now));
+        }
     }
 
     /// Makes an attempt, or concludes one that was made.
@@ -430,16 +437,21 @@ impl Client {
         let mut now = began;
         let (mut deadline, mut attempts, mut failures) =
             (now + self.timeout, Attempts::default(), 0);
-        let (mut was_throttled, mut saved) = (false, None);
+        let (mut retry, mut saved) = (None, None);
         loop {
             let problem = match attempt(failures, deadline.min(now + attempt_limit)).await {
                 Ok(value) => {
-                    throttle.note_answer(was_throttled);
+                    throttle.note_answer(retry.is_some());
+                    if attempts.total() > 0 {
+                        attempts.time(None, now.elapsed());
+                    }
                     return Ok((value, attempts));
                 }
                 Err(problem) => problem,
             };
+            retry = None;
             attempts.count(&problem);
+            attempts.time(Some(&problem), now.elapsed());
             if problem.is_running() {
                 let began = std::mem::replace(&mut now, Instant::now());
                 saved.clone_from(&problem.request);
@@ -448,10 +460,9 @@ impl Client {
                     continue;
                 }
             }
-            was_throttled = problem.is_overload();
             failures += u32::from(!matches!(problem.status, 202 | 429));
             // Boxed, since thousands of these futures are in flight and few ever pause.
-            Box::pin(self.pause(throttle, problem, attempts, deadline))
+            retry = Box::pin(self.pause(throttle, problem, attempts, deadline))
                 .await
                 .map_err(|error| error.of_saved(saved.take()))?;
             now = Instant::now();
@@ -459,13 +470,13 @@ impl Client {
     }
 
     /// Waits until the next attempt is due, or fails if there is to be none.
-    async fn pause(
+    async fn pause<'a>(
         &self,
-        throttle: &Throttle,
+        throttle: &'a Throttle,
         problem: Problem,
         attempts: Attempts,
         end: Instant,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Retry<'a>>, Error> {
         let now = Instant::now();
         if problem.is_overload() {
             throttle.note_overload(now);
@@ -478,9 +489,12 @@ impl Client {
                 self.routes.doubt();
             }
             sleep_until(due).await;
-            let latest = end.checked_sub(RETRY_NEEDS).unwrap_or(due);
-            if !problem.is_overload() || throttle.take_retry(latest).await {
-                return Ok(());
+            if !problem.is_overload() {
+                return Ok(None);
+            }
+            let latest = end.checked_sub(RETRY_NEEDS.min(self.timeout / 2)).unwrap_or(due);
+            if let Some(retry) = throttle.take_retry(latest).await {
+                return Ok(Some(retry));
             }
         }
         // With every link down, nothing so far has waited. A caller that loops would then keep the
@@ -488,6 +502,12 @@ impl Client {
         tokio::task::yield_now().await;
         Err(Error { problem, attempts, may_have_others: false })
     }
+}
+
+/// Whom a refusal of a request may hold for: its actor, and all like it on its kernel.
+fn targets(request: &Request, kernel: Option<u32>) -> [Option<Target<'_>>; 2] {
+    let (actor, kernel) = (request.actor(), kernel.filter(|_| request.needs_leader()));
+    [Some(Target::Actor(actor)), kernel.map(|kernel| Target::Kernel(kernel, actor.actor_type))]
 }
 
 /// Takes the routes of the first node to give them. One may be paused, and a list may name hundreds, so

@@ -1,6 +1,9 @@
 //! How a request ends when it has no result, counting all of its attempts.
 
+use std::time::Duration;
+
 use crate::api::{Outcome, Problem};
+use crate::rations::HELD_BACK;
 
 /// The refusals that hold for every attempt of a request, whoever made it. A kernel looks the key up before it reads the
 /// argument, so a request that it had saved would have got its first answer instead.
@@ -15,6 +18,10 @@ pub struct Attempts {
     pub refused: u32,
     /// Those that may have been saved.
     pub unknown: u32,
+    /// The longest that a node took to refuse one with 429, in microseconds, or 0 if none did.
+    pub slowest_429_us: u32,
+    /// If there were any, how long the attempt took that then got the answer.
+    pub answered_in_us: u32,
 }
 
 /// A request that ended without a result.
@@ -35,6 +42,18 @@ impl Attempts {
             Outcome::Refused => self.refused += 1,
             Outcome::Unknown => self.unknown += 1,
             Outcome::Failed | Outcome::Stalled | Outcome::Revoked => {}
+        }
+    }
+
+    /// An attempt that took so long has ended, with a problem or with the answer.
+    pub(crate) fn time(&mut self, problem: Option<&Problem>, took: Duration) {
+        let took_us = u32::try_from(took.as_micros()).unwrap_or(u32::MAX);
+        match problem {
+            None => self.answered_in_us = took_us,
+            Some(problem) if problem.status == 429 && problem.detail != HELD_BACK => {
+                self.slowest_429_us = self.slowest_429_us.max(took_us)
+            }
+            Some(_) => {}
         }
     }
 

@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
+/// What an attempt is told that is beyond its ration.
+pub(crate) const HELD_BACK: &str = "this actor or its kernel is sent far more than it can do";
+
 /// Actors that can be rationed at once, and as many kernels. One whose place another takes starts over.
 const PLACES: usize = 512;
 /// A target is rationed after so many refusals...

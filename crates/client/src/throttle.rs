@@ -5,11 +5,15 @@
 //! A retry counts as refused until it is answered, or all that wait would leave together.
 //! A lasting overload therefore sees about one attempt for each request, while a few refusals among many answers are all retried.
 //!
+//! When an overload ends, seconds' worth of requests wait here. Sent as fast as they are answered, they would keep the kernel full
+//! for as long again. So beyond a few at a time, retries add only a third to what the client sends anyway.
+//!
 //! Each kernel has a throttle of its own, so one that is full holds back no other's retries. Those that wait leave as soon as
 //! the debt allows, the one with the least time left first.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +27,11 @@ const TOLERATED: u32 = 50 * REFUSAL;
 const DEBT_MAX: u32 = 2 * TOLERATED;
 /// A debt is forgiven once it has not risen for this long.
 const FORGIVEN_AFTER: Duration = Duration::from_millis(250);
+/// So many retries may always be under way. The kernels that retries wait for share them, and each has at least one.
+const UNDER_WAY_FREE: u32 = 50;
+/// A further one takes so many answers to other attempts. Those come in batches, so some are saved up.
+const ANSWERS_A_RETRY: u32 = 3;
+const ANSWERS_SAVED_MAX: u32 = 50 * ANSWERS_A_RETRY;
 /// Kernels beyond so many share throttles.
 const KERNELS_APART: usize = 256;
 
@@ -33,15 +42,25 @@ pub(crate) struct Throttles(Box<[Throttle]>);
 #[derive(Debug, Default)]
 pub(crate) struct Throttle {
     account: Mutex<Account>,
-    /// Spares answers the lock while nothing is refused.
-    has_debt: AtomicBool,
+    /// Spares answers the lock while nothing is refused, and no retry waits.
+    is_at_work: AtomicBool,
+    /// How many of the client's throttles have retries waiting.
+    lines: Arc<AtomicU32>,
     /// Whichever retry holds this looks at the time for all that wait.
     timekeeper: tokio::sync::Mutex<()>,
+}
+
+/// A retry that waits or is under way. It must be kept until its attempt has ended.
+pub(crate) struct Retry<'a> {
+    throttle: &'a Throttle,
+    place: (Instant, u64),
 }
 
 #[derive(Debug, Default)]
 struct Account {
     debt: u32,
+    under_way: u32,
+    answers: u32,
     forgiven_at: Option<Instant>,
     /// The retries that wait, by when they give up, and then by their arrival.
     line: BTreeMap<(Instant, u64), oneshot::Sender<()>>,
@@ -50,7 +69,9 @@ struct Account {
 
 impl Throttles {
     pub fn new() -> Self {
-        Self((0..=KERNELS_APART).map(|_| Throttle::default()).collect())
+        let lines = Arc::default();
+        let throttle = |_| Throttle { lines: Arc::clone(&lines), ..Throttle::default() };
+        Self((0..=KERNELS_APART).map(throttle).collect())
     }
 
     pub fn of(&self, kernel: Option<u32>) -> &Throttle {
@@ -64,21 +85,22 @@ impl Throttle {
     }
 
     pub fn note_answer(&self, was_retry: bool) {
-        if self.has_debt() {
-            let paid = 1 + u32::from(was_retry) * REFUSAL;
-            self.change(Instant::now(), |account| account.debt = account.debt.saturating_sub(paid));
+        if self.is_at_work() {
+            self.change(Instant::now(), |account| {
+                account.debt = account.debt.saturating_sub(1 + u32::from(was_retry) * REFUSAL);
+                account.answers = ANSWERS_SAVED_MAX.min(account.answers + u32::from(!was_retry));
+            });
         }
     }
 
-    /// Whether anything has been refused lately.
-    pub fn has_debt(&self) -> bool {
-        self.has_debt.load(Relaxed)
+    /// Whether anything has been refused lately, or waits to be sent again.
+    pub fn is_at_work(&self) -> bool {
+        self.is_at_work.load(Relaxed)
     }
 
-    /// Waits until a refused request may be sent again, and says whether that was in time.
-    pub async fn take_retry(&self, latest: Instant) -> bool {
-        let (allow, allowed) = oneshot::channel();
-        self.change(Instant::now(), |account| account.line_up(latest, allow));
+    /// Waits until a refused request may be sent again, unless that is too late.
+    pub async fn take_retry(&self, latest: Instant) -> Option<Retry<'_>> {
+        let (retry, allowed) = self.line_up(Instant::now(), latest);
         let keep_time = async {
             let _timekeeper = self.timekeeper.lock().await;
             loop {
@@ -89,20 +111,46 @@ impl Throttle {
         };
         tokio::select! {
             biased;
-            _ = allowed => true,
-            () = sleep_until(latest) => false,
+            _ = allowed => Some(retry),
+            () = sleep_until(latest) => None,
             never = keep_time => never,
         }
     }
 
-    fn change(&self, now: Instant, change: impl FnOnce(&mut Account)) {
+    fn line_up(&self, now: Instant, latest: Instant) -> (Retry<'_>, oneshot::Receiver<()>) {
+        let (allow, allowed) = oneshot::channel();
+        let place = self.change(now, |account| {
+            account.arrivals += 1;
+            account.line.insert((latest, account.arrivals), allow);
+            (latest, account.arrivals)
+        });
+        (Retry { throttle: self, place }, allowed)
+    }
+
+    fn change<T>(&self, now: Instant, change: impl FnOnce(&mut Account) -> T) -> T {
         let mut account = self.account.lock();
         if account.forgiven_at.take_if(|at| *at <= now).is_some() {
             account.debt = 0;
         }
-        change(&mut account);
-        account.serve_line(now);
-        self.has_debt.store(account.debt > 0, Relaxed);
+        let had_line = !account.line.is_empty();
+        let changed = change(&mut account);
+        account.serve_line(UNDER_WAY_FREE.div_ceil(self.lines.load(Relaxed).max(1)), now);
+        let has_line = !account.line.is_empty();
+        match (had_line, has_line) {
+            (false, true) => _ = self.lines.fetch_add(1, Relaxed),
+            (true, false) => _ = self.lines.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+        self.is_at_work.store(account.debt > 0 || has_line, Relaxed);
+        changed
+    }
+}
+
+impl Drop for Retry<'_> {
+    fn drop(&mut self) {
+        self.throttle.change(Instant::now(), |account| {
+            account.under_way -= u32::from(account.line.remove(&self.place).is_none());
+        });
     }
 }
 
@@ -112,19 +160,14 @@ impl Account {
         self.forgiven_at = Some(now + FORGIVEN_AFTER);
     }
 
-    fn line_up(&mut self, latest: Instant, allow: oneshot::Sender<()>) {
-        while self.line.first_key_value().is_some_and(|(_, allow)| allow.is_closed()) {
-            self.line.pop_first();
-        }
-        self.arrivals += 1;
-        self.line.insert((latest, self.arrivals), allow);
-    }
-
-    fn serve_line(&mut self, now: Instant) {
+    fn serve_line(&mut self, free: u32, now: Instant) {
         while self.debt <= TOLERATED
+            && (self.under_way < free || self.answers >= ANSWERS_A_RETRY)
             && let Some((_, allow)) = self.line.pop_first()
         {
+            self.under_way += 1;
             if allow.send(()).is_ok() {
+                self.answers = self.answers.saturating_sub(ANSWERS_A_RETRY);
                 self.borrow(now);
             }
         }
@@ -150,15 +193,35 @@ mod tests {
         throttle
     }
 
-    fn line_up(throttle: &Throttle, now: Instant, seconds_left: u64) -> oneshot::Receiver<()> {
-        let (allow, allowed) = oneshot::channel();
-        throttle.change(now, |it| it.line_up(now + Duration::from_secs(seconds_left), allow));
-        allowed
+    fn line_up(
+        throttle: &Throttle,
+        now: Instant,
+        seconds_left: u64,
+    ) -> (Retry<'_>, oneshot::Receiver<()>) {
+        throttle.line_up(now, now + Duration::from_secs(seconds_left))
     }
 
     fn allows_retry(answers: usize, later_ms: u64) -> bool {
         let now = far_off();
-        line_up(&refused(answers, now), now + Duration::from_millis(later_ms), 1).try_recv().is_ok()
+        let throttle = refused(answers, now);
+        line_up(&throttle, now + Duration::from_millis(later_ms), 1).1.try_recv().is_ok()
+    }
+
+    #[test]
+    fn after_an_overload_retries_add_a_third_to_the_load_beyond_a_few_at_a_time() {
+        let (throttles, now) = (Throttles::new(), far_off());
+        let all = (0..50).flat_map(|kernel| [throttles.of(Some(kernel)); 200]);
+        let mut waiting = Vec::from_iter(all.map(|it| line_up(it, now, 1)));
+        // Ends the retries that are under way, and counts them.
+        let mut end_retries = || {
+            let sent = Vec::from_iter(waiting.extract_if(.., |it| it.1.try_recv().is_ok()));
+            sent.iter().for_each(|(retry, _)| retry.throttle.note_answer(true));
+            sent.len()
+        };
+        end_retries();
+        assert_eq!(end_retries(), UNDER_WAY_FREE as usize);
+        (0..90).for_each(|_| throttles.of(Some(7)).note_answer(false));
+        assert_eq!(end_retries(), UNDER_WAY_FREE as usize + 30);
     }
 
     #[test]
@@ -176,12 +239,12 @@ mod tests {
         let mut line = [9, 3, 6].map(|seconds_left| line_up(&throttle, now, seconds_left));
         drop(line_up(&throttle, now, 1));
         (0..DEBT_MAX - TOLERATED).for_each(|_| throttle.note_answer(false));
-        assert_eq!(line.each_mut().map(|it| it.try_recv().is_ok()), [false, true, false]);
+        assert_eq!(line.each_mut().map(|it| it.1.try_recv().is_ok()), [false, true, false]);
     }
 
     #[tokio::test]
     async fn a_retry_leaves_although_nothing_else_happens_unless_its_time_is_up() {
-        assert!(refused(0, Instant::now()).take_retry(far_off()).await);
-        assert!(!refused(0, far_off()).take_retry(Instant::now()).await);
+        assert!(refused(0, Instant::now()).take_retry(far_off()).await.is_some());
+        assert!(refused(0, far_off()).take_retry(Instant::now()).await.is_none());
     }
 }

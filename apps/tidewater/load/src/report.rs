@@ -47,6 +47,12 @@ pub struct Report {
     pub attempts_refused: u64,
     /// Single attempts that went unanswered, most of them followed by another.
     pub attempts_unknown: u64,
+    /// How long the single attempts took that were answered, of settlements and reads.
+    #[serde(default)]
+    pub attempt_waits: Waits,
+    /// How long nodes took to answer 429. Of a request that got several, the slowest counts.
+    #[serde(default)]
+    pub refusal_waits: Waits,
     /// How many checks failed.
     pub wrong: u64,
     /// The first of those, in words.
@@ -65,7 +71,7 @@ pub struct Report {
 }
 
 /// A distribution of waits.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Waits {
     /// How many there were.
     pub count: u64,
@@ -93,6 +99,12 @@ pub struct Second {
     pub rejected: u64,
     /// Attempts in vain by the requests that were due in it.
     pub retries: u64,
+    /// The p99 of those requests' single attempts that were answered.
+    #[serde(default)]
+    pub attempt_p99_ms: f64,
+    /// The p99 of their 429s.
+    #[serde(default)]
+    pub refusal_p99_ms: f64,
     /// Where copies share a run, whose percentiles cannot be added up: how many of the waits were
     /// at most so many microseconds, and longer than the step before. Each step is 2% longer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -140,6 +152,8 @@ impl Report {
             read_p99_ms: reads.p99_ms,
             attempts_refused: total.attempts_refused,
             attempts_unknown: total.attempts_unknown,
+            attempt_waits: Waits::of(&total.attempt_waits),
+            refusal_waits: Waits::of(&total.refusal_waits),
             wrong,
             findings,
             seed,
@@ -167,6 +181,8 @@ impl Second {
             read_p99_ms: Waits::of(&counts.read_waits).p99_ms,
             rejected: counts.rejected,
             retries: counts.attempts_refused + counts.attempts_unknown,
+            attempt_p99_ms: Waits::of(&counts.attempt_waits).p99_ms,
+            refusal_p99_ms: Waits::of(&counts.refusal_waits).p99_ms,
             histogram: Vec::new(),
             read_histogram: Vec::new(),
         }

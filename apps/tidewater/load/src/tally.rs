@@ -41,6 +41,9 @@ pub(crate) struct Counts {
     /// In microseconds.
     pub settle_waits: Histogram<u32>,
     pub read_waits: Histogram<u32>,
+    /// Of the single attempts that were answered, and of each request's slowest 429.
+    pub attempt_waits: Histogram<u32>,
+    pub refusal_waits: Histogram<u32>,
     pub settled: u64,
     pub rejected: u64,
     pub refused: u64,
@@ -132,6 +135,8 @@ impl Counts {
         Self {
             settle_waits: new_waits(),
             read_waits: new_waits(),
+            attempt_waits: new_waits(),
+            refusal_waits: new_waits(),
             settled: 0,
             rejected: 0,
             refused: 0,
@@ -145,6 +150,14 @@ impl Counts {
     fn record(&mut self, order: Order, fate: Fate, tried: Attempts, wait: Duration) {
         let is_trade = matches!(order, Order::Settle { .. });
         record_wait(if is_trade { &mut self.settle_waits } else { &mut self.read_waits }, wait);
+        for (waits, wait_us) in [
+            (&mut self.attempt_waits, tried.answered_in_us),
+            (&mut self.refusal_waits, tried.slowest_429_us),
+        ] {
+            if wait_us > 0 {
+                record_wait(waits, Duration::from_micros(wait_us.into()));
+            }
+        }
         self.attempts_refused += u64::from(tried.refused);
         self.attempts_unknown += u64::from(tried.unknown);
         match fate {
@@ -159,6 +172,8 @@ impl Counts {
     pub fn add(&mut self, other: &Self) {
         self.settle_waits += &other.settle_waits;
         self.read_waits += &other.read_waits;
+        self.attempt_waits += &other.attempt_waits;
+        self.refusal_waits += &other.refusal_waits;
         self.settled += other.settled;
         self.rejected += other.rejected;
         self.refused += other.refused;

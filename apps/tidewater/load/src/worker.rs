@@ -17,6 +17,9 @@ const STRIDE: usize = 64;
 /// Lines leave only while this task waits, which it would not do for as long as orders are overdue.
 const UNSENT_MAX: usize = 1_024;
 
+/// An order, when it was first sent, and what its answer is checked against.
+type Placed = (Due, Instant, Expectation);
+
 pub(crate) struct Worker<'a> {
     pub number: usize,
     pub floor: &'a Floor<'a>,
@@ -58,28 +61,34 @@ impl Worker<'_> {
         }
     }
 
-    fn place(&self, client: &Client, bulk: &mut Bulk<(Due, Expectation)>, orders: &mut Vec<Due>) {
+    fn place(&self, client: &Client, bulk: &mut Bulk<Placed>, orders: &mut Vec<Due>) {
         self.floor.books.prefetch(orders.iter().filter_map(|it| it.order.contract()));
         let now = Instant::now();
         for due in orders.drain(..) {
             // Orders queue when too many are in flight. That time counts against them too.
             if now - due.at < self.timeout {
                 let (request, expectation) = self.floor.begin(client, due.order);
-                bulk.push(request, (due, expectation));
+                bulk.push(request, (due, now, expectation));
             } else {
                 self.record(due, Ending::unanswered(Fate::Refused, Attempts::default()), now);
             }
         }
     }
 
-    fn end(&self, ended: &mut Vec<Ended<(Due, Expectation)>>) {
+    fn end(&self, ended: &mut Vec<Ended<Placed>>) {
         let mut ended = ended.drain(..);
         while ended.len() > 0 {
             let orders = ended.as_slice().iter().take(STRIDE).map(|it| it.tag.0.order);
             self.floor.books.prefetch(orders.filter_map(Order::contract));
             let now = Instant::now();
-            for Ended { request, tag: (due, expectation), result } in ended.by_ref().take(STRIDE) {
-                self.record(due, self.floor.end(request, expectation, result), now);
+            for Ended { request, tag, result } in ended.by_ref().take(STRIDE) {
+                let (due, sent, expectation) = tag;
+                let mut ending = self.floor.end(request, expectation, result);
+                // The client times only the attempts of a request that has needed several.
+                if ending.attempts.total() == 0 {
+                    ending.attempts.answered_in_us = (now - sent).as_micros() as u32;
+                }
+                self.record(due, ending, now);
             }
         }
     }

@@ -55,7 +55,7 @@ impl Attempts {
         self.left_over.values().chain(self.row.iter().flat_map(|(_, waiter)| waiter))
     }
 
-    /// Forgets some of those that are left over. The credits bound the others.
+    /// Forgets some of those that are left over. The budget bounds the others.
     pub fn retain(&mut self, keeps: impl Fn(&Waiter) -> bool) {
         self.left_over.retain(|_, waiter| keeps(waiter));
     }

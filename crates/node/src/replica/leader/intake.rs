@@ -4,17 +4,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crank_kernel::{
-    Attempt, BatchIndex, Code, Finished, Hash, Input, Notice, Packet, Query, Request, RequestId,
+    Attempt, BatchIndex, Code, Finished, Hash, Input, Notice, Outputs, Packet, Query, Request, RequestId,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::attempts::Attempts;
-use super::credits::Credits;
+use super::budget::{Budget, Inputs};
 use super::hold::Hold;
 use super::refusals::Refusals;
 use super::sender::{SAMPLE, Sender, majority};
-use super::waiting_room::{Batches, Queued, WaitingRoom};
+use super::waiting_room::{Queued, WaitingRoom};
 use crate::date::Date;
 use crate::message::Slip;
 use crate::replica::stopwatch::Waits;
@@ -64,7 +64,7 @@ pub struct Intake {
     packet_bytes: usize,
     hold: Option<Hold>,
     room: WaitingRoom,
-    credits: Credits,
+    budget: Budget,
     /// How many clients' inputs the last batch took, if it had no room for more.
     full_batch: Option<usize>,
     refusals: Refusals,
@@ -84,7 +84,7 @@ impl Intake {
             packet_bytes: 0,
             hold: None,
             room: WaitingRoom::default(),
-            credits: Credits::new(limits),
+            budget: Budget::new(limits),
             full_batch: None,
             refusals: Refusals::default(),
             attempts: Attempts::default(),
@@ -96,10 +96,15 @@ impl Intake {
 
     /// Whether it has nothing for a batch just now.
     pub fn is_empty(&self) -> bool {
-        self.packets.is_empty() && (self.room.len() == 0 || self.credits.free() == 0)
+        self.packets.is_empty() && (self.room.len() == 0 || self.for_batch(0) == 0)
     }
 
-    /// Whether any wait for a batch, with a credit or without.
+    /// How many clients' inputs a batch may take now, beside so many messages.
+    fn for_batch(&self, messages: usize) -> usize {
+        self.budget.for_batch(self.room.flows(), messages)
+    }
+
+    /// Whether any wait for a batch, whether or not the next has room for them.
     pub fn has_clients_waiting(&self) -> bool {
         self.room.len() > 0
     }
@@ -123,19 +128,18 @@ impl Intake {
             }
             _ => true,
         };
-        let next_batch = self.full_batch.unwrap_or(self.credits.for_flows(self.room.flows()));
-        let ahead = Batches { next: next_batch, unreleased: self.credits.used() };
+        let next_batch = self.full_batch.unwrap_or(self.budget.for_full_batch(self.room.flows()));
         let admission = if !is_new_work {
             Ok(())
         } else if self.has_filled_kernel(operation, limits) {
             Err(Overload::Sender)
         } else {
-            self.room.admit(operation, patience, ahead, limits, now)
+            self.room.admit(operation, patience, (next_batch, &mut self.budget), limits, now)
         };
         admission.inspect_err(|_| self.refusals.count_by_leader())
     }
 
-    /// Whether more wait than there are credits.
+    /// Whether more wait than a batch takes.
     pub fn is_crowded(&self) -> bool {
         self.room.is_crowded()
     }
@@ -147,7 +151,7 @@ impl Intake {
             && self.mark(request, *until).is_some_and(|mark| self.repeated.contains_key(&mark))
     }
 
-    /// Costly calls rest in the kernel, where they take no credits. They must not fill it, or it would refuse all others.
+    /// Costly calls rest in the kernel, where the budget does not see them. They must not fill it, or it would refuse all others.
     fn has_filled_kernel(&self, operation: &Operation, limits: &Limits) -> bool {
         let Operation::Call(request, _) = operation else { return false };
         let sample = self.attempts.waiters().take(SAMPLE).map(|it| it.method);
@@ -167,11 +171,11 @@ impl Intake {
 
     /// The batches up to this one are released, which waited so long for the kernels.
     pub fn released(&mut self, through: BatchIndex, waited: Duration) {
-        self.credits.released(through, waited, self.room.is_mostly_for_few());
+        self.budget.released(through, waited, self.room.is_mostly_for_few());
     }
 
-    pub fn credits(&mut self) -> &mut Credits {
-        &mut self.credits
+    pub fn ran(&mut self, outputs: &Outputs) {
+        self.budget.ran(outputs);
     }
 
     /// The numbers of a door's tries that will yet be answered.
@@ -241,7 +245,7 @@ impl Intake {
     }
 
     /// Takes the inputs of the batch that will have this index. However many packets there are, one
-    /// client's input comes along if there is a credit. One that `accept` does not accept is dropped, and so is a call whose door has given up.
+    /// client's input comes along if the budget allows. One that `accept` does not accept is dropped, and so is a call whose door has given up.
     /// Also returns those who are refused, because their turn came too late.
     pub fn take(
         &mut self,
@@ -261,7 +265,8 @@ impl Intake {
         }
         self.packet_bytes -= bytes;
         let packets = inputs.len();
-        let most = self.credits.free().min(self.credits.for_flows(self.room.flows()));
+        let messages = inputs.iter().map(messages_in).sum::<u64>() as usize;
+        let most = self.for_batch(messages);
         while inputs.len() - packets < most
             && let Some(turn) = self.room.pop(now)
         {
@@ -284,8 +289,9 @@ impl Intake {
                 break;
             }
         }
-        self.credits.lend(batch, inputs.len() - packets);
-        self.full_batch = (bytes >= max_bytes).then_some((inputs.len() - packets).max(1));
+        let clients = inputs.len() - packets;
+        self.budget.cut(batch, Inputs { clients, messages }, self.room.len(), now);
+        self.full_batch = (bytes >= max_bytes).then_some(clients.max(1));
         (inputs, refused)
     }
 
@@ -410,4 +416,9 @@ impl Intake {
 /// What an input counts for in the queue and in a batch. It is never less than it takes in the log.
 fn size(input: &Input) -> usize {
     INPUT_OVERHEAD_BYTES + encoded_bytes(input)
+}
+
+/// How many deliveries an input starts.
+pub fn messages_in(input: &Input) -> u64 {
+    if let Input::Packet(packet) = input { packet.count.into() } else { 1 }
 }

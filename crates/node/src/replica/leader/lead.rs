@@ -7,7 +7,7 @@ use crank_kernel::{
 };
 use rand_core::Rng;
 
-use super::intake::{Intake, Waiter};
+use super::intake::{Intake, Waiter, messages_in};
 use super::lag::Lag;
 use super::quorum::{Finding, Follower, HashQuorum};
 use super::transfer::Transfer;
@@ -281,7 +281,7 @@ impl Replica {
 
         cx.tally.batches += 1;
         cx.tally.deliveries += outputs.deliveries;
-        lead.intake.credits().ran(&outputs);
+        lead.intake.ran(&outputs);
         // Packets first: another kernel's work waits on them.
         lead.streams.send_batch(cx, outputs.packets);
         let mut replies = Vec::with_capacity(outputs.notices.len().div_ceil(2));
@@ -577,9 +577,4 @@ impl Replica {
             self.clock.read(cx.now, (cx.config.me, &self.members), cx.config.timing.election);
         time.inspect(|&time| self.steps.note(time, cx.now.steady))
     }
-}
-
-/// How many deliveries an input starts.
-fn messages_in(input: &Input) -> u64 {
-    if let Input::Packet(packet) = input { packet.count.into() } else { 1 }
 }

@@ -1,7 +1,7 @@
 //! What a replica does only while it leads.
 
 mod attempts;
-pub mod credits;
+pub mod budget;
 mod fair_queue;
 mod hold;
 pub mod intake;

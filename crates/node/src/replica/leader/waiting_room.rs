@@ -1,9 +1,8 @@
-//! Where clients' inputs wait for [credits](super::credits), and the one rule by which a leader refuses them for load:
-//! **a newcomer is refused if what would be served before it takes longer than [`DRAIN_TIME`] to drain.**
+//! Where clients' inputs wait for a batch, and where a leader refuses those that its [`Budget`] has no room for.
 //!
 //! Usually the next batch takes everything, and inputs only line up. Once there are more than that, they wait in a
-//! [`FairQueue`], so the rule refuses whoever causes the excess. The pace is known only once the queue has stood for a
-//! moment. So a burst is taken whole, up to the limits on memory, and it is load that lasts which is refused.
+//! [`FairQueue`], so whoever causes the excess has the most ahead of it, and is refused. The pace is known only once the
+//! queue has stood for a moment. So a burst is taken whole, up to the limits on memory.
 //!
 //! A burst can still be more than its clients have time for, as after a stall. So a call whose turn in the crowd comes with
 //! too little time left is refused then. Logged, it would keep other kernels busy long after its client had stopped waiting.
@@ -11,15 +10,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crank_kernel::{DRAIN_TIME_MS, Input};
+use crank_kernel::Input;
 
+use super::budget::Budget;
 use super::fair_queue::FairQueue;
 use super::intake::{Origin, Waiter};
 use super::sender::{flow_of, flow_of_input};
 use crate::{Instant, Limits, Operation, Overload};
 
-/// Half of what a vat gets, since the news of this queue need not travel.
-const DRAIN_TIME: Duration = Duration::from_millis(DRAIN_TIME_MS / 2);
 /// What comes within this time is one burst. A node reads 10,000 lines of a stream in less.
 const BURST: Duration = Duration::from_millis(50);
 /// What a call from the crowd needs for its hops, since those are crowded too. It is never more than half of its patience.
@@ -42,21 +40,13 @@ impl Queued {
     }
 }
 
-/// How many clients' inputs the next batch can take, and how many are in batches that are not yet released.
-#[derive(Clone, Copy)]
-pub struct Batches {
-    pub next: usize,
-    pub unreleased: usize,
-}
-
 /// Invariant: one of the two queues is empty.
 #[derive(Default)]
 pub struct WaitingRoom {
     line: VecDeque<Queued>,
     crowd: FairQueue<Queued>,
     bytes: usize,
-    /// So many have left the crowd since that moment.
-    drained: (usize, Instant),
+    crowded_since: Instant,
 }
 
 impl WaitingRoom {
@@ -81,44 +71,38 @@ impl WaitingRoom {
         self.crowd.len() > 4 * self.crowd.flows()
     }
 
-    /// Fails unless an operation may come in, whose client waits for so long.
+    /// Fails unless an operation may come in, whose client waits for so long. A batch takes so many.
     pub fn admit(
         &mut self,
         operation: &Operation,
         patience: Duration,
-        batches: Batches,
+        (next_batch, budget): (usize, &mut Budget),
         limits: &Limits,
         now: Instant,
     ) -> Result<(), Overload> {
+        let in_log = budget.clients_in_log();
         if self.crowd.len() == 0 {
-            let room =
-                batches.next.min(limits.queued_requests.saturating_sub(batches.unreleased).max(1));
+            let room = next_batch.min(limits.queued_requests.saturating_sub(in_log).max(1));
             if self.line.len() < room && self.bytes < limits.queued_bytes() {
                 return Ok(());
             }
-            self.drained = (0, now);
+            self.crowded_since = now;
             self.line.drain(..).for_each(|it| self.crowd.push(flow_of_input(&it.input), it));
         }
         let flow = flow_of(operation);
         let (len, ahead) = (self.crowd.len() as f64, self.crowd.ahead_of(flow));
-        let fullness = ((len + batches.unreleased as f64) / limits.queued_requests as f64)
+        let fullness = ((len + in_log as f64) / limits.queued_requests as f64)
             .max(self.bytes as f64 / limits.queued_bytes() as f64);
-        // The rest of a client's patience is for running the request.
-        let has_room = self.time_to_drain(ahead, batches.next, now) <= DRAIN_TIME.min(patience / 3)
-            && fullness * (ahead as f64) < len
-            && fullness < FULLNESS_MAX;
-        match has_room {
+        let is_in_time = now - self.crowded_since < BURST
+            || ahead <= budget.for_room(patience, now).max(1);
+        if !is_in_time {
+            budget.refused(now);
+        }
+        match is_in_time && fullness * (ahead as f64) < len && fullness < FULLNESS_MAX {
             true => Ok(()),
             false if self.crowd.has(flow) => Err(Overload::Sender),
             false => Err(Overload::Kernel),
         }
-    }
-
-    /// How long so many take to leave, at the pace so far. That is at least as if the next batch were cut now.
-    fn time_to_drain(&self, count: usize, next_batch: usize, now: Instant) -> Duration {
-        let (drained, since) = self.drained;
-        let span = Some(now - since).filter(|span| *span >= BURST).unwrap_or_default();
-        span.mul_f64(count as f64 / drained.max(next_batch) as f64)
     }
 
     pub fn push(&mut self, queued: Queued) {
@@ -131,7 +115,7 @@ impl WaitingRoom {
 
     /// Takes out the input whose turn it is, or says who is refused because that has come too late.
     pub fn pop(&mut self, now: Instant) -> Option<Result<Queued, (Origin, Overload)>> {
-        let ((drained, since), was_crowded) = (self.drained, self.is_crowded());
+        let was_crowded = self.is_crowded();
         let queued = self.line.pop_front().or_else(|| self.crowd.pop())?;
         self.bytes -= queued.bytes;
         if was_crowded && queued.is_overdue(now) {
@@ -139,11 +123,6 @@ impl WaitingRoom {
             let overload = if has_more { Overload::Sender } else { Overload::Kernel };
             return Some(Err((queued.waiter.origin, overload)));
         }
-        // What is older counts for less and less.
-        self.drained = match now - since {
-            span if span > 4 * DRAIN_TIME => (drained / 2 + 1, since + span / 2),
-            _ => (drained + 1, since),
-        };
         Some(Ok(queued))
     }
 
