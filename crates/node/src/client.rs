@@ -99,7 +99,7 @@ pub enum Freshness {
     },
     /// Between nodes: a linearizable view that needs branches. The leader's door makes it, within this time.
     Combined(Duration),
-    /// Between nodes: the leader answers at once, and runs no further batch until the fence is lifted.
+    /// Between nodes: the leader answers without its gate, and runs no further batch until the fence is lifted.
     Fenced {
         /// The number of the round that asks, at its door.
         round: u64,
@@ -143,6 +143,8 @@ pub enum Overload {
     Sender,
     /// All calls and linearizable views that this principal sends to actors of this type.
     Kernel,
+    /// A view for which a round of combined reads has no time left.
+    Round,
 }
 
 impl Overload {
@@ -150,6 +152,7 @@ impl Overload {
         match self {
             Self::Sender => "too many requests like this one are waiting; retry after a pause",
             Self::Kernel => crank_abi::KERNEL_IS_FULL,
+            Self::Round => "too many costly views of busy actors are waiting; retry after a pause",
         }
     }
 

@@ -272,6 +272,12 @@ impl Door {
                 true
             }
             Response::Holds(_) => true,
+            Response::Standing(at) => {
+                if let Waiter::Step(id) = pending.waiter {
+                    self.combined.hear_standing(cx, id, at);
+                }
+                true
+            }
             Response::Fenced(at, answer) => match pending.waiter {
                 Waiter::Step(id) => {
                     self.combined.hear_fenced(cx, id, at, answer);

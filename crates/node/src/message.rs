@@ -296,6 +296,8 @@ pub(crate) enum Response {
     /// For a combined read: an answer as of the batch behind which its fence stands. That may not have passed the gate, so
     /// the read shows it to nobody until it has proof.
     Fenced(Position, crank_kernel::Answer),
+    /// For a combined read: its fence stands behind this batch. The kernel is busy, and the answer follows.
+    Standing(Position),
 }
 
 impl Message {

@@ -4,16 +4,18 @@
 //! waiting reads of the kernel in one *round*, with one *pass* for each view. Each step is a read that goes through the door:
 //!
 //! 1. Each view runs behind a [fence](crate::replica::fences), which stops the home's kernel, and says which kernels it needs.
-//! 2. Each of those answers behind a fence too.
-//! 3. Once all have, their fences are lifted, by linearizable reads that say whether they were still standing. One more says
+//! 2. Each of those is asked, which raises a fence there too. One that is busy says so at once, and answers after its run.
+//! 3. Once all those fences stand, they are lifted, by linearizable reads that say whether they were still standing. One more says
 //!    whether the home's leader still led. If any says no, the passes that rest on it are made again.
-//! 4. Meanwhile the views run with the results, on the same batch of the home. Then its fence is lifted too.
+//! 4. Once all have answered, the views run with the results, on the same batch of the home. Then its fence is lifted too.
 //!
-//! So between steps 2 and 3 all of those kernels stood as they were read, and had decided nothing more. Each read shows exactly the
-//! transactions that leaders had run by one moment, as a plain read does. That puts all reads in one order with all transactions.
+//! So between steps 2 and 3 all of those kernels stood as they were read, and had begun nothing more. Each read shows exactly the
+//! batches that leaders had begun to run by one moment, as a plain read does. That puts all reads in one order with all transactions.
 //!
-//! Nothing waits for a batch or a commit behind a fence, so a fence lasts about one round trip. A round waits only briefly for a
+//! The fences of other kernels last one round trip, however busy any kernel is. A round waits only briefly for a
 //! kernel. The reads that need a silent one raise no further fence until it answers.
+//!
+//! The views of steps 1 and 4 each get one run of the kernel. Those that it has no time for come first in the next round.
 //!
 //! Identical reads share a pass, though only one that begins after they have arrived.
 
@@ -38,11 +40,14 @@ pub use self::steps::StepRead;
 use self::steps::Steps;
 use crate::context::Context;
 use crate::message::{Response, Slip};
+use crate::replica::Sender;
 use crate::step::{Step, StepId};
-use crate::{Instant, NodeId, Position, Remark, Reply};
+use crate::{Instant, NodeId, Overload, Position, Remark, Reply};
 
 /// Results that all rounds together may hold.
 const HELD_BYTES_MAX: usize = 128 << 20;
+/// A view that rounds have had no time for is refused after this long.
+const LEFT_OUT_MAX: Duration = Duration::from_millis(600);
 /// Reads that nobody waits for are remembered for this long, up to this many, if their argument is small.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const REMEMBERED_MAX: usize = 1024;
@@ -88,6 +93,8 @@ struct Home {
     pace: Pace,
     /// The round that may have a fence standing.
     fencing: Option<u64>,
+    /// Whose view came first in the last round that had views left out before.
+    went_first: Option<Sender>,
 }
 
 /// Those who wait for the next pass of one read.
@@ -99,6 +106,8 @@ struct Queue {
     /// The silent kernel that they wait for.
     awaits: Option<KernelId>,
     last_joined: Instant,
+    /// Since when rounds have had no time for it.
+    left_out_since: Option<Instant>,
 }
 
 impl CombinedReads {
@@ -127,12 +136,21 @@ impl CombinedReads {
         self.plan_round(cx, home);
     }
 
+    /// A step has raised a fence, and has no answer yet.
+    pub fn hear_standing(&mut self, cx: &mut Context, id: StepId, at: Position) {
+        let now = cx.now.steady;
+        self.tell_round(cx, id.round, |round, pace, steps| {
+            round.note_fence(id, at, now);
+            round.advance(now, pace, steps);
+        });
+    }
+
     /// A step has ended with an answer from behind a fence.
     pub fn hear_fenced(&mut self, cx: &mut Context, id: StepId, at: Position, answer: Answer) {
         let held = self.rounds.values().map(Round::bytes).sum::<usize>();
         let is_too_much = matches!(&answer, Answer::Branch(it) if held + it.len() > HELD_BYTES_MAX);
         if let Some(round) = self.rounds.get_mut(&id.round) {
-            round.note_fence((id.kernel, at), cx.now.steady);
+            round.note_fence(id, at, cx.now.steady);
         }
         self.end_step(cx, id, if is_too_much { Err(too_many()) } else { Ok((at, answer)) });
     }
@@ -209,14 +227,22 @@ impl CombinedReads {
             read: Arc::clone(read),
             readers: std::mem::take(&mut queue.readers),
             pass: Pass::new(id, queue.hint.clone()),
+            left_out_since: queue.left_out_since.take(),
         }));
+        // The first view of a run is sure to be answered, so senders take turns at that place.
+        if passes.iter().any(|it| it.left_out_since.is_some()) {
+            let sender = |it: &Shared| Sender::of_view(&ViewRead::clone(&it.read).into());
+            let since = |it: &Shared| it.left_out_since.unwrap_or(cx.now.steady);
+            passes.sort_by_cached_key(|it| (sender(it) == home.went_first, since(it)));
+            home.went_first = sender(&passes[0]);
+        }
         let refused =
             passes.split_off(most.saturating_sub(self.steps.unanswered()).min(passes.len()));
         if !passes.is_empty() {
             cx.tally.passes += 1;
             self.last_round += 1;
             let patience = home.pace.patience(cx.config.timing);
-            let round = Round::start((self.last_round, id), passes, patience, &mut self.steps);
+            let round = Round::start((self.last_round, id), passes, (cx.now.steady, patience), &mut self.steps);
             home.fencing = Some(self.last_round);
             self.rounds.insert(self.last_round, round);
         }
@@ -274,10 +300,16 @@ impl CombinedReads {
     }
 
     fn end_pass(&mut self, cx: &mut Context, shared: Shared, may_retry: bool) {
-        let Shared { read, mut readers, pass } = shared;
+        let Shared { read, mut readers, pass, left_out_since } = shared;
         let (home, (outcome, hint)) = (read.home, pass.into_outcome());
-        let mut awaits = None;
+        let (now, mut awaits) = (cx.now.steady, None);
+        let left_out_since =
+            matches!(outcome, Outcome::LeftOut).then(|| left_out_since.unwrap_or(now));
         match outcome {
+            Outcome::LeftOut if left_out_since.is_some_and(|since| now >= since + LEFT_OUT_MAX) => {
+                let refusal = Reply::Refused(Overload::Round.into());
+                self.answer(cx, home, std::mem::take(&mut readers), &refusal)
+            }
             Outcome::Reply(reply) => self.answer(cx, home, std::mem::take(&mut readers), &reply),
             Outcome::Overloaded(problem) if !may_retry => {
                 self.answer(cx, home, std::mem::take(&mut readers), &Reply::Refused(problem))
@@ -289,8 +321,9 @@ impl CombinedReads {
             }
             _ => cx.remark(home, Remark::BranchesReadAgain),
         }
+        let left_out_since = left_out_since.filter(|_| !readers.is_empty());
         let queue = self.enqueue(cx, read, readers);
-        (queue.hint, queue.awaits) = (hint, awaits);
+        (queue.hint, queue.awaits, queue.left_out_since) = (hint, awaits, left_out_since);
     }
 
     fn answer(&mut self, cx: &mut Context, home: KernelId, readers: Vec<Reader>, reply: &Reply) {

@@ -9,10 +9,12 @@ use std::time::Duration;
 use crate::timing::Timing;
 use crate::{Instant, Now};
 
-/// The period is at least this many times as long as the last round's fences stood.
+/// The period is at least this many times as long as a round usually takes, with its waits for busy kernels.
 const PERIOD_FACTOR: u32 = 3;
 /// And this long for each kernel that it stopped. So a home raises 8,000 fences a second at most.
 const PERIOD_PER_KERNEL: Duration = Duration::from_micros(125);
+/// A round counts for no more than this, or than its lease. A longer one has met an outage.
+const ROUND_MAX: Duration = Duration::from_millis(160);
 /// A round that was refused for load is made again after this long, then after twice as long, and so many times.
 const FIRST_PAUSE: Duration = Duration::from_millis(40);
 const PAUSES_MAX: u32 = 4;
@@ -22,6 +24,8 @@ const PAUSES_MAX: u32 = 4;
 pub struct Pace {
     /// How long the next round is to wait for answers, before the limits of [`Timing`].
     patience: Duration,
+    /// How long the last rounds took. The median counts, so readers do not wait longer because one was slow.
+    lengths: Option<[Duration; 3]>,
     period_ms: u64,
     rested_at: Instant,
     /// How many rounds in a row were refused for load.
@@ -46,8 +50,12 @@ impl Pace {
         self.patience.clamp(timing.shortest_lease(), timing.longest_lease() / 2)
     }
 
-    /// A round has stopped so many kernels, for this long.
-    pub fn end_round(&mut self, now: Instant, kernels: usize, lasted: Duration) {
+    /// A round has stopped so many kernels, and taken this long.
+    pub fn end_round(&mut self, now: Instant, kernels: usize, took: Duration, lease: Duration) {
+        let [a, b, _] = self.lengths.unwrap_or([took.min(lease); 3]);
+        let took = took.min(lease.max(ROUND_MAX));
+        self.lengths = Some([took, a, b]);
+        let lasted = took.clamp(a.min(b), a.max(b));
         let period = (lasted * PERIOD_FACTOR).max(PERIOD_PER_KERNEL * kernels as u32);
         self.period_ms = (period.as_micros().div_ceil(1000) as u64).next_power_of_two();
         self.rested_at = self.rested_at.max(now + lasted);

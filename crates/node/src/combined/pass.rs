@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crank_kernel::{Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem};
 
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
-use crate::{Combined, Position, Reply};
+use crate::{Combined, Overload, Position, Reply};
 
 /// What a kernel has answered behind a fence, or why it has not.
 pub type Heard = Result<(Position, Answer), Problem>;
@@ -18,6 +18,8 @@ pub enum Outcome {
     Again,
     /// They need one once this kernel answers.
     Silent(KernelId),
+    /// The round had no time for it.
+    LeftOut,
     /// A kernel has refused it for load.
     Overloaded(Problem),
 }
@@ -174,6 +176,7 @@ impl Pass {
 
 fn refusal(problem: Problem) -> Outcome {
     match problem.code {
+        _ if Overload::Round.is(&problem) => Outcome::LeftOut,
         Code::Overloaded => Outcome::Overloaded(problem),
         _ => Outcome::Reply(Reply::Refused(problem)),
     }

@@ -12,25 +12,28 @@ use super::pass::{Heard, Outcome, Pass};
 use super::steps::Steps;
 use super::{Reader, ViewRead, overloaded};
 use crate::step::{Step, StepId};
-use crate::{Freshness, Instant, Position};
+use crate::{Freshness, Instant, Overload, Position};
 
 /// A pass, and those who wait for it.
 pub struct Shared {
     pub read: Arc<ViewRead>,
     pub readers: Vec<Reader>,
     pub pass: Pass,
+    pub left_out_since: Option<Instant>,
 }
 
 /// What one kernel is asked: about which actor, and with which argument. A root tells all actors of a home the same, so it is asked about none.
 type Question = (KernelId, Option<ActorId>, Bytes);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
     /// It raises fences.
+    Fencing,
+    /// Only the home's still stands, and it waits for the answers of busy kernels.
     Gathering,
-    /// Only the home's still stands.
+    /// The views run with those.
     Combining,
-    /// It has lifted that too.
+    /// It has lifted the home's fence too.
     Proving,
 }
 
@@ -40,14 +43,20 @@ pub struct Round {
     /// The last of the readers' deadlines.
     deadline: Instant,
     patience: Duration,
+    started: Instant,
     /// When it raised its first fence.
     began: Option<Instant>,
     phase: Phase,
     passes: BTreeMap<usize, Shared>,
     questions: BTreeMap<Question, usize>,
     answers: Vec<(KernelId, Option<Heard>)>,
+    /// The places of the answers whose fences may not stand yet, and how many views have yet to say what they need.
+    unfenced: BTreeSet<usize>,
+    unchecked: usize,
     /// The fences that it has yet to lift.
     fences: BTreeSet<(KernelId, Position)>,
+    /// Those that it knew of at its moment, and whether each has been proven to have stood then.
+    proofs: BTreeMap<(KernelId, Position), Option<bool>>,
     kernels_stopped: usize,
     /// The steps that this phase waits for, and all that have no reply.
     awaited: usize,
@@ -62,7 +71,7 @@ impl Round {
     pub fn start(
         (number, home): (u64, KernelId),
         passes: Vec<Shared>,
-        patience: Duration,
+        (started, patience): (Instant, Duration),
         steps: &mut Steps,
     ) -> Self {
         let deadlines = passes.iter().flat_map(|it| &it.readers).map(|reader| reader.deadline);
@@ -72,12 +81,16 @@ impl Round {
             home,
             deadline: deadlines.max().expect("a round is for somebody"),
             patience,
+            started,
             began: None,
-            phase: Phase::Gathering,
+            phase: Phase::Fencing,
             passes: passes.into_iter().enumerate().collect(),
             questions: BTreeMap::new(),
             answers: Vec::new(),
+            unfenced: BTreeSet::new(),
+            unchecked: checks.len(),
             fences: BTreeSet::new(),
+            proofs: BTreeMap::new(),
             kernels_stopped: 0,
             awaited: 0,
             unanswered: 0,
@@ -114,13 +127,18 @@ impl Round {
 
     /// When it stops waiting for answers.
     pub fn deadline(&self) -> Option<Instant> {
-        self.began.filter(|_| self.phase == Phase::Gathering).map(|began| began + self.patience)
+        self.began.filter(|_| self.phase < Phase::Combining).map(|began| began + self.patience)
     }
 
     /// Notes a fence that a step has raised.
-    pub fn note_fence(&mut self, fence: (KernelId, Position), now: Instant) {
+    pub fn note_fence(&mut self, id: StepId, at: Position, now: Instant) {
         self.began.get_or_insert(now);
-        self.fences.insert(fence);
+        if let Step::Branch(place) = id.step {
+            self.unfenced.remove(&place);
+        }
+        if id.kernel == self.home || !self.proofs.contains_key(&(id.kernel, at)) {
+            self.fences.insert((id.kernel, at));
+        }
     }
 
     /// Takes the reply to a step.
@@ -133,14 +151,16 @@ impl Round {
         steps: &mut Steps,
     ) {
         self.unanswered -= 1;
-        self.is_refused |= heard.as_ref().is_err_and(|it| it.code == Code::Overloaded);
+        self.is_refused |=
+            heard.as_ref().is_err_and(|it| it.code == Code::Overloaded && !Overload::Round.is(it));
         match (id.step, self.phase) {
-            (Step::Check(place), Phase::Gathering) => {
-                self.awaited -= 1;
+            (Step::Check(place), Phase::Fencing) => {
+                (self.awaited, self.unchecked) = (self.awaited - 1, self.unchecked - 1);
                 self.hear_check(place, heard, steps);
             }
-            (Step::Branch(place), Phase::Gathering) => {
+            (Step::Branch(place), Phase::Fencing | Phase::Gathering) => {
                 self.awaited -= 1;
+                self.unfenced.remove(&place);
                 if let Ok((_, Answer::Branch(result))) = &heard {
                     self.bytes += result.len();
                 }
@@ -159,6 +179,7 @@ impl Round {
                 if heard.as_ref().is_err_and(|it| it.code == Code::Conflict) {
                     pace.note_delay(self.patience, self.patience);
                 }
+                self.proofs.insert((id.kernel, at), Some(heard.is_ok()));
                 let passes = self.passes.values_mut();
                 passes.for_each(|it| it.pass.hear_proof((id.kernel, at), heard.is_ok()));
             }
@@ -170,6 +191,10 @@ impl Round {
     /// Goes on to the next phase, if this one is over.
     pub fn advance(&mut self, now: Instant, pace: &mut Pace, steps: &mut Steps) {
         let is_late = self.deadline().is_some_and(|deadline| deadline <= now);
+        let all_stand = self.unchecked == 0 && self.unfenced.is_empty();
+        if self.phase == Phase::Fencing && (all_stand || is_late) {
+            self.prove(steps);
+        }
         if self.phase == Phase::Gathering && (self.awaited == 0 || is_late) {
             if self.awaited == 0 {
                 pace.note_answers(self.lasted(now));
@@ -179,12 +204,12 @@ impl Round {
         }
         if self.phase == Phase::Combining && self.awaited == 0 {
             (self.phase, self.bytes) = (Phase::Proving, 0);
-            pace.end_round(now, self.kernels_stopped, self.lasted(now).min(self.lease()));
+            pace.end_round(now, self.kernels_stopped, now - self.started, self.lease());
         }
         let (phase, home) = (self.phase, self.home);
         let is_spare = |(kernel, _): &(KernelId, _)| match phase {
-            Phase::Gathering => false,
-            Phase::Combining => *kernel != home,
+            Phase::Fencing => false,
+            Phase::Gathering | Phase::Combining => *kernel != home,
             Phase::Proving => true,
         };
         for (kernel, at) in Vec::from_iter(self.fences.extract_if(.., is_spare)) {
@@ -195,7 +220,7 @@ impl Round {
 
     /// Gives the passes that have ended. They wait for the end of the gathering, which says whether to try again.
     pub fn take_ended(&mut self) -> Vec<Shared> {
-        if self.phase == Phase::Gathering {
+        if self.phase < Phase::Combining {
             return Vec::new();
         }
         self.passes.extract_if(.., |_, it| it.pass.has_ended()).map(|(_, it)| it).collect()
@@ -217,6 +242,7 @@ impl Round {
             let next = self.answers.len();
             if *self.questions.entry(question(kernel, &actor, &wanted)).or_insert(next) == next {
                 self.answers.push((kernel, None));
+                self.unfenced.insert(next);
                 let (view, argument) = (wanted.view.clone(), wanted.argument.clone());
                 let query = Query::Branch { actor: actor.clone(), view, argument };
                 self.ask(steps, (kernel, Step::Branch(next)), query);
@@ -225,9 +251,26 @@ impl Round {
     }
 
     /// This is the moment at which the round's reads take effect, if the proofs show that all their fences were standing.
+    fn prove(&mut self, steps: &mut Steps) {
+        (self.phase, self.kernels_stopped) = (Phase::Gathering, self.fences.len());
+        for fence @ (kernel, at) in self.fences.clone() {
+            // That the home has stood still shows in the batch of each view's second run.
+            let freshness = if kernel != self.home {
+                self.fences.remove(&fence);
+                Freshness::Lift { round: self.number, at }
+            } else if self.passes.values().any(|it| it.pass.unproven().any(|it| it == fence)) {
+                Freshness::InTerm(at.term)
+            } else {
+                continue;
+            };
+            self.proofs.insert(fence, None);
+            self.send(steps, (kernel, Step::Proof(at)), Query::Ping, freshness);
+        }
+    }
+
+    /// Has the views run with the answers that have come.
     fn combine(&mut self, steps: &mut Steps) {
         (self.phase, self.awaited) = (Phase::Combining, 0);
-        self.kernels_stopped = self.fences.len();
         let (questions, answers) =
             (std::mem::take(&mut self.questions), std::mem::take(&mut self.answers));
         for (kernel, _) in answers.iter().filter(|(_, heard)| heard.as_ref().is_none_or(is_outage))
@@ -241,19 +284,14 @@ impl Round {
                 Vec::from_iter(kernels.into_iter().map(|it| (it, answers[place_of(it)].1.as_ref())))
             });
             let results = pass.gather(&heard.unwrap_or_default());
+            // An answer may be from after the moment, if its fence had fallen.
+            for fence in Vec::from_iter(pass.unproven()) {
+                if let Some(holds) = self.proofs.get(&fence).map_or(Some(false), |it| *it) {
+                    pass.hear_proof(fence, holds);
+                }
+            }
+            let results = results.filter(|_| !pass.has_ended());
             views.extend(results.map(|results| (place, read.with(results))));
-        }
-        for (kernel, at) in
-            BTreeSet::from_iter(self.passes.values().flat_map(|it| it.pass.unproven()))
-        {
-            // That the home has stood still shows in the batch of each view's second run.
-            let freshness = if kernel == self.home {
-                Freshness::InTerm(at.term)
-            } else {
-                self.fences.remove(&(kernel, at));
-                Freshness::Lift { round: self.number, at }
-            };
-            self.send(steps, (kernel, Step::Proof(at)), Query::Ping, freshness);
         }
         for (place, view) in views {
             self.ask(steps, (self.home, Step::Combine(place)), view);

@@ -192,6 +192,57 @@ fn a_pass_answers_those_who_waited_when_it_began_once_every_fence_is_known_to_ha
 }
 
 #[test]
+fn the_fences_of_busy_kernels_are_lifted_before_their_answers_come() {
+    for (answered_at, is_answered) in [(12, true), (13, false)] {
+        let mut rig = Rig::new();
+        rig.join(1);
+        let steps = rig.check(&branches());
+        assert!(rig.answer_branches(&steps[..1]).is_empty());
+        rig.reads.hear_standing(&mut rig.cx, steps[1].id, at(12));
+        let proofs = rig.poll_after(0);
+        assert_eq!(lifted(&proofs), [(0, 10), (2, 12)]);
+        rig.finish(&proofs);
+
+        rig.answer(&steps[1], answered_at, Answer::Branch(Bytes::new()));
+        let last = rig.poll_after(0);
+        assert!(!lifted(&last).contains(&(2, 12)), "no fence is lifted twice");
+        rig.finish(&last);
+        assert_eq!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]), is_answered);
+    }
+}
+
+#[test]
+fn a_view_that_a_round_has_no_time_for_comes_first_in_the_next_and_is_refused_in_the_end() {
+    let (mut rig, mut answered) = (Rig::new(), Vec::new());
+    (0..100).for_each(|reader| rig.join_at(&format!("f{reader:02}"), reader));
+    while answered.len() < 100 {
+        let checks = rig.next_round();
+        rig.poll_after(40);
+        rig.answer(&checks[0], 7, sum());
+        checks[1..].iter().for_each(|it| rig.hear(it, Reply::Refused(Overload::Round.into())));
+        let proofs = rig.poll_after(0);
+        rig.finish(&proofs);
+        let replies = rig.replies().into_iter();
+        answered.extend(replies.map(|(reader, reply)| (reader, matches!(reply, Reply::Read(..)))));
+        rig.join_at("a newcomer", 100);
+    }
+    answered.retain(|(_, is_served)| *is_served);
+    assert!(answered.len() > 2 && answered.iter().zip(0..).all(|(it, nth)| it.0 == nth));
+    assert!(rig.cx.now.wall.0 < 1_000, "{:?}", rig.cx.now.wall);
+}
+
+#[test]
+fn one_slow_round_does_not_put_off_the_next() {
+    let mut rig = Rig::new();
+    let ends_ms = [5, 5, 5, 24, 5].map(|lasts_ms| {
+        rig.join(1);
+        rig.serve(&branches(), lasts_ms);
+        rig.cx.now.wall.0
+    });
+    assert_eq!(ends_ms, [5, 16 + 5, 32 + 5, 48 + 24, 80 + 5]);
+}
+
+#[test]
 fn a_fence_that_fell_costs_another_pass_with_a_longer_lease() {
     for fallen in 0..4 {
         let mut rig = Rig::new();
@@ -307,7 +358,7 @@ fn the_failure_of_one_branch_ends_the_read_and_lifts_the_other_fences() {
     let steps = rig.check(&branches());
     rig.answer(&steps[1], 9, Answer::View(Err(failure.clone())));
     let last = rig.answer_branches(&steps[..1]);
-    assert_eq!(lifted(&last), [(0, 10), (1, 20), (2, 9)]);
+    assert_eq!(lifted(&last), [(0, 10), (2, 9), (1, 20)]);
     rig.finish(&last);
     let combined = Combined { result: Err(failure), batch: BatchIndex(20), branches: [].into() };
     assert_eq!(rig.replies(), [(1, Reply::Combined(combined))]);

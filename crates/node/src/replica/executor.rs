@@ -21,8 +21,10 @@ const SCRUB_WORTH_A_RUN: usize = 8 * SCRUB_EACH_SECOND;
 /// Who wants a query's answer.
 pub enum Asker {
     Client(Origin),
-    /// A combined read.
+    /// A view of a combined read, which raises a fence once it has its answer.
     Fence(Origin, Box<Wish>),
+    /// A combined read's question for a branch or a root, whose fence was raised when it came.
+    Question(Origin),
     /// The leadership in this term, for its streams and its calls to the outside.
     Streams {
         term: u64,
@@ -32,10 +34,20 @@ pub enum Asker {
 impl Asker {
     /// Whether its door has stopped waiting for this try.
     fn has_expired(&self, now: Instant) -> bool {
-        match self {
-            Self::Client(origin) | Self::Fence(origin, _) => origin.until < now,
-            Self::Streams { .. } => false,
+        self.origin().is_some_and(|origin| origin.until < now)
+    }
+
+    /// The door that waits for it.
+    pub fn origin(&self) -> Option<Origin> {
+        match *self {
+            Self::Client(origin) | Self::Fence(origin, _) | Self::Question(origin) => Some(origin),
+            Self::Streams { .. } => None,
         }
+    }
+
+    /// Whether kernels stand still until it has its answer.
+    fn is_of_round(&self) -> bool {
+        matches!(self, Self::Fence(..) | Self::Question(_))
     }
 }
 
@@ -73,6 +85,8 @@ pub struct Results {
     pub shared: u64,
     /// Those whose views were put off, and will not be asked again.
     pub dropped: Vec<Asker>,
+    /// The views of a round that did not fit in the run. They must not keep its fence standing for another.
+    pub left_out: Vec<Origin>,
 }
 
 impl Executor {
@@ -142,6 +156,11 @@ impl Executor {
         self.queries.len()
     }
 
+    /// Whether any [question](Asker::Question) has yet to go out.
+    pub fn has_questions(&self) -> bool {
+        self.queries.iter().any(|(.., asker)| matches!(asker, Asker::Question(_)))
+    }
+
     /// Who, if anyone, has asked most of the queries that wait.
     pub fn hog(&self) -> Option<Sender> {
         let sample = self.queries.iter().step_by(self.queries.len().div_ceil(SAMPLE).max(1));
@@ -191,10 +210,15 @@ impl Executor {
             !self.resting.is_empty()
                 && Sender::of_view(query).is_some_and(|reader| self.resting.contains_key(&reader))
         };
-        let ready = self
-            .queries
-            .extract_if(.., |(at_least, query, _)| *at_least <= reached && !rests(query));
-        let (queries, askers): (Vec<_>, _) = ready.map(|(_, query, asker)| (query, asker)).unzip();
+        // Rounds have a pace of their own, and go first.
+        let mut ready = Vec::from_iter(self.queries.extract_if(.., |(at_least, query, asker)| {
+            *at_least <= reached && (asker.is_of_round() || !rests(query))
+        }));
+        if ready.iter().any(|(.., asker)| asker.is_of_round()) {
+            ready.sort_by_cached_key(|(.., asker)| !asker.is_of_round());
+        }
+        let (queries, askers): (Vec<_>, _) =
+            ready.into_iter().map(|(_, query, asker)| (query, asker)).unzip();
         let is_idle = batches.is_empty() && queries.is_empty();
         if is_idle && self.scrub < SCRUB_WORTH_A_RUN {
             return None;
@@ -238,10 +262,12 @@ impl Executor {
         let (Answers { all, shared, turns }, batch) = (answers, kernel.batch());
         self.seat(kernel);
         let (mut answers, mut put_off, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
+        let mut left_out = Vec::new();
         for (asker, answer) in askers.into_iter().zip(all) {
             match answer {
                 Ok(answer) => answers.push((asker, answer)),
                 Err(_) if asker.has_expired(now) => {}
+                Err(_) if let Asker::Fence(origin, _) = asker => left_out.push(origin),
                 Err(query) if self.keeps_put_off => put_off.push((batch, *query, asker)),
                 Err(_) => dropped.push(asker),
             }
@@ -255,6 +281,6 @@ impl Executor {
         }
         let rests = turns.iter().filter_map(|(&reader, turn)| Some((reader, now + turn.rest()?)));
         self.resting.extend(rests);
-        Ok(Some(Results { batches, answers, shared, dropped }))
+        Ok(Some(Results { batches, answers, shared, dropped, left_out }))
     }
 }

@@ -3,6 +3,9 @@
 //! While a fence stands, the leader runs no batch. Later ones are cut and saved as ever, but no gate releases what the leader
 //! has not run. So nothing lies beyond a fence: whoever reads the kernel meanwhile sees the same state.
 //!
+//! A question for a branch or a root raises its fence as it arrives, behind the last batch that has begun to run. So the reader
+//! need not wait for that run, and can lift the fence after one round trip. The question is still answered before the next batch.
+//!
 //! Fences also fall with their leader, or once a batch waits and their leases have run out. The reader learns of that when
 //! it comes to lift its own, and starts again. So no clock bears on an answer.
 
@@ -32,7 +35,7 @@ impl Reader {
     }
 }
 
-/// What a reader asks for together with an answer.
+/// What a reader asks for.
 pub struct Wish {
     pub reader: Reader,
     pub lease: Duration,
@@ -54,6 +57,8 @@ pub struct Fences {
     held_since: Option<Instant>,
     /// When the kernel will have been free for as long as it was held.
     rested_at: Instant,
+    /// The end of the last lease. Until then a batch also waits for the questions of fences that have been lifted.
+    leased_until: Instant,
 }
 
 impl Fences {
@@ -62,13 +67,14 @@ impl Fences {
         self.standing.is_empty() && self.rested_at > now + BURST
     }
 
-    /// Raises a fence behind the last batch that has been run.
+    /// Raises a fence behind the last batch that has begun to run.
     ///
     /// If a batch waits already, the lease counts from then. Otherwise readers could hold it in turns for ever.
     pub fn raise(&mut self, Wish { reader, lease }: Wish, batch: BatchIndex, now: Instant) {
         self.standing.retain(|fence| now < fence.until + FENCE_FORGOTTEN_AFTER);
         if self.standing.iter().all(|fence| fence.reader != reader) {
             let until = self.held_since.unwrap_or(now) + lease;
+            self.leased_until = self.leased_until.max(until);
             self.standing.push(Fence { reader, batch, until });
         }
     }
@@ -81,8 +87,9 @@ impl Fences {
     }
 
     /// Says whether a batch that waits may run. If so, all fences have fallen.
-    pub fn let_run(&mut self, now: Instant) -> bool {
-        if self.standing.iter().any(|fence| now < fence.until) {
+    pub fn let_run(&mut self, now: Instant, has_questions: impl FnOnce() -> bool) -> bool {
+        let stands = self.standing.iter().any(|fence| now < fence.until);
+        if stands || (now < self.leased_until && has_questions()) {
             self.held_since.get_or_insert(now);
             return false;
         }
@@ -124,8 +131,16 @@ mod tests {
         let mut fences = Fences::default();
         [1, 1, 2].into_iter().for_each(|round| raise(&mut fences, round, 0));
         assert!(!fences.lift(reader(1), BatchIndex(4)), "that is another try's answer");
-        assert!(fences.lift(reader(1), BATCH) && !fences.let_run(at(2)));
-        assert!(fences.lift(reader(2), BATCH) && fences.let_run(at(3)));
+        assert!(fences.lift(reader(1), BATCH) && !fences.let_run(at(2), || false));
+        assert!(fences.lift(reader(2), BATCH) && fences.let_run(at(3), || false));
+    }
+
+    #[test]
+    fn a_batch_waits_for_the_questions_of_a_lifted_fence_until_its_lease_ends() {
+        let mut fences = Fences::default();
+        raise(&mut fences, 1, 0);
+        assert!(fences.lift(reader(1), BATCH));
+        assert_eq!([49, 50].map(|ms| fences.let_run(at(ms), || true)), [false, true]);
     }
 
     #[test]
@@ -135,17 +150,17 @@ mod tests {
         raise(&mut fences, 3, 900);
         assert_eq!(fences.deadline(), None);
         assert!(fences.lift(reader(1), BATCH) && fences.lift(reader(3), BATCH));
-        assert!(fences.let_run(at(900)) && !fences.lift(reader(2), BATCH));
+        assert!(fences.let_run(at(900), || false) && !fences.lift(reader(2), BATCH));
     }
 
     #[test]
     fn readers_that_take_turns_hold_a_batch_for_one_lease() {
         let mut fences = Fences::default();
         raise(&mut fences, 1, 0);
-        assert!(!fences.let_run(at(10)));
+        assert!(!fences.let_run(at(10), || false));
         raise(&mut fences, 2, 40);
         assert_eq!(fences.deadline(), Some(at(60)));
-        assert!(fences.let_run(at(60)) && !fences.lift(reader(2), BATCH));
+        assert!(fences.let_run(at(60), || false) && !fences.lift(reader(2), BATCH));
     }
 
     #[test]
@@ -154,8 +169,8 @@ mod tests {
             let mut fences = Fences::default();
             for began_ms in (0..6_000).step_by(50) {
                 raise(&mut fences, 1, began_ms);
-                assert!(!fences.let_run(at(began_ms)) && fences.lift(reader(1), BATCH));
-                assert!(fences.let_run(at(began_ms + held_ms)));
+                assert!(!fences.let_run(at(began_ms), || false) && fences.lift(reader(1), BATCH));
+                assert!(fences.let_run(at(began_ms + held_ms), || false));
             }
             [6_000, 6_500].map(|ms| fences.need_rest(at(ms)))
         };

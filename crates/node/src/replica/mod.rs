@@ -358,6 +358,7 @@ impl Replica {
                     self.take_answer(cx, asker, answer);
                 }
                 self.disappoint(cx, results.dropped);
+                self.leave_out(cx, results.left_out);
                 if self.votes.is_repeating(&self.gate, &self.consensus) {
                     self.gate.drop_old_outputs();
                 }
@@ -507,8 +508,10 @@ impl Replica {
         }
         self.executor.end_rests(cx.now.steady);
         let unrun = self.consensus.last().index.0.saturating_sub(self.gate.ran().0);
-        let is_fenced =
-            unrun > 0 && self.role.lead_mut().is_some_and(|it| !it.fences.let_run(cx.now.steady));
+        let has_questions = || self.executor.has_questions();
+        let is_fenced = unrun > 0
+            && self.started.index <= self.gate.ran()
+            && self.role.lead_mut().is_some_and(|it| !it.fences.let_run(cx.now.steady, has_questions));
         let may_wait = self.executor.is_idle() && self.is_on_standby();
         let unrun = if may_wait { unrun } else { 0 };
         let pace = self.role.following_mut().map(|following| &mut following.pace);

@@ -14,10 +14,14 @@ impl Replica {
     /// wait for that. It shows nobody anything until a later answer has passed the gate.
     pub(super) fn take_answer(&mut self, cx: &mut Context, asker: Asker, answer: Answer) {
         let batch = self.gate.ran();
-        let Asker::Fence(origin, wish) = asker else { return self.gate.hold_answer(asker, answer) };
+        let (origin, wish) = match asker {
+            Asker::Fence(origin, wish) => (origin, Some(wish)),
+            Asker::Question(origin) => (origin, None),
+            _ => return self.gate.hold_answer(asker, answer),
+        };
         match self.own_entry(batch).zip(self.role.lead_mut()) {
             Some((at, lead)) => {
-                lead.fences.raise(*wish, batch, cx.now.steady);
+                wish.into_iter().for_each(|wish| lead.fences.raise(*wish, batch, cx.now.steady));
                 self.send_answer(cx, origin, answer, |answer| Response::Fenced(at, answer));
             }
             None => self.respond(cx, origin, Response::LostTrack),
@@ -48,7 +52,7 @@ impl Replica {
                 self.publish(cx, outputs);
             }
             Held::Checkpoint(delta) => self.seal(cx, delta),
-            Held::Answer(Asker::Client(origin) | Asker::Fence(origin, _), answer) => {
+            Held::Answer(Asker::Client(origin) | Asker::Fence(origin, _) | Asker::Question(origin), answer) => {
                 self.send_answer(cx, origin, answer, |it| Response::Reply(Reply::Read(it, batch)))
             }
             Held::Answer(Asker::Streams { term }, answer) => {

@@ -17,7 +17,7 @@ use crate::date::Date;
 use crate::message::{Forward, Response, Slip};
 use crate::revocations::is_missed_by;
 use crate::sizes::{ANSWER_BYTES_MAX, encoded_bytes};
-use crate::{Freshness, Instant, NodeId, Operation, Overload, Remark, Reply, Until};
+use crate::{Freshness, Instant, NodeId, Operation, Overload, Position, Remark, Reply, Until};
 
 /// The forwards seen in the last term in which this replica led.
 ///
@@ -164,10 +164,15 @@ impl Replica {
 
     /// Tells clients that their queries will not be answered here.
     pub(super) fn disappoint(&self, cx: &mut Context, askers: Vec<Asker>) {
-        for asker in askers {
-            if let Asker::Client(origin) | Asker::Fence(origin, _) = asker {
-                self.respond(cx, origin, Response::LostTrack);
-            }
+        for origin in askers.iter().filter_map(Asker::origin) {
+            self.respond(cx, origin, Response::LostTrack);
+        }
+    }
+
+    /// Tells rounds that these views must wait for the next.
+    pub(super) fn leave_out(&self, cx: &mut Context, views: Vec<Origin>) {
+        for origin in views {
+            self.respond(cx, origin, Response::Reply(Reply::Refused(Overload::Round.into())));
         }
     }
 
@@ -235,7 +240,16 @@ impl Replica {
                 let lease = lease.min(cx.config.timing.longest_lease());
                 let wish = Wish { reader: Reader::new(origin, round), lease };
                 // A later step will prove that it still leads.
-                self.executor.ask(lead.first, query, Asker::Fence(origin, Box::new(wish)));
+                let at = Position { term: lead.term, index: self.started.index };
+                if matches!(query, Query::Branch { .. }) && at.index >= lead.first {
+                    lead.fences.raise(wish, at.index, since);
+                    self.executor.ask(at.index, query, Asker::Question(origin));
+                    if !self.executor.is_idle() {
+                        self.respond(cx, origin, Response::Standing(at));
+                    }
+                } else {
+                    self.executor.ask(lead.first, query, Asker::Fence(origin, Box::new(wish)));
+                }
             }
             Operation::Read(query, Freshness::InTerm(term)) => {
                 if term != lead.term {

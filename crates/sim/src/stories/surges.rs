@@ -101,8 +101,12 @@ impl Market {
     }
 
     fn offer(&mut self, per_s: u32, seconds: u32) -> Waits {
+        self.offer_for(per_s, Duration::from_secs(seconds.into()))
+    }
+
+    fn offer_for(&mut self, per_s: u32, span: Duration) -> Waits {
         let mut waits = Waits::default();
-        for _ in 0..per_s * seconds {
+        for _ in 0..(span * per_s).as_secs() {
             self.ask();
             self.hear_until(self.stage.world.now() + Duration::from_secs(1) / per_s, &mut waits);
         }
@@ -145,6 +149,36 @@ fn at_three_times_their_capacity_kernels_do_what_they_can_and_refuse_the_rest_at
     assert!(market.calm(capacity) <= 2 * usual);
     assert_eq!(market.overloads(), [""; 0]);
     market.stage.world.audit();
+}
+
+/// The onset counts too.
+#[test]
+fn at_twice_their_capacity_nearly_every_call_ends_within_half_a_second() {
+    let mut market = Market { patience: 5 * PATIENCE, ..Market::open() };
+    let capacity = market.capacity();
+    let usual = market.calm(capacity);
+    let Waits { finished, refused, others, .. } = market.offer(2 * capacity, 8);
+    assert!(finished.len() * 10 >= 8 * capacity as usize * 9, "{} of {capacity}", finished.len());
+    let late = |waits: &[Duration], most| waits.iter().filter(|it| **it > ms(most)).count();
+    eprintln!("STAT twice {} of {} late {} {} max {:?}", finished.len(), 8 * capacity, late(&finished, 500), late(&finished, 400), finished.iter().max());
+    let late = late(&finished, 500) + late(&refused, 100) + others;
+    assert!(100 * late <= finished.len(), "{late} of {} were late", finished.len());
+    assert!(market.calm(capacity) <= 2 * usual);
+}
+
+#[test]
+fn one_short_stall_refuses_nobody() {
+    let mut market = Market { patience: 5 * PATIENCE, ..Market::open() };
+    let capacity = market.capacity();
+    market.calm(capacity);
+    for stalled in [1..=1, 2..=3, 1..=NODES] {
+        stalled.clone().for_each(|node| market.stage.world.pause(NodeId(node), false));
+        let during = market.offer_for(capacity * 2 / 3, ms(250));
+        stalled.clone().for_each(|node| market.stage.world.resume(NodeId(node)));
+        for Waits { refused, others, .. } in [during, market.offer(capacity * 2 / 3, 3)] {
+            assert_eq!((refused.len(), others), (0, 0), "after a stall of nodes {stalled:?}");
+        }
+    }
 }
 
 #[test]
@@ -211,6 +245,7 @@ fn starve(slowdown: u32) {
     market.offer(capacity / 2, 10);
     let Waits { finished, others, .. } = market.offer(capacity / 2, 10);
     let (finished, possible) = (finished.len(), (10 * capacity / slowdown) as usize);
+    eprintln!("STAT starve {slowdown}: {finished} of {possible}, {others}");
     assert!(
         2 * finished >= possible && 4 * others <= finished,
         "{finished} of {possible} finished, and {others} had no answer"

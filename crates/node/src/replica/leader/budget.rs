@@ -32,7 +32,7 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 
 /// Whatever else keeps a kernel busy, clients may have so many inputs in the log. With fewer, a batch is mostly overhead.
 const CLIENTS_LEAST: usize = 64;
-/// On a starved machine, that is only as many as take this long. But it is one for so much of a batch's fuel, or
+/// On a starved machine, that is only as many as take this long, with the packets. But it is one for so much of a batch's fuel, or
 /// costly cranks would shut them out.
 const CLIENTS_LEAST_TIME: Duration = Duration::from_millis(200);
 const FUEL_A_CLIENT: u64 = 500_000;
@@ -129,7 +129,8 @@ impl Budget {
     fn for_batch_beside(&self, held: Inputs, flows: usize, messages: usize) -> usize {
         let Log { clients_most, pace, time, fuel, behind, .. } = self.log;
         let in_time = served_in(time, pace);
-        let least = served_in(CLIENTS_LEAST_TIME, pace).max((fuel / FUEL_A_CLIENT) as usize);
+        let least = served_in(CLIENTS_LEAST_TIME, pace).saturating_sub(held.messages + messages);
+        let least = least.max((fuel / FUEL_A_CLIENT) as usize);
         let least = least.clamp(1, CLIENTS_LEAST.min(behind.unwrap_or(usize::MAX)));
         // With half, one batch runs while the other is at the gate.
         let free = in_time.saturating_sub(held.all()).min(in_time / 2).saturating_sub(messages);
