@@ -43,6 +43,19 @@ const LONGEST_RETRY: u32 = 4;
 /// What a slow link carries, there and back, in an election timeout.
 const SLOW_BYTES_PER_ELECTION: usize = 64 << 10;
 
+/// With more steps of rounds to send at once, a door has carriers send them. They are slower, but save it packets.
+const DIRECT_STEPS_MAX: usize = 8;
+
+/// How an operation sets out.
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    /// It is a read that this node's own replica can answer.
+    Here,
+    /// It is one of many steps.
+    Carried,
+    Usual,
+}
+
 #[derive(Default)]
 pub struct Door {
     /// By kernel, then by a number that rises in the order of arrival.
@@ -138,7 +151,8 @@ impl Door {
             }
             other => other,
         };
-        self.begin(cx, (Waiter::Client(ticket), arrival), kernel, operation, here);
+        let start = if here { Start::Here } else { Start::Usual };
+        self.begin(cx, (Waiter::Client(ticket), arrival), kernel, operation, start);
     }
 
     /// Ends the oldest call that lingers, if there is one. It runs on, and its key leads to its answer.
@@ -178,6 +192,12 @@ impl Door {
         (node, kernel): (NodeId, KernelId),
         forward: Forward,
     ) -> Option<Forward> {
+        if let Operation::Read(Query::Branch { .. }, Freshness::Fenced { period, .. }) =
+            *forward.operation
+            && !period.is_zero()
+        {
+            self.combined.hear_wave(cx, kernel, period);
+        }
         let Operation::Read(query, Freshness::Combined(patience)) = &*forward.operation else {
             return Some(forward);
         };
@@ -200,11 +220,17 @@ impl Door {
         while let Some((id, reply)) = cx.step_replies.pop_front() {
             self.combined.hear(cx, id, reply);
         }
-        for StepRead { id, query, freshness, deadline } in self.combined.poll(cx) {
+        let steps = self.combined.poll(cx);
+        let is_far = |it: &&StepRead| {
+            cx.routes.leader(it.id.kernel).is_some_and(|leader| leader.node != cx.config.me)
+        };
+        let are_many = steps.iter().filter(is_far).count() > DIRECT_STEPS_MAX;
+        let start = if are_many { Start::Carried } else { Start::Usual };
+        for StepRead { id, query, freshness, deadline } in steps {
             let read = Operation::Read(query, freshness);
             let patience = deadline - cx.now.steady;
             let arrival = Arrival { at: cx.now, age: Duration::ZERO, patience };
-            self.begin(cx, (Waiter::Step(id), arrival), id.kernel, read, false);
+            self.begin(cx, (Waiter::Step(id), arrival), id.kernel, read, start);
         }
     }
 
@@ -223,7 +249,7 @@ impl Door {
         (waiter, arrival): (Waiter, Arrival),
         kernel: KernelId,
         operation: Operation,
-        here: bool,
+        start: Start,
     ) {
         self.last_number += 1;
         let id = self.last_number;
@@ -241,9 +267,9 @@ impl Door {
             tries: 0,
             fallback: None,
         };
-        if here {
+        if start == Start::Here {
             pending.send(cx, kernel, id, &mut self.last_number, (cx.config.me, None, Way::Direct));
-        } else if let Some(to) = pending.through_carrier(cx, kernel) {
+        } else if let Some(to) = pending.way_of_step(cx, kernel, start) {
             pending.send(cx, kernel, id, &mut self.last_number, to);
         } else if !pending.pursue(cx, kernel, id, &mut self.last_number) {
             return;
@@ -278,9 +304,9 @@ impl Door {
                 }
                 true
             }
-            Response::Fenced(at, answer) => match pending.waiter {
+            Response::Fenced { at, answer, is_full } => match pending.waiter {
                 Waiter::Step(id) => {
-                    self.combined.hear_fenced(cx, id, at, answer);
+                    self.combined.hear_fenced(cx, id, (at, answer), is_full);
                     false
                 }
                 Waiter::Client(_) => true,
@@ -534,12 +560,13 @@ impl Pending {
         cx.send_by(way, to, kernel, Body::Forward(forward));
     }
 
-    /// A combined read has a step for every kernel at once, and fences stand until the last is answered. Carriers send those
+    /// A read of a split actor has a step for every kernel at once, and fences stand until the last is answered. Carriers send those
     /// side by side. A read is never `refused` wrongly, so its leader need not have been heard lately.
-    fn through_carrier(
+    fn way_of_step(
         &self,
         cx: &Context,
         kernel: KernelId,
+        start: Start,
     ) -> Option<(NodeId, Option<u64>, Way)> {
         use Freshness::{Fenced, Lift};
         let Operation::Read(_, Fenced { .. } | Lift { .. }) = *self.operation else { return None };
@@ -547,7 +574,8 @@ impl Pending {
         let is_plain =
             cx.routes.way(kernel) == Way::Direct && ![cx.config.me, carrier].contains(&leader.node);
 
-        is_plain.then_some((leader.node, Some(leader.term), Way::Carried(carrier, None)))
+        let way = if start == Start::Carried { Way::Carried(carrier, None) } else { Way::Direct };
+        is_plain.then_some((leader.node, Some(leader.term), way))
     }
 
     fn is_call(&self) -> bool {

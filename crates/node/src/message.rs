@@ -295,7 +295,12 @@ pub(crate) enum Response {
     Holds(Vec<u64>),
     /// For a combined read: an answer as of the batch behind which its fence stands. That may not have passed the gate, so
     /// the read shows it to nobody until it has proof.
-    Fenced(Position, crank_kernel::Answer),
+    Fenced {
+        at: Position,
+        answer: crank_kernel::Answer,
+        /// Whether the kernel has more work than it can do, so that any time for which it stands still is lost.
+        is_full: bool,
+    },
     /// For a combined read: its fence stands behind this batch. The kernel is busy, and the answer follows.
     Standing(Position),
 }

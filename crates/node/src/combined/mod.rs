@@ -1,5 +1,7 @@
 //! Linearizable reads that need other kernels: the branches of a split actor, or the roots of the transactions that have voted at it.
 //!
+//! Most actors seldom have a part open. So a view that needs only roots first [waits](History) for a moment without one, which stops no kernel.
+//!
 //! A view that answers [`Answer::NeedsBranches`] is sent to the node that leads its home's kernel. That node's door serves all
 //! waiting reads of the kernel in one *round*, with one *pass* for each view. Each step is a read that goes through the door:
 //!
@@ -19,6 +21,7 @@
 //!
 //! Identical reads share a pass, though only one that begins after they have arrived.
 
+mod history;
 mod pace;
 mod pass;
 mod round;
@@ -33,9 +36,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{ActorId, Answer, BranchRead, BranchResults, Code, KernelId, Problem, Query};
 
+use self::history::History;
 use self::pace::Pace;
 use self::pass::{Heard, Outcome, Pass};
-use self::round::{Round, Shared};
+use self::round::{Plan, Round, Shared};
 pub use self::steps::StepRead;
 use self::steps::Steps;
 use crate::context::Context;
@@ -46,8 +50,6 @@ use crate::{Instant, NodeId, Overload, Position, Remark, Reply};
 
 /// Results that all rounds together may hold.
 const HELD_BYTES_MAX: usize = 128 << 20;
-/// A view that rounds have had no time for is refused after this long.
-const LEFT_OUT_MAX: Duration = Duration::from_millis(600);
 /// Reads that nobody waits for are remembered for this long, up to this many, if their argument is small.
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const REMEMBERED_MAX: usize = 1024;
@@ -93,6 +95,8 @@ struct Home {
     pace: Pace,
     /// The round that may have a fence standing.
     fencing: Option<u64>,
+    /// Whether the round that is due joins a wave.
+    joins_wave: bool,
     /// Whose view came first in the last round that had views left out before.
     went_first: Option<Sender>,
 }
@@ -106,8 +110,7 @@ struct Queue {
     /// The silent kernel that they wait for.
     awaits: Option<KernelId>,
     last_joined: Instant,
-    /// Since when rounds have had no time for it.
-    left_out_since: Option<Instant>,
+    history: History,
 }
 
 impl CombinedReads {
@@ -120,11 +123,11 @@ impl CombinedReads {
         self.steps.unanswered()
     }
 
-    /// Whether the same read has lately needed branches, so that a new one may as well go straight into a round.
+    /// Whether the same read has lately needed other kernels, so that a new one may as well go straight into a round.
     pub fn needs_branches(&self, home: KernelId, query: &Query) -> bool {
         let queues = self.homes.get(&home).map(|it| &it.queues).filter(|it| !it.is_empty());
         let queue = queues.and_then(|queues| queues.get(&ViewRead::new(home, query)?));
-        queue.is_some_and(|queue| queue.hint.is_some() && queue.awaits.is_none())
+        queue.is_some_and(|queue| queue.needs_rounds() && queue.awaits.is_none())
     }
 
     /// Takes a read whose view has asked for other kernels.
@@ -132,8 +135,24 @@ impl CombinedReads {
         let home = read.home;
         self.readers += 1;
         // It may need other kernels than those before it.
-        self.enqueue(cx, Arc::new(read), [reader]).awaits = None;
-        self.plan_round(cx, home);
+        let queue = self.enqueue(cx, Arc::new(read), [reader]);
+        queue.awaits = None;
+        // With thousands waiting, to plan anew for each would take their square.
+        let is_planned = queue.readers.len() > 1 || queue.needs_rounds();
+        match self.due.get_mut(&home) {
+            Some(_) if is_planned => {}
+            Some(start) => *start = self.homes[&home].pace.next_start().min(*start),
+            None => self.plan_round(cx, home),
+        }
+    }
+
+    /// The fence of a round that reads a split actor has come for a kernel.
+    pub fn hear_wave(&mut self, cx: &Context, id: KernelId, period: Duration) {
+        let (home, now) = (self.homes.entry(id).or_default(), cx.now.steady);
+        if home.pace.hear_wave(now, period) && home.fencing.is_none() {
+            home.joins_wave = home.has_readers_of_split() && home.pace.may_join(now);
+            self.plan_round(cx, id);
+        }
     }
 
     /// A step has raised a fence, and has no answer yet.
@@ -146,11 +165,20 @@ impl CombinedReads {
     }
 
     /// A step has ended with an answer from behind a fence.
-    pub fn hear_fenced(&mut self, cx: &mut Context, id: StepId, at: Position, answer: Answer) {
+    pub fn hear_fenced(
+        &mut self,
+        cx: &mut Context,
+        id: StepId,
+        (at, answer): (Position, Answer),
+        is_full: bool,
+    ) {
         let held = self.rounds.values().map(Round::bytes).sum::<usize>();
         let is_too_much = matches!(&answer, Answer::Branch(it) if held + it.len() > HELD_BYTES_MAX);
         if let Some(round) = self.rounds.get_mut(&id.round) {
             round.note_fence(id, at, cx.now.steady);
+            if is_full {
+                round.note_full();
+            }
         }
         self.end_step(cx, id, if is_too_much { Err(too_many()) } else { Ok((at, answer)) });
     }
@@ -190,7 +218,7 @@ impl CombinedReads {
             home.queues.retain(|read, queue| {
                 self.readers -= queue.readers.extract_if(.., |it| it.deadline <= now).count();
                 let is_small = read.argument.len() <= REMEMBERED_ARGUMENT_BYTES_MAX;
-                let is_recent = queue.hint.is_some() && now < queue.last_joined + REMEMBERED_FOR;
+                let is_recent = queue.needs_rounds() && now < queue.last_joined + REMEMBERED_FOR;
                 !queue.readers.is_empty() || (is_small && is_recent && remembered <= REMEMBERED_MAX)
             });
         }
@@ -209,12 +237,15 @@ impl CombinedReads {
     }
 
     fn plan_round(&mut self, cx: &Context, id: KernelId) {
-        let (home, homes) = (&self.homes[&id], cx.config.placement.kernels().len());
-        if home.fencing.is_none()
-            && !self.due.contains_key(&id)
-            && home.queues.values().any(Queue::is_ready)
-        {
-            self.due.insert(id, home.pace.next_start(cx.now, homes));
+        let home = &self.homes[&id];
+        let mut ready = home.queues.values().filter(|it| it.is_ready()).peekable();
+        if home.fencing.is_none() && ready.peek().is_some() {
+            let start = match ready.all(Queue::needs_rounds) {
+                _ if home.joins_wave => cx.now.steady,
+                true => home.pace.next_asking(home.has_readers_of_split()),
+                false => home.pace.next_start(),
+            };
+            self.due.insert(id, start.max(cx.now.steady));
         }
     }
 
@@ -222,17 +253,21 @@ impl CombinedReads {
         let most = (cx.config.limits.operations / 4).max(1);
         self.steps.limit_to(most);
         let home = self.homes.get_mut(&id).expect("homes are kept");
-        let waiting = home.queues.iter_mut().filter(|(_, queue)| queue.is_ready());
+        let (start, is_of_split) = (cx.now.steady, home.has_readers_of_split());
+        let may_ask =
+            std::mem::take(&mut home.joins_wave) || start >= home.pace.next_asking(is_of_split);
+        let takes = |queue: &Queue| queue.is_ready() && (may_ask || queue.hint.is_none());
+        let waiting = home.queues.iter_mut().filter(|(_, queue)| takes(queue));
         let mut passes = Vec::from_iter(waiting.map(|(read, queue)| Shared {
             read: Arc::clone(read),
             readers: std::mem::take(&mut queue.readers),
             pass: Pass::new(id, queue.hint.clone()),
-            left_out_since: queue.left_out_since.take(),
+            history: queue.history,
         }));
         // The first view of a run is sure to be answered, so senders take turns at that place.
-        if passes.iter().any(|it| it.left_out_since.is_some()) {
+        if passes.iter().any(|it| it.history.left_out_since.is_some()) {
             let sender = |it: &Shared| Sender::of_view(&ViewRead::clone(&it.read).into());
-            let since = |it: &Shared| it.left_out_since.unwrap_or(cx.now.steady);
+            let since = |it: &Shared| it.history.left_out_since.unwrap_or(cx.now.steady);
             passes.sort_by_cached_key(|it| (sender(it) == home.went_first, since(it)));
             home.went_first = sender(&passes[0]);
         }
@@ -242,11 +277,14 @@ impl CombinedReads {
             cx.tally.passes += 1;
             self.last_round += 1;
             let patience = home.pace.patience(cx.config.timing);
-            let round = Round::start((self.last_round, id), passes, (cx.now.steady, patience), &mut self.steps);
+            let period = home.pace.start_round(start, may_ask && is_of_split);
+            let plan = Plan { start, patience, may_ask, period };
+            let round = Round::start((self.last_round, id), passes, plan, &mut self.steps);
             home.fencing = Some(self.last_round);
             self.rounds.insert(self.last_round, round);
         }
         refused.into_iter().for_each(|it| self.answer(cx, id, it.readers, &overloaded()));
+        self.plan_round(cx, id);
     }
 
     fn end_step(&mut self, cx: &mut Context, id: StepId, heard: Heard) {
@@ -290,23 +328,27 @@ impl CombinedReads {
         let id = round.home();
         let home = self.homes.get_mut(&id).expect("homes are kept");
         tell(round, &mut home.pace, &mut self.steps);
-        home.fencing.take_if(|it| *it == number && !round.is_fencing());
+        let is_free = home.fencing.take_if(|it| *it == number && !round.is_fencing()).is_some();
         let (ended, may_retry) = (round.take_ended(), round.may_retry());
         if round.is_over() {
             self.rounds.remove(&number);
         }
+        let is_news = is_free || !ended.is_empty();
         ended.into_iter().for_each(|shared| self.end_pass(cx, shared, may_retry));
-        self.plan_round(cx, id);
+        if is_news {
+            self.plan_round(cx, id);
+        }
     }
 
     fn end_pass(&mut self, cx: &mut Context, shared: Shared, may_retry: bool) {
-        let Shared { read, mut readers, pass, left_out_since } = shared;
+        let Shared { read, mut readers, pass, mut history } = shared;
         let (home, (outcome, hint)) = (read.home, pass.into_outcome());
         let (now, mut awaits) = (cx.now.steady, None);
-        let left_out_since =
-            matches!(outcome, Outcome::LeftOut).then(|| left_out_since.unwrap_or(now));
+        history.note(&outcome, now);
         match outcome {
-            Outcome::LeftOut if left_out_since.is_some_and(|since| now >= since + LEFT_OUT_MAX) => {
+            Outcome::Later => self.homes.entry(home).or_default().pace.wait_for_parts(),
+            Outcome::LeftOut if history.is_overdue(now) => {
+                history.left_out_since = None;
                 let refusal = Reply::Refused(Overload::Round.into());
                 self.answer(cx, home, std::mem::take(&mut readers), &refusal)
             }
@@ -321,9 +363,8 @@ impl CombinedReads {
             }
             _ => cx.remark(home, Remark::BranchesReadAgain),
         }
-        let left_out_since = left_out_since.filter(|_| !readers.is_empty());
         let queue = self.enqueue(cx, read, readers);
-        (queue.hint, queue.awaits, queue.left_out_since) = (hint, awaits, left_out_since);
+        (queue.hint, queue.awaits, queue.history) = (hint, awaits, history);
     }
 
     fn answer(&mut self, cx: &mut Context, home: KernelId, readers: Vec<Reader>, reply: &Reply) {
@@ -335,7 +376,17 @@ impl CombinedReads {
     }
 }
 
+impl Home {
+    fn has_readers_of_split(&self) -> bool {
+        self.queues.values().any(|it| it.is_ready() && it.hint.is_some())
+    }
+}
+
 impl Queue {
+    fn needs_rounds(&self) -> bool {
+        self.hint.is_some() || self.history.is_busy
+    }
+
     fn is_ready(&self) -> bool {
         !self.readers.is_empty() && self.awaits.is_none()
     }

@@ -1,48 +1,96 @@
 //! When a home's rounds start, and how long each waits for other kernels.
 //!
-//! A round stops every kernel that it reads, so the rounds of many homes must not come one after another. Rounds therefore start
-//! at multiples of a period on the wall clock, and periods are powers of two. All homes then stop a kernel at the same time, and
-//! it pays for them once. If the clocks disagree, reads only get slower.
+//! A round that only runs views stops no kernel, and may follow the last soon. One that *asks* other kernels stops them and the
+//! home. Those have a period, which leaves kernels nearly all of their time when they need it.
+//!
+//! A round that reads a split actor stops every kernel, so those of many homes must not come one after another. They come in
+//! *waves*: a home starts such a round either as another's fence reaches it, or a whole period after the last wave. All homes
+//! then stop a kernel at about the same time, and it pays for them once. That needs no common clock.
 
 use std::time::Duration;
 
+use crate::Instant;
 use crate::timing::Timing;
-use crate::{Instant, Now};
 
-/// The period is at least this many times as long as a round usually takes, with its waits for busy kernels.
-const PERIOD_FACTOR: u32 = 3;
-/// And this long for each kernel that it stopped. So a home raises 8,000 fences a second at most.
-const PERIOD_PER_KERNEL: Duration = Duration::from_micros(125);
-/// A round counts for no more than this, or than its lease. A longer one has met an outage.
-const ROUND_MAX: Duration = Duration::from_millis(160);
+/// The period is this many times as long as the home usually stands still in a round.
+const PERIOD_FACTOR: u32 = 5;
+/// And this many times if one of its kernels has more work than it can do.
+const FULL_PERIOD_FACTOR: u32 = 20;
+/// But a read is to be answered within half a second. Only if rounds are that slow is the period longer.
+const PERIOD_MAX: Duration = Duration::from_millis(400);
+/// It is at least this long for each kernel that was stopped. So a home raises 4,000 fences a second at most.
+const PERIOD_PER_KERNEL: Duration = Duration::from_micros(250);
+/// Between the rounds of readers who wait for open parts to end.
+const WAITING_PERIOD: Duration = Duration::from_millis(6);
 /// A round that was refused for load is made again after this long, then after twice as long, and so many times.
 const FIRST_PAUSE: Duration = Duration::from_millis(40);
 const PAUSES_MAX: u32 = 4;
+
+/// What a round has cost.
+pub struct Cost {
+    /// How long it took until its first fence stood, and from then until the last was lifted.
+    pub checking: Duration,
+    pub standing: Duration,
+    /// The other kernels that it stopped.
+    pub kernels: usize,
+    /// Whether any of all its kernels had more work than it could do.
+    pub met_full: bool,
+}
 
 /// The pace of one home.
 #[derive(Default)]
 pub struct Pace {
     /// How long the next round is to wait for answers, before the limits of [`Timing`].
     patience: Duration,
-    /// How long the last rounds took. The median counts, so readers do not wait longer because one was slow.
-    lengths: Option<[Duration; 3]>,
-    period_ms: u64,
+    started_at: Instant,
     rested_at: Instant,
+    /// When the last round started that asked other kernels, and for how long the last few stood.
+    asked_at: Instant,
+    lengths: Option<[Duration; 3]>,
+    period: Duration,
+    /// When the last wave began, and its period.
+    wave: (Instant, Duration),
     /// How many rounds in a row were refused for load.
     refusals: u32,
 }
 
 impl Pace {
-    /// When a round may start for a reader who comes now. Rounds that are so rare that all homes together could make them
-    /// one after another need not wait for the others.
-    pub fn next_start(&self, now: Now, homes: usize) -> Instant {
-        let period_ms = self.period_ms.max(1);
-        if now.steady >= self.rested_at + Duration::from_millis(self.period_ms * homes as u64) {
-            return now.steady;
+    /// When a round may start that asks no other kernel.
+    pub fn next_start(&self) -> Instant {
+        self.rested_at
+    }
+
+    /// When one may start that does, unless a wave comes first.
+    pub fn next_asking(&self, is_of_split: bool) -> Instant {
+        let (began, period) = self.wave;
+        let own = self.rested_at.max(self.asked_at + self.period);
+        if is_of_split { own.max(began + period) } else { own }
+    }
+
+    /// Whether it may start with a wave that comes now.
+    pub fn may_join(&self, now: Instant) -> bool {
+        now >= self.asked_at + self.period / 2 && (self.refusals == 0 || now >= self.rested_at)
+    }
+
+    /// The fence of a round with this period has come. Says whether it is the first of a wave.
+    pub fn hear_wave(&mut self, now: Instant, period: Duration) -> bool {
+        let (began, last_period) = self.wave;
+        let is_new = now >= began + last_period / 2;
+        if is_new {
+            // A home whose views are costly must not slow the others down.
+            self.wave = (now, if self.period.is_zero() { period } else { period.min(self.period) });
         }
-        let rest_ms = (self.rested_at - now.steady).as_micros().div_ceil(1000) as u64;
-        let start_ms = (now.wall.0 + rest_ms).next_multiple_of(period_ms);
-        now.steady + Duration::from_millis(start_ms - now.wall.0)
+        is_new
+    }
+
+    /// A round starts. Gives the period of its wave, or zero if it makes none.
+    pub fn start_round(&mut self, now: Instant, is_of_split: bool) -> Duration {
+        self.started_at = now;
+        if !is_of_split {
+            return Duration::ZERO;
+        }
+        self.hear_wave(now, self.period);
+        self.period
     }
 
     /// Half of a fence's lease, so that the lift comes in time.
@@ -50,15 +98,29 @@ impl Pace {
         self.patience.clamp(timing.shortest_lease(), timing.longest_lease() / 2)
     }
 
-    /// A round has stopped so many kernels, and taken this long.
-    pub fn end_round(&mut self, now: Instant, kernels: usize, took: Duration, lease: Duration) {
-        let [a, b, _] = self.lengths.unwrap_or([took.min(lease); 3]);
-        let took = took.min(lease.max(ROUND_MAX));
-        self.lengths = Some([took, a, b]);
-        let lasted = took.clamp(a.min(b), a.max(b));
-        let period = (lasted * PERIOD_FACTOR).max(PERIOD_PER_KERNEL * kernels as u32);
-        self.period_ms = (period.as_micros().div_ceil(1000) as u64).next_power_of_two();
-        self.rested_at = self.rested_at.max(now + lasted);
+    /// A round has lifted its last fence. None counts for longer than a lease, since it has then met an outage.
+    pub fn end_round(&mut self, now: Instant, cost: Cost, lease: Duration) {
+        let most = lease.max(PERIOD_MAX / 2);
+        let mut rest = cost.checking.min(most);
+        if cost.kernels > 0 {
+            // The median counts, so readers do not wait longer because one round was slow.
+            let [a, b, _] = self.lengths.unwrap_or([cost.standing.min(lease); 3]);
+            self.lengths = Some([cost.standing.min(most), a, b]);
+            let usual = cost.standing.clamp(a.min(b), a.max(b));
+            let factor = if cost.met_full { FULL_PERIOD_FACTOR } else { PERIOD_FACTOR };
+            let least = (usual * 3).max(PERIOD_PER_KERNEL * cost.kernels as u32);
+            (self.asked_at, self.period) =
+                (self.started_at, (usual * factor).min(PERIOD_MAX).max(least));
+            rest += usual;
+        } else {
+            rest += cost.standing.min(most);
+        }
+        self.rested_at = self.rested_at.max(now + rest);
+    }
+
+    /// The next round is for readers who wait for open parts to end, which a round at once would not find.
+    pub fn wait_for_parts(&mut self) {
+        self.rested_at = self.rested_at.max(self.started_at + WAITING_PERIOD);
     }
 
     /// All of a round's answers have come within this time.

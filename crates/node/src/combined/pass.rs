@@ -18,6 +18,8 @@ pub enum Outcome {
     Again,
     /// They need one once this kernel answers.
     Silent(KernelId),
+    /// They wait for the parts that are open at the actor to end, or for a round that may ask other kernels.
+    Later,
     /// The round had no time for it.
     LeftOut,
     /// A kernel has refused it for load.
@@ -71,6 +73,10 @@ impl Pass {
         let Stage::Gathering(_, wanted) = &self.stage else { return None };
         let kernels = (0..wanted.branches).filter(|it| *it != self.home.0 && wanted.needs(*it));
         Some((wanted, kernels.map(KernelId).collect()))
+    }
+
+    pub fn has_answer(&self) -> bool {
+        matches!(self.stage, Stage::Proving(_))
     }
 
     pub fn end(&mut self, outcome: Outcome) {

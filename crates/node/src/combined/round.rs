@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{ActorId, Answer, BranchRead, Code, KernelId, Query};
 
-use super::pace::Pace;
+use super::pace::{Cost, Pace};
 use super::pass::{Heard, Outcome, Pass};
 use super::steps::Steps;
-use super::{Reader, ViewRead, overloaded};
+use super::{History, Reader, ViewRead, overloaded};
 use crate::step::{Step, StepId};
 use crate::{Freshness, Instant, Overload, Position};
 
@@ -19,7 +19,7 @@ pub struct Shared {
     pub read: Arc<ViewRead>,
     pub readers: Vec<Reader>,
     pub pass: Pass,
-    pub left_out_since: Option<Instant>,
+    pub history: History,
 }
 
 /// What one kernel is asked: about which actor, and with which argument. A root tells all actors of a home the same, so it is asked about none.
@@ -37,13 +37,23 @@ enum Phase {
     Proving,
 }
 
+/// What a home's [`Pace`] allows one round.
+#[derive(Clone, Copy)]
+pub struct Plan {
+    pub start: Instant,
+    pub patience: Duration,
+    /// Whether it may ask other kernels.
+    pub may_ask: bool,
+    /// What it tells other homes of its wave.
+    pub period: Duration,
+}
+
 pub struct Round {
     number: u64,
     home: KernelId,
     /// The last of the readers' deadlines.
     deadline: Instant,
-    patience: Duration,
-    started: Instant,
+    plan: Plan,
     /// When it raised its first fence.
     began: Option<Instant>,
     phase: Phase,
@@ -58,6 +68,7 @@ pub struct Round {
     /// Those that it knew of at its moment, and whether each has been proven to have stood then.
     proofs: BTreeMap<(KernelId, Position), Option<bool>>,
     kernels_stopped: usize,
+    met_full: bool,
     /// The steps that this phase waits for, and all that have no reply.
     awaited: usize,
     unanswered: usize,
@@ -71,7 +82,7 @@ impl Round {
     pub fn start(
         (number, home): (u64, KernelId),
         passes: Vec<Shared>,
-        (started, patience): (Instant, Duration),
+        plan: Plan,
         steps: &mut Steps,
     ) -> Self {
         let deadlines = passes.iter().flat_map(|it| &it.readers).map(|reader| reader.deadline);
@@ -80,8 +91,7 @@ impl Round {
             number,
             home,
             deadline: deadlines.max().expect("a round is for somebody"),
-            patience,
-            started,
+            plan,
             began: None,
             phase: Phase::Fencing,
             passes: passes.into_iter().enumerate().collect(),
@@ -92,6 +102,7 @@ impl Round {
             fences: BTreeSet::new(),
             proofs: BTreeMap::new(),
             kernels_stopped: 0,
+            met_full: false,
             awaited: 0,
             unanswered: 0,
             bytes: 0,
@@ -127,7 +138,7 @@ impl Round {
 
     /// When it stops waiting for answers.
     pub fn deadline(&self) -> Option<Instant> {
-        self.began.filter(|_| self.phase < Phase::Combining).map(|began| began + self.patience)
+        self.began.filter(|_| self.phase < Phase::Combining).map(|began| began + self.plan.patience)
     }
 
     /// Notes a fence that a step has raised.
@@ -139,6 +150,11 @@ impl Round {
         if id.kernel == self.home || !self.proofs.contains_key(&(id.kernel, at)) {
             self.fences.insert((id.kernel, at));
         }
+    }
+
+    /// One of its kernels has more work than it can do.
+    pub fn note_full(&mut self) {
+        self.met_full = true;
     }
 
     /// Takes the reply to a step.
@@ -167,17 +183,17 @@ impl Round {
                 self.answers[place].1 = Some(heard);
             }
             (Step::Check(_) | Step::Branch(_), _) if heard.is_ok() => {
-                pace.note_delay(self.patience, self.lasted(now))
+                pace.note_delay(self.plan.patience, self.lasted(now))
             }
             (Step::Combine(place), _) => {
                 self.awaited -= 1;
                 if self.passes.get_mut(&place).is_some_and(|it| it.pass.hear_combination(heard)) {
-                    pace.note_delay(self.patience, self.patience);
+                    pace.note_delay(self.plan.patience, self.plan.patience);
                 }
             }
             (Step::Proof(at), _) => {
                 if heard.as_ref().is_err_and(|it| it.code == Code::Conflict) {
-                    pace.note_delay(self.patience, self.patience);
+                    pace.note_delay(self.plan.patience, self.plan.patience);
                 }
                 self.proofs.insert((id.kernel, at), Some(heard.is_ok()));
                 let passes = self.passes.values_mut();
@@ -196,15 +212,21 @@ impl Round {
             self.prove(steps);
         }
         if self.phase == Phase::Gathering && (self.awaited == 0 || is_late) {
-            if self.awaited == 0 {
+            // A round that has asked nobody says nothing of other kernels.
+            if self.awaited == 0 && self.kernels_stopped > 0 {
                 pace.note_answers(self.lasted(now));
             }
-            self.may_retry = pace.note_refusal(now, self.is_refused);
+            if self.is_refused || self.kernels_stopped > 0 {
+                self.may_retry = pace.note_refusal(now, self.is_refused);
+            }
             self.combine(steps);
         }
         if self.phase == Phase::Combining && self.awaited == 0 {
             (self.phase, self.bytes) = (Phase::Proving, 0);
-            pace.end_round(now, self.kernels_stopped, now - self.started, self.lease());
+            let (standing, kernels, met_full) =
+                (self.lasted(now), self.kernels_stopped, self.met_full);
+            let checking = now - self.plan.start - standing;
+            pace.end_round(now, Cost { checking, standing, kernels, met_full }, self.lease());
         }
         let (phase, home) = (self.phase, self.home);
         let is_spare = |(kernel, _): &(KernelId, _)| match phase {
@@ -228,9 +250,15 @@ impl Round {
 
     /// Asks the kernels that a view wants, as far as no other pass has.
     fn hear_check(&mut self, place: usize, heard: Heard, steps: &mut Steps) {
-        let Shared { read, pass, .. } = self.passes.get_mut(&place).expect("none has ended yet");
+        let Shared { read, pass, history, .. } =
+            self.passes.get_mut(&place).expect("none has ended yet");
         pass.hear_check(heard);
+        history.is_busy &= !pass.has_answer();
         let Some((wanted, kernels)) = pass.wanted() else { return };
+        let waits = wanted.is_of_roots() && history.waits_for_parts(self.plan.start);
+        if !kernels.is_empty() && (waits || !self.plan.may_ask) {
+            return pass.end(Outcome::Later);
+        }
         if let Some(&silent) = kernels.iter().find(|it| steps.is_silent(**it)) {
             return pass.end(Outcome::Silent(silent));
         }
@@ -252,7 +280,8 @@ impl Round {
 
     /// This is the moment at which the round's reads take effect, if the proofs show that all their fences were standing.
     fn prove(&mut self, steps: &mut Steps) {
-        (self.phase, self.kernels_stopped) = (Phase::Gathering, self.fences.len());
+        self.phase = Phase::Gathering;
+        self.kernels_stopped = BTreeSet::from_iter(self.answers.iter().map(|it| it.0)).len();
         for fence @ (kernel, at) in self.fences.clone() {
             // That the home has stood still shows in the batch of each view's second run.
             let freshness = if kernel != self.home {
@@ -300,7 +329,8 @@ impl Round {
 
     fn ask(&mut self, steps: &mut Steps, to: (KernelId, Step), query: Query) {
         self.awaited += 1;
-        self.send(steps, to, query, Freshness::Fenced { round: self.number, lease: self.lease() });
+        let (round, lease, period) = (self.number, self.lease(), self.plan.period);
+        self.send(steps, to, query, Freshness::Fenced { round, lease, period });
     }
 
     fn send(
@@ -317,7 +347,7 @@ impl Round {
     }
 
     fn lease(&self) -> Duration {
-        self.patience * 2
+        self.plan.patience * 2
     }
 
     fn lasted(&self, now: Instant) -> Duration {

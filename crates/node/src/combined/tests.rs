@@ -14,6 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 struct Rig {
     cx: Context,
     reads: CombinedReads,
+    are_full: bool,
 }
 
 impl Rig {
@@ -29,7 +30,7 @@ impl Rig {
             limits: Limits::default(),
         };
         let now = Now { steady: Instant::default(), wall: Time(0) };
-        Self { cx: Context::new(config, now), reads: CombinedReads::default() }
+        Self { cx: Context::new(config, now), reads: CombinedReads::default(), are_full: false }
     }
 
     fn join_at(&mut self, firm: &str, operation: u64) {
@@ -57,19 +58,29 @@ impl Rig {
 
     fn answer(&mut self, step: &StepRead, batch: u64, answer: Answer) {
         assert!(matches!(step.freshness, Freshness::Fenced { .. }));
-        self.reads.hear_fenced(&mut self.cx, step.id, at(batch), answer);
+        self.reads.hear_fenced(&mut self.cx, step.id, (at(batch), answer), self.are_full);
     }
 
     fn hear(&mut self, step: &StepRead, reply: Reply) {
         self.reads.hear(&mut self.cx, step.id, reply);
     }
 
-    /// Has the next round's views ask for this, and gives the steps that follow.
+    /// Has the views of the next rounds ask for this until they wait no longer, and gives the steps that follow.
     fn check(&mut self, wanted: &BranchRead) -> Vec<StepRead> {
-        for check in self.next_round() {
-            self.answer(&check, 20, Answer::NeedsBranches(wanted.clone()));
+        self.check_each(&[wanted])
+    }
+
+    fn check_each(&mut self, wanted: &[&BranchRead]) -> Vec<StepRead> {
+        loop {
+            for (check, &wanted) in self.next_round().iter().zip(wanted.iter().cycle()) {
+                self.answer(check, 20, Answer::NeedsBranches(wanted.clone()));
+            }
+            let steps = self.poll_after(0);
+            if kernels(&steps) != [HOME.0] || !self.reads.due.contains_key(&HOME) {
+                return steps;
+            }
+            self.finish(&steps);
         }
-        self.poll_after(0)
     }
 
     fn answer_branches(&mut self, steps: &[StepRead]) -> Vec<StepRead> {
@@ -232,6 +243,22 @@ fn a_view_that_a_round_has_no_time_for_comes_first_in_the_next_and_is_refused_in
 }
 
 #[test]
+fn kernels_that_are_full_stand_still_for_a_twentieth_of_the_time_while_other_reads_go_on() {
+    let mut rig = Rig { are_full: true, ..Rig::new() };
+    rig.join(1);
+    rig.serve(&branches(), 10);
+    rig.join(2);
+    rig.join_at("b", 3);
+    let checks = rig.next_round();
+    assert_eq!((checks.len(), rig.cx.now.wall.0), (1, 20));
+    rig.answer(&checks[0], 7, sum());
+    let proofs = rig.poll_after(0);
+    rig.finish(&proofs);
+    rig.serve(&branches(), 10);
+    assert_eq!((rig.replies().len(), rig.cx.now.wall.0), (3, 200 + 10));
+}
+
+#[test]
 fn one_slow_round_does_not_put_off_the_next() {
     let mut rig = Rig::new();
     let ends_ms = [5, 5, 5, 24, 5].map(|lasts_ms| {
@@ -239,7 +266,7 @@ fn one_slow_round_does_not_put_off_the_next() {
         rig.serve(&branches(), lasts_ms);
         rig.cx.now.wall.0
     });
-    assert_eq!(ends_ms, [5, 16 + 5, 32 + 5, 48 + 24, 80 + 5]);
+    assert_eq!(ends_ms, [5, 25 + 5, 50 + 5, 75 + 24, 104 + 5]);
 }
 
 #[test]
@@ -278,20 +305,53 @@ fn a_round_asks_each_root_once_however_many_actors_are_read() {
     let mut rig = Rig::new();
     (0..500).for_each(|reader| rig.join_at(&format!("f{reader}"), reader));
     assert_eq!(kernels(&rig.serve(&roots(&[0, 2]), 0)), [0, 2]);
-    assert_eq!((rig.replies().len(), rig.cx.tally.passes), (500, 1));
+    assert_eq!(rig.replies().len(), 500);
     assert!(rig.reads.rounds.is_empty());
 }
 
 #[test]
-fn rounds_that_follow_each_other_start_on_the_clocks_beat_and_leave_the_kernels_a_rest() {
-    let mut rig = Rig::new();
-    rig.poll_after(1_003);
-    let mut end_ms = |reader| {
-        rig.join(reader);
+fn rounds_of_split_actors_start_with_another_homes_or_a_period_after_it() {
+    let (mut rig, period) = (Rig::new(), Duration::from_millis(50));
+    let mut start_ms = |wave_after_ms: Option<u64>, is_waiting: bool| {
+        if is_waiting {
+            rig.join(1);
+        }
+        if let Some(ms) = wave_after_ms {
+            assert!(rig.poll_after(ms).is_empty());
+            rig.reads.hear_wave(&rig.cx, HOME, period);
+        }
+        if !is_waiting {
+            rig.join(1);
+        }
         rig.serve(&branches(), 10);
-        rig.cx.now.wall.0
+        rig.cx.now.wall.0 - 10
     };
-    assert_eq!([1, 2, 3].map(&mut end_ms), [1_003 + 10, 1_024 + 10, 1_056 + 10]);
+    assert_eq!([start_ms(None, true), start_ms(None, true)], [0, 50], "the kernels get a rest");
+    assert_eq!(start_ms(Some(2), true), 100, "that fence is of its own wave");
+    assert_eq!(start_ms(Some(22), true), 132);
+    assert_eq!(start_ms(Some(22), false), 164 + 50);
+}
+
+#[test]
+fn a_view_asks_roots_only_while_its_actor_always_has_parts_open() {
+    let mut rig = Rig::new();
+    rig.join(1);
+    for answer in [Answer::NeedsBranches(roots(&[2])), sum()] {
+        let check = rig.next_round();
+        rig.answer(&check[0], 7, answer);
+        let steps = rig.poll_after(0);
+        assert!(kernels(&steps).iter().all(|it| *it == HOME.0));
+        rig.finish(&steps);
+    }
+    assert_eq!(rig.replies(), [(1, Reply::Read(sum(), BatchIndex(7)))]);
+
+    let rounds = [2, 3].map(|reader| {
+        let before = rig.cx.tally.passes;
+        rig.join(reader);
+        rig.serve(&roots(&[2]), 0);
+        rig.cx.tally.passes - before
+    });
+    assert!(rounds[0] > 4 && rounds[1] == 1, "{rounds:?}");
 }
 
 #[test]
@@ -316,10 +376,7 @@ fn a_silent_kernel_delays_other_reads_once_and_those_that_need_it_fence_no_other
     let mut rig = Rig::new();
     rig.join_at("a", 1);
     rig.join_at("b", 2);
-    for (check, wanted) in rig.next_round().iter().zip([roots(&[0]), roots(&[0, 2])]) {
-        rig.answer(check, 20, Answer::NeedsBranches(wanted));
-    }
-    let steps = rig.poll_after(0);
+    let steps = rig.check_each(&[&roots(&[0]), &roots(&[0, 2])]);
     assert!(rig.answer_branches(&steps[..1]).is_empty());
     let mut last = rig.poll_after(25);
     let probe = last.pop().unwrap();

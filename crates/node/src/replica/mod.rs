@@ -511,7 +511,10 @@ impl Replica {
         let has_questions = || self.executor.has_questions();
         let is_fenced = unrun > 0
             && self.started.index <= self.gate.ran()
-            && self.role.lead_mut().is_some_and(|it| !it.fences.let_run(cx.now.steady, has_questions));
+            && self
+                .role
+                .lead_mut()
+                .is_some_and(|it| !it.fences.let_run(cx.now.steady, has_questions));
         let may_wait = self.executor.is_idle() && self.is_on_standby();
         let unrun = if may_wait { unrun } else { 0 };
         let pace = self.role.following_mut().map(|following| &mut following.pace);

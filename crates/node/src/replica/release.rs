@@ -22,7 +22,12 @@ impl Replica {
         match self.own_entry(batch).zip(self.role.lead_mut()) {
             Some((at, lead)) => {
                 wish.into_iter().for_each(|wish| lead.fences.raise(*wish, batch, cx.now.steady));
-                self.send_answer(cx, origin, answer, |answer| Response::Fenced(at, answer));
+                let is_full = lead.intake.is_crowded() || lead.intake.is_refusing();
+                self.send_answer(cx, origin, answer, |answer| Response::Fenced {
+                    at,
+                    answer,
+                    is_full,
+                });
             }
             None => self.respond(cx, origin, Response::LostTrack),
         }
@@ -52,9 +57,10 @@ impl Replica {
                 self.publish(cx, outputs);
             }
             Held::Checkpoint(delta) => self.seal(cx, delta),
-            Held::Answer(Asker::Client(origin) | Asker::Fence(origin, _) | Asker::Question(origin), answer) => {
-                self.send_answer(cx, origin, answer, |it| Response::Reply(Reply::Read(it, batch)))
-            }
+            Held::Answer(
+                Asker::Client(origin) | Asker::Fence(origin, _) | Asker::Question(origin),
+                answer,
+            ) => self.send_answer(cx, origin, answer, |it| Response::Reply(Reply::Read(it, batch))),
             Held::Answer(Asker::Streams { term }, answer) => {
                 let Some(lead) = self.role.lead_mut().filter(|lead| lead.term == term) else {
                     return;

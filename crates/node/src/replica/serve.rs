@@ -233,7 +233,7 @@ impl Replica {
                 lead.intake.hold_for(hold, since, &cx.config.limits);
                 lead.reads.push(query, origin);
             }
-            Operation::Read(query, Freshness::Fenced { round, lease }) => {
+            Operation::Read(query, Freshness::Fenced { round, lease, .. }) => {
                 if lead.fences.need_rest(since) {
                     return Err(self.overloaded(cx, Overload::Sender));
                 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crank_kernel::{ActorId, Answer, BatchIndex, Code, Command, Hash, Key, Query};
-use crank_node::{Freshness, Limits, Operation, Reply};
+use crank_node::{Freshness, Limits, Operation, Overload, Reply};
 
 use crate::group::{Group, NODES, call};
 
@@ -61,6 +61,16 @@ fn calls_and_other_readers_do_not_wait_for_a_burst_of_costly_views() {
         assert!(costly_answers(&group) <= 2, "{} went first", costly_answers(&group));
         group.wait_until("costly views go on", |group| costly_answers(group) >= 4);
     }
+}
+
+#[test]
+fn the_costly_views_of_one_round_do_not_all_run_behind_its_fence() {
+    let mut group = with_puppets(Limits::default());
+    let (lease, period) = (Duration::from_secs(1), Duration::ZERO);
+    burst(&mut group, Freshness::Fenced { round: 1, lease, period });
+    group.pass(Duration::from_millis(10));
+    let is_left_out = |it: &&Reply| matches!(it, Reply::Refused(why) if Overload::Round.is(why));
+    assert_eq!(group.replies.iter().filter(is_left_out).count(), usize::from(BURST) - 1);
 }
 
 #[test]

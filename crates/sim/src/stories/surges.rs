@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crank_kernel::{Code, Key, Request};
+use crank_kernel::{Code, KernelId, Key, Request};
 use crank_node::{NodeId, Operation, Reply, Ticket, Until};
 use serde_json::json;
 
@@ -38,11 +38,15 @@ struct Waits {
 
 impl Market {
     fn open() -> Self {
+        Self::of(Shape::new(NODES, 2, 3))
+    }
+
+    fn of(shape: Shape) -> Self {
         let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
         let world = world(&app, Shape::new(1, 1, 1));
         let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
         let seed = std::env::var("SURGE_SEED").map_or(0, |it| it.parse().expect("it is a number"));
-        stage.found_with_seed(Shape::new(NODES, 2, 3), seed);
+        stage.found_with_seed(shape, seed);
         (1..=NODES).for_each(|node| stage.world.machine(NodeId(node)).pace.run_estimates = 30);
         Self { stage, open: BTreeMap::new(), patience: PATIENCE, flood: BTreeSet::new() }
     }
@@ -160,10 +164,57 @@ fn at_twice_their_capacity_nearly_every_call_ends_within_half_a_second() {
     let Waits { finished, refused, others, .. } = market.offer(2 * capacity, 8);
     assert!(finished.len() * 10 >= 8 * capacity as usize * 9, "{} of {capacity}", finished.len());
     let late = |waits: &[Duration], most| waits.iter().filter(|it| **it > ms(most)).count();
-    eprintln!("STAT twice {} of {} late {} {} max {:?}", finished.len(), 8 * capacity, late(&finished, 500), late(&finished, 400), finished.iter().max());
+    eprintln!(
+        "STAT twice {} of {} late {} {} max {:?}",
+        finished.len(),
+        8 * capacity,
+        late(&finished, 500),
+        late(&finished, 400),
+        finished.iter().max()
+    );
     let late = late(&finished, 500) + late(&refused, 100) + others;
     assert!(100 * late <= finished.len(), "{late} of {} were late", finished.len());
     assert!(market.calm(capacity) <= 2 * usual);
+}
+
+/// Its own leader cannot help it, since most of its work comes in packets.
+#[test]
+fn one_slow_kernel_has_a_bounded_backlog_and_only_the_calls_that_need_it_are_refused() {
+    let mut market = Market { patience: 5 * PATIENCE, ..Market::of(Shape::new(NODES, 3, 1)) };
+    let (capacity, slow) = (market.capacity(), KernelId(0));
+    let usual = market.calm(capacity);
+    let node = market.stage.world.leader(slow).expect("it has a leader");
+    market.stage.world.machine(node).pace.run_estimates *= 5;
+    for (counts_slow, most) in [(true, 2_000), (true, 500), (false, 0)] {
+        let mut waits = Waits::default();
+        for _ in 0..2 * capacity {
+            let (number, stage) = (market.stage.keys + 1, &mut market.stage);
+            let drills = ["a", "b"].map(|it| call(&format!("drill/{it}{number}"), "", json!(null)));
+            let needs_slow = drills.iter().any(|it| stage.home(it) == slow);
+            let ticket = market.ask_of(&format!("drill/a{number}"));
+            match needs_slow == counts_slow {
+                true => _ = market.open.insert(ticket, market.stage.world.now()),
+                false => _ = market.flood.insert(ticket),
+            }
+            market.hear_until(market.stage.world.now() + 2 * PATIENCE / capacity, &mut waits);
+        }
+        market.flood.extend(std::mem::take(&mut market.open).into_keys());
+        waits.finished.sort();
+        let p99 = waits.finished[waits.finished.len() * 99 / 100];
+        eprintln!(
+            "STAT slow {counts_slow}: {} finished p50 {:?} p99 {p99:?}; {} refused {:?}; {} others; usual {usual:?} cap {capacity}",
+            waits.finished.len(),
+            waits.finished[waits.finished.len() / 2],
+            waits.refused.len(),
+            waits.refused.iter().max(),
+            waits.others
+        );
+        if std::env::var("SOFT").is_ok() {
+            continue;
+        }
+        assert!(waits.others == 0 && p99 <= ms(most).max(2 * usual), "{p99:?}, against {usual:?}");
+        assert_eq!(waits.refused.is_empty(), !counts_slow);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A leader's budget for load. It is a time: **a queue may hold what it has lately served in its time.**
 //!
-//! An input passes two queues, which have 100 ms between them.
+//! An input passes two queues, which have about 100 ms between them.
 //!
 //! - **The log,** until its batch is released. What is there must be run, by every replica and on every kernel that it reaches.
 //!   Packets carry on what was admitted before, so they always go in. Clients get what they leave.
@@ -17,7 +17,7 @@ use crank_kernel::{BatchIndex, Outputs, Pressure};
 use crate::{Instant, Limits};
 
 /// How long a saved batch may wait for a majority's kernels. A trade across kernels waits three such times.
-const IN_LOG: Duration = Duration::from_millis(40);
+const IN_LOG: Duration = Duration::from_millis(30);
 /// The same while the excess is for a few actors. Their neighbours have not caused it, and should hardly notice.
 const IN_LOG_BESIDE_HOT_ACTORS: Duration = Duration::from_millis(10);
 /// How long a newcomer may have to wait in the room under load that lasts. That room's pace is measured over as long.
@@ -34,7 +34,7 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 const CLIENTS_LEAST: usize = 64;
 /// On a starved machine, that is only as many as take this long, with the packets. But it is one for so much of a batch's fuel, or
 /// costly cranks would shut them out.
-const CLIENTS_LEAST_TIME: Duration = Duration::from_millis(200);
+const CLIENTS_LEAST_TIME: Duration = Duration::from_millis(125);
 const FUEL_A_CLIENT: u64 = 500_000;
 const CLIENTS_MOST: usize = 4096;
 /// A batch that was released sooner says little of how many more would have fitted.

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crank_kernel::{
-    Attempt, BatchIndex, Code, Finished, Hash, Input, Notice, Outputs, Packet, Query, Request, RequestId,
+    Attempt, BatchIndex, Code, Finished, Hash, Input, Notice, Outputs, Packet, Query, Request,
+    RequestId,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;

@@ -93,8 +93,8 @@ impl WaitingRoom {
         let (len, ahead) = (self.crowd.len() as f64, self.crowd.ahead_of(flow));
         let fullness = ((len + in_log as f64) / limits.queued_requests as f64)
             .max(self.bytes as f64 / limits.queued_bytes() as f64);
-        let is_in_time = now - self.crowded_since < BURST
-            || ahead <= budget.for_room(patience, now).max(1);
+        let is_in_time =
+            now - self.crowded_since < BURST || ahead <= budget.for_room(patience, now).max(1);
         if !is_in_time {
             budget.refused(now);
         }
