@@ -231,11 +231,11 @@ mod tests {
         for input_us in [20, 100] {
             assert!(run(budget, 8, 0, input_us).abs_diff(half_us / input_us as usize) <= 1);
         }
-        assert_eq!(run(budget, 3, 0, 2_000), CLIENTS_LEAST);
-        assert_eq!(run(budget, 8, 0, 1), CLIENTS_MOST);
+        assert_eq!(run(budget, 3, 0, 1_000), CLIENTS_LEAST);
+        assert_eq!(run(budget, 12, 0, 1), CLIENTS_MOST);
         assert_eq!(run(budget, 1, 0, 1_000_000), CLIENTS_MOST, "one slow batch does not count");
         assert_eq!(run(budget, 2, 0, 1_000_000), 1);
-        assert_eq!(run(budget, 8, 0, 1), CLIENTS_MOST);
+        assert_eq!(run(budget, 12, 0, 1), CLIENTS_MOST);
     }
 
     #[test]
