@@ -43,8 +43,8 @@ const LONGEST_RETRY: u32 = 4;
 /// What a slow link carries, there and back, in an election timeout.
 const SLOW_BYTES_PER_ELECTION: usize = 64 << 10;
 
-/// With more steps of rounds to send at once, a door has carriers send them. They are slower, but save it packets.
-const DIRECT_STEPS_MAX: usize = 8;
+/// Steps of rounds are sent directly if so many rounds like theirs would fit in a second's direct packets. Carriers are slower.
+const ROUNDS_A_SECOND: usize = 125;
 
 /// How an operation sets out.
 #[derive(Clone, Copy, PartialEq)]
@@ -224,7 +224,7 @@ impl Door {
         let is_far = |it: &&StepRead| {
             cx.routes.leader(it.id.kernel).is_some_and(|leader| leader.node != cx.config.me)
         };
-        let are_many = steps.iter().filter(is_far).count() > DIRECT_STEPS_MAX;
+        let are_many = steps.iter().filter(is_far).count() * ROUNDS_A_SECOND > cx.config.limits.direct_packets as usize;
         let start = if are_many { Start::Carried } else { Start::Usual };
         for StepRead { id, query, freshness, deadline } in steps {
             let read = Operation::Read(query, freshness);
