@@ -224,7 +224,8 @@ impl Door {
         let is_far = |it: &&StepRead| {
             cx.routes.leader(it.id.kernel).is_some_and(|leader| leader.node != cx.config.me)
         };
-        let are_many = steps.iter().filter(is_far).count() * ROUNDS_A_SECOND > cx.config.limits.direct_packets as usize;
+        let are_many = steps.iter().filter(is_far).count() * ROUNDS_A_SECOND
+            > cx.config.limits.direct_packets as usize;
         let start = if are_many { Start::Carried } else { Start::Usual };
         for StepRead { id, query, freshness, deadline } in steps {
             let read = Operation::Read(query, freshness);

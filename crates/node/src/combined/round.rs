@@ -329,7 +329,9 @@ impl Round {
 
     fn ask(&mut self, steps: &mut Steps, to: (KernelId, Step), query: Query) {
         self.awaited += 1;
-        let (round, lease, period) = (self.number, self.lease(), self.plan.period);
+        // Views that will have no second run need not keep their kernel from its next batch.
+        let lease = if self.plan.may_ask { self.lease() } else { Duration::ZERO };
+        let (round, period) = (self.number, self.plan.period);
         self.send(steps, to, query, Freshness::Fenced { round, lease, period });
     }
 

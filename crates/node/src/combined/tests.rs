@@ -1,10 +1,10 @@
 use crank_abi::{Failure, FailureKind};
-use crank_kernel::{BatchIndex, Time};
+use crank_kernel::BatchIndex;
 
 use super::*;
 use crate::message::Body;
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
-use crate::{Combined, Config, Freshness, Limits, Now, Placement, Shard, Timing};
+use crate::{Combined, Freshness};
 
 const HOME: KernelId = KernelId(1);
 const TERM: u64 = 4;
@@ -19,18 +19,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let config = Config {
-            me: NodeId(1),
-            boot: 1,
-            build: Default::default(),
-            placement: Placement::spread(&[NodeId(1)], 3, 1),
-            shard: Shard::whole(),
-            rules: crank_kernel::RULES,
-            timing: Timing::default(),
-            limits: Limits::default(),
-        };
-        let now = Now { steady: Instant::default(), wall: Time(0) };
-        Self { cx: Context::new(config, now), reads: CombinedReads::default(), are_full: false }
+        Self { cx: Context::for_tests(), reads: CombinedReads::default(), are_full: false }
     }
 
     fn join_at(&mut self, firm: &str, operation: u64) {
