@@ -1,5 +1,7 @@
 # Reads at one moment
 
+[Reads that wait](reads-that-wait.md) has since replaced its pacing, and shortened its fences.
+
 ## The problem
 
 A fence held a leader's outputs while its kernel ran on. A reader of another actor saw past it, so two reads could each be early at one root and late at the other ([the fork](bugs/reads-of-two-actors-fork.md)).

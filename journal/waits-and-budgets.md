@@ -40,7 +40,7 @@ That is an age by Little's law. The age of the oldest waiter would need a time i
 
 With 1,000 requests a second for two accounts that can take 125, on bare kernels, the queue first swung between 22 and 430: its limit was forgotten whenever it drained. It is now kept for 5 s.
 
-**Not done:** a leader's own credits and waiting room are as they were. The floors, 256 messages and a stream's share of a window, were not lowered, since that needs measurements on many machines.
+**Not done:** a leader's own credits and waiting room were replaced only [later](one-budget.md). The floors, 256 messages and a stream's share of a window, were not lowered, since that needs measurements on many machines.
 
 ## Later hops
 

@@ -29,3 +29,7 @@ So answers do not stop, and the trouble ends with its cause. That such a machine
 ## Cost
 
 A starved leader refuses more, and at 20 times finishes a fifth fewer.
+
+## Since
+
+[One budget](../one-budget.md) has replaced the credits and their floor. At forty times, 137 of 353 finish and 23 have no answer, so that test is still expected to fail.

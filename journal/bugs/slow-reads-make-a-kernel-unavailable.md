@@ -2,7 +2,7 @@
 
 Reproduction: `slow-reads-make-a-kernel-unavailable`
 
-**Open.** Found by an independent check of [reads at one moment](../reads-at-one-moment.md), which brought it in.
+**Fixed.** Found by an independent check of [reads at one moment](../reads-at-one-moment.md), which brought it in.
 
 ## How it shows
 
@@ -11,10 +11,15 @@ Before, the excess reads got 429 and no write was refused. The same load with a 
 
 ## Cause
 
-This comes from reading the code. `CombinedReads::start_round` puts all waiting views of a kernel behind one fence, whatever they cost.
-A late round raises the patience of the next, until the lease is `longest_lease`. That is as long as a kernel may stand still before it counts as blocked.
+This comes from reading the code. `CombinedReads::start_round` put all waiting views of a kernel behind one fence, whatever they cost.
+A late round raised the patience of the next, until the lease was `longest_lease`. That is as long as a kernel may stand still before it counts as blocked.
 
-## What a fix needs
+## Fix
 
-A round must be bounded by the time that its views take, and the reads that it leaves out must come first in the next or get 429.
-A fixed count will not do: hundreds of cheap views must still share one round, and the door does not know what a view costs.
+A round's views get one run of the kernel, which ends with the view that uses up its fuel. The leader gives the others back, and does not run them behind the same fence.
+They come first in the next round, where senders take turns, and get 429 after 600 ms. Hundreds of cheap views still fit in one run.
+
+## Test
+
+`the_costly_views_of_one_round_do_not_all_run_behind_its_fence`, and `a_view_that_a_round_has_no_time_for_comes_first_in_the_next_and_is_refused_in_the_end`.
+The first reproduction is not in the repository, and was not run again.
