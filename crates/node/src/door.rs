@@ -192,11 +192,11 @@ impl Door {
         (node, kernel): (NodeId, KernelId),
         forward: Forward,
     ) -> Option<Forward> {
-        if let Operation::Read(Query::Branch { .. }, Freshness::Fenced { period, .. }) =
+        if let Operation::Read(Query::Branch { .. }, Freshness::Fenced { period_us, .. }) =
             *forward.operation
-            && !period.is_zero()
+            && period_us > 0
         {
-            self.combined.hear_wave(cx, kernel, period);
+            self.combined.hear_wave(cx, kernel, Duration::from_micros(period_us.into()));
         }
         let Operation::Read(query, Freshness::Combined(patience)) = &*forward.operation else {
             return Some(forward);

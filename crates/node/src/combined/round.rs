@@ -331,8 +331,8 @@ impl Round {
         self.awaited += 1;
         // Views that will have no second run need not keep their kernel from its next batch.
         let lease = if self.plan.may_ask { self.lease() } else { Duration::ZERO };
-        let (round, period) = (self.number, self.plan.period);
-        self.send(steps, to, query, Freshness::Fenced { round, lease, period });
+        let (round, period_us) = (self.number, self.plan.period.as_micros() as u32);
+        self.send(steps, to, query, Freshness::Fenced { round, lease, period_us });
     }
 
     fn send(
