@@ -10,6 +10,7 @@ use super::replay::{Admission, Replay};
 use crate::Probes;
 use crate::probe::Probe;
 use crate::shape::ms;
+use crate::world::true_time;
 
 /// How long past its patience an operation may go unanswered, in a node that is being polled.
 const OVERTIME_MAX: Duration = Duration::from_millis(500);
@@ -216,13 +217,23 @@ impl Attempts {
     /// Checks that refused means absent: every admitted request is owed to an attempt that was sent
     /// in time and was not refused. If its key had been used before, that attempt must have been sent more than
     /// the window after the first request ended, since one that is held up at a paused node or beyond may not run again.
-    pub fn audit(&self, replays: &[Replay], key_window_ms: u64, probes: &mut Probes) {
+    pub fn audit(
+        &self,
+        replays: &[Replay],
+        key_window_ms: u64,
+        skipped: Duration,
+        probes: &mut Probes,
+    ) {
         let mut explained = BTreeSet::new();
         for (ticket, attempt) in self.attempts.iter().enumerate() {
             let Operation::Call(request, _) = &attempt.operation else { continue };
             let replay = &replays[attempt.kernel.0 as usize];
             let admissions = replay.admissions_of(request);
             let is_late = |earlier: &Admission| {
+                if earlier.is_redone {
+                    let sent = true_time(attempt.sent_at, skipped);
+                    return earlier.ended_at.is_some_and(|end| sent.0 > end.0 + key_window_ms);
+                }
                 let end = replay.finished(earlier.id).map(|it| replay.cut_at(it.batch));
                 end.is_some_and(|end| attempt.sent_at > end + ms(key_window_ms))
             };

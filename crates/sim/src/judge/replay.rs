@@ -60,8 +60,10 @@ pub(crate) struct Admission {
     pub cut_at: Duration,
     /// Whether it is from before a recovery, so that no client of this generation has caused it.
     pub is_inherited: bool,
+    /// A recovery has run it again. That was cut at the recovery, but at the batch time of its first run.
+    pub is_redone: bool,
     /// The time of the batch that ended it.
-    ended_at: Option<Time>,
+    pub ended_at: Option<Time>,
 }
 
 /// An input that has had no notice yet.
@@ -237,13 +239,14 @@ impl Replay {
                     .request()
                     .unwrap_or_else(|| panic!("{notice:?} is for no request"))
                     .clone();
+                let is_redone = matches!(input, Input::Redo(_));
                 if matches!(input, Input::Redo(redo) if redo.outcome.is_some() && redo.admitted == id.batch)
                 {
                     self.not_run.insert(id);
                 }
                 let is_inherited = attempt.batch <= self.inherited;
                 self.admit(
-                    Admission { request, id, cut_at, is_inherited, ended_at: None },
+                    Admission { request, id, cut_at, is_inherited, is_redone, ended_at: None },
                     logged_at,
                     probes,
                 );
