@@ -54,8 +54,7 @@ impl Crank<'_> {
         is_urgent: bool,
     ) {
         let (lock, vat) = (Lock::of(home, Item::Asset(asset)), home.vat());
-        let (is_interrupted, record) =
-            (self.work.scope.is_interrupted(), &self.work.scope.record);
+        let (is_interrupted, record) = (self.work.scope.is_interrupted(), &self.work.scope.record);
         if is_interrupted
             || !self.state.txns.locks.is_held_against(lock, Mode::Exclusive, record.id())
             || record.flushed.contains(&lock.with_note(STANDS))

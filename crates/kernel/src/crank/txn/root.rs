@@ -249,7 +249,10 @@ impl Crank<'_> {
     fn end_transaction(&mut self) -> Result<(), Fault> {
         let scope = &mut self.work.scope;
         if scope.record.id().number == 0 {
-            debug_assert!(scope.record.flushed.is_empty(), "the next record would have these notes");
+            debug_assert!(
+                scope.record.flushed.is_empty(),
+                "the next record would have these notes"
+            );
             scope.record.tape.clear();
             // The next record would save them, but not on a replica that is restored meanwhile.
             scope.record.terms = Default::default();
