@@ -2,8 +2,9 @@
 
 use crank_kernel::KernelId;
 use rand::RngExt;
+use serde_json::json;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, encode};
 use crate::exchange::verdict;
 use crate::network::Weather::{self, Calm, Stormy};
 
@@ -99,7 +100,14 @@ fn a_trade_is_refused_for_open_reservations_only_if_those_settle() {
             let seller = cluster.open_firm(3, (0, sellers_shares), false);
             let contract = cluster.open_contract(0, &market.firm, &seller);
             cluster.stopped = Some(3);
-            let first = Vec::from_iter((0..open).map(|_| cluster.offer(&contract, 1, 1000 / open)));
+            // A firm that asks for a trade makes its own leg first.
+            let offer = |_| {
+                let trade = encode(&json!({"qty": 1, "price": 1000 / open}));
+                let mut request = cluster.request(&contract, "settle", trade);
+                request.change(|it| it.principal = format!("firm/{}", market.firm));
+                cluster.submit(request)
+            };
+            let first = Vec::from_iter((0..open).map(offer));
             cluster.run_until(|it| Market::open_at_home(it) == open as usize);
 
             let later = cluster.offer(&market.buys[buyers_kernel], 1, 600);
