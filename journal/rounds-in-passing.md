@@ -36,6 +36,14 @@ A node's wait for a core is now that of whichever thread of its priority has wai
 
 Packets were the same, and p50 was 10.5 and 10.3 ms. **So over a third of the switches are gone, and no gain in CPU is shown:** no core of that machine was ever idle. A lone client's settlement went from 130 switches to 92, and from 118 to 65 with one thread for sockets, as small machines have.
 
+| Both builds at once, with data in memory. Only the later one is incremental, which makes it slower | Before | After |
+|---|---|---|
+| `single`, p50 in ms | 1.54, 1.52, 1.94, 2.13 | 1.58, 1.57, 1.86, 2.06 |
+| `relay`, p50 in ms | 11.0, 14.3 | 9.3, 15.0 |
+| `hot-actor`, thousands a second | 121 | 112, presumably from the build, or since long runs still did their own rounds |
+
+In `small-slow-cpu`, a leader with a tenth of its CPU lost the lead after 2.2 s. The rule for long runs came after all these runs.
+
 ## A client's packets
 
 The Rust client let lines gather until they were a sixteenth of those unanswered, for at most a quarter of a quick answer's time. Refusals counted as quick answers, so the limit was shortest, 3 ms, just when a node was overloaded.
