@@ -74,7 +74,7 @@ So the 7,000 that 627c58c1 had at full size were not those of batches or streams
 
 With thin funds, the busiest home sent 30.8, 19.4 and 23.9 MB in the first, second and fourth design. It took in 6,039, 6,240 and 6,070 inputs a second, on 1.54, 1.52 and 1.56 cores.
 
-**Both lost, and are deleted.** A byte costs a leader about 3.5 ns. Level 1 leaves 38% of a batch, and so saves 8.7 ns for each of its bytes, but takes 6.4, and 19 at three times the peak, where batches are small.
+**Both lost, and are deleted.** The differences are within the noise, and by the largest a byte costs a leader 3.5 ns. Level 1 leaves 38% of a batch, and so saves 8.7 ns for each of its bytes, but takes 6.4, and 19 at three times the peak, where batches are small.
 Each follower pays 2.4 more. Passing on adds a link to every commit, which made the p99 at three times the peak 61.5 ms against 54.6.
 Compression would pay where bytes are dearer: between sites, or through a tunnel with packets of 1,500 bytes.
 
@@ -90,6 +90,9 @@ A saturated leader's kernel ran for only 0.62 of the time, on a machine with hal
 | The kernel's thread has the usual priority | 341,000 | 0.68; 0.21 | |
 | All followers carry, and not one | 349,000 | 0.68; 0.23 | Within the noise, with 250 packets fewer |
 | A second run: threads go anywhere; the kernel has one core, and our others the other | 361,000; 383,000 | 0.68; 0.22 and 0.75; 0.11 | Not kept. It gained nothing at the peak, and suits only a node with one kernel and a machine to itself |
+
+Lending early has a price. A new batch now always waits for a whole run, where it used to share every second one. With the credits of that time, the simulator's story of machines that are forty times slower passed
+on one seed of six, against four. With the budget in time that replaced them, it passes on all six.
 
 ## Wrong guesses
 
