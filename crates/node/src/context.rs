@@ -34,6 +34,8 @@ pub struct Context {
     /// The nodes whose disks an operator has given up, and that have not started since.
     pub lost_disks: BTreeSet<NodeId>,
     pub disk_full: bool,
+    /// The node has just started, and is still opening its connections to the rest of the cluster.
+    pub is_cold: bool,
     pub memory: Memory,
     pub draining: bool,
     pub effects: Vec<Effect>,
@@ -65,6 +67,7 @@ impl Context {
             woke_at: None,
             lost_disks: BTreeSet::new(),
             disk_full: false,
+            is_cold: false,
             memory: Memory::Enough,
             draining: false,
             effects: Vec::new(),

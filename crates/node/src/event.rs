@@ -48,6 +48,8 @@ pub enum Event {
     Read(KernelId, Entry),
     /// The disk has run short of room, or has room again.
     DiskFull(bool),
+    /// Whether the node has yet to open the connections that it would need to lead or carry. Every shard is to hear it.
+    Cold(bool),
     /// The process now has so much memory left.
     Memory(crank_kernel::Memory),
     /// A [`Run`](crate::Run) was performed.

@@ -142,6 +142,8 @@ pub(crate) struct StatusReport {
     pub memory: crank_kernel::Memory,
     /// It could lead at once.
     pub fit: bool,
+    /// Its node is still opening its connections to the rest of the cluster.
+    pub is_cold: bool,
     pub speed: Option<Speed>,
     /// It has lately given up leading for being too slow, stuck or hemmed in.
     pub reluctant: bool,
@@ -149,6 +151,14 @@ pub(crate) struct StatusReport {
     pub eager: bool,
     /// The other members that it has heard lately. Followers do not speak to each other while all is well.
     pub hears: Vec<NodeId>,
+}
+
+impl StatusReport {
+    /// Whether it may take on a leader's work, by carrying or by leading. A cold one would begin that with dozens of
+    /// handshakes, which is no worse only if the leader is cold too.
+    pub fn may_take_work(&self, is_leader_cold: bool) -> bool {
+        self.fit && (!self.is_cold || is_leader_cold)
+    }
 }
 
 /// Whether a replica's hashes count towards a majority.

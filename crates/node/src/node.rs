@@ -137,6 +137,7 @@ impl Node {
             }
             Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
             Event::DiskFull(full) => self.cx.disk_full = full,
+            Event::Cold(is_cold) => self.cx.is_cold = is_cold,
             Event::Rules(version) => self.cx.rules = ClusterRules::new(version, now.steady),
             Event::Memory(memory) => self.cx.memory = memory,
             Event::Ran(ran) => self.with(ran.id, |replica, cx| replica.ran(cx, ran)),

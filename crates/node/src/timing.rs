@@ -43,6 +43,8 @@ timeouts! {
     pub(crate) candidacy = election / 2;
     /// Between looks at whether a replica that wants to stand has synced its log. Clients are waiting.
     pub(crate) sync_poll = heartbeat / 20;
+    /// A replica whose node lacks its connections lets the others have their turns first.
+    pub(crate) cold_stands_after = heartbeat * 3 / 2;
     /// A replica on an unfit node stands only after this long without a leader, so that any fit one wins.
     pub(crate) unfit_stands_after = election * 2;
     /// And one that has no kernel or no vote after this long. If its log is the longest, nobody else may be able to win, so it leads

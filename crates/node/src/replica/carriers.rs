@@ -10,7 +10,8 @@
 //! A leader then exchanges one packet a batch with each follower, however many peers and messages it has.
 //!
 //! A carrier is a [relay](crate::way), which keeps nothing and is trusted with nothing. It must be near, about as quick as
-//! the others, and not meant to lead a kernel itself. `journal/packets.md` has the other designs.
+//! the others, and not meant to lead a kernel itself. One that has just started begins only once it has caught up and has its
+//! connections. `journal/packets.md` has the other designs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 
 use crate::context::Context;
-use crate::speed::Speed;
+use crate::message::StatusReport;
 use crate::{Instant, NodeId};
 
 /// Carrying ends once the packets have been under half of the limit for so many heartbeats.
@@ -103,7 +104,7 @@ impl Carriers {
             echo,
             heard: now,
             round_trip: Duration::MAX,
-            delay: Duration::ZERO,
+            delay: (now - echo).min(DELAY_MAX),
             unanswered: None,
             is_able: false,
         });
@@ -130,7 +131,7 @@ impl Carriers {
     }
 
     /// Called once a heartbeat, with the followers that are here to stay.
-    pub fn tick(&mut self, cx: &mut Context, followers: &[(NodeId, Option<Speed>)]) {
+    pub fn tick(&mut self, cx: &mut Context, followers: &[(NodeId, &StatusReport)]) {
         let (packets, limit) = (std::mem::take(&mut self.packets), limit(cx));
         self.quiet_ticks = if packets < limit / 2 { self.quiet_ticks + 1 } else { 0 };
         self.is_on &= self.quiet_ticks < TICKS_TO_STOP;
@@ -139,7 +140,13 @@ impl Carriers {
 
         self.followers.retain(|node, _| followers.iter().any(|it| it.0 == *node));
         let robbed = if self.is_crowded { Vec::new() } else { most_robbed(followers) };
-        let least = self.followers.values().map(|it| it.delay).min().unwrap_or_default();
+        let is_cold = cx.is_cold;
+        let is_candidate = |node: NodeId, follower: &Follower| {
+            follower.is_able
+                || followers.iter().any(|(it, said)| *it == node && said.may_take_work(is_cold))
+        };
+        let candidates = self.followers.iter().filter(|(node, it)| is_candidate(**node, it));
+        let least = candidates.map(|(_, it)| it.delay).min().unwrap_or_default();
         for (&node, follower) in &mut self.followers {
             // One that carries may be slower than one that is to begin, or the carriers would change all the time.
             let slack = (least / 4 + DELAY_MARGIN) * if follower.is_able { 2 } else { 1 };
@@ -148,7 +155,8 @@ impl Carriers {
                 && follower
                     .unanswered
                     .is_none_or(|(_, batches)| follower.is_able || batches < SILENT_BATCHES);
-            follower.is_able = is_quick
+            follower.is_able = is_candidate(node, follower)
+                && is_quick
                 && is_there
                 && !robbed.contains(&node)
                 && !cx.config.placement.is_to_lead(node);
@@ -174,9 +182,9 @@ impl Carriers {
 }
 
 /// Those of the worse half whose hosts take much more time than the best one's. Their stalls are too rare to show in a mean.
-fn most_robbed(followers: &[(NodeId, Option<Speed>)]) -> Vec<NodeId> {
+fn most_robbed(followers: &[(NodeId, &StatusReport)]) -> Vec<NodeId> {
     let mut known =
-        Vec::from_iter(followers.iter().filter_map(|&(node, speed)| Some((node, speed?))));
+        Vec::from_iter(followers.iter().filter_map(|&(node, said)| Some((node, said.speed?))));
     known.sort_by_key(|(_, speed)| speed.stolen_ppm());
     let worse = known.iter().skip(known.len().div_ceil(2));
     worse.filter(|(_, speed)| speed.is_robbed_much_more_than(known[0].1)).map(|it| it.0).collect()
@@ -186,4 +194,34 @@ fn most_robbed(followers: &[(NodeId, Option<Speed>)]) -> Vec<NodeId> {
 fn limit(cx: &Context) -> u64 {
     let each_way = u128::from(cx.config.limits.direct_packets);
     (2 * each_way * cx.config.timing.heartbeat.as_millis() / 1000) as u64
+}
+
+#[test]
+fn a_follower_that_has_just_started_carries_only_once_it_is_fit_and_warm() {
+    use crate::{Config, Limits, Now, Placement, Shard};
+
+    let (nodes, (build, timing)) = (Vec::from_iter((1..=5).map(NodeId)), Default::default());
+    let (placement, shard) = (Placement::spread(&nodes, 1, 5), Shard::whole());
+    let (limits, rules) = (Limits { direct_packets: 0, ..Limits::default() }, crank_kernel::RULES);
+    let config = Config { me: nodes[0], boot: 1, build, placement, shard, rules, timing, limits };
+    let cx = &mut Context::new(config, Now { steady: Instant::default(), wall: Default::default() });
+    let mut carriers = Carriers::new(KernelId(0));
+    let mut chosen = |followers: &[(u64, bool, bool)]| {
+        let said = |&(node, fit, is_cold): &(u64, _, _)| {
+            (NodeId(node), StatusReport { fit, is_cold, ..StatusReport::default() })
+        };
+        let said = Vec::from_iter(followers.iter().map(said));
+        for _ in 0..20 {
+            let echo = cx.now.steady + Duration::from_millis(95);
+            cx.now.steady = cx.now.steady + Duration::from_millis(100);
+            said.iter().for_each(|(node, _)| carriers.hear(*node, echo, cx.now.steady));
+        }
+        carriers.count_packet(cx);
+        carriers.tick(cx, &Vec::from_iter(said.iter().map(|(node, said)| (*node, said))));
+        Vec::from_iter(carriers.chosen().map(|node| node.0))
+    };
+    assert_eq!(chosen(&[(2, true, false), (3, false, false), (4, true, true)]), [2]);
+    assert_eq!(chosen(&[(2, true, false), (3, true, false), (4, true, true)]), [2, 3]);
+    // One that falls behind under load goes on carrying.
+    assert_eq!(chosen(&[(2, false, false), (3, true, false), (4, true, false)]), [2, 3, 4]);
 }

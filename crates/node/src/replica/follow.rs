@@ -107,6 +107,7 @@ impl Replica {
             disk_full: cx.disk_full,
             memory: cx.memory,
             fit: has_kernel && self.is_fit(cx) && self.rejoin.is_caught_up() && !self.is_behind(),
+            is_cold: cx.is_cold,
             speed: cx.speed(),
             reluctant: self.reluctance.holds(cx.now.steady),
             eager: self.gate.answers_held() > 0 || self.votes.earlier_build().is_some(),

@@ -263,6 +263,7 @@ impl Replica {
         let patience = match self.executor.has_kernel() && self.members.is_voter(cx.config.me) {
             false => timing.caretaker_stands_after(),
             true if self.consensus.has_disowned() => timing.caretaker_stands_after(),
+            true if self.is_fit(cx) && cx.is_cold => timing.cold_stands_after(),
             true if self.is_fit(cx) => Duration::ZERO,
             true => timing.unfit_stands_after(),
         };

@@ -102,3 +102,41 @@ fn a_leader_that_stays_hemmed_in_is_tried_ever_more_seldom() {
     }
     assert!(handovers(&group) <= 10, "{} handovers", handovers(&group));
 }
+
+/// The preferred leader has been away, and has just started again.
+fn after_a_cold_return() -> Group {
+    let mut group = Group::of(&FIVE, Limits::default());
+    group.kill(FIVE[0]);
+    group.wait_until("node 2 leads", |group| group.status(FIVE[2]).leader == Some(FIVE[1]));
+    group.boot(FIVE[0]);
+    group.post(FIVE[0], Event::Cold(true));
+    group.wait_until("all serve", |group| group.is_served_by(FIVE[1]));
+    group
+}
+
+#[test]
+fn a_node_that_returns_gets_the_lead_back_only_once_it_has_its_connections() {
+    let mut group = after_a_cold_return();
+    group.pass(Duration::from_secs(20));
+    assert!(group.is_served_by(FIVE[1]));
+    group.post(FIVE[0], Event::Cold(false));
+    group.wait_until("node 1 leads", |group| group.is_served_by(FIVE[0]));
+}
+
+#[test]
+fn a_node_that_lacks_its_connections_is_the_last_to_succeed_a_leader_that_dies_or_drains() {
+    for drains in [false, true] {
+        let mut group = after_a_cold_return();
+        if drains {
+            FIVE[3..].iter().for_each(|&node| group.post(node, Event::Cold(true)));
+            group.pass(Duration::from_secs(1));
+            group.post(FIVE[1], Event::Drain);
+        } else {
+            group.kill(FIVE[1]);
+            FIVE.iter().for_each(|&node| group.post(node, Event::PeerLost(FIVE[1])));
+        }
+        let leader = |group: &Group| group.status(FIVE[3]).leader.filter(|it| *it != FIVE[1]);
+        group.wait_until("another leads", |group| leader(group).is_some());
+        assert_eq!(leader(&group), Some(FIVE[2]));
+    }
+}

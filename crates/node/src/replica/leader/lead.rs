@@ -454,7 +454,7 @@ impl Replica {
             self.consensus.heartbeat();
         }
         let staying = lead.quorum.followers().filter(|(_, it)| !it.is_stopping());
-        let staying = Vec::from_iter(staying.map(|(node, it)| (node, it.said.speed)));
+        let staying = Vec::from_iter(staying.map(|(node, it)| (node, &it.said)));
         lead.streams.carriers_mut().tick(cx, &staying);
         lead.streams.tick(cx, lead.stopwatch.last_waits().kernels);
         lead.take_idle_acks();

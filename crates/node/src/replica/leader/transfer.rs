@@ -156,7 +156,12 @@ impl Replica {
                 && (is_near || !has_kernel)
                 && follower.heard.is_some_and(|heard| now - heard < timing.successor_heard_within())
         };
-        let mut ready = quorum.followers().filter(is_ready);
+        // A cold one is taken only if the lead must move, and no other is ready.
+        let is_cold = cx.is_cold;
+        let is_warm = |(_, follower): &(NodeId, &Follower)| follower.said.may_take_work(is_cold);
+        let takes_any = (!can_lead || !members.voters.contains(&me))
+            && !quorum.followers().any(|it| is_ready(&it) && is_warm(&it));
+        let mut ready = quorum.followers().filter(|it| is_ready(it) && (takes_any || is_warm(it)));
         if !can_lead {
             // Any of them, so that one node does not inherit them all.
             let pick = (cx.random.next_u32() as usize).checked_rem(ready.clone().count())?;
