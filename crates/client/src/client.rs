@@ -505,7 +505,7 @@ async fn learn_routes(routes: &Arc<Routes>, nodes: &[(Endpoint, Probe)]) -> Resu
         }
         while let Ok(Some(Ok(refreshed))) = timeout(INFORMANTS_PAUSE, asked.join_next()).await {
             match refreshed {
-                Ok(()) => return Ok(()),
+                Ok(_) => return Ok(()),
                 Err(problem) => last = problem,
             }
         }

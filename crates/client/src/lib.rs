@@ -40,6 +40,7 @@ mod error;
 mod events;
 mod finite;
 mod gateway;
+mod informants;
 mod link;
 mod lists;
 mod lookup;

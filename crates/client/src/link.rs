@@ -105,6 +105,8 @@ struct Line {
     suspect: AtomicBool,
     /// Whether the other nodes could not reach it, when we last asked.
     stranded: AtomicBool,
+    /// Whether it has gone down since then.
+    is_newly_lost: AtomicBool,
     shared: Arc<Shared>,
 }
 
@@ -126,7 +128,7 @@ impl Shared {
 impl Link {
     pub fn new(endpoint: Endpoint, shared: Arc<Shared>) -> Self {
         let (pipeline, reached, has_requests_out) = Default::default();
-        let (shut_out, token, heard, silent, suspect, stranded) = Default::default();
+        let (shut_out, token, heard, silent, suspect, stranded, is_newly_lost) = Default::default();
         let line = Line {
             endpoint,
             pipeline,
@@ -139,6 +141,7 @@ impl Link {
             silent,
             suspect,
             stranded,
+            is_newly_lost,
             shared,
         };
         let (trial, task, attempts, failed) = Default::default();
@@ -176,6 +179,16 @@ impl Link {
         self.is_up() && !is_stuck && !self.line.suspect.load(Relaxed)
     }
 
+    /// Whether it is up, and its node is well as far as it and the others say. It may owe many answers.
+    pub fn is_healthy(&self) -> bool {
+        self.is_up() && !self.line.suspect.load(Relaxed) && !self.line.stranded.load(Relaxed)
+    }
+
+    /// Whether it is down, and the other nodes have yet to say whether they have lost that node too.
+    pub fn is_newly_lost(&self) -> bool {
+        self.line.is_newly_lost.load(Relaxed) && !self.is_up()
+    }
+
     pub fn is_silent(&self) -> bool {
         self.line.silent.load(Relaxed)
     }
@@ -191,6 +204,7 @@ impl Link {
 
     pub fn set_stranded(&self, stranded: bool) {
         self.line.stranded.store(stranded, Relaxed);
+        self.line.is_newly_lost.store(false, Relaxed);
     }
 
     /// How many attempts it has had since the last call.
@@ -311,6 +325,7 @@ impl Line {
             };
             let shut_out = matches!(problem.status, 401 | 403 | 409 | 429);
             *self.shut_out.lock() = shut_out.then(|| problem.clone());
+            self.is_newly_lost.store(!shut_out, Relaxed);
             let pipeline = self.pipeline.lock().take();
             pipeline.expect("only this task takes the link down").abandon(&problem);
             self.shared.doubted.notify_one();

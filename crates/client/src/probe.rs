@@ -37,6 +37,11 @@ pub(crate) struct Stragglers {
 }
 
 impl Probe {
+    #[cfg(test)]
+    pub fn direct() -> Self {
+        Self { cluster: None, is_direct: true, latency: Duration::ZERO }
+    }
+
     /// Fails unless the address answers in time, and not for a cluster other than the endpoint's.
     pub async fn of(endpoint: &Endpoint, limit: Duration) -> Result<Self, Problem> {
         let began = Instant::now();

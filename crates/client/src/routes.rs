@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Endpoint;
 use crate::api::{Apps, Cluster, Problem};
+use crate::informants::Informants;
 use crate::link::{Link, Shared};
 use crate::metronome::Metronome;
 use crate::probe::{Probe, Stragglers};
@@ -72,6 +73,14 @@ struct Hosts {
     replicas: Vec<Arc<Link>>,
 }
 
+/// How much of its cluster a node has described.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum View {
+    Wide,
+    /// Too little to go by.
+    Narrow,
+}
+
 impl Routes {
     /// Of the `given` addresses, at least one is `answering`.
     pub fn new(
@@ -109,7 +118,8 @@ impl Routes {
     }
 
     /// The best node for a kernel: its leader, another replica, or any. One that has gone quiet is the last
-    /// choice, since any other forwards to whoever leads now.
+    /// choice, since any other forwards to whoever leads now. A node that has no replica must first search for that leader, so
+    /// it is not asked merely because the kernel has none.
     ///
     /// After every third failure the leader is passed over. A node that is cut off from its peers but not from
     /// us would otherwise hold a request for as long as our routes name it.
@@ -124,7 +134,7 @@ impl Routes {
             Some(leader) => leader.clone(),
             // Our own site may be the one that is cut off.
             None => any_of(&table.near, |link| failures < 3 && link.is_responsive())
-                .or_else(|| any_of(&hosts?.replicas, Link::is_responsive))
+                .or_else(|| hosts?.replica())
                 .unwrap_or_else(|| table.any()),
         }
     }
@@ -152,7 +162,7 @@ impl Routes {
     }
 
     pub async fn keep_fresh(self: Arc<Self>) {
-        let mut limit = REFRESH_LIMIT_MIN;
+        let (mut limit, mut informants) = (REFRESH_LIMIT_MIN, Informants::default());
         loop {
             sleep(REFRESH_GAP).await;
             // After the pause, so that a command which makes one call probes no further address.
@@ -160,14 +170,16 @@ impl Routes {
             if self.table.read().all_leaders_are_up() {
                 let _ = timeout(REFRESH_PERIOD, self.shared.doubted.notified()).await;
             }
-            let informant = self.table.read().informant();
+            let informant = informants.choose(&self.table.read().links);
+            let informant = informant.unwrap_or_else(|| self.any());
             let refreshed = timeout(limit, self.refresh(informant.endpoint())).await;
             limit = if refreshed.is_ok() {
                 REFRESH_LIMIT_MIN
             } else {
                 REFRESH_LIMIT_MAX.min(limit * 2)
             };
-            if !matches!(refreshed, Ok(Ok(()))) {
+            if !matches!(refreshed, Ok(Ok(View::Wide))) {
+                informants.dismiss(&informant);
                 self.doubt();
             }
         }
@@ -188,7 +200,7 @@ impl Routes {
     }
 
     /// Takes the routes that one node knows.
-    pub async fn refresh(&self, from: &Endpoint) -> Result<(), Problem> {
+    pub async fn refresh(&self, from: &Endpoint) -> Result<View, Problem> {
         let leaders = async { fetch(from, "/v1/cluster").await.map(|it| self.take_up(it, from)) };
         // Apart from the leaders, since listing the apps can take longer while a kernel is down.
         let types = async {
@@ -200,14 +212,14 @@ impl Routes {
         tokio::join!(leaders, types).0
     }
 
-    fn take_up(&self, cluster: Cluster, from: &Endpoint) {
+    fn take_up(&self, cluster: Cluster, from: &Endpoint) -> View {
         let mut table = self.table.write();
         // A node that is cut off finds all the others down, and its routes all lead to itself. One of two sites may serve alone.
         let sees_most = 2 * cluster.nodes.iter().filter(|node| node.up).count()
             > cluster.nodes.len()
             || (!cluster.sites.is_empty() && cluster.all_kernels().all(|it| it.leader.is_some()));
         if !sees_most && !table.kernels.is_empty() {
-            return self.doubt();
+            return View::Narrow;
         }
         let (mut nodes, mut known, mut sites) = (HashMap::new(), HashMap::new(), Vec::new());
         for node in cluster.nodes {
@@ -225,12 +237,31 @@ impl Routes {
         let own = sites.iter().find(|(link, _)| is_first(link)).map(|(_, site)| site);
         table.near = sites.iter().filter(|it| Some(&it.1) == own).map(|it| it.0.clone()).collect();
         let link = |node: u64| nodes.get(&node).cloned();
-        let hosts = cluster.kernels.iter().map(|kernel| Hosts {
-            leader: kernel.leader.and_then(link),
-            replicas: kernel.replicas.iter().filter_map(|replica| link(replica.node)).collect(),
+        let mut earlier = std::mem::take(&mut table.kernels).into_iter();
+        let hosts = cluster.kernels.iter().map(|kernel| {
+            let is_any_level = kernel.replicas.iter().any(|replica| replica.answers);
+            let replicas = kernel.replicas.iter().filter(|it| it.answers || !is_any_level);
+            let replicas = Vec::from_iter(replicas.filter_map(|replica| link(replica.node)));
+            // A node that has just started misses many others, which we may know to be well.
+            let is_well = |link: &Arc<Link>| link.is_up() && !link.is_silent();
+            let earlier = earlier.next().filter(|it| it.leader.as_ref().is_some_and(is_well));
+            let earlier = earlier.filter(|_| replicas.is_empty());
+            earlier.unwrap_or(Hosts { leader: kernel.leader.and_then(link), replicas })
         });
         table.kernels = hosts.collect();
         table.nodes = known;
+        View::Wide
+    }
+}
+
+impl Hosts {
+    /// One that answers, or else one that waits for a leader. If all have just been lost, as in a power cut, it is one that
+    /// fails at once, until other nodes say that they can do better.
+    fn replica(&self) -> Option<Arc<Link>> {
+        let are_lost = || self.replicas.iter().all(|link| link.is_newly_lost());
+        any_of(&self.replicas, Link::is_responsive)
+            .or_else(|| any_of(&self.replicas, Link::is_healthy))
+            .or_else(|| self.replicas.first().filter(|_| are_lost()).cloned())
     }
 }
 
@@ -259,11 +290,6 @@ impl Table {
         };
         let best = self.links.iter().filter(|link| link.is_responsive()).min_by_key(rank).cloned();
         best.or_else(|| any_of(&self.links, Link::is_up)).unwrap_or_else(|| self.links[0].clone())
-    }
-
-    /// Whom to ask for routes: not a node whose silence may be the reason for asking.
-    fn informant(&self) -> Arc<Link> {
-        any_of(&self.links, |link| link.is_up() && !link.is_silent()).unwrap_or_else(|| self.any())
     }
 
     /// The nodes that have had no request since the last call, and follow a leader that has had many.
@@ -300,3 +326,6 @@ fn any_of(links: &[Arc<Link>], is_fit: impl Fn(&Link) -> bool) -> Option<Arc<Lin
 async fn fetch<T: DeserializeOwned>(from: &Endpoint, path: &str) -> Result<T, Problem> {
     from.get(path).await?.json()
 }
+
+#[cfg(test)]
+mod tests;

@@ -54,7 +54,7 @@ struct Absences {
 pub struct Mark(Duration);
 
 /// A reading of both clocks.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub struct Moment {
     steady: Instant,
     wall: SystemTime,
@@ -156,7 +156,7 @@ impl Moment {
     }
 
     /// By whichever clock says more, since the steady one stands still while a machine is suspended.
-    fn since(self, earlier: Self) -> Duration {
+    pub fn since(self, earlier: Self) -> Duration {
         (self.steady - earlier.steady)
             .max(self.wall.duration_since(earlier.wall).unwrap_or_default())
     }

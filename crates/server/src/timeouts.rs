@@ -21,6 +21,10 @@ pub mod inquiry {
     /// How long a node gets for each try. A dead one delays a group that has restarted by their sum.
     pub const NODE_TRIES: [Duration; 3] =
         [Duration::from_millis(300), Duration::from_millis(700), Duration::from_secs(2)];
+    /// Between the questions to a squad's relays, while some of its nodes have not answered.
+    pub const RELAY_PAUSE: Duration = Duration::from_secs(1);
+    /// For a relay's answer to come back.
+    pub const RELAY_SLACK: Duration = Duration::from_millis(500);
     /// Before those that have not answered are asked again.
     pub const AGAIN_PAUSE: Duration = Duration::from_secs(1);
     /// How long a shared store that hangs delays it.
@@ -173,7 +177,7 @@ pub mod trust_vigil {
     pub const LOOK_PAUSE: Duration = Duration::from_millis(5);
 }
 
-/// For `cluster/trust/witnesses.rs`.
+/// For `cluster/trust/witnesses.rs` and `witness_line.rs`.
 pub mod trust_witnesses {
     use super::Duration;
 
@@ -185,6 +189,10 @@ pub mod trust_witnesses {
     pub const FRESH: Duration = Duration::from_secs(2);
     /// How long a peer is believed without asking again. It may be expelled while this node is paused or cut off.
     pub const BELIEF: Duration = Duration::from_secs(5);
+    /// A witness closes a connection that has had no question for this long. Those of one restart come sooner.
+    pub const LINE_IDLE_LIMIT: Duration = Duration::from_secs(20);
+    /// How long a witness waits for the control kernel before it answers. The asker's other questions wait meanwhile.
+    pub const READ_PATIENCE: Duration = Duration::from_millis(100);
     /// Between looks at the lease on the map, and between tries to renew it.
     pub const LEASE_PAUSE: Duration = Duration::from_secs(3);
 }
@@ -592,8 +600,10 @@ pub mod peer {
 pub mod peer_warm {
     use super::Duration;
 
-    /// Between looks at which connections are missing. A preferred leader that returns then has them before it takes the lead back.
-    pub const ROUND_PAUSE: Duration = Duration::from_secs(1);
+    /// Between looks at which connections are missing.
+    pub const LOOK_PAUSE: Duration = Duration::from_secs(1);
+    /// A node that starts leaves its cores to its replicas for at most this long, before it dials those that they do not need.
+    pub const CATCH_UP_LIMIT: Duration = Duration::from_secs(10);
     /// Between those dials, so that all nodes' handshakes together do not crowd a leader.
     pub const DIAL_SPACING: Duration = Duration::from_millis(80);
 }

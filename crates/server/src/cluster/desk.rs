@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::absence::Deadline;
 use crate::cluster::control::Control;
-use crate::cluster::inquiry::Proofs;
-use crate::cluster::survey::{NodeStatus, Survey, Surveyor};
+use crate::cluster::inquiry::{self, Findings, Proofs};
+use crate::cluster::survey::{NodeStatus, SQUAD, Survey, Surveyor};
 use crate::compiler::Compiler;
 use crate::indexer::{self, Indexer};
 use crate::metrics::Metrics;
@@ -45,6 +45,8 @@ pub enum Question {
     Index(indexer::Question),
     /// What is the latest batch of this kernel that you know to be committed?
     Reach(KernelId),
+    /// Ask these nodes that. Wait no longer than this for them.
+    SquadReach(KernelId, Vec<NodeId>, Duration),
     /// Give this request's deliveries spans, below that one.
     Follow(crank_kernel::RequestTag, Context),
 }
@@ -77,6 +79,7 @@ pub enum Response {
     Starting,
     Index(indexer::Answer),
     Reach(crank_storage::Moment),
+    SquadReach(Findings),
 }
 
 /// An HTTP response, on its way to the node that the client asked.
@@ -145,6 +148,10 @@ impl Desk {
                 Question::Index(question) => Response::Index(self.indexer.answer(question).await),
                 Question::Reach(kernel) => {
                     Response::Reach(self.proofs.of(kernel, &self.inbox).await)
+                }
+                Question::SquadReach(kernel, mut nodes, patience) => {
+                    nodes.truncate(SQUAD);
+                    Response::SquadReach(inquiry::ask_each(peers, kernel, nodes, patience).await)
                 }
                 Question::Deadline(span) => Response::Deadline(Deadline::after(span)),
                 Question::Intervene(kernel, intervention, permit) => {

@@ -3,32 +3,59 @@
 //! A group whose members have all restarted asks this before it goes on, since most of its disks may be old copies.
 //! Every packet names a released batch of its sender, so the other kernels' logs and checkpoints are proof. So are
 //! the shared store, and replicas of which an old copy has never heard.
+//!
+//! After a power cut every node asks, and must not dial every other for that. So it asks each [squad](super::survey) through the
+//! node that has its own place there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crank_kernel::{Batch, Input, KernelId};
-use crank_node::{Entry, Event, NodeId};
+use crank_node::{Entry, Event, NodeId, Position};
 use crank_storage::{Moment, SharedStore};
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::control::Control;
 use super::desk::{Question, Response};
+use super::survey::SQUAD;
 use crate::peer::Peers;
 use crate::runtime::archives::Histories;
 use crate::runtime::inbox::Inbox;
-use crate::timeouts::inquiry::{AGAIN_PAUSE, NODE_TRIES, SHELF_LIFE, STORE_PATIENCE};
+use crate::timeouts::inquiry::{
+    AGAIN_PAUSE, NODE_TRIES, RELAY_PAUSE, RELAY_SLACK, SHELF_LIFE, STORE_PATIENCE,
+};
+
+/// How many of a squad's nodes are asked to ask the rest, one after another.
+const RELAYS: usize = 3;
 
 /// What this node knows of how far each kernel has got.
 #[derive(Default)]
 pub struct Proofs {
     histories: Histories,
-    /// When they were last gathered. All who ask meanwhile share that look through the logs.
-    shelf: Mutex<Option<(Instant, BTreeMap<KernelId, Moment>)>>,
+    shelf: Mutex<Shelf>,
+}
+
+#[derive(Default)]
+struct Shelf {
+    /// When it was last brought up to date. All who ask meanwhile share that look through the logs.
+    gathered: Option<Instant>,
+    reached: BTreeMap<KernelId, Moment>,
+    /// How far each log has been read.
+    read: BTreeMap<KernelId, Position>,
+}
+
+/// What some nodes have said of a kernel.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Findings {
+    reached: Moment,
+    silent: Vec<NodeId>,
 }
 
 /// Asks for this node's replicas.
@@ -40,12 +67,6 @@ pub struct Inquirer {
     pub inbox: Inbox,
 }
 
-#[derive(Clone, Copy)]
-enum Witness {
-    Node(NodeId),
-    Store,
-}
-
 impl Proofs {
     pub fn new(histories: Histories) -> Self {
         Self { histories, shelf: Mutex::default() }
@@ -53,30 +74,38 @@ impl Proofs {
 
     pub async fn of(&self, kernel: KernelId, inbox: &Inbox) -> Moment {
         let mut shelf = self.shelf.lock().await;
-        if shelf.as_ref().is_none_or(|(at, _)| at.elapsed() > SHELF_LIFE) {
-            let all = self.gather(inbox).await;
-            *shelf = Some((Instant::now(), all));
+        if shelf.gathered.is_none_or(|at| at.elapsed() > SHELF_LIFE) {
+            self.gather(&mut shelf, inbox).await;
+            shelf.gathered = Some(Instant::now());
         }
-        shelf.as_ref().and_then(|(_, all)| all.get(&kernel).copied()).unwrap_or_default()
+        shelf.reached.get(&kernel).copied().unwrap_or_default()
     }
 
-    async fn gather(&self, inbox: &Inbox) -> BTreeMap<KernelId, Moment> {
-        let mut all = BTreeMap::<_, Moment>::new();
+    async fn gather(&self, shelf: &mut Shelf, inbox: &Inbox) {
         for (kernel, committed) in inbox.reaches().await {
             let entries = inbox.inspect(kernel, move |node| node.entries(kernel)).await;
+            let (read, last) = (shelf.read.get(&kernel).copied(), entries.last().map(|it| it.position));
             // The log comes first, since it is cut only up to a checkpoint that is kept.
             let history = self.histories.get(kernel);
             let look = move || {
                 let kept = history.and_then(|it| it.summary()).unwrap_or_default();
                 let own = [(kernel, committed.max(kept.moment()))];
-                for (kernel, at) in entries.iter().flat_map(senders).chain(kept.heard).chain(own) {
-                    all.entry(kernel).and_modify(|it| *it = at.max(*it)).or_insert(at);
-                }
-                all
+                let unread = entries.iter().filter(|entry| Some(entry.position) > read);
+                let mut found = BTreeMap::new();
+                raise(&mut found, unread.flat_map(senders).chain(kept.heard).chain(own));
+                found
             };
-            all = spawn_blocking(look).await.unwrap_or_default();
+            if let Ok(found) = spawn_blocking(look).await {
+                raise(&mut shelf.reached, found);
+                shelf.read.extend(last.map(|last| (kernel, last)));
+            }
         }
-        all
+    }
+}
+
+fn raise(all: &mut BTreeMap<KernelId, Moment>, news: impl IntoIterator<Item = (KernelId, Moment)>) {
+    for (kernel, at) in news {
+        all.entry(kernel).and_modify(|it| *it = at.max(*it)).or_insert(at);
     }
 }
 
@@ -88,55 +117,109 @@ fn senders(entry: &Entry) -> impl Iterator<Item = (KernelId, Moment)> + use<> {
     })
 }
 
+/// Asks nodes directly, each until it answers or has had its tries.
+pub async fn ask_each(
+    peers: &Arc<Peers>,
+    kernel: KernelId,
+    nodes: Vec<NodeId>,
+    patience: Duration,
+) -> Findings {
+    let deadline = Instant::now() + patience.min(NODE_TRIES.iter().sum());
+    let ask = async |node| {
+        for patience in NODE_TRIES {
+            let answer = ask_member(peers, node, Question::Reach(kernel), patience).await;
+            if let Some(Response::Reach(moment)) = answer {
+                return Some(moment);
+            }
+        }
+        None
+    };
+    let said = join_all(Vec::from_iter(nodes.iter().map(|&it| timeout_at(deadline, ask(it))))).await;
+    let said = Vec::from_iter(said.into_iter().map(|it| it.ok().flatten()));
+    Findings {
+        reached: said.iter().flatten().max().copied().unwrap_or_default(),
+        silent: nodes.into_iter().zip(said).filter(|it| it.1.is_none()).map(|it| it.0).collect(),
+    }
+}
+
+/// A node that was removed must not shut a kernel.
+async fn ask_member(
+    peers: &Arc<Peers>,
+    node: NodeId,
+    question: Question,
+    patience: Duration,
+) -> Option<Response> {
+    let response = peers.ask(node, question, patience).await?;
+    (node == peers.me() || timeout(patience, peers.believes(node)).await == Ok(true))
+        .then_some(response)
+}
+
 impl Inquirer {
     /// Reports to the replica once all have answered or have had their time, and again as the silent ones answer.
     pub fn begin(self: &Arc<Self>, kernel: KernelId) {
         let this = Arc::clone(self);
         self.runtime.spawn(async move {
-            let nodes =
-                Vec::from_iter(this.control.map().nodes().map(|(node, _)| Witness::Node(node)));
-            let mut silent = [nodes, vec![Witness::Store]].concat();
-            while !silent.is_empty() {
-                let asked = Vec::from_iter(silent.iter().map(|&it| this.ask(it, kernel)));
-                let said = join_all(asked).await;
-                let reached = said.iter().flatten().max().copied().unwrap_or_default();
+            let mut silent = Vec::from_iter(this.control.map().nodes().map(|(node, _)| node));
+            let mut store = this.store.clone().filter(|_| kernel != this.control.map().control());
+            loop {
+                let stored = async { Self::ask_store(store.clone()?, kernel).await };
+                let (found, stored) = tokio::join!(this.ask_nodes(kernel, &silent), stored);
+                let reached = found.reached.max(stored.unwrap_or_default());
                 this.inbox.report(kernel, Event::Reached(kernel, reached));
-                let mut said = said.into_iter();
-                silent.retain(|_| said.next().flatten().is_none());
+                (silent, store) = (found.silent, store.filter(|_| stored.is_none()));
+                if silent.is_empty() && store.is_none() {
+                    return;
+                }
                 sleep(AGAIN_PAUSE).await;
             }
         });
     }
 
-    /// Nothing, if it may yet have an answer.
-    async fn ask(&self, witness: Witness, kernel: KernelId) -> Option<Moment> {
-        let map = self.control.map();
-        match (witness, &self.store) {
-            (Witness::Node(node), _) if map.node(node).is_some() => {
-                self.ask_node(node, kernel).await
-            }
-            (Witness::Store, Some(store)) if kernel != map.control() => {
-                Self::ask_store(store.clone(), kernel).await
-            }
-            _ => Some(Moment::default()),
+    /// Asks those of these nodes that are still members.
+    async fn ask_nodes(&self, kernel: KernelId, asked: &[NodeId]) -> Findings {
+        let nodes = Vec::from_iter(self.control.map().nodes().map(|(node, _)| node));
+        let place = nodes.iter().position(|&node| node == self.peers.me()).unwrap_or(0) % SQUAD;
+        let ask = async |squad: &[NodeId]| {
+            let mut relays = squad.to_vec();
+            relays.rotate_left(place % squad.len());
+            relays.sort_by_key(|&node| self.peers.is_failing(node));
+            relays.truncate(if squad.contains(&self.peers.me()) { 0 } else { RELAYS });
+            let members = squad.iter().copied().filter(|it| asked.contains(it));
+            self.ask_squad(kernel, members.collect(), relays).await
+        };
+        let squads = join_all(Vec::from_iter(nodes.chunks(SQUAD).map(ask))).await;
+        Findings {
+            reached: squads.iter().map(|it| it.reached).max().unwrap_or_default(),
+            silent: squads.into_iter().flat_map(|it| it.silent).collect(),
         }
     }
 
-    async fn ask_node(&self, node: NodeId, kernel: KernelId) -> Option<Moment> {
-        let is_own = node == self.control.incarnations.me;
-
-        for patience in NODE_TRIES {
-            let ask = async |question| {
-                let response = self.peers.ask(node, question, patience).await?;
-                // A node that was removed must not shut a kernel.
-                (is_own || timeout(patience, self.peers.believes(node)).await == Ok(true))
-                    .then_some(response)
-            };
-            if let Some(Response::Reach(moment)) = ask(Question::Reach(kernel)).await {
-                return Some(moment);
+    /// All relays have until the same moment. Only if none of them answers are the members asked directly.
+    async fn ask_squad(
+        &self,
+        kernel: KernelId,
+        members: Vec<NodeId>,
+        relays: Vec<NodeId>,
+    ) -> Findings {
+        let patience: Duration = NODE_TRIES.iter().sum();
+        let ask = async |(turn, relay): (u32, NodeId)| {
+            sleep(RELAY_PAUSE * turn).await;
+            let left = patience - RELAY_PAUSE * turn;
+            let question = Question::SquadReach(kernel, members.clone(), left);
+            ask_member(&self.peers, relay, question, left + RELAY_SLACK).await
+        };
+        let mut asked = FuturesUnordered::from_iter(Vec::from_iter((0..).zip(relays).map(ask)));
+        let mut found = Findings { silent: members.clone(), ..Findings::default() };
+        let mut is_relayed = false;
+        while !found.silent.is_empty()
+            && let Some(response) = asked.next().await
+        {
+            if let Some(Response::SquadReach(said)) = response {
+                found.silent.retain(|node| said.silent.contains(node));
+                (found.reached, is_relayed) = (found.reached.max(said.reached), true);
             }
         }
-        None
+        if is_relayed { found } else { ask_each(&self.peers, kernel, found.silent, patience).await }
     }
 
     async fn ask_store(store: SharedStore, kernel: KernelId) -> Option<Moment> {

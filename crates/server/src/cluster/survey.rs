@@ -2,11 +2,12 @@
 //!
 //! One mechanism finds dead nodes for the steward, answers `/v1/cluster`, and spreads the map. It needs
 //! no control plane, and nothing in it is all-to-all: the nodes form squads, in the order of their
-//! numbers, and one node of each asks the rest. With a thousand nodes, none speaks to more than 64.
+//! numbers, and one node of each asks the rest. If some are silent, a second asks them too, since the fault may be the first's.
+//! So whoever surveys a thousand nodes speaks to about 32, or 64 while some are down, and never dials those that return.
 //!
 //! Question and answer both carry the version of their sender's map. Whoever is behind fetches the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,9 +16,9 @@ use crank_control::{Sites, Version};
 use crank_kernel::KernelId;
 use crank_node::{NodeId, ReplicaStatus};
 use futures_util::future::join_all;
-use parking_lot::Mutex;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::control::Control;
 use crate::cluster::desk::{Question, Response};
@@ -27,6 +28,9 @@ use crate::timeouts::survey::{FETCH_PATIENCE, SHELF_LIFE};
 
 /// The most nodes in a squad. A cluster of one squad is asked directly.
 pub const SQUAD: usize = 32;
+
+/// When each of a squad's relays is asked, in quarters of a node's patience. The third is only for when another has failed.
+const RELAY_TURNS: [u32; 3] = [0, 2, 7];
 
 /// The nodes that answered.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -51,8 +55,6 @@ pub struct NodeStatus {
 /// Asks, and asks for others.
 pub struct Surveyor {
     control: Arc<Control>,
-    /// Those that missed the last survey of all. They are not chosen to ask for their squad.
-    silent: Mutex<BTreeSet<NodeId>>,
     /// The squad that was last asked for another, when that ended, and what it said.
     shelf: tokio::sync::Mutex<Option<(Vec<NodeId>, Instant, Survey)>>,
     fetching: tokio::sync::Mutex<()>,
@@ -62,8 +64,8 @@ pub struct Surveyor {
 
 impl Surveyor {
     pub fn new(control: Arc<Control>) -> Self {
-        let (silent, shelf, fetching, was_asked, round_trip_ms) = Default::default();
-        Self { control, silent, shelf, fetching, was_asked, round_trip_ms }
+        let (shelf, fetching, was_asked, round_trip_ms) = Default::default();
+        Self { control, shelf, fetching, was_asked, round_trip_ms }
     }
 
     /// Asks every node. A site that is silent is asked again through a third, since only the link to it may be cut.
@@ -87,38 +89,46 @@ impl Surveyor {
         survey
     }
 
-    /// In a large cluster this may take three times the `patience` that each node is given.
+    /// In a large cluster this may take four times the `patience` that each node is given.
     async fn ask_squads(&self, peers: &Arc<Peers>, patience: Duration) -> Survey {
-        let map = self.control.map();
-        let nodes: Vec<_> = map.nodes().map(|(node, _)| node).collect();
+        let nodes: Vec<_> = self.control.map().nodes().map(|(node, _)| node).collect();
         if nodes.len() <= SQUAD {
             return self.ask(peers, &nodes, patience).await;
         }
-        // Those that were silent are asked apart, or their squads would all wait for them in turn.
-        let silent = self.silent.lock().clone();
-        let ask_squad = async |squad: &[NodeId]| {
-            let mut squad = squad.to_vec();
-            squad.retain(|node| !silent.contains(node));
-            let mut survey = Survey::default();
-            let question = Question::Squad(map.version(), squad.clone(), patience);
-            if let Some(&relay) = squad.first()
-                && let Some(Response::Squad(said)) = peers.ask(relay, question, patience * 2).await
-            {
-                survey = said;
-            }
-            // The fault may be the relay's.
-            squad.retain(|&node| !survey.is_up(node));
-            survey.0.extend(self.ask(peers, &squad, patience).await.0);
-            survey
-        };
-        let apart: Vec<_> = nodes.iter().copied().filter(|node| silent.contains(node)).collect();
-        let squads: Vec<_> = nodes.chunks(SQUAD).map(ask_squad).collect();
-        let (mut survey, squads) =
-            tokio::join!(self.ask(peers, &apart, patience), join_all(squads));
-        survey.0.extend(squads.into_iter().flat_map(|squad| squad.0));
-        *self.silent.lock() = nodes.into_iter().filter(|&node| !survey.is_up(node)).collect();
+        let squads = nodes.chunks(SQUAD).map(|squad| self.ask_squad(peers, squad, patience));
+        let squads = join_all(Vec::from_iter(squads)).await;
+        let survey = Survey(squads.into_iter().flat_map(|squad| squad.0).collect());
         self.catch_up_with_newest(peers, &survey).await;
         survey
+    }
+
+    /// Ends once all have answered, or two relays have.
+    async fn ask_squad(&self, peers: &Arc<Peers>, squad: &[NodeId], patience: Duration) -> Survey {
+        let mut relays = squad.to_vec();
+        relays.sort_by_key(|&node| peers.is_failing(node));
+        let question = Question::Squad(self.control.map().version(), squad.to_vec(), patience);
+        let ask = async |(quarters, relay): (u32, NodeId)| {
+            sleep(patience * quarters / 4).await;
+            peers.ask(relay, question.clone(), patience * 2 - patience * quarters / 8).await
+        };
+        let turns = Vec::from_iter(RELAY_TURNS.into_iter().zip(relays).map(ask));
+        let (mut asked, mut answers) = (FuturesUnordered::from_iter(turns), 0);
+        let mut survey = Survey::default();
+        while answers < 2
+            && !squad.iter().all(|&node| survey.is_up(node))
+            && let Some(response) = asked.next().await
+        {
+            if let Some(Response::Squad(said)) = response {
+                survey.0.extend(said.0);
+                answers += 1;
+            }
+        }
+        if answers > 0 {
+            return survey;
+        }
+        // The relays of a node that has just started may only be slow to meet it, and all the others would be too.
+        let direct = squad.iter().copied().filter(|&it| !peers.is_cold() || peers.is_linked(it));
+        self.ask(peers, &Vec::from_iter(direct), patience).await
     }
 
     /// Asks these nodes directly.

@@ -10,7 +10,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::handshake::Hello;
-use super::{Channel, HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed, within};
+use super::{HANDSHAKE_LIMIT, PeerError, Peers, Socket, is_removed, within};
 use crate::cluster::control::Latest;
 use crate::cluster::join::knock::{self, Knock, Member, Purpose, Reception};
 use crate::cluster::survey::SQUAD;
@@ -56,7 +56,7 @@ impl Peers {
                 let pause = CALL_PAUSE.mul_f64(squads as f64 * rand::random_range(0.5..1.0));
                 let answers = async { while calls.next().await.is_some() {} };
                 let _ = tokio::join!(sleep(pause), timeout(pause, answers));
-                let is_linked = |node| self.link(node, Channel::Urgent).is_open();
+                let is_linked = |node| node != me && self.is_linked(node);
                 if !control.incarnations.node_at(&map, seed).is_some_and(is_linked) {
                     calls.push(call(seed));
                 }

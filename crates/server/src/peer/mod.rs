@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crank_control::{Map, Standing};
@@ -45,7 +45,7 @@ use crate::Settings;
 use crate::cluster::control::Latest;
 use crate::cluster::desk::{Desk, Question, Response};
 use crate::cluster::survey::SQUAD;
-use crate::cluster::trust::{self, Trust};
+use crate::cluster::trust::{self, Askers, Trust};
 use crate::listen::open_files_max;
 use crate::metrics::Metrics;
 pub use crate::timeouts::peer::HANDSHAKE_LIMIT;
@@ -98,6 +98,10 @@ pub struct Peers {
     next_question: AtomicU64,
     /// How many connections there are.
     open: AtomicU64,
+    /// See [`warm`].
+    is_cold: AtomicBool,
+    /// The nodes that have this one as a witness.
+    askers: Askers,
     answering: Arc<Semaphore>,
     last_complaint: Mutex<Option<Instant>>,
     /// Where each peer last proved to be.
@@ -141,6 +145,8 @@ impl Peers {
             runtime: Handle::current(),
             asked: Mutex::default(),
             open: AtomicU64::new(0),
+            is_cold: AtomicBool::new(false),
+            askers: Askers::default(),
             // So that a response meant for an earlier run of this node matches nothing.
             next_question: AtomicU64::new(boot),
             answering: Arc::new(Semaphore::new(QUESTIONS_MAX)),
@@ -201,6 +207,20 @@ impl Peers {
     pub async fn believes(&self, peer: NodeId) -> bool {
         let Some(trust) = &self.trust else { return true };
         trust.witnesses().believe(peer).await
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.hello.node
+    }
+
+    /// Whether a question to a node needs no handshake.
+    pub fn is_linked(&self, node: NodeId) -> bool {
+        node == self.hello.node || self.link(node, Channel::Urgent).is_open()
+    }
+
+    /// Whether the last dial to a node has failed, and it has not called since.
+    pub fn is_failing(&self, node: NodeId) -> bool {
+        self.link(node, Channel::Urgent).is_failing()
     }
 
     fn link(&self, peer: NodeId, channel: Channel) -> &Link {

@@ -88,8 +88,7 @@ impl Peers {
                 Ok(None)
             }
             Greeting::Inquiry(inquiry) => {
-                within(HANDSHAKE_LIMIT, inquiry.answer(&mut stream, &self.desk.control.map()))
-                    .await?;
+                self.askers.answer(stream, inquiry, &self.desk.control).await?;
                 Ok(None)
             }
             Greeting::Identify(_) => {

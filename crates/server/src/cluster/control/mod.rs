@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::incarnations::{Incarnation, Incarnations, Latest};
 pub use self::rounds::{Rounds, sightings};
+use crate::absence::Moment;
 use crate::generations::Generations;
 use crate::http::Author;
 use crate::peer::is_removed;
@@ -48,7 +49,8 @@ pub struct Control {
     /// This node's amendments would only overtake each other.
     amending: tokio::sync::Mutex<()>,
     /// When the last read for [`latest`](Self::latest) began that was answered.
-    last_read: tokio::sync::Mutex<Option<Instant>>,
+    last_read: parking_lot::Mutex<Option<(Instant, Moment)>>,
+    reading: tokio::sync::Mutex<()>,
 }
 
 /// Why the map was not amended, or may not have been.
@@ -65,7 +67,7 @@ pub enum Unamended {
 impl Control {
     /// The node behind `inbox` must start from the same map.
     pub fn new(map: Map, incarnations: Incarnations, inbox: Inbox, patience: Duration) -> Self {
-        let (map, (amending, last_read)) = (watch::Sender::new(Arc::new(map)), Default::default());
+        let (map, (amending, last_read, reading)) = (watch::Sender::new(Arc::new(map)), Default::default());
         let kept = watch::Sender::new(Arc::clone(&map.borrow()));
         Self {
             incarnations: Arc::new(incarnations),
@@ -76,6 +78,7 @@ impl Control {
             patience,
             amending,
             last_read,
+            reading,
         }
     }
 
@@ -92,13 +95,24 @@ impl Control {
     pub async fn latest(&self) -> Result<Arc<Map>, Problem> {
         let asked = Instant::now();
         let late = |_| unavailable("it did not answer in time");
-        let mut last_read = timeout(self.patience, self.last_read.lock()).await.map_err(late)?;
-        if last_read.is_none_or(|began| began <= asked) {
-            let began = Instant::now();
+        let _reading = timeout(self.patience, self.reading.lock()).await.map_err(late)?;
+        if self.last_read.lock().is_none_or(|(began, _)| began <= asked) {
+            let began = (Instant::now(), Moment::now());
             self.sync(asked + self.patience).await?;
-            *last_read = Some(began);
+            *self.last_read.lock() = Some(began);
         }
         Ok(self.map())
+    }
+
+    /// The map has every change that was made before this, by [`latest`](Self::latest).
+    pub fn last_read(&self) -> Option<Moment> {
+        self.last_read.lock().map(|(_, began)| began)
+    }
+
+    /// Whether this node has a replica of the control kernel.
+    pub fn is_here(&self) -> bool {
+        let map = self.map();
+        map.group(map.control()).is_some_and(|group| group.holds(self.incarnations.me))
     }
 
     /// Tells of each newer one.

@@ -68,7 +68,9 @@ impl Rounds {
     /// While this node was down or out of reach, the control kernel may have gone on from old disks.
     async fn keep_comparing(&self, was_away: &Notify) -> String {
         loop {
-            sleep(NEGLECT).await;
+            // Each reads the whole map, so the nodes of a large cluster take turns.
+            let further_squads = (self.control.map().nodes().count() / SQUAD) as f64;
+            sleep(NEGLECT.mul_f64(1.0 + further_squads * rand::random::<f64>())).await;
             if self.control.compare().await.is_some() {
                 was_away.notified().await;
             }

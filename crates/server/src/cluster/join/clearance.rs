@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::identify::Process;
 use super::membership::Membership;
+use crate::cluster::survey::SQUAD;
 use crate::cluster::trust::{self, Trust};
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
@@ -95,6 +96,8 @@ async fn ask_peers(settings: &Settings, membership: &Membership, trust: Option<&
         };
         within(HANDSHAKE_LIMIT, question).await.ok().flatten()
     };
+    // After a power cut all nodes ask, and none can answer.
+    let squads = map.nodes().count().div_ceil(SQUAD) as u32;
     let mut questions = FuturesUnordered::new();
     loop {
         let others = map.nodes().filter(|(node, _)| node != me);
@@ -102,7 +105,7 @@ async fn ask_peers(settings: &Settings, membership: &Membership, trust: Option<&
             questions
                 .push(ask(node, latest.get(&node).map_or(&listed.profile.peer, |it| &it.address)));
         }
-        let mut pause = std::pin::pin!(sleep(ASKING_PAUSE));
+        let mut pause = std::pin::pin!(sleep(ASKING_PAUSE * squads));
         loop {
             tokio::select! {
                 () = &mut pause => break,

@@ -16,6 +16,7 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 mod vigil;
+mod witness_line;
 mod witnesses;
 
 use std::io;
@@ -39,7 +40,8 @@ pub use self::revocation::{Revoked, Triggers};
 pub use self::security::Security;
 pub use self::testimony::Clocks;
 pub use self::vigil::Vigil;
-pub use self::witnesses::{Inquiry, Witnesses};
+pub use self::witness_line::{Askers, Inquiry};
+pub use self::witnesses::Witnesses;
 use crate::Settings;
 use crate::cluster::control::Control;
 use crate::peer::Socket;

@@ -6,10 +6,12 @@
 //! replicas, so any majority of them has one that knows of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crank_control::Map;
 use crank_node::NodeId;
 
+use crate::absence::Moment;
 use crate::peer::is_removed;
 
 /// What one node has answered.
@@ -19,6 +21,8 @@ pub struct Statement {
     pub clock_ms: u64,
     /// The nodes that it says were removed, beyond those that the asker knew of.
     pub removed: BTreeSet<NodeId>,
+    /// When it was asked, and how long before that it had last read the map from the control kernel, if it ever has.
+    pub behind: Option<(Moment, Duration)>,
 }
 
 /// The two middle ones of some clocks, which are the same one if their number is odd.
@@ -70,6 +74,12 @@ impl Testimony {
     pub fn admits(&self, map: &Map, node: NodeId) -> bool {
         let has_witness = self.witnesses(map, node).next().is_some() || self.has_quorum(map, None);
         !is_removed(map, node) && has_witness && !self.doubts(map, node)
+    }
+
+    /// Whether one that is believed has read the map from the control kernel since a moment before the questions.
+    pub fn is_current_at(&self, map: &Map, moment: Moment) -> bool {
+        let has_read = |it: &Statement| it.behind.is_some_and(|(asked, by)| by <= asked.since(moment));
+        self.statements.iter().any(|(&node, it)| has_read(it) && self.believes(map, node))
     }
 
     /// Whether nobody has answered.

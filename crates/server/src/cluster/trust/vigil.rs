@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Lease, Witnesses};
 use crate::absence::{Mark, Moment};
 use crate::cluster::control::Control;
+use crate::cluster::survey::SQUAD;
 use crate::timeouts::trust_vigil::{
     ABSENCE, ASKING_LIMIT, ASKING_PAUSE, BEAT, CONTROL_LIMIT, LOOK_PAUSE,
 };
@@ -66,20 +67,28 @@ impl Vigil {
 }
 
 async fn ask_around(control: &Control, witnesses: &Witnesses) {
-    let (began, mut who) = (tokio::time::Instant::now(), "no other node has");
+    let (began, asking, mut who) = (Moment::now(), Instant::now(), "no other node has");
+    // All nodes may be asking the same few.
+    let crowd = control.map().nodes().count().div_ceil(2 * SQUAD) as f64;
+    let pause = || sleep(ASKING_PAUSE.mul_f64(crowd * rand::random_range(0.5..1.0)));
     while witnesses.confirm(None).await.is_none() {
         if witnesses.were_heard().await {
             who = "too few nodes have";
         }
-        if began.elapsed() >= ASKING_LIMIT {
+        if asking.elapsed() >= ASKING_LIMIT {
             return tracing::warn!("{who} said what was revoked lately; going by the map as it is");
         }
-        sleep(ASKING_PAUSE).await;
+        pause().await;
     }
     // They may all have stopped before they had saved the last revocation, which then only the control kernel's log has.
+    // Its replicas read that for the other nodes, which would each have to search for its leader.
+    let has_read = async || match control.is_here() {
+        true => control.latest().await.is_ok(),
+        false => witnesses.catch_up_with(began).await,
+    };
     let read = async {
-        while control.latest().await.is_err() {
-            sleep(ASKING_PAUSE).await;
+        while !has_read().await {
+            pause().await;
         }
     };
     if timeout(CONTROL_LIMIT, read).await.is_err() {

@@ -3,53 +3,36 @@
 //! A node that was down, paused or cut off may have missed a removal, and a certificate alone then proves
 //! nothing. So it asks the control kernel's replicas, the seeds and a few others, and weighs their
 //! [`Testimony`]. It does so before it hears a new process of a peer, before it takes a peer's news of the map,
-//! and before it signs anything. The questions have connections of their own, which grant nothing, so nodes
+//! and before it signs anything. The questions have [connections of their own](super::witness_line), which grant nothing, so nodes
 //! that all start at once can ask each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_control::{Delta, Map, Version};
+use crank_control::Map;
 use crank_node::NodeId;
-use crank_trust::{Holder, now_ms};
+use crank_trust::now_ms;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use rustls::ClientConfig;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use super::Lease;
 use super::testimony::{Clocks, Statement, Testimony};
+use super::witness_line::{Answer, Heard, Inquiry, WitnessLine};
 use crate::Settings;
 use crate::absence::Moment;
 use crate::cluster::control::Control;
-use crate::peer::handshake::{self, Greeting};
-use crate::peer::{PeerError, Socket, connect, is_removed};
+use crate::peer::is_removed;
 use crate::timeouts::trust_witnesses::{BELIEF, FRESH, LEASE_PAUSE, LONG_PATIENCE, PATIENCE};
 
 /// Besides the control kernel's replicas and the seeds, which may all be down.
 const BYSTANDERS: usize = 5;
-const NEWS_BYTES_MAX: usize = 32 << 20;
 /// The lease is renewed when this much of it has passed, so an outage may last for nearly all of it.
 const LEASE_USED_MAX: f64 = 0.01;
-
-/// What does your map say that mine does not?
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Inquiry {
-    pub cluster: u64,
-    pub node: NodeId,
-    pub version: Version,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Answer {
-    /// None for a node that was removed.
-    news: Option<Delta>,
-    clock_ms: u64,
-}
 
 /// A map that has just been confirmed, and the time by most of the clocks.
 pub struct Confirmed {
@@ -69,8 +52,8 @@ pub struct Witnesses {
     processes: Mutex<BTreeMap<NodeId, Process>>,
     /// The peers about which a long round is under way.
     unadmitted: Mutex<BTreeSet<NodeId>>,
-    /// How long the last answer of each node took, even if its round had ended by then.
-    delays: Arc<Mutex<BTreeMap<NodeId, Duration>>>,
+    /// To those that were last asked. Each leads to one disk of its node, which also fixes the address.
+    lines: Mutex<BTreeMap<NodeId, (u64, Arc<WitnessLine>)>>,
 }
 
 struct Round {
@@ -91,17 +74,6 @@ struct Process {
     is_in_question: bool,
 }
 
-impl Inquiry {
-    /// Tells the caller, which has proved to be that node.
-    pub async fn answer(&self, stream: &mut Socket, map: &Map) -> Result<(), PeerError> {
-        if self.cluster != map.charter().id {
-            return Err(PeerError::Stranger("it belongs to another cluster".to_owned()));
-        }
-        let news = (!is_removed(map, self.node)).then(|| map.since(self.version));
-        handshake::say(stream, &Answer { news, clock_ms: now_ms() }).await
-    }
-}
-
 impl Witnesses {
     pub fn new(
         me: NodeId,
@@ -109,9 +81,9 @@ impl Witnesses {
         settings: Settings,
         tls: Arc<ClientConfig>,
     ) -> Self {
-        let (latest, processes, unadmitted, delays) = Default::default();
+        let (latest, processes, unadmitted, lines) = Default::default();
         let lease = Arc::new(Lease::load(&settings.data_dir, settings.security.map_lease));
-        Self { me, control, settings, tls, lease, latest, processes, unadmitted, delays }
+        Self { me, control, settings, tls, lease, latest, processes, unadmitted, lines }
     }
 
     pub fn lease(&self) -> &Arc<Lease> {
@@ -156,6 +128,12 @@ impl Witnesses {
         testimony.confirms(&map, left_out).then_some(Confirmed { map, clocks })
     }
 
+    /// Has the control kernel's replicas read the map from it. Says whether this node now has every change from before that moment.
+    pub async fn catch_up_with(&self, moment: Moment) -> bool {
+        let testimony = self.ask_around_for(true, Instant::now() + self.patience()).await;
+        testimony.is_current_at(&self.map(), moment)
+    }
+
     /// The time by most of the clocks, so that one wrong clock dates no revocation.
     pub async fn now_ms(&self) -> u64 {
         self.consult(Duration::ZERO).await.clocks(&self.map(), now_ms()).late_ms
@@ -171,10 +149,10 @@ impl Witnesses {
         let (map, deadline) = (self.map(), Instant::now() + self.patience());
         let ask = async |seed| match seed == self.me {
             true => (seed, am_issuer),
-            false => (
-                seed,
-                matches!(timeout_at(deadline, self.ask(&map, seed)).await, Ok(Some((true, _)))),
-            ),
+            false => {
+                let heard = timeout_at(deadline, self.ask(&map, seed, false)).await;
+                (seed, matches!(heard, Ok(Some(Heard { is_issuer: true, .. }))))
+            }
         };
         let seeds = self.settings.seeds.iter().filter_map(|seed| map.node_at(seed));
         join_all(seeds.map(ask).collect::<Vec<_>>()).await
@@ -290,11 +268,15 @@ impl Witnesses {
         Arc::clone(&latest.insert(Round { began, dated, testimony }).testimony)
     }
 
-    /// Also takes in the news of those that it believes.
     async fn ask_around(&self, deadline: Instant) -> Testimony {
+        self.ask_around_for(false, deadline).await
+    }
+
+    /// Also takes in the news of those that it believes.
+    async fn ask_around_for(&self, wants_latest: bool, deadline: Instant) -> Testimony {
         let (map, mut testimony, mut news) = (self.map(), Testimony::new(self.me), Vec::new());
         let began_ms = now_ms();
-        let ask = async |node| (node, self.ask(&map, node).await);
+        let ask = async |node| (node, self.ask(&map, node, wants_latest).await);
         let mut awaited = self.choose(&map);
         let mut asked: FuturesUnordered<_> = awaited.iter().copied().map(ask).collect();
         // A thief may be the one who makes up a majority, so every replica gets its time to contradict it.
@@ -303,9 +285,10 @@ impl Witnesses {
             && let Ok(Some((node, answer))) = timeout_at(deadline, asked.next()).await
         {
             awaited.remove(&node);
-            let Some((is_issuer, Answer { news: delta, clock_ms })) = answer else { continue };
+            let Some(Heard { answer, is_issuer, asked }) = answer else { continue };
+            let Answer { news: delta, clock_ms, behind_by } = answer;
             let removed = delta.as_ref().map_or([self.me].into(), |it| it.removed().collect());
-            testimony.add(node, Statement { is_issuer, clock_ms, removed });
+            testimony.add(node, Statement { is_issuer, clock_ms, removed, behind: behind_by.map(|by| (asked, by)) });
             news.extend(delta.map(|delta| (is_issuer, node, delta)));
         }
         // What issuers say may show others to be no members.
@@ -323,41 +306,49 @@ impl Witnesses {
 
     /// How long a round may take: twice what it last took to hear a majority of the control kernel, within bounds.
     pub fn patience(&self) -> Duration {
-        let (map, delays) = (self.map(), self.delays.lock());
+        let (map, lines) = (self.map(), self.lines.lock());
         let voters = map.group(map.control()).map_or(&[][..], |group| &group.wanted);
-        let delay = |node| delays.get(node).copied().or((*node == self.me).then(Duration::default));
+        let delay = |node: &NodeId| match *node == self.me {
+            true => Some(Duration::ZERO),
+            false => lines.get(node)?.1.delay(),
+        };
         let mut known = Vec::from_iter(voters.iter().filter_map(delay));
         known.sort_unstable();
         let needed = known.get(voters.len() / 2).copied().unwrap_or_default();
         (2 * needed).clamp(PATIENCE, LONG_PATIENCE)
     }
 
+    /// A bystander that has answered is asked again, since it takes no handshake.
     fn choose(&self, map: &Map) -> BTreeSet<NodeId> {
-        let others = map.nodes().map(|(node, _)| node).filter(|&node| node != self.me);
-        let bystanders = others.sample(&mut rand::rng(), BYSTANDERS);
         let replicas = map.group(map.control()).into_iter().flat_map(|group| group.holders());
         let seeds =
             self.settings.seeds.iter().filter_map(|it| self.control.incarnations.node_at(map, it));
-        let all = replicas.chain(seeds).chain(bystanders);
-        all.filter(|&node| node != self.me && !is_removed(map, node)).collect()
+        let is_other = |node: &NodeId| *node != self.me && !is_removed(map, *node);
+        let mut chosen = BTreeSet::from_iter(replicas.chain(seeds).filter(is_other));
+        let nodes = map.nodes().map(|(node, _)| node);
+        let mut bystanders = Vec::from_iter(nodes.filter(|it| is_other(it) && !chosen.contains(it)));
+        bystanders.shuffle(&mut rand::rng());
+        let mut lines = self.lines.lock();
+        // One that is being asked has another holder.
+        let is_in_use = |(_, line): &(_, Arc<WitnessLine>)| line.is_open() || Arc::strong_count(line) > 1;
+        bystanders.sort_by_key(|node| !lines.get(node).is_some_and(is_in_use));
+        chosen.extend(bystanders.into_iter().take(BYSTANDERS));
+        lines.retain(|node, _| chosen.contains(node));
+        chosen
     }
 
-    /// Whether that node is an issuer, and what it says.
-    async fn ask(&self, map: &Map, node: NodeId) -> Option<(bool, Answer)> {
-        let address = self.control.incarnations.address(map, node)?;
-        let address = self.settings.dial(&address).to_owned();
-        let inquiry = Inquiry { cluster: map.charter().id, node: self.me, version: map.version() };
-        let (tls, delays, began) =
-            (Arc::clone(&self.tls), Arc::clone(&self.delays), Instant::now());
-        let exchange = async move {
-            let name = crank_trust::Tls::name_of(Holder::Node(node.0));
-            let mut stream = super::secure(&tls, connect(&address).await.ok()?, name).await.ok()?;
-            stream.is_of(inquiry.cluster).then_some(())?;
-            handshake::say(&mut stream, &Greeting::Inquiry(inquiry)).await.ok()?;
-            let answer = handshake::hear(&mut stream, NEWS_BYTES_MAX).await.ok()?;
-            delays.lock().insert(node, began.elapsed());
-            Some((stream.is_issuers(), answer))
+    async fn ask(&self, map: &Map, node: NodeId, wants_latest: bool) -> Option<Heard> {
+        let latest = self.control.incarnations.of_member(map, node)?;
+        let line = {
+            let mut lines = self.lines.lock();
+            if lines.get(&node).is_none_or(|(disk, _)| *disk != latest.disk) {
+                let address = self.settings.dial(&latest.address).to_owned();
+                let line = WitnessLine::new(node, address, Arc::clone(&self.tls));
+                lines.insert(node, (latest.disk, Arc::new(line)));
+            }
+            Arc::clone(&lines[&node].1)
         };
-        tokio::spawn(timeout_at(began + LONG_PATIENCE, exchange)).await.ok()?.ok()?
+        let (cluster, version) = (map.charter().id, map.version());
+        line.ask(Inquiry { cluster, node: self.me, version, wants_latest }).await
     }
 }
