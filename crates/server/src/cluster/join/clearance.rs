@@ -11,7 +11,7 @@ use crank_storage::{SharedStore, Succession};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rand::seq::IteratorRandom;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::spawn_blocking;
+use tokio::task::{spawn_blocking, unconstrained};
 use tokio::time::{Instant, sleep};
 
 use super::identify::Process;
@@ -50,15 +50,27 @@ pub async fn await_clearance(
         return Ok(());
     }
     let store = custody::shared_store(settings, map)?.filter(|it| it.id().is_some());
-    let fate = tokio::select! {
-        biased;
-        fate = hear_successor(map, listener, trust) => fate,
-        fate = ask_store(store) => fate,
-        fate = ask_peers(settings, membership, trust) => fate,
+    let answer = async {
+        tokio::select! {
+            biased;
+            fate = ask_store(store) => fate,
+            fate = ask_peers(settings, membership, trust) => fate,
+        }
     };
+    let fate = first_of(hear_successor(map, listener, trust), answer).await;
     let Fate::Ended(successor) = fate else { return Ok(()) };
     generations::seal_folder(&settings.data_dir).map_err(StartError::storage)?;
     dismissal(map, &successor).map_or(Ok(()), |why| Err(StartError::Dismissed(why)))
+}
+
+/// A successor's call that is waiting comes first. But callers may never cease, as at a seed of a large cluster. They then use up
+/// all that the runtime allows a task in one turn, which would leave the answer's timers and sockets unread for ever.
+async fn first_of<T>(call: impl Future<Output = T>, answer: impl Future<Output = T>) -> T {
+    tokio::select! {
+        biased;
+        fate = call => fate,
+        fate = unconstrained(answer) => fate,
+    }
 }
 
 async fn ask_store(store: Option<SharedStore>) -> Fate {
@@ -137,4 +149,17 @@ async fn hear_successor(map: &Map, listener: &TcpListener, trust: Option<&Trust>
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_starts_although_its_callers_never_cease() {
+    let callers = async {
+        for _ in 0..100_000 {
+            tokio::task::consume_budget().await;
+        }
+        "starved"
+    };
+    let (send, answer) = tokio::sync::oneshot::channel();
+    send.send("answered").unwrap();
+    assert_eq!(first_of(callers, async { answer.await.unwrap() }).await, "answered");
 }
