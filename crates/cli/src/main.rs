@@ -143,7 +143,7 @@ enum Command {
         memory_bytes: u64,
         cpu_seconds: u64,
         #[arg(long)]
-        keep: bool,
+        emit: bool,
     },
 }
 
@@ -232,8 +232,8 @@ impl Command {
                 report.result(&serde_json::json!({"script": script}), &script);
                 Ok(())
             }
-            Self::Trial { memory_bytes, cpu_seconds, keep } => {
-                Ok(Trial { memory_bytes, cpu_seconds }.compile(keep)?)
+            Self::Trial { memory_bytes, cpu_seconds, emit } => {
+                Ok(Trial { memory_bytes, cpu_seconds }.compile(emit)?)
             }
             Self::Fault(Fault::Diverge(replica)) => block_on(replica.diverge(report)),
             Self::Fault(Fault::Panic(replica)) => block_on(replica.panic(report)),

@@ -15,6 +15,7 @@ use std::{env, path};
 
 use crank_sandbox::{Fault, Optimize, Sandbox};
 
+pub use crank_sandbox::Delegate;
 pub use program::program_hash;
 
 use crate::disk_cache::DiskCache;

@@ -94,6 +94,8 @@ pub(crate) enum Speech {
     WantEntry(Position),
     /// The answer, from a peer whose copy is intact.
     Entry(Entry),
+    /// The answer from a peer that has never helped to commit it.
+    NoEntry(Position),
 }
 
 /// What a replica's clocks say.

@@ -133,7 +133,7 @@ impl Node {
                 self.cx.beat.set_contended(self.cx.is_contended());
             }
             Event::Read(kernel, entry) => {
-                self.with(kernel, |replica, cx| replica.take_entry(cx, entry))
+                self.with(kernel, |replica, cx| replica.take_read(cx, entry))
             }
             Event::Revoked(number) => self.cx.revocations.heed(number, now.steady),
             Event::DiskFull(full) => self.cx.disk_full = full,

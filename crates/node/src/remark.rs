@@ -34,6 +34,8 @@ pub enum Remark {
     Stuck(&'static str),
     #[error("gives up the lead, because this machine is much slower than a follower's")]
     TooSlow,
+    #[error("gives up the lead, because its host takes more of this machine's time than of a follower's")]
+    BusyHost,
     #[error("learns from node {0} that this machine has lost time, as a suspended one does")]
     Overslept(NodeId),
     #[error("its leader, node {0}, has gone")]
@@ -128,7 +130,7 @@ impl Remark {
             Aimed(_) | LearnerDropped(_) | EnteredJoint(_) | LeftJoint(_) | Retired | Recalled => {
                 Level::INFO
             }
-            Demoting(_) | Promoting(_) => Level::INFO,
+            Demoting(_) | Promoting(_) | BusyHost => Level::INFO,
             Joined | VoteWithheld(_) | LeaderLost(_) | HandingOver(_) | Loaded(_)
             | CheckpointKept(_) | StreamStalled(_) | StreamResent(_) => Level::DEBUG,
             PacketDropped(_) | DoorFull | Overloaded | InputRefused | ForwardedAgain

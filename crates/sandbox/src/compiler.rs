@@ -39,12 +39,24 @@ pub unsafe trait CodeCache: Send + Sync {
     ) -> Result<Vec<u8>, LoadError>;
 }
 
+/// Compiles somewhere else than in this process's heap.
+///
+/// # Safety
+/// The bytes are run unchecked. They must be exactly what [`Sandbox::machine_code`](crate::Sandbox::machine_code) returned for this
+/// module, with the same settings, on this machine and in this build of the program.
+#[allow(unsafe_code, reason = "machine code cannot be checked")]
+pub unsafe trait Delegate: Send + Sync {
+    /// Nothing if that fails for any reason. The module is then compiled here.
+    fn machine_code(&self, wasm: &[u8]) -> Option<Vec<u8>>;
+}
+
 /// The engine and its settings.
 #[derive(Clone)]
 pub struct Compiler {
     engine: Engine,
     optimize: Optimize,
     cache: Option<Arc<dyn CodeCache>>,
+    delegate: Option<Arc<dyn Delegate>>,
 }
 
 impl Compiler {
@@ -76,11 +88,15 @@ impl Compiler {
         if option_env!("CRANK_PERF_MAP").is_some() {
             config.profiler(ProfilingStrategy::PerfMap);
         }
-        Ok(Self { engine: Engine::new(&config)?, optimize, cache: None })
+        Ok(Self { engine: Engine::new(&config)?, optimize, cache: None, delegate: None })
     }
 
     pub fn with_cache(self, cache: Arc<dyn CodeCache>) -> Self {
         Self { cache: Some(cache), ..self }
+    }
+
+    pub fn with_delegate(self, delegate: Arc<dyn Delegate>) -> Self {
+        Self { delegate: Some(delegate), ..self }
     }
 
     /// Rewrites and compiles a module that has passed inspection, and has this hash.
@@ -90,15 +106,22 @@ impl Compiler {
         outline: &Outline<'_>,
         hash: &[u8; 32],
     ) -> Result<wasmtime::Module, LoadError> {
-        let compile = || on_compiler_threads(|| self.machine_code(wasm, outline));
+        let compile = || match self.delegate.as_ref().and_then(|it| it.machine_code(wasm)) {
+            Some(code) => Ok(code),
+            None => self.compile_here(wasm, outline),
+        };
         let code = match &self.cache {
             Some(cache) => cache.get_or_compile(&self.key(hash), &compile)?,
             None => compile()?,
         };
         #[allow(unsafe_code, reason = "the engine has no other way to take another's module")]
-        // SAFETY: an engine with the same settings made these bytes, either just now or as the cache promises.
+        // SAFETY: an engine with the same settings made these bytes, either just now or as the cache or delegate promises.
         let module = unsafe { wasmtime::Module::deserialize(&self.engine, code) };
         Ok(module.map_err(Fault::shortage)?)
+    }
+
+    pub fn compile_here(&self, wasm: &[u8], outline: &Outline<'_>) -> Result<Vec<u8>, LoadError> {
+        on_compiler_threads(|| self.machine_code(wasm, outline))
     }
 
     fn machine_code(&self, wasm: &[u8], outline: &Outline<'_>) -> Result<Vec<u8>, LoadError> {

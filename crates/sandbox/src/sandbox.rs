@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use crate::compiler::Compiler;
-use crate::{CodeCache, Fault, LoadError, Module, Optimize};
+use crate::{CodeCache, Delegate, Fault, LoadError, Module, Optimize};
 
 /// How many modules are remembered. One that is forgotten lives on for as long as it is held.
 const MAX_MODULES: usize = 64;
@@ -50,6 +50,16 @@ impl Sandbox {
     /// Looks there for a module's machine code before compiling it.
     pub fn with_code_cache(self, cache: Arc<dyn CodeCache>) -> Self {
         Self { compiler: self.compiler.with_cache(cache), ..self }
+    }
+
+    /// Has that compile whatever no cache has.
+    pub fn with_delegate(self, delegate: Arc<dyn Delegate>) -> Self {
+        Self { compiler: self.compiler.with_delegate(delegate), ..self }
+    }
+
+    /// Checks, rewrites and compiles a module for another process, whose [`Delegate`] this one is.
+    pub fn machine_code(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
+        self.compiler.compile_here(wasm, &crate::inspect::inspect(wasm)?)
     }
 
     /// Checks, rewrites and compiles a module, or finds it in the cache. Any thread may call
@@ -114,6 +124,24 @@ mod tests {
                  (func (export "crank_run") (param i32) (result i32) i32.const {number}))"#
         );
         wat::parse_str(text).unwrap()
+    }
+
+    #[test]
+    fn a_module_that_no_cache_has_is_compiled_by_the_delegate_unless_that_fails() {
+        struct Other(Sandbox, Mutex<Vec<bool>>);
+        #[allow(unsafe_code, reason = "the trait demands it")]
+        // SAFETY: it is this process, with the same settings.
+        unsafe impl Delegate for Other {
+            fn machine_code(&self, wasm: &[u8]) -> Option<Vec<u8>> {
+                let code = self.0.machine_code(wasm).ok().filter(|_| wasm == numbered(1));
+                self.1.lock().unwrap().push(code.is_some());
+                code
+            }
+        }
+        let other = Arc::new(Other(Sandbox::new(Optimize::None).unwrap(), Mutex::default()));
+        let sandbox = Sandbox::new(Optimize::None).unwrap().with_delegate(other.clone());
+        assert!([1, 2, 1].iter().all(|&number| sandbox.load(&numbered(number)).is_ok()));
+        assert_eq!(*other.1.lock().unwrap(), [true, false]);
     }
 
     #[test]

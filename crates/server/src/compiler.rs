@@ -4,7 +4,6 @@
 //! all of a node's replicas share one cache of modules, so a deploy fills that first. This decides nothing:
 //! a node that misses it is only slow for a moment.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,30 +17,23 @@ use tokio::sync::Mutex;
 use crate::cluster::desk::Question;
 use crate::peer::Peers;
 use crate::timeouts::compiler::HANDOVER;
-use crate::trial::Trial;
 
 /// Compiles one module at a time, off every thread that anything waits for.
 pub struct Compiler {
     sandbox: Sandbox,
-    /// The limits of the child that does the work, and the folder that its cache must stay out of.
-    child: (Trial, PathBuf),
     at_work: Arc<Mutex<()>>,
 }
 
 impl Compiler {
-    pub fn new(sandbox: Sandbox, limits: Trial, data_dir: PathBuf) -> Self {
-        Self { sandbox, child: (limits, data_dir), at_work: Arc::default() }
+    pub fn new(sandbox: Sandbox) -> Self {
+        Self { sandbox, at_work: Arc::default() }
     }
 
     /// Returns once it has begun.
     pub async fn begin(&self, module: Bytes) {
         let (turn, sandbox) = (Arc::clone(&self.at_work).lock_owned().await, self.sandbox.clone());
-        let (limits, data_dir) = self.child.clone();
-        tokio::spawn(async move {
-            limits.fill_cache(&module, &data_dir).await;
-            // If it is refused, the kernels will say why.
-            tokio::task::spawn_blocking(move || drop((sandbox.load(&module), turn)));
-        });
+        // If it is refused, the kernels will say why.
+        tokio::task::spawn_blocking(move || drop((sandbox.load(&module), turn)));
     }
 
     pub async fn finish(&self) {

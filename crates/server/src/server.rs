@@ -240,7 +240,8 @@ fn start(
     // Not before: reading a damaged log can panic, which storage catches and recovers from.
     abort_on_panic();
     let sandbox = crank_code_cache::node_sandbox(Optimize::Speed, &settings.data_dir)
-        .map_err(|fault| StartError::Sandbox(fault.to_string()))?;
+        .map_err(|fault| StartError::Sandbox(fault.to_string()))?
+        .with_delegate(Arc::new(settings.trial));
 
     // A node that has only just joined holds nothing yet, and may be given any number.
     let most = if hosted.is_empty() { placement.kernels().len() } else { hosted.len() };
@@ -282,7 +283,7 @@ fn start(
         me,
         allow_faults: settings.allow_faults,
         inbox: inbox.clone(),
-        compiler: Compiler::new(sandbox.clone(), settings.trial, settings.data_dir.clone()),
+        compiler: Compiler::new(sandbox.clone()),
         control: Arc::clone(&control),
         surveyor: Arc::clone(&surveyor),
         metrics: Arc::clone(&metrics),

@@ -4,15 +4,15 @@
 //! and again at each restart. No count foresees every such module. A limit on time or memory is not the
 //! same on every machine, so it cannot be a kernel's rule; but here at the door it need not be.
 
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use crank_code_cache::Delegate;
 use crank_kernel::{Code, Optimize, Problem, Sandbox};
 use rustix::process::Resource;
 use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
 
 /// A child that gets less than this share of a core is starved, and says nothing about its module.
 const WALL_TIME_PER_CPU_TIME: u32 = 20;
@@ -33,13 +33,13 @@ impl Default for Trial {
 }
 
 impl Trial {
-    /// The server starts its own program as `PROGRAM trial-compile MEMORY_BYTES CPU_SECONDS [--keep]`, which must
+    /// The server starts its own program as `PROGRAM trial-compile MEMORY_BYTES CPU_SECONDS [--emit]`, which must
     /// then call [`compile`](Self::compile).
     pub const SUBCOMMAND: &str = "trial-compile";
 
     /// The child's side. Compiles its standard input, and prints why that is refused, if it is. With
-    /// `keep`, it leaves the machine code in the cache on disk.
-    pub fn compile(self, keep: bool) -> io::Result<()> {
+    /// `emit`, it prints its build and the machine code instead.
+    pub fn compile(self, emit: bool) -> io::Result<()> {
         let limits = [
             (Resource::Data, self.memory_bytes),
             (Resource::Cpu, self.cpu_seconds),
@@ -51,8 +51,14 @@ impl Trial {
         let mut module = Vec::new();
         io::stdin().read_to_end(&mut module)?;
         // A trial has no cache, since its point is what compiling costs.
-        let sandbox = if keep { crank_code_cache::sandbox } else { Sandbox::new };
-        if let Err(error) = sandbox(Optimize::Speed).map_err(io::Error::other)?.load(&module) {
+        let sandbox = Sandbox::new(Optimize::Speed).map_err(io::Error::other)?;
+        if emit {
+            let code = sandbox.machine_code(&module).map_err(io::Error::other)?;
+            let mut out = io::stdout().lock();
+            out.write_all(&crank_code_cache::program_hash()?.to_le_bytes())?;
+            return out.write_all(&code).and_then(|()| out.flush());
+        }
+        if let Err(error) = sandbox.load(&module) {
             print!("{error}");
         }
         Ok(())
@@ -67,7 +73,7 @@ impl Trial {
                 format!("cannot try the module here ({why}); try another node"),
             )
         };
-        let ended = self.run(module, |_| {}).await.map_err(|error| untried(&error))?;
+        let ended = self.run(module).await.map_err(|error| untried(&error))?;
         let detail = match ended.status.code() {
             Some(0) if ended.stdout.is_empty() => return Ok(()),
             Some(0) => String::from_utf8_lossy(&ended.stdout).into_owned(),
@@ -83,20 +89,7 @@ impl Trial {
         Err(Problem::new(Code::BadModule, detail))
     }
 
-    /// Has a child compile a module into a node's cache on disk. The compiler takes a hundred MiB in small blocks, and the node's
-    /// own heap would never give all of that back. If this fails, the node compiles the module by itself.
-    pub(crate) async fn fill_cache(self, module: &[u8], data_dir: &Path) {
-        let keep = |command: &mut Command| {
-            command.arg("--keep").envs(crank_code_cache::child_environment(data_dir));
-        };
-        _ = self.run(module, keep).await;
-    }
-
-    async fn run(
-        self,
-        module: &[u8],
-        prepare: impl FnOnce(&mut Command),
-    ) -> io::Result<std::process::Output> {
+    fn command(self) -> io::Result<Command> {
         let mut command = Command::new(own_program()?);
         command
             .arg(Self::SUBCOMMAND)
@@ -104,8 +97,11 @@ impl Trial {
         // So that the allocator takes no more than it uses.
         command.env("MIMALLOC_ARENA_RESERVE", "32MiB");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        prepare(&mut command);
-        let mut child = command.kill_on_drop(true).spawn()?;
+        Ok(command)
+    }
+
+    async fn run(self, module: &[u8]) -> io::Result<std::process::Output> {
+        let mut child = tokio::process::Command::from(self.command()?).kill_on_drop(true).spawn()?;
         let patience = Duration::from_secs(self.cpu_seconds).saturating_mul(WALL_TIME_PER_CPU_TIME);
         let ended = async {
             // If it has died already, its status says more than the broken pipe.
@@ -113,6 +109,21 @@ impl Trial {
             child.wait_with_output().await
         };
         tokio::time::timeout(patience, ended).await?
+    }
+}
+
+/// A node compiles every module in a child. The compiler takes a hundred MiB in small blocks, and the node's own heap would never
+/// give all of that back.
+#[allow(unsafe_code, reason = "the sandbox runs what this returns")]
+// SAFETY: the child names this very build, has a node's settings, and exits with 0 only once it has written all of the code.
+unsafe impl Delegate for Trial {
+    fn machine_code(&self, module: &[u8]) -> Option<Vec<u8>> {
+        let mut child = self.command().ok()?.arg("--emit").spawn().ok()?;
+        // It writes nothing before it has read all. If it has died, its status says so.
+        let _ = child.stdin.take().expect("it was piped").write_all(module);
+        let ended = child.wait_with_output().ok().filter(|it| it.status.success())?;
+        let build = crank_code_cache::program_hash().ok()?.to_le_bytes();
+        ended.stdout.strip_prefix(&build).map(<[u8]>::to_vec)
     }
 }
 

@@ -149,6 +149,7 @@ impl Replica {
             Speech::LookAtTheTime => {}
             Speech::WantEntry(at) => self.supply_entry(cx, from, at),
             Speech::Entry(entry) => self.take_entry(cx, entry),
+            Speech::NoEntry(at) => self.damage.note_lack(from, at),
             Speech::Resigned { term } => {
                 cx.routes.ended(self.id, term);
                 if term == self.consensus.term() {

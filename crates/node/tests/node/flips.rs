@@ -186,28 +186,26 @@ fn a_flipped_batch_that_no_peer_was_given_does_not_stop_a_group_that_needs_its_h
     assert!(NODES[..2].iter().all(|&node| group.tail(node).unwrap().starts_with(&sound)));
 }
 
-/// The known issue `two-flips-stop-two-voters`. No search finds two bits.
+/// No search finds two bits.
 #[test]
-#[should_panic(expected = "the group waits for a batch that was never committed")]
 fn two_flipped_bits_in_a_batch_that_no_peer_was_given_do_not_stop_two_voters() {
-    let (mut group, _) = flip_an_unsent_batch(17);
+    let (mut group, sound) = flip_an_unsent_batch(17);
     group.pass(Duration::from_secs(60));
     assert!(both_serve(&group), "the group waits for a batch that was never committed");
+    NODES[..2].iter().for_each(|&node| group.boot(node));
+    NODES[..2].iter().for_each(|&node| wait_until_it_has(&mut group, node, &sound));
 }
 
+/// A peer that has restarted may be on an old disk, so its lack proves nothing.
 #[test]
 fn two_voters_that_wait_for_a_damaged_batch_go_on_once_its_holder_is_started_empty() {
-    for peer_restarts in [false, true] {
         let (mut group, sound) = flip_an_unsent_batch(17);
-        if peer_restarts {
-            group.boot(NODES[1]);
-        }
+        group.boot(NODES[1]);
         group.pass(Duration::from_secs(60));
         assert!(group.status(NODES[0]).reason.unwrap().contains("is damaged"));
         group.disks.remove(&NODES[0]);
         group.boot(NODES[0]);
         NODES[..2].iter().for_each(|&node| wait_until_it_has(&mut group, node, &sound));
-    }
 }
 
 #[test]

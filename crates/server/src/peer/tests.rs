@@ -179,11 +179,7 @@ impl Member {
             let listener = TcpListener::from_std(listener).unwrap();
             trust.iter().for_each(|trust| trust.follow(me, &control, &settings));
             let surveyor = Arc::new(Surveyor::new(Arc::clone(&control)));
-            let compiler = Compiler::new(
-                Sandbox::new(Optimize::None).unwrap(),
-                Default::default(),
-                Default::default(),
-            );
+            let compiler = Compiler::new(Sandbox::new(Optimize::None).unwrap());
             let (allow_faults, metrics) = (false, Arc::default());
             let routes = Arc::default();
             let (indexer, _) =

@@ -63,6 +63,7 @@ impl Sharded {
             Event::Revoked(number) => return to_all(&|| Event::Revoked(*number)),
             Event::Seal => return to_all(&|| Event::Seal),
             Event::DiskFull(full) => return to_all(&|| Event::DiskFull(*full)),
+            Event::Cold(is_cold) => return to_all(&|| Event::Cold(*is_cold)),
             Event::Rules(version) => return to_all(&|| Event::Rules(*version)),
             Event::Memory(memory) => return to_all(&|| Event::Memory(*memory)),
             Event::Place(kernel, wanted) => {

@@ -222,7 +222,7 @@ impl Replica {
             if members.wanted[0] == me {
                 self.reluctance.begin(cx);
             }
-            cx.remark(self.id, Remark::TooSlow);
+            cx.remark(self.id, Remark::BusyHost);
             return Some(successor);
         }
 
