@@ -21,13 +21,14 @@ Compiler threads that outlive a module were tried too, and taken out. In one run
 
 | Cause | Fix |
 |---|---|
-| The compiler's small blocks were scattered over the node's heap | A child process compiles into the cache on disk, and the node reads that |
+| The compiler's small blocks were scattered over the node's heap | A child process compiles, and hands the code back through a pipe |
 | Each module had 64 MiB of zeros to compare with, which the allocator may have to write | The pristine memory ends with the module's data, and counts towards the cache's bound |
 | A thread freed its instances of forgotten modules only when it next made one. So each of 36 threads could keep a module | Whichever thread makes an instance frees those of all |
 
 One node took the TypeScript Tidewater again and again, in one run each. Before, a release build had 243 MiB after the first deploy, and 504 after the 20th. With the first two fixes, a development build went from 139 to 363 in 18 deploys,
 and had ten modules in memory. With all three it went from 142 to 264 in 11, and then stayed between 259 and 302 up to the 36th.
 
-A node that has no usable cache, or that gets a module only from its log, still compiles by itself.
+At first the child wrote to the cache on disk, and only a deploy started it. So a node that had no usable cache, or got a module only from its log, still compiled by itself (L61).
+The sandbox now hands every miss to the child. A node compiles in its own heap only if the child fails.
 
-**Test.** `a_thread_that_is_idle_does_not_keep_a_module_that_is_forgotten`, in `sandbox/src/sandbox.rs`. None measures a node's memory.
+**Tests.** `a_thread_that_is_idle_does_not_keep_a_module_that_is_forgotten` and `a_module_that_no_cache_has_is_compiled_by_the_delegate_unless_that_fails`, in `sandbox/src/sandbox.rs`. None measures a node's memory.

@@ -28,9 +28,13 @@ A silent loss is worse than a wait, so the code is as it was before. No format o
 The log checks each batch against its checksum once the engine has copied it, and before it is written. If one is damaged, nothing of that write is saved, and the node exits with 1.
 That is a crash before the write, which loses nothing. A later flip reaches either the engine's copy or the one that peers are sent, and never both. It costs one more hash of each batch, on the log's thread.
 
+Two bits may still flip in the engine's own copy, in the microseconds before it takes its checksum, and the node may then crash before any peer has the batch.
+So the drop is back, with a stricter witness. A peer says that it lacks an entry only if it has *caught up* since its start. It then holds all that it ever helped to commit, since a peer on an old disk takes the holder's log as its floor, and cannot reach that.
+Every voter must say so, and the holder's own disk must have given a damaged copy. The damaged entry may name members, so the group must not be joint, and the log must name no members after it. A demoted member need not answer.
+
 ## What no fix can reach
 
-Two bits may flip in the engine's own copy, in the microseconds before it takes its checksum, and the node may then crash before any peer has the batch. Its disk is then the same as in the second case above.
+If the other voter has restarted too, the two disks are the same as in the second case above.
 
 The group waits, and gives no wrong answer. The holder's `reason` says that `its copy of batch N is damaged, and it waits for an intact one`.
 
@@ -43,6 +47,6 @@ A replica without peers may have confirmed that batch, and nothing holds its byt
 
 `log::a_batch_that_was_damaged_in_memory_is_never_written` failed before the fix, since the write succeeded. The others are in `flips`, among the node's tests, whose time is simulated.
 
-- `two_flipped_bits_in_a_batch_that_no_peer_was_given_do_not_stop_two_voters` is expected to fail.
-- `two_voters_that_wait_for_a_damaged_batch_go_on_once_its_holder_is_started_empty` shows the remedy, in a group of two.
+- `two_flipped_bits_in_a_batch_that_no_peer_was_given_do_not_stop_two_voters` was expected to fail, and now passes.
+- `two_voters_that_wait_for_a_damaged_batch_go_on_once_its_holder_is_started_empty` shows the remedy, where the peer has restarted too.
 - `a_group_does_not_go_on_without_a_damaged_batch_that_a_rolled_back_peer_has_forgotten` was seen to fail with the fix that was undone. Three more tests forbid a drop in other cases.
