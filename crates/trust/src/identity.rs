@@ -84,9 +84,9 @@ impl Holder {
 }
 
 impl NewKey {
-    /// P-256, which browsers also take.
+    /// P-256, which browsers also take. The library's default is P-384, with which a handshake takes several times as long.
     pub fn generate() -> Result<Self, TrustError> {
-        Ok(Self(KeyPair::generate()?))
+        Ok(Self(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?))
     }
 
     /// Asks for a certificate for it.

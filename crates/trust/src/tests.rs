@@ -42,8 +42,13 @@ impl Cluster {
     }
 }
 
-/// Shakes hands in memory, and returns whom the called node takes the caller for.
+/// Returns whom the called node takes the caller for.
 fn dial(from: &Arc<ClientConfig>, to: &Tls, expected: Holder) -> Result<Holder, rustls::Error> {
+    Ok(Holder::of(&shake_hands(from, to, expected)?.peer_certificates().unwrap()[0]).unwrap())
+}
+
+/// Does that in memory, and returns the called node's end.
+fn shake_hands(from: &Arc<ClientConfig>, to: &Tls, expected: Holder) -> Result<Connection, rustls::Error> {
     let mut caller = Connection::from(ClientConnection::new(from.clone(), Tls::name_of(expected))?);
     let mut called = Connection::from(ServerConnection::new(to.for_peers.clone())?);
     let pass = |from: &mut Connection, to: &mut Connection| {
@@ -60,7 +65,7 @@ fn dial(from: &Arc<ClientConfig>, to: &Tls, expected: Holder) -> Result<Holder, 
         pass(&mut caller, &mut called)?;
         pass(&mut called, &mut caller)?;
     }
-    Ok(Holder::of(&called.peer_certificates().unwrap()[0]).unwrap())
+    Ok(called)
 }
 
 fn terms(principal: &str, role: Role, scopes: &[&str]) -> Terms {
@@ -78,6 +83,17 @@ fn each_end_learns_who_the_other_is() {
     let seed = cluster.showing(&cluster.authority.own_identity(Some(3), &[], DAY).unwrap());
     assert_eq!(dial(&one.as_applicant, &seed, Holder::Issuer), Ok(Holder::Applicant));
     assert_eq!(dial(&seed.as_node, &one, Holder::Node(1)), Ok(Holder::Node(3)));
+}
+
+#[test]
+fn a_handshake_uses_x25519_and_p256_whatever_the_libraries_prefer() {
+    let cluster = Cluster::new();
+    let called = shake_hands(&cluster.node(1).as_node, &cluster.node(2), Holder::Node(2)).unwrap();
+    assert_eq!(called.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+    for certificate in called.peer_certificates().unwrap() {
+        let parsed = crate::identity::parse(certificate).unwrap();
+        assert_eq!(parsed.public_key().parsed().unwrap().key_size(), 256);
+    }
 }
 
 #[test]

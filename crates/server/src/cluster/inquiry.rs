@@ -34,6 +34,8 @@ use crate::timeouts::inquiry::{
 
 /// How many of a squad's nodes are asked to ask the rest, one after another.
 const RELAYS: usize = 3;
+/// How often they are asked while their handshakes last.
+const RELAY_ROUNDS: usize = 3;
 
 /// What this node knows of how far each kernel has got.
 #[derive(Default)]
@@ -127,8 +129,10 @@ pub async fn ask_each(
     let deadline = Instant::now() + patience.min(NODE_TRIES.iter().sum());
     let ask = async |node| {
         for patience in NODE_TRIES {
-            let answer = ask_member(peers, node, Question::Reach(kernel), patience).await;
-            if let Some(Response::Reach(moment)) = answer {
+            let answer = peers.ask(node, Question::Reach(kernel), patience).await;
+            if let Some(Response::Reach(moment)) = answer
+                && is_member(peers, node, Instant::now() + patience).await
+            {
                 return Some(moment);
             }
         }
@@ -143,15 +147,8 @@ pub async fn ask_each(
 }
 
 /// A node that was removed must not shut a kernel.
-async fn ask_member(
-    peers: &Arc<Peers>,
-    node: NodeId,
-    question: Question,
-    patience: Duration,
-) -> Option<Response> {
-    let response = peers.ask(node, question, patience).await?;
-    (node == peers.me() || timeout(patience, peers.believes(node)).await == Ok(true))
-        .then_some(response)
+async fn is_member(peers: &Peers, node: NodeId, deadline: Instant) -> bool {
+    node == peers.me() || timeout_at(deadline, peers.believes(node)).await == Ok(true)
 }
 
 impl Inquirer {
@@ -194,32 +191,43 @@ impl Inquirer {
         }
     }
 
-    /// All relays have until the same moment. Only if none of them answers are the members asked directly.
-    async fn ask_squad(
-        &self,
-        kernel: KernelId,
-        members: Vec<NodeId>,
-        relays: Vec<NodeId>,
-    ) -> Findings {
-        let patience: Duration = NODE_TRIES.iter().sum();
-        let ask = async |(turn, relay): (u32, NodeId)| {
-            sleep(RELAY_PAUSE * turn).await;
-            let left = patience - RELAY_PAUSE * turn;
-            let question = Question::SquadReach(kernel, members.clone(), left);
-            ask_member(&self.peers, relay, question, left + RELAY_SLACK).await
-        };
-        let mut asked = FuturesUnordered::from_iter(Vec::from_iter((0..).zip(relays).map(ask)));
-        let mut found = Findings { silent: members.clone(), ..Findings::default() };
-        let mut is_relayed = false;
-        while !found.silent.is_empty()
-            && let Some(response) = asked.next().await
-        {
-            if let Some(Response::SquadReach(said)) = response {
-                found.silent.retain(|node| said.silent.contains(node));
-                (found.reached, is_relayed) = (found.reached.max(said.reached), true);
+    /// The members are asked directly only if the relays are down. If those are merely slow to meet, all would be.
+    async fn ask_squad(&self, kernel: KernelId, members: Vec<NodeId>, relays: Vec<NodeId>) -> Findings {
+        for _ in 0..RELAY_ROUNDS {
+            if let Some(found) = self.ask_relays(kernel, &members, &relays).await {
+                return found;
+            }
+            if !relays.iter().any(|&relay| self.peers.is_dialling(relay)) {
+                break;
             }
         }
-        if is_relayed { found } else { ask_each(&self.peers, kernel, found.silent, patience).await }
+        ask_each(&self.peers, kernel, members, Duration::MAX).await
+    }
+
+    /// All have until the same moment. Nothing if none of them has answered.
+    async fn ask_relays(&self, kernel: KernelId, members: &[NodeId], relays: &[NodeId]) -> Option<Findings> {
+        let ask = async |(turn, relay): (u32, NodeId)| {
+            sleep(RELAY_PAUSE * turn).await;
+            let left = NODE_TRIES.iter().sum::<Duration>() - RELAY_PAUSE * turn;
+            let (question, end) = (Question::SquadReach(kernel, members.to_vec(), left), Instant::now() + left + RELAY_SLACK);
+            let Response::SquadReach(said) = self.peers.ask(relay, question, left + RELAY_SLACK).await? else {
+                return None;
+            };
+            Some(is_member(&self.peers, relay, end).await.then_some(said))
+        };
+        let turns = Vec::from_iter((0..).zip(relays.iter().copied()).map(ask));
+        let (mut asked, mut has_any_answered) = (FuturesUnordered::from_iter(turns), members.is_empty());
+        let mut found = Findings { silent: members.to_vec(), ..Findings::default() };
+        while !found.silent.is_empty()
+            && let Some(answer) = asked.next().await
+        {
+            has_any_answered |= answer.is_some();
+            if let Some(said) = answer.flatten() {
+                found.silent.retain(|node| said.silent.contains(node));
+                found.reached = found.reached.max(said.reached);
+            }
+        }
+        has_any_answered.then_some(found)
     }
 
     async fn ask_store(store: SharedStore, kernel: KernelId) -> Option<Moment> {

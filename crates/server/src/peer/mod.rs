@@ -218,6 +218,11 @@ impl Peers {
         node == self.hello.node || self.link(node, Channel::Urgent).is_open()
     }
 
+    /// Whether a question to a node waits for a handshake.
+    pub fn is_dialling(&self, node: NodeId) -> bool {
+        self.link(node, Channel::Urgent).is_dialling()
+    }
+
     /// Whether the last dial to a node has failed, and it has not called since.
     pub fn is_failing(&self, node: NodeId) -> bool {
         self.link(node, Channel::Urgent).is_failing()
