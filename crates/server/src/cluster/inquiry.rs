@@ -131,7 +131,7 @@ pub async fn ask_each(
         for patience in NODE_TRIES {
             let answer = peers.ask(node, Question::Reach(kernel), patience).await;
             if let Some(Response::Reach(moment)) = answer
-                && is_member(peers, node, Instant::now() + patience).await
+                && is_member(peers, node, patience).await
             {
                 return Some(moment);
             }
@@ -147,8 +147,8 @@ pub async fn ask_each(
 }
 
 /// A node that was removed must not shut a kernel.
-async fn is_member(peers: &Peers, node: NodeId, deadline: Instant) -> bool {
-    node == peers.me() || timeout_at(deadline, peers.believes(node)).await == Ok(true)
+async fn is_member(peers: &Peers, node: NodeId, patience: Duration) -> bool {
+    node == peers.me() || timeout(patience, peers.believes(node)).await == Ok(true)
 }
 
 impl Inquirer {
@@ -209,11 +209,11 @@ impl Inquirer {
         let ask = async |(turn, relay): (u32, NodeId)| {
             sleep(RELAY_PAUSE * turn).await;
             let left = NODE_TRIES.iter().sum::<Duration>() - RELAY_PAUSE * turn;
-            let (question, end) = (Question::SquadReach(kernel, members.to_vec(), left), Instant::now() + left + RELAY_SLACK);
+            let question = Question::SquadReach(kernel, members.to_vec(), left);
             let Response::SquadReach(said) = self.peers.ask(relay, question, left + RELAY_SLACK).await? else {
                 return None;
             };
-            Some(is_member(&self.peers, relay, end).await.then_some(said))
+            Some(is_member(&self.peers, relay, NODE_TRIES[2]).await.then_some(said))
         };
         let turns = Vec::from_iter((0..).zip(relays.iter().copied()).map(ask));
         let (mut asked, mut has_any_answered) = (FuturesUnordered::from_iter(turns), members.is_empty());
