@@ -56,8 +56,8 @@ struct Shelf {
 /// What some nodes have said of a kernel.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Findings {
-    reached: Moment,
-    silent: Vec<NodeId>,
+    pub reached: Moment,
+    pub silent: Vec<NodeId>,
 }
 
 /// Asks for this node's replicas.
@@ -81,6 +81,11 @@ impl Proofs {
             shelf.gathered = Some(Instant::now());
         }
         shelf.reached.get(&kernel).copied().unwrap_or_default()
+    }
+
+    #[cfg(test)]
+    pub fn note(&self, kernel: KernelId, reached: Moment) {
+        self.shelf.blocking_lock().reached.insert(kernel, reached);
     }
 
     async fn gather(&self, shelf: &mut Shelf, inbox: &Inbox) {
@@ -173,7 +178,7 @@ impl Inquirer {
     }
 
     /// Asks those of these nodes that are still members.
-    async fn ask_nodes(&self, kernel: KernelId, asked: &[NodeId]) -> Findings {
+    pub async fn ask_nodes(&self, kernel: KernelId, asked: &[NodeId]) -> Findings {
         let nodes = Vec::from_iter(self.control.map().nodes().map(|(node, _)| node));
         let place = nodes.iter().position(|&node| node == self.peers.me()).unwrap_or(0) % SQUAD;
         let ask = async |squad: &[NodeId]| {

@@ -12,6 +12,8 @@ pub mod handshake;
 mod link;
 mod reception;
 mod socket;
+#[cfg(test)]
+mod squad_tests;
 mod table;
 #[cfg(test)]
 pub mod tests;

@@ -85,11 +85,16 @@ impl Cluster {
 
     /// Whoever dials that node waits for longer than a round of questions before anything passes.
     fn slow_down(&mut self, node: u64) {
+        self.proxy(node, Duration::from_millis(1500));
+    }
+
+    /// Delays each call to that node, and counts them.
+    fn proxy(&mut self, node: u64, delay: Duration) -> Arc<AtomicU64> {
         let back = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = back.local_addr().unwrap();
         let front = self.ports[node as usize - 1].replace(back).unwrap();
         let carry = move |near: TcpStream| {
-            std::thread::sleep(Duration::from_millis(1500));
+            std::thread::sleep(delay);
             let far = TcpStream::connect(address)?;
             let pump = |mut from: &TcpStream, mut to: &TcpStream| {
                 let _ = std::io::copy(&mut from, &mut to);
@@ -100,11 +105,15 @@ impl Cluster {
                 pump(&far, &near)
             })
         };
+        let calls = Arc::<AtomicU64>::default();
+        let counted = Arc::clone(&calls);
         std::thread::spawn(move || {
             for near in front.incoming().flatten() {
+                counted.fetch_add(1, Relaxed);
                 std::thread::spawn(move || carry(near));
             }
         });
+        calls
     }
 
     fn trust(&self, node: u64) -> Arc<Trust> {
@@ -183,6 +192,34 @@ fn nodes_that_start_together_hear_each_other_though_all_witnesses_are_slow() {
     wait_until(|| nodes[0].is_heard_by(2));
     let token = || Petition::Token { admin: cluster.admin.clone(), terms: terms() };
     wait_until(|| nodes[0].petitions(token()).is_ok());
+}
+
+#[test]
+fn a_witness_is_not_dialled_anew_for_each_question() {
+    let mut cluster = Cluster::new();
+    let calls = cluster.proxy(2, Duration::ZERO);
+    let nodes = [1, 2, 3, 4, STALE].map(|node| cluster.start(node, cluster.old.clone()));
+    (0..50).for_each(|_| wait_until(|| nodes[0].confirms()));
+    assert!(calls.load(Relaxed) < 10, "{calls:?} calls");
+}
+
+#[test]
+fn a_node_takes_only_a_members_word_for_a_read_of_the_map_and_only_if_that_began_in_time() {
+    use super::testimony::{Statement, Testimony};
+    use crate::absence::Moment;
+
+    let map = Cluster::new().current;
+    let (woke, asked) = (Moment::before_suspension(Duration::from_secs(600)), Moment::now());
+    let is_current = |reader, behind_s| {
+        let mut testimony = Testimony::new(NodeId(6));
+        for node in [1, 2, 3, THIEF] {
+            let behind = (node == reader).then_some((asked, Duration::from_secs(behind_s)));
+            testimony.add(NodeId(node), Statement { behind, ..Statement::default() });
+        }
+        testimony.is_current_at(&map, woke)
+    };
+    let cases = [(1, 0), (1, 500), (1, 7_000), (THIEF, 0), (STALE, 0)];
+    assert_eq!(cases.map(|(reader, behind_s)| is_current(reader, behind_s)), [true, true, false, false, false]);
 }
 
 #[test]
