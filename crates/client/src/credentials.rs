@@ -93,8 +93,8 @@ fn trusting(authorities: Vec<CertificateDer<'static>>) -> TlsConnector {
     let mut provider = rustls::crypto::ring::default_provider();
     // The default's first choice is P-384, which costs a node many times as much.
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
-    let config =
-        ClientConfig::builder_with_provider(Arc::new(provider)).with_safe_default_protocol_versions();
+    let config = ClientConfig::builder_with_provider(Arc::new(provider))
+        .with_safe_default_protocol_versions();
     let config = config.expect("ring has TLS 1.3").with_root_certificates(roots);
     Arc::new(config.with_no_client_auth()).into()
 }

@@ -34,7 +34,9 @@ pub enum Remark {
     Stuck(&'static str),
     #[error("gives up the lead, because this machine is much slower than a follower's")]
     TooSlow,
-    #[error("gives up the lead, because its host takes more of this machine's time than of a follower's")]
+    #[error(
+        "gives up the lead, because its host takes more of this machine's time than of a follower's"
+    )]
     BusyHost,
     #[error("learns from node {0} that this machine has lost time, as a suspended one does")]
     Overslept(NodeId),

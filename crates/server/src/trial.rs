@@ -101,7 +101,8 @@ impl Trial {
     }
 
     async fn run(self, module: &[u8]) -> io::Result<std::process::Output> {
-        let mut child = tokio::process::Command::from(self.command()?).kill_on_drop(true).spawn()?;
+        let mut child =
+            tokio::process::Command::from(self.command()?).kill_on_drop(true).spawn()?;
         let patience = Duration::from_secs(self.cpu_seconds).saturating_mul(WALL_TIME_PER_CPU_TIME);
         let ended = async {
             // If it has died already, its status says more than the broken pipe.

@@ -48,7 +48,11 @@ fn dial(from: &Arc<ClientConfig>, to: &Tls, expected: Holder) -> Result<Holder, 
 }
 
 /// Does that in memory, and returns the called node's end.
-fn shake_hands(from: &Arc<ClientConfig>, to: &Tls, expected: Holder) -> Result<Connection, rustls::Error> {
+fn shake_hands(
+    from: &Arc<ClientConfig>,
+    to: &Tls,
+    expected: Holder,
+) -> Result<Connection, rustls::Error> {
     let mut caller = Connection::from(ClientConnection::new(from.clone(), Tls::name_of(expected))?);
     let mut called = Connection::from(ServerConnection::new(to.for_peers.clone())?);
     let pass = |from: &mut Connection, to: &mut Connection| {

@@ -204,7 +204,8 @@ fn a_follower_that_has_just_started_carries_only_once_it_is_fit_and_warm() {
     let (placement, shard) = (Placement::spread(&nodes, 1, 5), Shard::whole());
     let (limits, rules) = (Limits { direct_packets: 0, ..Limits::default() }, crank_kernel::RULES);
     let config = Config { me: nodes[0], boot: 1, build, placement, shard, rules, timing, limits };
-    let cx = &mut Context::new(config, Now { steady: Instant::default(), wall: Default::default() });
+    let cx =
+        &mut Context::new(config, Now { steady: Instant::default(), wall: Default::default() });
     let mut carriers = Carriers::new(KernelId(0));
     let mut chosen = |followers: &[(u64, bool, bool)]| {
         let said = |&(node, fit, is_cold): &(u64, _, _)| {

@@ -199,13 +199,13 @@ fn two_flipped_bits_in_a_batch_that_no_peer_was_given_do_not_stop_two_voters() {
 /// A peer that has restarted may be on an old disk, so its lack proves nothing.
 #[test]
 fn two_voters_that_wait_for_a_damaged_batch_go_on_once_its_holder_is_started_empty() {
-        let (mut group, sound) = flip_an_unsent_batch(17);
-        group.boot(NODES[1]);
-        group.pass(Duration::from_secs(60));
-        assert!(group.status(NODES[0]).reason.unwrap().contains("is damaged"));
-        group.disks.remove(&NODES[0]);
-        group.boot(NODES[0]);
-        NODES[..2].iter().for_each(|&node| wait_until_it_has(&mut group, node, &sound));
+    let (mut group, sound) = flip_an_unsent_batch(17);
+    group.boot(NODES[1]);
+    group.pass(Duration::from_secs(60));
+    assert!(group.status(NODES[0]).reason.unwrap().contains("is damaged"));
+    group.disks.remove(&NODES[0]);
+    group.boot(NODES[0]);
+    NODES[..2].iter().for_each(|&node| wait_until_it_has(&mut group, node, &sound));
 }
 
 #[test]

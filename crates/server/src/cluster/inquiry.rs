@@ -91,7 +91,8 @@ impl Proofs {
     async fn gather(&self, shelf: &mut Shelf, inbox: &Inbox) {
         for (kernel, committed) in inbox.reaches().await {
             let entries = inbox.inspect(kernel, move |node| node.entries(kernel)).await;
-            let (read, last) = (shelf.read.get(&kernel).copied(), entries.last().map(|it| it.position));
+            let (read, last) =
+                (shelf.read.get(&kernel).copied(), entries.last().map(|it| it.position));
             // The log comes first, since it is cut only up to a checkpoint that is kept.
             let history = self.histories.get(kernel);
             let look = move || {
@@ -143,7 +144,8 @@ pub async fn ask_each(
         }
         None
     };
-    let said = join_all(Vec::from_iter(nodes.iter().map(|&it| timeout_at(deadline, ask(it))))).await;
+    let said =
+        join_all(Vec::from_iter(nodes.iter().map(|&it| timeout_at(deadline, ask(it))))).await;
     let said = Vec::from_iter(said.into_iter().map(|it| it.ok().flatten()));
     Findings {
         reached: said.iter().flatten().max().copied().unwrap_or_default(),
@@ -197,7 +199,12 @@ impl Inquirer {
     }
 
     /// The members are asked directly only if the relays are down. If those are merely slow to meet, all would be.
-    async fn ask_squad(&self, kernel: KernelId, members: Vec<NodeId>, relays: Vec<NodeId>) -> Findings {
+    async fn ask_squad(
+        &self,
+        kernel: KernelId,
+        members: Vec<NodeId>,
+        relays: Vec<NodeId>,
+    ) -> Findings {
         for _ in 0..RELAY_ROUNDS {
             if let Some(found) = self.ask_relays(kernel, &members, &relays).await {
                 return found;
@@ -210,18 +217,26 @@ impl Inquirer {
     }
 
     /// All have until the same moment. Nothing if none of them has answered.
-    async fn ask_relays(&self, kernel: KernelId, members: &[NodeId], relays: &[NodeId]) -> Option<Findings> {
+    async fn ask_relays(
+        &self,
+        kernel: KernelId,
+        members: &[NodeId],
+        relays: &[NodeId],
+    ) -> Option<Findings> {
         let ask = async |(turn, relay): (u32, NodeId)| {
             sleep(RELAY_PAUSE * turn).await;
             let left = NODE_TRIES.iter().sum::<Duration>() - RELAY_PAUSE * turn;
             let question = Question::SquadReach(kernel, members.to_vec(), left);
-            let Response::SquadReach(said) = self.peers.ask(relay, question, left + RELAY_SLACK).await? else {
+            let Response::SquadReach(said) =
+                self.peers.ask(relay, question, left + RELAY_SLACK).await?
+            else {
                 return None;
             };
             Some(is_member(&self.peers, relay, NODE_TRIES[2]).await.then_some(said))
         };
         let turns = Vec::from_iter((0..).zip(relays.iter().copied()).map(ask));
-        let (mut asked, mut has_any_answered) = (FuturesUnordered::from_iter(turns), members.is_empty());
+        let (mut asked, mut has_any_answered) =
+            (FuturesUnordered::from_iter(turns), members.is_empty());
         let mut found = Findings { silent: members.to_vec(), ..Findings::default() };
         while !found.silent.is_empty()
             && let Some(answer) = asked.next().await

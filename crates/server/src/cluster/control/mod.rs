@@ -67,7 +67,8 @@ pub enum Unamended {
 impl Control {
     /// The node behind `inbox` must start from the same map.
     pub fn new(map: Map, incarnations: Incarnations, inbox: Inbox, patience: Duration) -> Self {
-        let (map, (amending, last_read, reading)) = (watch::Sender::new(Arc::new(map)), Default::default());
+        let (map, (amending, last_read, reading)) =
+            (watch::Sender::new(Arc::new(map)), Default::default());
         let kept = watch::Sender::new(Arc::clone(&map.borrow()));
         Self {
             incarnations: Arc::new(incarnations),

@@ -219,7 +219,10 @@ fn a_node_takes_only_a_members_word_for_a_read_of_the_map_and_only_if_that_began
         testimony.is_current_at(&map, woke)
     };
     let cases = [(1, 0), (1, 500), (1, 7_000), (THIEF, 0), (STALE, 0)];
-    assert_eq!(cases.map(|(reader, behind_s)| is_current(reader, behind_s)), [true, true, false, false, false]);
+    assert_eq!(
+        cases.map(|(reader, behind_s)| is_current(reader, behind_s)),
+        [true, true, false, false, false]
+    );
 }
 
 #[test]

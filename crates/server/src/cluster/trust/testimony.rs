@@ -78,7 +78,8 @@ impl Testimony {
 
     /// Whether one that is believed has read the map from the control kernel since a moment before the questions.
     pub fn is_current_at(&self, map: &Map, moment: Moment) -> bool {
-        let has_read = |it: &Statement| it.behind.is_some_and(|(asked, by)| by <= asked.since(moment));
+        let has_read =
+            |it: &Statement| it.behind.is_some_and(|(asked, by)| by <= asked.since(moment));
         self.statements.iter().any(|(&node, it)| has_read(it) && self.believes(map, node))
     }
 

@@ -288,7 +288,10 @@ impl Witnesses {
             let Some(Heard { answer, is_issuer, asked }) = answer else { continue };
             let Answer { news: delta, clock_ms, behind_by } = answer;
             let removed = delta.as_ref().map_or([self.me].into(), |it| it.removed().collect());
-            testimony.add(node, Statement { is_issuer, clock_ms, removed, behind: behind_by.map(|by| (asked, by)) });
+            testimony.add(
+                node,
+                Statement { is_issuer, clock_ms, removed, behind: behind_by.map(|by| (asked, by)) },
+            );
             news.extend(delta.map(|delta| (is_issuer, node, delta)));
         }
         // What issuers say may show others to be no members.
@@ -326,11 +329,13 @@ impl Witnesses {
         let is_other = |node: &NodeId| *node != self.me && !is_removed(map, *node);
         let mut chosen = BTreeSet::from_iter(replicas.chain(seeds).filter(is_other));
         let nodes = map.nodes().map(|(node, _)| node);
-        let mut bystanders = Vec::from_iter(nodes.filter(|it| is_other(it) && !chosen.contains(it)));
+        let mut bystanders =
+            Vec::from_iter(nodes.filter(|it| is_other(it) && !chosen.contains(it)));
         bystanders.shuffle(&mut rand::rng());
         let mut lines = self.lines.lock();
         // One that is being asked has another holder.
-        let is_in_use = |(_, line): &(_, Arc<WitnessLine>)| line.is_open() || Arc::strong_count(line) > 1;
+        let is_in_use =
+            |(_, line): &(_, Arc<WitnessLine>)| line.is_open() || Arc::strong_count(line) > 1;
         bystanders.sort_by_key(|node| !lines.get(node).is_some_and(is_in_use));
         chosen.extend(bystanders.into_iter().take(BYSTANDERS));
         lines.retain(|node, _| chosen.contains(node));
