@@ -91,7 +91,7 @@ fn trusting(authorities: Vec<CertificateDer<'static>>) -> TlsConnector {
     roots.add_parsable_certificates(authorities);
     #[allow(deprecated, reason = "it has no post-quantum key exchange, and neither has a node")]
     let mut provider = rustls::crypto::ring::default_provider();
-    // The default's first choice is P-384, which costs a node many times as much.
+    // The default's first choice is P-384, which a node would take another round trip to turn down.
     provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     let config = ClientConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions();

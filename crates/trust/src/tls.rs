@@ -9,7 +9,7 @@ use rustls::pki_types::ServerName;
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig, SignatureScheme};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 
 use crate::{Holder, Identity, JoinSecret, TrustError};
 
@@ -99,8 +99,8 @@ pub(crate) fn provider() -> CryptoProvider {
     // AES-128 first: four rounds fewer than the default's first choice, on every byte.
     let aes_128 = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != aes_128);
-    // The default's first choice is P-384, which is many times slower.
-    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    // A server that has P-384 chooses it whatever the order, and it is many times slower. TLS 1.3 requires P-256 of every client.
+    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
     provider
 }
 
