@@ -8,6 +8,7 @@ use crank_abi::{Cause, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 use crank_sandbox::Paused;
 
 use crate::actors::ActorName;
+use crate::api::id::ModuleTag;
 use crate::api::origin::Origin;
 use crate::api::rules::{OPEN_BYTES_MAX, SILENCES_MAX};
 use crate::crank::Crank;
@@ -118,13 +119,22 @@ impl Crank<'_> {
         }
     }
 
-    /// Notes that it has.
+    /// Notes that it has. Its later runs are routed like a message to the version that has admitted it.
     pub fn note_admitted(&mut self, message: &Message) -> Result<(), Fault> {
         let placing = &mut self.work.scope.record.terms.placing;
         if *placing == Placing::OnTrial {
             *placing = Placing::Free;
         }
-        self.root(message).map(|root| root.is_admitted = true)
+        let mut letter = message.open()?;
+        if let Body::Start(start) = &mut letter.body
+            && let Some(program) = self.state.apps.active_for(start.envelope.to.actor_type)
+        {
+            start.written_for = ModuleTag::of(program.hash);
+        }
+        let admitted = Message::new(message.lane, &letter, &mut self.work.scratch);
+        let root = self.root(message)?;
+        (root.is_admitted, root.message) = (true, admitted);
+        Ok(())
     }
 
     /// Has a request that is refused after all end like any other run.
@@ -331,7 +341,7 @@ impl Crank<'_> {
             lessons.deadlines.retain(|it| it.wait != deadline.wait);
             lessons.deadlines.push(deadline.clone());
         };
-        record.wait = Wait::Turn;
+        (record.wait, root.behind) = (Wait::Turn, None);
         match why {
             // It was cancelled while it was away.
             Setback::Stuck(..) | Setback::Behind(..) | Setback::Short(..)
@@ -366,13 +376,16 @@ impl Crank<'_> {
             }
             Setback::Behind(kernel, barrier, deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));
-                record.deadline = deadline;
-                if let Barrier::Silence(_) = barrier {
-                    record.silences = (record.silences + 1).min(SILENCES_MAX);
+                (record.wait, record.deadline) = (Wait::Wake, deadline);
+                match barrier {
+                    Barrier::Silence(_) => {
+                        record.silences = (record.silences + 1).min(SILENCES_MAX)
+                    }
+                    Barrier::Messages(lane, until) => root.behind = Some(Box::new((lane, until))),
+                    Barrier::Rights(..) => {}
                 }
-                if record.sleep_behind(&barrier, self.state.head.time) {
-                    self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
-                }
+                self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
+                self.begin_search(&record)?;
             }
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
@@ -518,7 +531,7 @@ impl Crank<'_> {
     #[inline]
     pub fn handlers_time(&self, name: &ActorName) -> Time {
         let scope = &self.work.scope;
-        match scope.run.is_atomic {
+        match scope.run.is_atomic || scope.run.ends_at_workflow {
             true => scope.record.terms.now,
             false => self.turn().map_or_else(|| self.state.time_for(name), |it| it.time),
         }
