@@ -41,6 +41,7 @@ mod events;
 mod finite;
 mod gateway;
 mod informants;
+mod gathering;
 mod link;
 mod lists;
 mod lookup;

@@ -7,7 +7,7 @@
 //! A beat brings many short runs at once, and waking a thread for each would cost about as much as the runs. So
 //! one thread is woken for each [`SLICE`] of work, and it wakes the node once for all that it did in that time.
 //! If a run that looked short is slow, the others of its slice wait for about [`PATIENCE`](crate::runtime::pool::PATIENCE):
-//! the node looks that often while any run is out, takes the results that were left, and has more threads woken.
+//! the node looks that often while several runs are out, takes the results that were left, and has more threads woken.
 
 use std::io;
 use std::sync::Arc;
@@ -23,6 +23,8 @@ use crate::tracer::Tracer;
 
 /// About as long as a sync of the log, which a batch must wait for anyway.
 const SLICE: Duration = Duration::from_micros(500);
+/// After a run of this length a wake-up hardly counts, and the kernel is likely to have more to do. Its next run must not wait for a round.
+const LONG_RUN: Duration = Duration::from_millis(2);
 
 /// Holds at most one run for each replica, since a run owns its kernel.
 pub struct Runs {
@@ -61,5 +63,8 @@ fn perform_slice(first: Run, pool: &Pool<Run>, inbox: &Inbox) {
         inbox.leave(kernel, Event::Ran(ran));
         next = pool.next_if(|run| began.elapsed() + run.estimate() <= SLICE);
     }
-    inbox.wake();
+    match began.elapsed() < LONG_RUN {
+        true => pool.finish_with(|| inbox.hurry()),
+        false => inbox.hurry_elsewhere(),
+    }
 }
