@@ -14,11 +14,20 @@ impl Replica {
     /// wait for that. It shows nobody anything until a later answer has passed the gate.
     pub(super) fn take_answer(&mut self, cx: &mut Context, asker: Asker, answer: Answer) {
         let batch = self.gate.ran();
-        let Asker::Fence(origin, wish) = asker else { return self.gate.hold_answer(asker, answer) };
+        let (origin, wish) = match asker {
+            Asker::Fence(origin, wish) => (origin, Some(wish)),
+            Asker::Question(origin) => (origin, None),
+            _ => return self.gate.hold_answer(asker, answer),
+        };
         match self.own_entry(batch).zip(self.role.lead_mut()) {
             Some((at, lead)) => {
-                lead.fences.raise(*wish, batch, cx.now.steady);
-                self.send_answer(cx, origin, answer, |answer| Response::Fenced(at, answer));
+                wish.into_iter().for_each(|wish| lead.fences.raise(*wish, batch, cx.now.steady));
+                let is_full = lead.intake.is_crowded() || lead.intake.is_refusing();
+                self.send_answer(cx, origin, answer, |answer| Response::Fenced {
+                    at,
+                    answer,
+                    is_full,
+                });
             }
             None => self.respond(cx, origin, Response::LostTrack),
         }
@@ -48,9 +57,10 @@ impl Replica {
                 self.publish(cx, outputs);
             }
             Held::Checkpoint(delta) => self.seal(cx, delta),
-            Held::Answer(Asker::Client(origin) | Asker::Fence(origin, _), answer) => {
-                self.send_answer(cx, origin, answer, |it| Response::Reply(Reply::Read(it, batch)))
-            }
+            Held::Answer(
+                Asker::Client(origin) | Asker::Fence(origin, _) | Asker::Question(origin),
+                answer,
+            ) => self.send_answer(cx, origin, answer, |it| Response::Reply(Reply::Read(it, batch))),
             Held::Answer(Asker::Streams { term }, answer) => {
                 let Some(lead) = self.role.lead_mut().filter(|lead| lead.term == term) else {
                     return;
