@@ -11,7 +11,8 @@
 //!   with the next acknowledgement. That costs the leader no packet, and a message a batch's time.
 //!
 //! A carrier is a [relay](crate::way), which keeps nothing and is trusted with nothing. It must be near, about as quick as
-//! the others, and not meant to lead a kernel itself. `journal/rides-and-bytes.md` has the other designs.
+//! the others, and not meant to lead a kernel itself. One that has just started begins only once it has caught up and has its
+//! connections. `journal/rides-and-bytes.md` has the other designs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 
 use crate::context::Context;
+use crate::message::StatusReport;
 use crate::speed::Speed;
 use crate::{Instant, NodeId};
 
@@ -144,7 +146,7 @@ impl Carriers {
             echo,
             heard: now,
             round_trip: Duration::MAX,
-            delay: Duration::ZERO,
+            delay: (now - echo).min(DELAY_MAX),
             speed: None,
             unanswered: None,
             is_able: false,
@@ -173,7 +175,7 @@ impl Carriers {
     }
 
     /// Called once a heartbeat, with the followers that are here to stay.
-    pub fn tick(&mut self, cx: &mut Context, followers: &[(NodeId, Option<Speed>)]) {
+    pub fn tick(&mut self, cx: &mut Context, followers: &[(NodeId, &StatusReport)]) {
         let (packets, limit) = (std::mem::take(&mut self.packets), limit(cx));
         self.ease(Need::of(packets + packets / 3, limit));
         self.is_crowded = packets > limit.saturating_mul(CROWDED_FACTOR);
@@ -181,10 +183,16 @@ impl Carriers {
 
         self.followers.retain(|node, follower| {
             let staying = followers.iter().find(|it| it.0 == *node);
-            staying.inspect(|(_, speed)| follower.speed = *speed).is_some()
+            staying.inspect(|(_, said)| follower.speed = said.speed).is_some()
         });
         let robbed = if self.is_crowded { Vec::new() } else { most_robbed(followers) };
-        let least = self.followers.values().map(|it| it.delay).min().unwrap_or_default();
+        let is_cold = cx.is_cold;
+        let is_candidate = |node: NodeId, follower: &Follower| {
+            follower.is_able
+                || followers.iter().any(|(it, said)| *it == node && said.may_take_work(is_cold))
+        };
+        let candidates = self.followers.iter().filter(|(node, it)| is_candidate(**node, it));
+        let least = candidates.map(|(_, it)| it.delay).min().unwrap_or_default();
         for (&node, follower) in &mut self.followers {
             // One that is able may be slower than one that is to begin, or the carriers would change all the time.
             let slack = (least / 4 + DELAY_MARGIN) * if follower.is_able { 2 } else { 1 };
@@ -193,7 +201,8 @@ impl Carriers {
                 && follower
                     .unanswered
                     .is_none_or(|(_, batches)| follower.is_able || batches < SILENT_BATCHES);
-            follower.is_able = is_quick
+            follower.is_able = is_candidate(node, follower)
+                && is_quick
                 && is_there
                 && !robbed.contains(&node)
                 && !cx.config.placement.is_to_lead(node);
@@ -256,9 +265,9 @@ impl Need {
 }
 
 /// Those of the worse half whose hosts take much more time than the best one's. Their stalls are too rare to show in a mean.
-fn most_robbed(followers: &[(NodeId, Option<Speed>)]) -> Vec<NodeId> {
+fn most_robbed(followers: &[(NodeId, &StatusReport)]) -> Vec<NodeId> {
     let mut known =
-        Vec::from_iter(followers.iter().filter_map(|&(node, speed)| Some((node, speed?))));
+        Vec::from_iter(followers.iter().filter_map(|&(node, said)| Some((node, said.speed?))));
     known.sort_by_key(|(_, speed)| speed.stolen_ppm());
     let worse = known.iter().skip(known.len().div_ceil(2));
     worse.filter(|(_, speed)| speed.is_robbed_much_more_than(known[0].1)).map(|it| it.0).collect()
@@ -283,18 +292,26 @@ mod tests {
         cx: Context,
         carriers: Carriers,
         stolen_percent: [u32; 4],
+        is_fit: [bool; 4],
+        is_cold: [bool; 4],
     }
 
     impl Leader {
         fn new(stolen_percent: [u32; 4]) -> Self {
-            Self { cx: Context::for_tests(), carriers: Carriers::new(KernelId(0)), stolen_percent }
+            let (cx, carriers) = (Context::for_tests(), Carriers::new(KernelId(0)));
+            Self { cx, carriers, stolen_percent, is_fit: [true; 4], is_cold: [false; 4] }
         }
 
         /// Who carries after so many heartbeats with so many packets and batches a second.
         fn after(&mut self, heartbeats: u32, packets: u32, batches: u32) -> Vec<u64> {
             let Self { cx, carriers, .. } = self;
-            let speeds = self.stolen_percent.map(speed);
-            let followers = Vec::from_iter((2..).map(NodeId).zip(speeds));
+            let said = [0, 1, 2, 3].map(|it| StatusReport {
+                speed: speed(self.stolen_percent[it]),
+                fit: self.is_fit[it],
+                is_cold: self.is_cold[it],
+                ..StatusReport::default()
+            });
+            let followers = Vec::from_iter((2..).map(NodeId).zip(&said));
             for _ in 0..heartbeats {
                 cx.now.steady = cx.now.steady + cx.config.timing.heartbeat;
                 (0..2 * packets / 10).for_each(|_| carriers.count_packet(cx));
@@ -322,6 +339,18 @@ mod tests {
         let count = |leader: &mut Leader, (ticks, packets)| leader.after(ticks, packets, 250).len();
         assert_eq!(spells.map(|it| count(&mut leader, it)), [0, 1, 4, 4, 4, 1]);
         assert_eq!([(30, 900), (10, 700)].map(|it| count(&mut leader, it)), [1, 0]);
+    }
+
+    #[test]
+    fn a_follower_that_has_just_started_carries_only_once_it_is_fit_and_warm() {
+        let mut leader = Leader::new([0; 4]);
+        (leader.is_fit[0], leader.is_cold[1]) = (false, true);
+        assert_eq!(leader.after(2, 4_000, 250), [4, 5]);
+        // One that falls behind under load goes on carrying.
+        leader.is_fit = [true, true, false, true];
+        assert_eq!(leader.after(2, 4_000, 250), [2, 4, 5]);
+        leader.is_cold[1] = false;
+        assert_eq!(leader.after(2, 4_000, 250), [2, 3, 4, 5]);
     }
 
     #[test]
