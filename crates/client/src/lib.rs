@@ -41,6 +41,7 @@ mod events;
 mod finite;
 mod gateway;
 mod gathering;
+mod informants;
 mod link;
 mod lists;
 mod lookup;

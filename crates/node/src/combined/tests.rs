@@ -1,10 +1,10 @@
 use crank_abi::{Failure, FailureKind};
-use crank_kernel::{BatchIndex, Time};
+use crank_kernel::BatchIndex;
 
 use super::*;
 use crate::message::Body;
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
-use crate::{Combined, Config, Freshness, Limits, Now, Placement, Shard, Timing};
+use crate::{Combined, Freshness};
 
 const HOME: KernelId = KernelId(1);
 const TERM: u64 = 4;
@@ -14,22 +14,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 struct Rig {
     cx: Context,
     reads: CombinedReads,
+    are_full: bool,
 }
 
 impl Rig {
     fn new() -> Self {
-        let config = Config {
-            me: NodeId(1),
-            boot: 1,
-            build: Default::default(),
-            placement: Placement::spread(&[NodeId(1)], 3, 1),
-            shard: Shard::whole(),
-            rules: crank_kernel::RULES,
-            timing: Timing::default(),
-            limits: Limits::default(),
-        };
-        let now = Now { steady: Instant::default(), wall: Time(0) };
-        Self { cx: Context::new(config, now), reads: CombinedReads::default() }
+        Self { cx: Context::for_tests(), reads: CombinedReads::default(), are_full: false }
     }
 
     fn join_at(&mut self, firm: &str, operation: u64) {
@@ -57,19 +47,29 @@ impl Rig {
 
     fn answer(&mut self, step: &StepRead, batch: u64, answer: Answer) {
         assert!(matches!(step.freshness, Freshness::Fenced { .. }));
-        self.reads.hear_fenced(&mut self.cx, step.id, at(batch), answer);
+        self.reads.hear_fenced(&mut self.cx, step.id, (at(batch), answer), self.are_full);
     }
 
     fn hear(&mut self, step: &StepRead, reply: Reply) {
         self.reads.hear(&mut self.cx, step.id, reply);
     }
 
-    /// Has the next round's views ask for this, and gives the steps that follow.
+    /// Has the views of the next rounds ask for this until they wait no longer, and gives the steps that follow.
     fn check(&mut self, wanted: &BranchRead) -> Vec<StepRead> {
-        for check in self.next_round() {
-            self.answer(&check, 20, Answer::NeedsBranches(wanted.clone()));
+        self.check_each(&[wanted])
+    }
+
+    fn check_each(&mut self, wanted: &[&BranchRead]) -> Vec<StepRead> {
+        loop {
+            for (check, &wanted) in self.next_round().iter().zip(wanted.iter().cycle()) {
+                self.answer(check, 20, Answer::NeedsBranches(wanted.clone()));
+            }
+            let steps = self.poll_after(0);
+            if kernels(&steps) != [HOME.0] || !self.reads.due.contains_key(&HOME) {
+                return steps;
+            }
+            self.finish(&steps);
         }
-        self.poll_after(0)
     }
 
     fn answer_branches(&mut self, steps: &[StepRead]) -> Vec<StepRead> {
@@ -192,6 +192,73 @@ fn a_pass_answers_those_who_waited_when_it_began_once_every_fence_is_known_to_ha
 }
 
 #[test]
+fn the_fences_of_busy_kernels_are_lifted_before_their_answers_come() {
+    for (answered_at, is_answered) in [(12, true), (13, false)] {
+        let mut rig = Rig::new();
+        rig.join(1);
+        let steps = rig.check(&branches());
+        assert!(rig.answer_branches(&steps[..1]).is_empty());
+        rig.reads.hear_standing(&mut rig.cx, steps[1].id, at(12));
+        let proofs = rig.poll_after(0);
+        assert_eq!(lifted(&proofs), [(0, 10), (2, 12)]);
+        rig.finish(&proofs);
+
+        rig.answer(&steps[1], answered_at, Answer::Branch(Bytes::new()));
+        let last = rig.poll_after(0);
+        assert!(!lifted(&last).contains(&(2, 12)), "no fence is lifted twice");
+        rig.finish(&last);
+        assert_eq!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]), is_answered);
+    }
+}
+
+#[test]
+fn a_view_that_a_round_has_no_time_for_comes_first_in_the_next_and_is_refused_in_the_end() {
+    let (mut rig, mut answered) = (Rig::new(), Vec::new());
+    (0..100).for_each(|reader| rig.join_at(&format!("f{reader:02}"), reader));
+    while answered.len() < 100 {
+        let checks = rig.next_round();
+        rig.poll_after(40);
+        rig.answer(&checks[0], 7, sum());
+        checks[1..].iter().for_each(|it| rig.hear(it, Reply::Refused(Overload::Round.into())));
+        let proofs = rig.poll_after(0);
+        rig.finish(&proofs);
+        let replies = rig.replies().into_iter();
+        answered.extend(replies.map(|(reader, reply)| (reader, matches!(reply, Reply::Read(..)))));
+        rig.join_at("a newcomer", 100);
+    }
+    answered.retain(|(_, is_served)| *is_served);
+    assert!(answered.len() > 2 && answered.iter().zip(0..).all(|(it, nth)| it.0 == nth));
+    assert!(rig.cx.now.wall.0 < 1_000, "{:?}", rig.cx.now.wall);
+}
+
+#[test]
+fn kernels_that_are_full_stand_still_for_a_twentieth_of_the_time_while_other_reads_go_on() {
+    let mut rig = Rig { are_full: true, ..Rig::new() };
+    rig.join(1);
+    rig.serve(&branches(), 10);
+    rig.join(2);
+    rig.join_at("b", 3);
+    let checks = rig.next_round();
+    assert_eq!((checks.len(), rig.cx.now.wall.0), (1, 20));
+    rig.answer(&checks[0], 7, sum());
+    let proofs = rig.poll_after(0);
+    rig.finish(&proofs);
+    rig.serve(&branches(), 10);
+    assert_eq!((rig.replies().len(), rig.cx.now.wall.0), (3, 200 + 10));
+}
+
+#[test]
+fn one_slow_round_does_not_put_off_the_next() {
+    let mut rig = Rig::new();
+    let ends_ms = [5, 5, 5, 24, 5].map(|lasts_ms| {
+        rig.join(1);
+        rig.serve(&branches(), lasts_ms);
+        rig.cx.now.wall.0
+    });
+    assert_eq!(ends_ms, [5, 25 + 5, 50 + 5, 75 + 24, 104 + 5]);
+}
+
+#[test]
 fn a_fence_that_fell_costs_another_pass_with_a_longer_lease() {
     for fallen in 0..4 {
         let mut rig = Rig::new();
@@ -227,20 +294,53 @@ fn a_round_asks_each_root_once_however_many_actors_are_read() {
     let mut rig = Rig::new();
     (0..500).for_each(|reader| rig.join_at(&format!("f{reader}"), reader));
     assert_eq!(kernels(&rig.serve(&roots(&[0, 2]), 0)), [0, 2]);
-    assert_eq!((rig.replies().len(), rig.cx.tally.passes), (500, 1));
+    assert_eq!(rig.replies().len(), 500);
     assert!(rig.reads.rounds.is_empty());
 }
 
 #[test]
-fn rounds_that_follow_each_other_start_on_the_clocks_beat_and_leave_the_kernels_a_rest() {
-    let mut rig = Rig::new();
-    rig.poll_after(1_003);
-    let mut end_ms = |reader| {
-        rig.join(reader);
+fn rounds_of_split_actors_start_with_another_homes_or_a_period_after_it() {
+    let (mut rig, period) = (Rig::new(), Duration::from_millis(50));
+    let mut start_ms = |wave_after_ms: Option<u64>, is_waiting: bool| {
+        if is_waiting {
+            rig.join(1);
+        }
+        if let Some(ms) = wave_after_ms {
+            assert!(rig.poll_after(ms).is_empty());
+            rig.reads.hear_wave(&rig.cx, HOME, period);
+        }
+        if !is_waiting {
+            rig.join(1);
+        }
         rig.serve(&branches(), 10);
-        rig.cx.now.wall.0
+        rig.cx.now.wall.0 - 10
     };
-    assert_eq!([1, 2, 3].map(&mut end_ms), [1_003 + 10, 1_024 + 10, 1_056 + 10]);
+    assert_eq!([start_ms(None, true), start_ms(None, true)], [0, 50], "the kernels get a rest");
+    assert_eq!(start_ms(Some(2), true), 100, "that fence is of its own wave");
+    assert_eq!(start_ms(Some(22), true), 132);
+    assert_eq!(start_ms(Some(22), false), 164 + 50);
+}
+
+#[test]
+fn a_view_asks_roots_only_while_its_actor_always_has_parts_open() {
+    let mut rig = Rig::new();
+    rig.join(1);
+    for answer in [Answer::NeedsBranches(roots(&[2])), sum()] {
+        let check = rig.next_round();
+        rig.answer(&check[0], 7, answer);
+        let steps = rig.poll_after(0);
+        assert!(kernels(&steps).iter().all(|it| *it == HOME.0));
+        rig.finish(&steps);
+    }
+    assert_eq!(rig.replies(), [(1, Reply::Read(sum(), BatchIndex(7)))]);
+
+    let rounds = [2, 3].map(|reader| {
+        let before = rig.cx.tally.passes;
+        rig.join(reader);
+        rig.serve(&roots(&[2]), 0);
+        rig.cx.tally.passes - before
+    });
+    assert!(rounds[0] > 4 && rounds[1] == 1, "{rounds:?}");
 }
 
 #[test]
@@ -265,10 +365,7 @@ fn a_silent_kernel_delays_other_reads_once_and_those_that_need_it_fence_no_other
     let mut rig = Rig::new();
     rig.join_at("a", 1);
     rig.join_at("b", 2);
-    for (check, wanted) in rig.next_round().iter().zip([roots(&[0]), roots(&[0, 2])]) {
-        rig.answer(check, 20, Answer::NeedsBranches(wanted));
-    }
-    let steps = rig.poll_after(0);
+    let steps = rig.check_each(&[&roots(&[0]), &roots(&[0, 2])]);
     assert!(rig.answer_branches(&steps[..1]).is_empty());
     let mut last = rig.poll_after(25);
     let probe = last.pop().unwrap();
@@ -307,7 +404,7 @@ fn the_failure_of_one_branch_ends_the_read_and_lifts_the_other_fences() {
     let steps = rig.check(&branches());
     rig.answer(&steps[1], 9, Answer::View(Err(failure.clone())));
     let last = rig.answer_branches(&steps[..1]);
-    assert_eq!(lifted(&last), [(0, 10), (1, 20), (2, 9)]);
+    assert_eq!(lifted(&last), [(0, 10), (2, 9), (1, 20)]);
     rig.finish(&last);
     let combined = Combined { result: Err(failure), batch: BatchIndex(20), branches: [].into() };
     assert_eq!(rig.replies(), [(1, Reply::Combined(combined))]);

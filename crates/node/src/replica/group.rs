@@ -149,6 +149,7 @@ impl Replica {
             Speech::LookAtTheTime => {}
             Speech::WantEntry(at) => self.supply_entry(cx, from, at),
             Speech::Entry(entry) => self.take_entry(cx, entry),
+            Speech::NoEntry(at) => self.damage.note_lack(from, at),
             Speech::Resigned { term } => {
                 cx.routes.ended(self.id, term);
                 if term == self.consensus.term() {
@@ -263,6 +264,7 @@ impl Replica {
         let patience = match self.executor.has_kernel() && self.members.is_voter(cx.config.me) {
             false => timing.caretaker_stands_after(),
             true if self.consensus.has_disowned() => timing.caretaker_stands_after(),
+            true if self.is_fit(cx) && cx.is_cold => timing.cold_stands_after(),
             true if self.is_fit(cx) => Duration::ZERO,
             true => timing.unfit_stands_after(),
         };
