@@ -32,6 +32,10 @@ An ask that is short is not simply declined, since the call would then cost a ro
 | Bytes of its batches | 98 | 29 | 4.8 | 3.9 | 591 | 338 |
 | Bytes sent | 33 | 11 | 6.4 | 3.1 | 476 | 224 |
 | Fuel | 8,237 | 3,953 | 1,303 | 1,671 | 101,400 | 110,100 |
+| Instructions | 16,500 | 10,700 | 1,990 | 3,040 | | |
+
+That is the first commit of reservations alone. About a fifth of the busiest kernel's instructions there are from before the split, and over a quarter are its even share as a root.
+With the asks for rights as below, and with the shorter messages of transactions, the two kernels take 10,500 and 2,830.
 
 | | Before | After |
 |---|---|---|
@@ -50,15 +54,26 @@ An ask that is short is not simply declined, since the call would then cost a ro
 ## Moving firms
 
 A contract's id names its kernel, so a busy buyer's kernel has a sixth of all requests, and no split can change that. With `--case moving` it makes 0.275 deliveries a trade: 0.167 requests, half of which come back from another kernel, and its even share of the others.
-A tenth of its instructions in the first half second went to the table of shares, which is checked whole at each first use of an asset. That table had 5 KB, and one with random names has 15 to 24. The check now uses the processor's CRC.
+A tenth of its instructions in the first half second went to the table of shares, which is checked whole at each first use of an asset. That table had 5 KB, and one with random names has 15 to 24. The check now uses the processor's CRC, which takes the look-ups from 135 million instructions to 62, of 1,282 million in all.
 
 | Not built | Why |
 |---|---|
 | Contracts elsewhere | Their routes are public and stored |
-| Tidewater calls the far firm first, so that the near one runs once | It would save about 8% there. But a buyer that is short would wait for the seller's kernel, and hold the seller's shares meanwhile |
 | A root goes on as if it had its reservation, and asks for both firms' at once | It saves 18% of thin trades a round trip. But the slowest are those that are short, and it would run more code in vain |
 | Split at fewer changes | A firm is whole for 28 ms after it becomes hot, of which the count takes 12 and the messages 16. That leaves a p99 of 20 ms in the first 200, so it is not why a first second takes 130 to 630 on real machines |
 
+## How it was checked
+
+The model has a branch make a reserved change through every order of recalls, merges, lines and reads. The oracle's own seeds seldom reach a reservation, so four of its cases do, in every interleaving.
+750 further random stories began with split purses whose rights were recalled. All but one reached a reservation, and all had a serial order.
+
 ## What is left
+
+**No cluster has shown the gain yet.** One machine with a load average of 90 gave the nodes 5 to 7 cores. There `paced-thin --rate 70000` collapsed before and after: 21,000 settled a second at 315 µs with 5.4% rejected, and 11,000 at 432 µs with 2.3%.
+No thread was full in a second run, and its profile was flat. So where all kernels share too few cores, the roots' extra work may cost more than the home saves.
+
+The busiest kernel with moving firms still takes 20,200 instructions for each trade of the market in the first half second, and the median 1,270. Only a cheaper trade helps there.
+
+The first second on 320 machines is not explained. There 13% of trades took 110 to 540 ms, while reads had a p99 of 57. It is also the first second in which kernels send each other much, so a run that first has uniform traffic would tell cold paths from the split.
 
 A part of a transaction, a root that takes locks and a workflow still call the home. So does a second change to one actor in the same transaction.

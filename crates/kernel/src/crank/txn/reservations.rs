@@ -48,9 +48,10 @@ impl State {
     #[inline]
     pub fn queue_review_of_asks(&mut self) -> bool {
         let oldest = self.txns.reservations.held.short().next().map(|it| it.2.source);
+        let Some(source) = oldest.map(Source::Delivery) else { return false };
         let own = self.mail.slots.vat_on(self.id);
-        let source = oldest.map(|it| (Source::Delivery(it), Account::default()));
-        source.map(|it| self.signal_for(it, own, &TxnMessage::ReviewAsks)).is_some()
+        self.signal_for((source, Account::default()), own, &TxnMessage::ReviewAsks);
+        true
     }
 
     /// Ends a batch. So a kernel's answer to a flush follows the ends of all reservations that it had decided on.
