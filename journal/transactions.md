@@ -64,7 +64,7 @@ That is a trim. What is left is spread over the letter, the lane and the task th
 These were not measured one by one, and the kernel was compiled in 16 units after the first row. **The target of 65,000 is missed.** A trade on one kernel then took 58,000. On four, half of all is handlers with their calls to the host,
 since a root runs 2.5 times and parts 1.5 times. Hashing the batches and packets takes 8,000, commits 10,000, and the rest is spread over hundreds of functions.
 
-An app can save a run and a round trip by joining its calls, if both callees are far. Tidewater does not, since a join costs the usual trade more.
+An app can save a run and a round trip by joining its calls, if both callees are far. Tidewater [now does](crossing-trades.md), but only then, since a join costs the usual trade more.
 
 A root could also run only once, with a guess of the reply, and save its writes. By the same profile the holds, the copy and the check would cost as much as the second run, so that was not built.
 
