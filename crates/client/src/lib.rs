@@ -40,6 +40,8 @@ mod error;
 mod events;
 mod finite;
 mod gateway;
+mod gathering;
+mod informants;
 mod link;
 mod lists;
 mod lookup;
