@@ -52,7 +52,7 @@ These were taken before both changes, of the 169,900.
 
 | | |
 |---|---|
-| Guests and the sandbox, in five runs of handlers or more | about 30,000 |
+| Guests and the sandbox, in about five runs of handlers | about 30,000 |
 | Their asks, with the changes to escrows | 47,000 |
 | The parts' commits | 13,000 |
 | Hashing the batches; checksums | 8,400; 5,600 |
