@@ -19,6 +19,8 @@ pub struct Latecomers {
 
 impl Latecomers {
     /// Keeps a late message if it has entries. Any other is small, and is soon sent again.
+    ///
+    /// A resignation is not. Without it, the entries before it would make their sender the leader for another election timeout.
     pub fn hold(&mut self, sender: (NodeId, Stamp), reading: Reading, speech: Speech) {
         let has_entries = match &speech {
             Speech::Raft(message) => !message.entries().is_empty(),
@@ -27,7 +29,8 @@ impl Latecomers {
         if has_entries && self.sender.replace(sender) != Some(sender) {
             self.held.clear();
         }
-        if has_entries && self.held.len() < APPENDS_IN_FLIGHT {
+        let resigns = matches!(speech, Speech::Resigned { .. }) && self.sender == Some(sender);
+        if (has_entries || resigns) && self.held.len() < APPENDS_IN_FLIGHT + usize::from(resigns) {
             self.held.push((reading, speech));
         }
     }

@@ -53,8 +53,8 @@ pub struct Group {
     /// What each node runs from its next start, if not build 0.
     pub builds: BTreeMap<NodeId, Build>,
     down: Vec<NodeId>,
-    /// If there is this list, it gets the messages for nodes that are down.
-    pub backlog: Option<Vec<Event>>,
+    /// If there is this list, it gets the messages for nodes that are down, each with its receiver.
+    pub backlog: Option<Vec<(NodeId, Event)>>,
     /// Every load on this node panics.
     pub unloadable: Option<NodeId>,
     /// Every run on this node finds no memory.
@@ -277,7 +277,7 @@ impl Group {
             Effect::Send(to, _) if self.cut == Some([node, to]) || self.cut == Some([to, node]) => {
             }
             Effect::Send(to, message) if self.down.contains(&to) && self.backlog.is_some() => {
-                self.backlog.get_or_insert_default().push(Event::Message(node, message));
+                self.backlog.get_or_insert_default().push((to, Event::Message(node, message)));
             }
             Effect::Send(to, message) => {
                 let encoded = postcard::to_allocvec(&message).unwrap();

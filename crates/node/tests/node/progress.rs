@@ -124,7 +124,7 @@ fn a_notice_from_before_its_demotion_does_not_make_a_member_say_that_it_serves()
     group.wait_until("it is demoted", |group| group.status(NODES[0]).members.demoted.is_some());
     group.cut = Some([NODES[0], NODES[2]]);
     group.resume(NODES[2]);
-    late.into_iter().for_each(|event| group.post(NODES[2], event));
+    late.into_iter().for_each(|(to, event)| group.post(to, event));
     group.pass(ms(10));
     assert_ne!(group.status(NODES[2]).state, ReplicaState::Serving);
     group.cut = None;

@@ -140,3 +140,20 @@ fn a_node_that_lacks_its_connections_is_the_last_to_succeed_a_leader_that_dies_o
         assert_eq!(leader(&group), Some(FIVE[2]));
     }
 }
+
+#[test]
+fn a_majority_that_was_paused_does_not_wait_for_the_leader_that_has_resigned_meanwhile() {
+    for pause_ms in [2_000, 3_000, 3_300, 6_000] {
+        let mut group = Group::of(&FIVE, Limits::default());
+        FIVE[2..].iter().for_each(|&node| group.kill(node));
+        group.backlog = Some(Vec::new());
+        group.ask(FIVE[0], command());
+        group.pass(Duration::from_millis(pause_ms));
+        FIVE[2..].iter().for_each(|&node| group.resume(node));
+        group.backlog.take().unwrap().into_iter().for_each(|(to, event)| group.post(to, event));
+        group.remarks.clear();
+        group.pass(Duration::from_millis(300));
+        let is_elected = group.remarks.iter().any(|(_, it)| matches!(it, Remark::Elected(_)));
+        assert!(is_elected, "after a pause of {pause_ms} ms: {:?}", group.remarks);
+    }
+}
