@@ -4,6 +4,8 @@
 //! instance back, and a host may start another run from within an ask.
 
 use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::Fault;
@@ -27,7 +29,7 @@ struct Shelf {
     grown: Option<Box<Instance>>,
 }
 
-/// Every thread's. Another thread locks a shelf only when it makes an instance, so a run hardly ever waits.
+/// Every thread's. Another thread locks a shelf only when it makes an instance.
 static SHELVES: Mutex<Vec<Weak<Mutex<Shelf>>>> = Mutex::new(Vec::new());
 
 thread_local! {
@@ -36,30 +38,74 @@ thread_local! {
         lock(&SHELVES).push(Arc::downgrade(&shelf));
         shelf
     };
+    /// What was on that shelf, while this thread has a [`Lease`].
+    static LEASED: RefCell<Option<Shelf>> = const { RefCell::new(None) };
     static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// While it lives, this thread's runs take no lock. Even one that is free waits for all the stores before it, such as those of a reset.
+///
+/// No other thread can drop this one's instances meanwhile, so it must not be kept by a thread that is idle.
+pub struct Lease {
+    is_outermost: bool,
+    on_this_thread: PhantomData<*const ()>,
+}
+
+impl Lease {
+    /// Takes this thread's instances off their shelf, unless it has done so.
+    pub fn take() -> Self {
+        let is_outermost = LEASED.with_borrow(Option::is_none);
+        if is_outermost {
+            LEASED.set(Some(SHELF.with(|shelf| mem::take(&mut *lock(shelf)))));
+        }
+        Self { is_outermost, on_this_thread: PhantomData }
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        if self.is_outermost
+            && let Some(leased) = LEASED.take()
+        {
+            SHELF.with(|shelf| *lock(shelf) = leased);
+        }
+    }
+}
+
+impl Shelf {
+    /// Moves out the instances of forgotten modules.
+    #[allow(clippy::vec_box, reason = "they are only dropped")]
+    fn weed(&mut self, unwanted: &mut Vec<Box<Instance>>) {
+        unwanted.extend(self.pristine.extract_if(.., |it| !it.is_wanted()));
+        unwanted.extend(self.grown.take_if(|it| !it.is_wanted()));
+    }
+}
+
+/// Does `work` with this thread's instances. A thread that is ending has none.
+#[inline(always)]
+fn with_shelf<T>(work: impl FnOnce(&mut Shelf) -> T) -> Option<T> {
+    let with = |leased: &RefCell<Option<Shelf>>| match &mut *leased.borrow_mut() {
+        Some(shelf) => Some(work(shelf)),
+        None => SHELF.try_with(|shelf| work(&mut lock(shelf))).ok(),
+    };
+    LEASED.try_with(with).ok()?
 }
 
 /// A pristine instance of the module.
 pub fn take(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
-    let warm = SHELF.with(|shelf| {
-        let warm = &mut lock(shelf).pristine;
+    let warm = with_shelf(|Shelf { pristine: warm, .. }| {
         warm.pop_if(|last| last.is_of(module))
             .or_else(|| Some(warm.remove(warm.iter().rposition(|it| it.is_of(module))?)))
     });
-    warm.map_or_else(|| make(module), Ok)
+    warm.flatten().map_or_else(|| make(module), Ok)
 }
 
 /// An instance keeps its module in memory, so those of forgotten modules make way for a new one, also on threads that are idle.
 #[cold]
 fn make(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
     let mut unwanted = Vec::new();
-    lock(&SHELVES).retain(|shelf| {
-        let Some(shelf) = shelf.upgrade() else { return false };
-        let Shelf { pristine, grown } = &mut *lock(&shelf);
-        unwanted.extend(pristine.extract_if(.., |it| !it.is_wanted()));
-        unwanted.extend(grown.take_if(|it| !it.is_wanted()));
-        true
-    });
+    with_shelf(|own| own.weed(&mut unwanted));
+    lock(&SHELVES).retain(|shelf| shelf.upgrade().map(|it| lock(&it).weed(&mut unwanted)).is_some());
     drop(unwanted);
     Instance::new(module)
 }
@@ -73,7 +119,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn take_for(module: &Arc<Compiled>, pages_grown: usize) -> Result<Box<Instance>, Fault> {
     let fits = |it: &mut Box<Instance>| it.is_of(module) && it.pages_grown() == pages_grown;
     if pages_grown > 0
-        && let Some(mut instance) = SHELF.with(|shelf| lock(shelf).grown.take_if(fits))
+        && let Some(Some(mut instance)) = with_shelf(|shelf| shelf.grown.take_if(fits))
     {
         instance.reset();
         return Ok(instance);
@@ -84,7 +130,7 @@ pub fn take_for(module: &Arc<Compiled>, pages_grown: usize) -> Result<Box<Instan
 /// Keeps the instance of a task that goes on waiting without it.
 pub fn give_back_paused(instance: Box<Instance>) {
     if (1..=MAX_KEPT_GROWTH).contains(&instance.pages_grown()) {
-        _ = SHELF.try_with(|shelf| lock(shelf).grown.replace(instance));
+        with_shelf(|shelf| shelf.grown.replace(instance));
     } else {
         give_back(instance);
     }
@@ -96,9 +142,7 @@ pub fn give_back(mut instance: Box<Instance>) {
         return;
     }
     instance.reset();
-    // A thread that is ending keeps nothing.
-    _ = SHELF.try_with(|shelf| {
-        let warm = &mut lock(shelf).pristine;
+    with_shelf(|Shelf { pristine: warm, .. }| {
         if warm.len() == MAX_INSTANCES {
             warm.remove(0);
         }

@@ -78,12 +78,6 @@ impl ActorName {
         Some((*vat, actor_type, id))
     }
 
-    /// All but its vat, which follows from the rest.
-    #[inline]
-    pub(super) fn type_and_id(&self) -> &[u8] {
-        self.bytes().get(8..).unwrap_or_default()
-    }
-
     pub(super) fn of(bytes: &[u8]) -> Self {
         Self(Name::of([bytes]))
     }

@@ -14,8 +14,12 @@ use crate::{Fault, KernelId, StreamPosition, Time};
 /// The shortest round trip is that of this period and of the one before, so that it follows a change of sites.
 const PERIOD_MS: u64 = 30_000;
 
-/// By the peers' numbers.
-pub(crate) struct Liveness(Register<(), Vec<Peer>>);
+pub(crate) struct Liveness {
+    /// By their numbers.
+    peers: Register<(), Vec<Peer>>,
+    /// Until then, a review changes nothing for a peer whose stream has not moved. It may be too early, which changes no result.
+    settled_until: Time,
+}
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Peer {
@@ -57,12 +61,12 @@ pub(crate) enum Duty {
 impl Liveness {
     pub fn restore(saved: &mut Saved) -> Result<Self, Fault> {
         let peers = saved.take::<(), _>(Section::Liveness)?.remove(&());
-        Ok(Self(Register::new(Section::Liveness, (), peers)))
+        Ok(Self { peers: Register::new(Section::Liveness, (), peers), settled_until: Time(0) })
     }
 
     #[inline]
     fn peer(&self, peer: KernelId) -> Option<&Peer> {
-        self.0.get(peer.0 as usize)
+        self.peers.get(peer.0 as usize)
     }
 
     /// When a peer fell silent and how far it had acknowledged, if it was so at the end of the last batch.
@@ -81,14 +85,28 @@ impl Liveness {
         self.peer(peer).and_then(|it| it.shortest_ms).map_or(0, |(_, [now, last])| now.min(last))
     }
 
+    /// Says whether the batch that ends at this time must review every peer, and not only those whose streams have moved.
+    pub fn begin_reviews(&mut self, now: Time) -> bool {
+        let is_due = self.settled_until <= now;
+        if is_due {
+            self.settled_until = Time(u64::MAX);
+        }
+        is_due
+    }
+
+    /// A stream has moved after this batch's reviews.
+    pub fn unsettle(&mut self) {
+        self.settled_until = Time(0);
+    }
+
     /// Ends a batch, and says how many frames a peer has acknowledged in it.
     #[inline]
     pub fn review(&mut self, stream: &StreamPosition, now: Time) -> u64 {
         let &StreamPosition { peer, sent, acked, received } = stream;
-        if self.0.len() <= peer.0 as usize {
-            self.0.resize(peer.0 as usize + 1, Peer::default());
+        if self.peers.len() <= peer.0 as usize {
+            self.peers.resize(peer.0 as usize + 1, Peer::default());
         }
-        let peer = &mut self.0[peer.0 as usize];
+        let peer = &mut self.peers[peer.0 as usize];
         let before = std::mem::replace(&mut peer.acked, acked);
         if before != acked || std::mem::replace(&mut peer.received, received) != received {
             (peer.heard_at, peer.received) = (now, received);
@@ -107,6 +125,9 @@ impl Liveness {
             }
             same => same,
         };
+        if let Standing::Owes(_) | Standing::Overdue(_) = peer.standing {
+            self.settled_until = self.settled_until.min(peer.next_look());
+        }
         acked.saturating_sub(before)
     }
 
@@ -117,7 +138,7 @@ impl Liveness {
 
     /// What is due at the start of a batch, for such a peer.
     pub fn take_duty(&mut self, peer: KernelId, now: Time) -> Option<Duty> {
-        let Some(peer) = self.0.get_mut(peer.0 as usize) else { return Some(Duty::Ping) };
+        let Some(peer) = self.peers.get_mut(peer.0 as usize) else { return Some(Duty::Ping) };
         let is_due = peer.next_look() <= now;
         match &mut peer.standing {
             Standing::OwesNothing if is_due => Some(Duty::Ping),
@@ -157,11 +178,11 @@ impl Peer {
 
 impl Part for Liveness {
     fn checkpoint(&mut self, delta: &mut Delta) {
-        self.0.checkpoint(delta);
+        self.peers.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
-        self.0.list(listing);
+        self.peers.list(listing);
     }
 }
 

@@ -14,8 +14,13 @@ pub struct Admissions {
 }
 
 impl Admissions {
-    pub(crate) fn with_room_for(requests: usize) -> Self {
-        Self { keys: Vec::with_capacity(requests), handlers: Vec::with_capacity(64 * requests) }
+    pub(crate) fn clear(&mut self) {
+        self.keys.clear();
+        self.handlers.clear();
+    }
+
+    pub(crate) fn room_bytes(&self) -> usize {
+        self.keys.capacity() * size_of::<(KeyDigest, usize)>() + self.handlers.capacity()
     }
 
     /// Adds the next.

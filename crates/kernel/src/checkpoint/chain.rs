@@ -8,13 +8,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::rules::SMALL_OUTCOME_BYTES;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, append, write_within};
-use crate::collections::prefetch::prefetch_lines;
 use crate::{
     Batch, BatchIndex, Finished, Hash, Input, KernelId, Notice, Outcome, RequestId, Transcript,
 };
 
-/// More than an ordinary input and all that comes of it take, so that a transcript is seldom moved.
-const BYTES_AN_INPUT: usize = 2048;
+/// A transcript beyond this takes its buffer with it. A full batch of ordinary cranks has a quarter as much.
+const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// Writes one batch's [`Transcript`], starting from the hash of the one before.
 #[derive(Default)]
@@ -46,23 +45,18 @@ enum Spelt<'a> {
 }
 
 impl Chain {
-    pub fn new(
+    pub fn begin(
+        &mut self,
         rules: u8,
         before: Hash,
         kernel: KernelId,
         index: BatchIndex,
         batch: &Batch,
-    ) -> Self {
-        let messages =
-            |input: &Input| if let Input::Packet(it) = input { it.count as usize } else { 1 };
-        let messages: usize = batch.inputs.iter().map(messages).sum();
-        let mut chain =
-            Self(Vec::with_capacity(BYTES_AN_INPUT * (messages + 1).next_multiple_of(2).min(64)));
-        chain.prefetch();
+    ) {
         let Batch { members, time, fuel, seed, memory, inputs, checkpoint: _ } = batch;
-        chain.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, memory));
-        Input::write_all(inputs, &mut chain.0);
-        chain
+        self.0.clear();
+        self.add(Link::Inputs, &(rules, before, kernel, index, members, time, fuel, seed, memory));
+        Input::write_all(inputs, &mut self.0);
     }
 
     pub fn add(&mut self, link: Link, value: &impl Serialize) {
@@ -111,22 +105,18 @@ impl Chain {
         self.0.extend_from_slice(steps);
     }
 
-    /// Fetches the room that the next crank will write to. A transcript outlives its batch, so it is cold.
-    pub fn prefetch(&mut self) {
-        let room = self.0.spare_capacity_mut();
-        room.first_chunk::<512>().inspect(|room| prefetch_lines(*room));
-    }
-
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
     /// BLAKE3 hashes four chunks side by side in about the time of one, and what is left over one by one. So
     /// zeros that fill the last four make it sooner done.
-    pub fn finish(mut self) -> Transcript {
+    pub fn finish(&mut self) -> (Transcript, Hash) {
         if self.0.len() > 2 * blake3::CHUNK_LEN {
             self.0.resize(self.0.len().next_multiple_of(4 * blake3::CHUNK_LEN), 0);
         }
-        Transcript(self.0)
+        let hash = Hash::of(&self.0);
+        let is_kept = self.0.capacity() <= KEPT_BYTES_MAX;
+        (Transcript(if is_kept { self.0.clone() } else { std::mem::take(&mut self.0) }), hash)
     }
 }

@@ -14,12 +14,26 @@ const SHORT_BYTES: usize = 46;
 /// The bytes, zeros, and last the length. So padded, names keep their order.
 type Padded = [u8; SHORT_BYTES + 1];
 
+/// It fills three aligned vectors, and the compiler keeps a name's variant in its last byte. With the variant first, every copy
+/// would be in odd pieces, and the processor cannot read those back at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(C, align(8))]
+pub(crate) struct Short(Padded, Zero);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+enum Zero {
+    Zero,
+}
+
+const _: () = assert!(size_of::<Option<Name>>() == size_of::<Short>());
+
 /// Bytes, in their usual order.
 ///
 /// Invariant: a name that can be short is.
 #[derive(Debug, Clone, Eq)]
 pub(crate) enum Name {
-    Short(Padded),
+    Short(Short),
     Long(Arc<[u8]>),
 }
 
@@ -27,18 +41,18 @@ impl Name {
     /// The parts, end to end.
     #[inline(always)]
     pub fn of<const N: usize>(parts: [&[u8]; N]) -> Self {
-        let mut padded = [0; SHORT_BYTES + 1];
-        let Some(length) = join(&mut padded[..SHORT_BYTES], parts).map(<[u8]>::len) else {
+        let mut short = Short([0; _], Zero::Zero);
+        let Some(length) = join(&mut short.0[..SHORT_BYTES], parts).map(<[u8]>::len) else {
             return Self::Long(parts.concat().into());
         };
-        padded[SHORT_BYTES] = length as u8;
-        Self::Short(padded)
+        short.0[SHORT_BYTES] = length as u8;
+        Self::Short(short)
     }
 
     #[inline(always)]
     pub fn bytes(&self) -> &[u8] {
         match self {
-            Self::Short(padded) => &padded[..padded[SHORT_BYTES].into()],
+            Self::Short(Short(padded, _)) => &padded[..padded[SHORT_BYTES].into()],
             Self::Long(bytes) => bytes,
         }
     }
@@ -88,7 +102,7 @@ pub(crate) fn are_equal_inline(left: &[u8], right: &[u8]) -> bool {
 impl Ord for Name {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        let (Self::Short(left), Self::Short(right)) = (self, other) else {
+        let (Self::Short(Short(left, _)), Self::Short(Short(right, _))) = (self, other) else {
             return self.bytes().cmp(other.bytes());
         };
         for start in [0, 8, 16, 24, 32, SHORT_BYTES + 1 - 8] {
@@ -107,10 +121,11 @@ impl PartialEq for Name {
     #[inline(always)]
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
-            // Halves are compared in place, where the whole would be a call.
-            (Self::Short(left), Self::Short(right)) => {
+            // Pieces are compared in place, where the whole would be a call.
+            (Self::Short(Short(left, _)), Self::Short(Short(right, _))) => {
                 left.first_chunk::<32>() == right.first_chunk()
-                    && left.last_chunk::<16>() == right.last_chunk()
+                    && left[32..40] == right[32..40]
+                    && left[39..] == right[39..]
             }
             (Self::Long(left), Self::Long(right)) => are_equal(left, right),
             _ => false,

@@ -474,8 +474,9 @@ impl Writer<'_, '_> {
         let Self { program, actor, name, .. } = self;
         let now = self.crank.handlers_time(name);
         let lens = Lens { state: self.crank.state, program, actor, name };
+        let mut entry = self.crank.work.entries.pop().unwrap_or_default();
         let told = lens.write_entry(
-            &mut self.crank.work.entry,
+            &mut entry,
             without_notes(cause).as_ref().unwrap_or(cause),
             self.task.isolation,
             (now, None),
@@ -484,13 +485,12 @@ impl Writer<'_, '_> {
         if let Err(failure) = told {
             return Ok(Err(failure));
         }
-        let entry = mem::take(&mut self.crank.work.entry);
         let (fuel, end) = match program.is_old {
             _ if self.crank.state.minds_steps() => self.run_logged((&entry, cause), memory)?,
             true => adapter::run_method(&entry, memory, &mut self)?,
             false => run_guest(&program.module, &entry, memory, &mut self)?,
         };
-        self.crank.work.entry = entry;
+        self.crank.work.entries.push(entry);
         self.crank.fuel += fuel;
         if self.crank.work.scope.run.is_atomic {
             self.crank.count_fuel(fuel);

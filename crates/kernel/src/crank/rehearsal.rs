@@ -294,7 +294,7 @@ impl Crank<'_> {
         let lens = Lens { state: self.state, program: candidate.program(), actor, name };
         let result = match self.refusal(candidate.program(), start) {
             Some(failure) => Err(failure),
-            None => lens.view(&mut self.work.entry, start.cause(), None, None)?.1,
+            None => lens.view(&mut self.work.scratch, start.cause(), None, None)?.1,
         };
         let [recorded, candidate] = [recorded.clone(), result].map(|result| {
             let ending = result.map_or_else(Ending::Failed, |it| Ending::Returned(it.into()));

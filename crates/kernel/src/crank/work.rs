@@ -20,7 +20,7 @@ use crate::txn::scope::Scope;
 use crate::{Admissions, Batch, EventLog, Fetch, KeyDigest, Memory, Notice, Outcome};
 
 /// A buffer that a large crank has stretched beyond this is not kept.
-const KEPT_BYTES_MAX: usize = 256 << 10;
+const KEPT_BYTES_MAX: usize = 512 << 10;
 
 thread_local! {
     /// A thread takes turns among many kernels, so buffers that each kept for itself would always be cold.
@@ -53,7 +53,8 @@ pub(crate) struct Work {
     /// Kept only during a step, and while steps matter.
     pub step: Option<Box<Running>>,
     pub live: LiveTasks,
-    pub entry: Vec<u8>,
+    /// For what guests are told as they start. Each run takes one, and gives it back.
+    pub entries: Vec<Vec<u8>>,
     pub scratch: Vec<u8>,
     /// The actors have it while the batch runs.
     pub journal: Journal,
@@ -65,11 +66,9 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    pub fn begin(batch: &Batch, chain: Chain) -> Box<Self> {
+    pub fn begin(batch: &Batch) -> Box<Self> {
         let mut work = SPARE.take().unwrap_or_default();
-        (work.seed, work.memory, work.chain) = (batch.seed, batch.memory, chain);
-        work.notices.reserve_exact(2 * batch.inputs.len());
-        work.admitted = Admissions::with_room_for(batch.inputs.len());
+        (work.seed, work.memory) = (batch.seed, batch.memory);
         work
     }
 
@@ -98,7 +97,7 @@ impl Work {
             chain: _,
             notices,
             result,
-            admitted: _,
+            admitted,
             rolled_back: _,
             returning: _,
             events,
@@ -108,7 +107,7 @@ impl Work {
             scope: _,
             step: _,
             live,
-            entry,
+            entries,
             scratch,
             journal,
             deliveries,
@@ -122,11 +121,14 @@ impl Work {
             "a batch takes all its inputs, and gives all its outputs"
         );
         needs.clear();
+        admitted.clear();
         remedies.clear();
         effects.clear();
         floods.clear();
         (*result, *deliveries, *fuel_used, *account) = Default::default();
-        let bytes = entry.capacity()
+        let bytes = entries.iter().map(Vec::capacity).sum::<usize>()
+            + notices.capacity() * size_of::<Notice>()
+            + admitted.room_bytes()
             + scratch.capacity()
             + journal.room_bytes()
             + effects.room_bytes()

@@ -1,10 +1,12 @@
-//! The actors and tasks that a batch's messages are for, which it [fetches ahead](crate::crank::lookahead).
+//! The actors, tasks and transactions that a batch's messages are for, which it [fetches ahead](crate::crank::lookahead).
 
 use crank_abi::{Address, VatId};
 
 use crate::NAME_BYTES_MAX;
 use crate::actors::ActorName;
 use crate::api::id::{InVat, TaskId};
+use crate::collections::index::Tag;
+use crate::messages::txn::TxnId;
 
 /// A batch runs about this many ordinary cranks. What waits behind them would be cold again by its turn.
 pub(crate) const NEEDS_MAX: usize = 320;
@@ -14,6 +16,9 @@ pub(crate) const NEEDS_MAX: usize = 320;
 pub(crate) struct Needs {
     actors: Vec<ActorName>,
     tasks: Vec<InVat<TaskId>>,
+    transactions: Vec<TxnId>,
+    /// Actors, as the store's index knows them. A request's is here from the start.
+    pub tags: Vec<Tag>,
 }
 
 impl Needs {
@@ -29,6 +34,16 @@ impl Needs {
         }
     }
 
+    pub fn note_transaction(&mut self, txn: TxnId) {
+        if self.has_room() {
+            self.transactions.push(txn);
+        }
+    }
+
+    pub fn transactions(&self) -> &[TxnId] {
+        &self.transactions
+    }
+
     pub fn actors(&self) -> &[ActorName] {
         &self.actors
     }
@@ -40,9 +55,11 @@ impl Needs {
     pub fn clear(&mut self) {
         self.actors.clear();
         self.tasks.clear();
+        self.transactions.clear();
+        self.tags.clear();
     }
 
     fn has_room(&self) -> bool {
-        self.actors.len() + self.tasks.len() < NEEDS_MAX
+        self.actors.len() + self.tasks.len() + self.transactions.len() < NEEDS_MAX
     }
 }

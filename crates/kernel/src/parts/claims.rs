@@ -154,6 +154,14 @@ impl Stage {
 }
 
 impl CrankClaims {
+    /// Forgets everything, in place.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self { edited, has_changed, may_wait } = self;
+        (*has_changed, *may_wait) = (false, false);
+        *edited = None;
+    }
+
     /// How much more its task's claims would weigh.
     pub fn growth(&self, before: &Claims) -> u64 {
         self.edited.as_ref().map_or(0, |after| after.weight().saturating_sub(before.weight()))

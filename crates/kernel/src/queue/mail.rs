@@ -315,7 +315,11 @@ impl Mail {
             self.fill_window(peer);
         }
         self.review_streams(time);
+        let reviewed = self.streams.unacknowledged();
         self.review_queues(time);
+        if self.streams.unacknowledged() != reviewed {
+            self.liveness.unsettle();
+        }
         self.outboxes.values_mut().for_each(Queue::adopt_young);
         self.run_queue.adopt_if_long();
         self.run_queue.make_room(0);

@@ -23,7 +23,7 @@ use crate::collections::prefetch::prefetch;
 use crate::messages::cancel::Cancel;
 use crate::messages::message::{Body, Letter, Manner, Message, Start, Waiter};
 use crate::messages::needs::Needs;
-use crate::messages::txn::wire::first_callee;
+use crate::messages::txn::wire::{first_callee, resumed_by};
 use crate::messages::txn::{TxnMessage, side_vat};
 use crate::streams::parcel::{Frame, Parcel};
 use crate::{Era, Fault, KernelId, PACKET_BYTES_MAX, Packet, Quotas, StreamPosition};
@@ -245,6 +245,12 @@ impl Streams {
         positions.filter(|position| position.sent > 0 || position.received > 0)
     }
 
+    /// Those of them on which the batch under way may have sent or received anything.
+    pub fn moved(&self) -> impl Iterator<Item = StreamPosition> {
+        let positions = self.creditors.iter().map(|peer| self.position_with(*peer));
+        positions.filter(|position| position.sent > 0 || position.received > 0)
+    }
+
     pub fn position_with(&self, peer: KernelId) -> StreamPosition {
         let Position { sent, acked, received, .. } = self.position(peer);
         StreamPosition { peer, sent, acked, received }
@@ -361,9 +367,12 @@ impl Streams {
             return false;
         }
         if let Frame::Prompt(_) = frame {
-            return Letter::txn_message(letter).is_some_and(TxnMessage::is_prompt_in);
+            let bytes = Letter::txn_message(letter);
+            bytes.and_then(resumed_by).into_iter().for_each(|txn| needs.note_transaction(txn));
+            return bytes.is_some_and(TxnMessage::is_prompt_in);
         }
         if let Some(bytes) = Letter::txn_message(letter) {
+            resumed_by(bytes).into_iter().for_each(|txn| needs.note_transaction(txn));
             first_callee(bytes)
                 .into_iter()
                 .for_each(|callee| needs.note_actor(side_vat(vat), callee));

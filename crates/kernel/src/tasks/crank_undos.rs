@@ -26,6 +26,19 @@ pub(crate) struct CrankUndos {
 }
 
 impl CrankUndos {
+    /// Forgets everything, in place.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        let Self { list, heard, has_effects, has_changed_escrow, mark, is_final, is_undone_by_hand, step_writes, step_has_undo, is_bookkeeping, waivers } = self;
+        if list.capacity() | heard.capacity() != 0 {
+            std::hint::cold_path();
+            (*list, *heard) = Default::default();
+        }
+        step_writes.clear();
+        (*has_effects, *has_changed_escrow, *mark, *is_final) = Default::default();
+        (*is_undone_by_hand, *step_has_undo, *is_bookkeeping, *waivers) = Default::default();
+    }
+
     pub fn list(&self) -> &[Undo] {
         &self.list
     }

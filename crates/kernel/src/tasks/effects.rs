@@ -120,10 +120,11 @@ impl Effects {
         (self.conditions, self.own_end) = (None, None);
         self.offspring = Offspring::default();
         self.calls.clear();
-        self.undos = CrankUndos::default();
+        self.undos.clear();
         self.answer.clear();
         (self.forwarded_to, self.is_undone) = (None, false);
-        (self.claims, self.has_no_guest) = Default::default();
+        self.claims.clear();
+        self.has_no_guest = false;
         (self.sent_before_answer, self.draws, self.party) = (0, 0, 0..0);
     }
 }

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::actors::ActorName;
 use crate::collections::name::Name;
+use crate::collections::prefetch::prefetch;
 
 /// Up to so many are searched one by one.
 const FEW: usize = 8;
@@ -48,6 +49,10 @@ pub(crate) struct Sums {
 impl Holds {
     pub fn is_empty(&self) -> bool {
         self.all.is_empty() && self.left_at.is_none()
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.all[..]);
     }
 
     pub fn left_at(&self) -> Option<&ActorName> {

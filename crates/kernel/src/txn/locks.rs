@@ -227,6 +227,10 @@ impl Locks {
         self.claims.remove(&(lock, kind, age));
     }
 
+    pub fn is_held(&self, lock: Lock) -> bool {
+        self.held.get(&lock).is_some()
+    }
+
     pub fn has_claims(&self) -> bool {
         !self.claims.is_empty()
     }

@@ -8,6 +8,7 @@ use crate::api::rules::WAITS_BEFORE_LOCKING;
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
 use crate::collections::format_7;
+use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
@@ -184,6 +185,15 @@ impl Record {
         strife.blocked.clear();
         (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
         *locked_at = Time::default();
+    }
+
+    /// Fetches what it keeps on the heap.
+    pub fn prefetch_lists(&self) {
+        self.root.iter().for_each(|root| root.message.letter.prefetch());
+        self.tape.prefetch();
+        self.holds.prefetch();
+        prefetch(&self.locks[..]);
+        prefetch(&self.prepared.writes[..]);
     }
 
     pub fn id(&self) -> TxnId {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::checkpoint::stored::Stored;
+use crate::collections::prefetch::prefetch;
 use crate::escrow::Refusal;
 use crate::messages::message::{Letter, Message};
 use crate::messages::txn::Calls;
@@ -104,6 +105,16 @@ impl Tape {
         self.entries.clear();
         self.pins.clear();
         self.bytes = 0;
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.entries[..]);
+        prefetch(&self.pins[..]);
+    }
+
+    /// Then the first few of its messages.
+    pub fn prefetch_entries(&self) {
+        self.entries.iter().take(4).filter_map(Entry::stored).for_each(Stored::prefetch);
     }
 
     pub fn check(&self) -> Result<(), Fault> {

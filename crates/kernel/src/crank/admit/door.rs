@@ -91,7 +91,6 @@ impl State {
         let origin = Origin { trail, mark, ..account.into() };
         let body = Body::Start(Start { lineage, origin, ..Start::new(caller, envelope, manner) });
         let lane = Lane { to: vat, from: Sender::Client(client) };
-        work.needs.note_actor(vat, to);
         self.mail.arrive(Message::new(
             lane,
             &Letter { source: Source::Request(attempt), body },

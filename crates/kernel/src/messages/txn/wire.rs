@@ -197,6 +197,12 @@ pub(crate) fn first_callee(bytes: &[u8]) -> Option<Address<'_>> {
     read_address(rest)
 }
 
+/// The transaction that a message goes on with, if it has replies or is a commit.
+pub(crate) fn resumed_by(bytes: &[u8]) -> Option<TxnId> {
+    let ([REPLIES | COMMIT], rest) = bytes.split_first_chunk()? else { return None };
+    Some(read_attempt(&mut Reader(rest))?.txn)
+}
+
 #[inline(never)]
 fn read_other(bytes: &[u8]) -> Option<TxnMessage<'_>> {
     decode(bytes)

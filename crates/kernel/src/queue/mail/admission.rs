@@ -8,7 +8,7 @@ use crate::admission::budget::{Shape, Waiters};
 use crate::api::origin::{Account, Trail};
 use crate::api::rules::{FRAME_CREDITS_MIN, LANE_LENGTH_MAX};
 use crate::streams::parcel::Frame;
-use crate::{KernelId, Quotas, Time};
+use crate::{KernelId, Quotas, StreamPosition, Time};
 
 impl Mail {
     /// How much waits in a queue, and how much may.
@@ -261,9 +261,14 @@ impl Mail {
 
     /// Ends a batch: notes what each peer has acknowledged.
     pub(super) fn review_streams(&mut self, now: Time) {
-        for stream in self.streams.used() {
+        let is_for_all = self.liveness.begin_reviews(now);
+        let review = |stream: StreamPosition| {
             let (acked, left) = (self.liveness.review(&stream, now), stream.sent - stream.acked);
             self.budget.served(Waiters::Frames(stream.peer), acked, left);
+        };
+        match is_for_all {
+            true => self.streams.used().for_each(review),
+            false => self.streams.moved().for_each(review),
         }
     }
 
