@@ -78,7 +78,15 @@ impl Shelf {
     fn take(&self) -> Option<*mut u8> {
         let block = Some(self.newest.get()).filter(|block| !block.is_null())?;
         // SAFETY: by the invariant.
-        self.newest.set(unsafe { block.cast::<*mut u8>().read() });
+        let next = unsafe { block.cast::<*mut u8>().read() };
+        self.newest.set(next);
+        // A block deep in the list has gone cold, and to take it would be to wait for its link.
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 has the instruction.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(if next.is_null() { block } else { next }.cast());
+        }
         self.room.set(self.room.get().wrapping_add(1));
         Some(block)
     }

@@ -12,6 +12,7 @@
 //!
 //! This folder is the state. [`crank::txn`](crate::crank::txn) runs it, and [`messages::txn`](crate::messages::txn) has what the parts say.
 
+mod awaited;
 pub mod crowds;
 pub mod decisions;
 pub mod doubts;
@@ -35,6 +36,7 @@ use std::mem;
 
 use crank_abi::VatId;
 
+use self::awaited::Awaited;
 use self::crowds::Crowds;
 use self::decisions::Decisions;
 use self::doubts::Doubts;
@@ -85,7 +87,7 @@ struct Index {
     /// The same for the roots that wait with nothing held. Each is the start of an attempt.
     deadlines: BTreeSet<(Time, TxnId)>,
     /// For each kernel, how many [depend on its answering](Record::awaited_kernels).
-    awaited: Vec<u32>,
+    awaited: Awaited,
     waiting_at: BTreeMap<VatId, Waiting>,
     /// The roots that a workflow has called.
     callees: BTreeMap<Handle, TxnId>,
@@ -121,7 +123,7 @@ impl Transactions {
             locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
             doubts: Doubts::default(),
-            index: Index { awaited: vec![0; slots.kernels as usize], ..Index::default() },
+            index: Index { awaited: Awaited::new(slots.kernels), ..Index::default() },
             freed: Vec::new(),
         };
         for record in all.records.values() {
@@ -272,7 +274,7 @@ impl Transactions {
 
     /// The kernels on whose answering a record depends.
     pub fn awaited_kernels(&self) -> impl Iterator<Item = KernelId> {
-        (0..).zip(&self.index.awaited).filter(|it| *it.1 > 0).map(|it| KernelId(it.0))
+        self.index.awaited.kernels()
     }
 
     /// Lets [`Restarts`] look at a root, if that waits with nothing held.
@@ -346,11 +348,7 @@ impl Index {
 
     #[inline]
     fn count_awaited(&mut self, record: &Record, locks: &Locks, change: i32) {
-        record.awaited_kernels(locks.slots()).for_each(|kernel| {
-            if let Some(count) = self.awaited.get_mut(kernel.0 as usize) {
-                *count = count.strict_add_signed(change);
-            }
-        });
+        record.awaited_kernels(locks.slots()).for_each(|it| self.awaited.count(it, change));
     }
 
     fn add(&mut self, record: &Record, locks: &mut Locks) {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::page::Value;
 use super::place::{ActorName, Path, Place, map_and_key};
-use super::store::Held;
+use super::store::{Cursor, Held};
 use crate::api::rules::VALUE_ENTRY_BYTES;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
@@ -40,6 +40,8 @@ struct Change {
     at: usize,
     actor: Range<usize>,
     before: Before,
+    /// Where it was made, if it has overwritten a value in place.
+    cursor: Cursor,
     growth: i32,
     is_timer: bool,
 }
@@ -70,7 +72,7 @@ impl Journal {
     pub(super) fn note(
         &mut self,
         actor: &ActorName,
-        path: Path<'_>,
+        (path, cursor): (Path<'_>, Cursor),
         before: Option<Held<'_>>,
         after: Option<&[u8]>,
     ) {
@@ -105,7 +107,8 @@ impl Journal {
                 Before::Large(self.large.len() - 1)
             }
         };
-        self.changes.push(Change { at, actor: named, before, growth, is_timer: path.is_timer() });
+        let is_timer = path.is_timer();
+        self.changes.push(Change { at, actor: named, before, cursor, growth, is_timer });
     }
 
     #[inline(never)]
@@ -121,6 +124,10 @@ impl Journal {
 
     pub(super) fn growths(&self) -> impl Iterator<Item = (i64, bool)> {
         self.changes.iter().map(|it| (it.growth.into(), it.is_timer))
+    }
+
+    pub(super) fn cursor(&self, nth: usize) -> Cursor {
+        self.changes[nth].cursor
     }
 
     /// What the nth write has replaced.

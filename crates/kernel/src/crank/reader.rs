@@ -89,10 +89,7 @@ impl Reader<'_> {
                 append(answer, &amount);
                 Ok(fuel)
             }
-            (Ask::Escrow(EscrowAsk::Standing), Some(Lens { state, actor, name, .. })) => {
-                append(answer, &standing(rows::Rows::new(&state.actors, name), actor.id)?);
-                Ok(0)
-            }
+            (Ask::Escrow(EscrowAsk::Standing), Some(lens)) => lens.tell_standing(answer),
             (Ask::Escrow(EscrowAsk::Totals(first)), Some(Lens { state, actor, .. })) => {
                 let adder =
                     Adder { state, actor: *actor, branches: self.branches()?, overhead: converted };
@@ -177,6 +174,13 @@ impl Lens<'_> {
             overlay.map_or(stored, |it| it.over(&Place::Row(RowName::new(map, key)), stored));
         let value = stored.map(|it| self.show(Some(map), it, converted)).transpose()?;
         append(answer, &value.as_deref().map(serde_bytes::Bytes::new));
+        Ok(0)
+    }
+
+    /// Answers an [`EscrowAsk::Standing`].
+    #[inline(never)]
+    pub fn tell_standing(&self, answer: &mut Vec<u8>) -> Result<u64, Halt> {
+        append(answer, &standing(rows::Rows::new(&self.state.actors, self.name), self.actor.id)?);
         Ok(0)
     }
 

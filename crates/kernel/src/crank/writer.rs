@@ -101,6 +101,9 @@ impl Answers for Writer<'_, '_> {
                 Some(Escrow(ask)) if !only_reads(ask) => {
                     guarded!(Escrow(ask), self.ask_escrow(ask, answer))
                 }
+                Some(Escrow(EscrowAsk::Standing)) => {
+                    guarded!(Escrow(EscrowAsk::Standing), self.lens().tell_standing(answer))
+                }
                 Some(UndoByHand) => guarded!(UndoByHand, Ok(self.promise_undo())),
                 Some(CallNow(message)) => {
                     guarded!(CallNow(message), unreachable!("the guard answers it"))

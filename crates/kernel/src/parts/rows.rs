@@ -112,7 +112,8 @@ impl<'a> Rows<'a> {
     }
 
     pub fn heard(self) -> Result<Heard, Fault> {
-        Ok(self.value(HEARD, ONLY_KEY)?.unwrap_or_default())
+        let row = self.actors.row(self.name, HEARD, ONLY_KEY)?;
+        row.map_or(Ok(Heard::default()), |row| read_heard(row).ok_or_else(damaged))
     }
 
     /// Sets the cursor only to an account that owns something, and whose key is its asset as it is.
@@ -267,6 +268,21 @@ pub(crate) fn read_account(row: &[u8]) -> Result<Account, Fault> {
     Account::read(row).ok_or_else(damaged)
 }
 
+/// Every handler at a branch may ask for this, so its CBOR is read by hand.
+fn read_heard(row: &[u8]) -> Option<Heard> {
+    fn number(bytes: &[u8]) -> Option<(u64, &[u8])> {
+        let (digits, rest) = match bytes.split_first()? {
+            (&small @ ..24, rest) => return Some((small.into(), rest)),
+            (&code @ 24..28, rest) => rest.split_at_checked(1 << (code - 24))?,
+            _ => return None,
+        };
+        Some((digits.iter().fold(0, |number, digit| number << 8 | u64::from(*digit)), rest))
+    }
+    let (split, rest) = number(row.strip_prefix(b"\xa2\x65split")?)?;
+    let (ended, rest) = number(rest.strip_prefix(b"\x65ended")?)?;
+    rest.is_empty().then_some(Heard { split, ended })
+}
+
 pub(crate) fn read_value<T: DeserializeOwned>(row: &[u8]) -> Result<T, Fault> {
     serde_cbor_2::from_slice(row).map_err(|_| damaged())
 }
@@ -274,4 +290,14 @@ pub(crate) fn read_value<T: DeserializeOwned>(row: &[u8]) -> Result<T, Fault> {
 #[cold]
 pub(crate) fn damaged() -> Fault {
     Fault::Damaged("a row of an escrow is malformed".into())
+}
+
+#[test]
+fn what_a_branch_has_heard_is_read_as_it_was_written() {
+    let numbers = || (0..=64).map(|bits| u64::MAX.unbounded_shr(bits)).chain([23, 24, 256]);
+    for heard in numbers().flat_map(|split| numbers().map(move |ended| Heard { split, ended })) {
+        let row = to_cbor(&heard);
+        assert_eq!(read_heard(&row), Some(heard));
+        assert!((0..row.len()).all(|end| read_heard(&row[..end]).is_none()));
+    }
 }

@@ -50,6 +50,16 @@ impl Pen<'_> {
 
     #[inline(always)]
     pub(super) fn any_number(mut self, mut number: u64) -> Self {
+        if number < 1 << 56 && self.0.len() >= 8 {
+            // Seven bits go to each byte, by halves. The bytes beyond its length are written again by whatever follows.
+            let word = (number & 0x0fff_ffff) | (number & !0x0fff_ffff) << 4;
+            let word = (word & 0x0000_3fff_0000_3fff) | (word & !0x0000_3fff_0000_3fff) << 2;
+            let word = (word & 0x007f_007f_007f_007f) | (word & !0x007f_007f_007f_007f) << 1;
+            let last = (word | 1).ilog2() / 8;
+            let word = word | 0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1);
+            self.0[..8].write_copy_of_slice(&word.to_le_bytes());
+            return Self(&mut self.0[last as usize + 1..]);
+        }
         while number >= 0x80 {
             (self, number) = (self.byte(number as u8 | 0x80), number >> 7);
         }

@@ -215,22 +215,17 @@ impl State {
         let Some(rule) = self.apps.vat_rule(actor.actor_type) else {
             return (Location::Absent, None);
         };
-        let name = |vat, id: &str| ActorName::new(vat, Address { id, ..actor });
-        if self.actors.may_have_branch(actor)
-            && self.apps.addressee(sender, actor).is_some_and(|it| it.has_escrow(actor.actor_type))
-        {
-            let branch = branch_id(actor.id, self.id.0);
-            let vat = rule.vat_of(&branch);
-            if Rows::new(&self.actors, &name(vat, &branch)).has_status()
-                && may_use_branch(rule.vat_of(actor.id))
-            {
-                return (Location::Branch(self.id.0), Some(vat));
-            }
-        }
         let vat = rule.vat_of(actor.id);
+        if let Some(branch) = self.actors.branch(actor, self.id.0)
+            && self.apps.addressee(sender, actor).is_some_and(|it| it.has_escrow(actor.actor_type))
+            && Rows::new(&self.actors, &branch).has_status()
+            && may_use_branch(vat)
+        {
+            return (Location::Branch(self.id.0), Some(branch.vat()));
+        }
         let location = match self.mail.slots.owner(vat) == self.id {
             false => Location::Elsewhere,
-            true if self.actors.exists(&name(vat, actor.id)) => Location::Here,
+            true if self.actors.exists(&ActorName::new(vat, actor)) => Location::Here,
             true => Location::Absent,
         };
         (location, Some(vat))
