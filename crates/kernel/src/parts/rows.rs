@@ -113,7 +113,7 @@ impl<'a> Rows<'a> {
 
     pub fn heard(self) -> Result<Heard, Fault> {
         let row = self.actors.row(self.name, HEARD, ONLY_KEY)?;
-        row.map_or(Ok(Heard::default()), |row| read_heard(row).ok_or_else(damaged))
+        row.map_or(Ok(Heard::default()), |row| read_heard(row).map_or_else(|| read_value(row), Ok))
     }
 
     /// Sets the cursor only to an account that owns something, and whose key is its asset as it is.
@@ -268,7 +268,7 @@ pub(crate) fn read_account(row: &[u8]) -> Result<Account, Fault> {
     Account::read(row).ok_or_else(damaged)
 }
 
-/// Every handler at a branch may ask for this, so its CBOR is read by hand.
+/// Every handler at a branch may ask for this, so the CBOR that is written today is read by hand.
 fn read_heard(row: &[u8]) -> Option<Heard> {
     fn number(bytes: &[u8]) -> Option<(u64, &[u8])> {
         let (digits, rest) = match bytes.split_first()? {

@@ -12,7 +12,7 @@ use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use crank_abi::{Address, Caller, Envelope, Location, Standing, VatId, branch_id, home_id};
+use crank_abi::{Address, Caller, Envelope, Location, Standing, VatId, home_id};
 use serde::{Deserialize, Serialize};
 
 use crate::KernelId;
