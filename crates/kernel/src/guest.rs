@@ -3,15 +3,17 @@
 pub mod wire;
 
 use crank_abi::{Ask, Entry, Failure, FailureKind};
-use crank_sandbox::{End, Host, Module, Paused, Stop, Usage};
+use crank_sandbox::{End, Host, Module, Paused, Run, Stop, Usage};
 
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX};
 use crate::collections::encoding::encode;
 use crate::guest::wire::read_ask;
 use crate::{CRANK_FUEL, Fault, VALUE_BYTES_MAX};
 
-/// Why the host ends a run.
-pub(crate) enum Halt {
+/// Why the host ends a run. It is one word, so that the result of every step of an ask fits in registers.
+pub(crate) struct Halt(Box<Reason>);
+
+enum Reason {
     /// The guest's doing.
     Failure(Failure),
     /// This replica's.
@@ -20,33 +22,41 @@ pub(crate) enum Halt {
 
 impl From<Fault> for Halt {
     #[cold]
+    #[inline(never)]
     fn from(fault: Fault) -> Self {
-        Self::Fault(fault)
+        Self(Box::new(Reason::Fault(fault)))
     }
 }
 
 impl Halt {
+    /// The run fails so.
+    #[cold]
+    #[inline(never)]
+    pub fn failure(failure: Failure) -> Self {
+        Self(Box::new(Reason::Failure(failure)))
+    }
+
     /// The guest broke a rule.
     #[cold]
     pub fn violation(message: impl Into<String>) -> Self {
-        Self::Failure(Failure::new(FailureKind::Violation, message))
+        Self::failure(Failure::new(FailureKind::Violation, message))
     }
 
     /// The guest has failed of its own accord. A migration's failure pauses a vat, so that kind is the kernel's alone.
     pub fn of_guest(Failure { kind, message }: Failure) -> Self {
         let kind = if kind == FailureKind::Migration { FailureKind::Error } else { kind };
-        Self::Failure(Failure { kind, message })
+        Self::failure(Failure { kind, message })
     }
 
     /// Tells a result from a fault.
     #[cold]
     pub fn into_failure(self) -> Result<Failure, Fault> {
-        match self {
-            Self::Failure(mut failure) => {
+        match *self.0 {
+            Reason::Failure(mut failure) => {
                 failure.message.truncate(failure.message.floor_char_boundary(FAILURE_BYTES_MAX));
                 Ok(failure)
             }
-            Self::Fault(fault) => Err(fault),
+            Reason::Fault(fault) => Err(fault),
         }
     }
 }
@@ -117,9 +127,13 @@ pub(crate) fn run_guest(
 ) -> Result<Ran, Fault> {
     let fuel = answers.fuel();
     let mut host = Decoder { answers, halt: None, converted: 0 };
-    let run = module.run_live(entry, memory, fuel, &mut host)?;
+    let run = module.run_live(entry, memory, fuel, &mut host);
+    // To move the whole of it would wait for all the stores of the instance's reset.
+    if let Ok(Run { fuel_used, end: End::Done }) = run {
+        return Ok((fuel_used + host.converted, Ok(None)));
+    }
+    let run = run?;
     let end = match run.end {
-        End::Done => Ok(None),
         End::Waiting(image) => Ok(Some(image)),
         failed => Err(failure_of(failed, host.halt.take())?),
     };
@@ -127,7 +141,7 @@ pub(crate) fn run_guest(
 }
 
 #[cold]
-fn failure_of(end: End<Paused>, halt: Option<Box<Halt>>) -> Result<Failure, Fault> {
+fn failure_of(end: End<Paused>, halt: Option<Halt>) -> Result<Failure, Fault> {
     match (halt, end) {
         (Some(halt), _) => halt.into_failure(),
         (None, End::Failed(failure)) => Ok(failure),
@@ -137,7 +151,7 @@ fn failure_of(end: End<Paused>, halt: Option<Box<Halt>>) -> Result<Failure, Faul
 
 struct Decoder<'a, A> {
     answers: &'a mut A,
-    halt: Option<Box<Halt>>,
+    halt: Option<Halt>,
     /// The fuel of migrations, and of adding up an actor's parts. The batch pays for it, but the guest has as much left as it would have without them.
     converted: u64,
 }
@@ -163,7 +177,7 @@ impl<A: Answers> Host for Decoder<'_, A> {
             Ok(fuel) => Ok(fuel + ASK_FUEL + BYTE_FUEL * (question.len() + answer.len()) as u64),
             Err(halt) => {
                 std::hint::cold_path();
-                self.halt = Some(Box::new(halt));
+                self.halt = Some(halt);
                 Err(Stop)
             }
         }

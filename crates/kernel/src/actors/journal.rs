@@ -12,6 +12,7 @@ use crate::api::rules::VALUE_ENTRY_BYTES;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, Reader, take, write_within};
+use crate::collections::name::are_equal_inline;
 
 /// One write of the crank under way.
 pub(crate) struct Written<'a> {
@@ -29,8 +30,8 @@ pub(crate) struct Journal {
     /// The values that were overwritten: the small ones end to end, and the large ones.
     copies: Vec<u8>,
     large: Vec<Stored>,
-    /// The actor that the last step is for, and where its name is in `steps`.
-    actor: Option<(ActorName, Range<usize>)>,
+    /// Where in `steps` the name is of the actor that the last step is for. No name is empty.
+    actor: Range<usize>,
     /// How many writes came before the running handler's latest stretch.
     stretch: usize,
 }
@@ -77,10 +78,10 @@ impl Journal {
         after: Option<&[u8]>,
     ) {
         let at = self.steps.len();
-        let (named, is_named) = match &self.actor {
-            Some((last, named)) if last == actor => (named.clone(), true),
-            _ => (self.name(actor), false),
-        };
+        let is_named = are_equal_inline(&self.steps[self.actor.clone()], actor.bytes());
+        if !is_named {
+            self.name(actor);
+        }
         // No slice is so long that this could wrap around.
         let bytes = path.name.len().wrapping_add(after.map_or(0, <[u8]>::len));
         write_within(
@@ -108,18 +109,16 @@ impl Journal {
             }
         };
         let is_timer = path.is_timer();
-        self.changes.push(Change { at, actor: named, before, cursor, growth, is_timer });
+        self.changes.push(Change { at, actor: self.actor.clone(), before, cursor, growth, is_timer });
     }
 
     #[inline(never)]
-    fn name(&mut self, actor: &ActorName) -> Range<usize> {
+    fn name(&mut self, actor: &ActorName) {
         let name = actor.bytes();
         write_within(&mut self.steps, 2 + NUMBER_BYTES_MAX + name.len(), |pen| {
             pen.byte(Link::Write as u8).optional(Some(name))
         });
-        let named = self.steps.len() - name.len()..self.steps.len();
-        self.actor = Some((actor.clone(), named.clone()));
-        named
+        self.actor = self.steps.len() - name.len()..self.steps.len();
     }
 
     pub(super) fn growths(&self) -> impl Iterator<Item = (i64, bool)> {
@@ -167,7 +166,7 @@ impl Journal {
         self.changes.clear();
         self.copies.clear();
         self.large.clear();
-        (self.actor, self.stretch) = (None, 0);
+        (self.actor, self.stretch) = (0..0, 0);
     }
 
     /// Forgets all but the first so many writes.
@@ -177,7 +176,7 @@ impl Journal {
         }
         if let Some(first_gone) = self.changes.get(count) {
             self.steps.truncate(first_gone.at);
-            self.actor = None;
+            self.actor = 0..0;
             self.changes.truncate(count);
         }
         self.stretch = self.stretch.min(count);

@@ -43,10 +43,9 @@ pub(super) struct Entry<'a> {
     pub value: Option<Value<'a>>,
 }
 
-/// Which entry of its page one is, and where its bytes lie, until something there is added, removed or changes its length.
-#[derive(Clone, Copy, Default)]
+/// Where an entry's bytes lie in its page, until something there is added, removed or changes its length.
+#[derive(Clone, Copy)]
 pub(super) struct Extent {
-    pub at: u16,
     start: u16,
     end: u16,
 }
@@ -122,6 +121,12 @@ impl<'a> Page<'a> {
         (0..self.len()).map(move |at| self.entry(at))
     }
 
+    /// Which of its entries lies there.
+    pub fn place_of(self, extent: Extent) -> usize {
+        let start = usize::from(extent.start) - self.entries_at();
+        self.table.partition_point(|end| number(end) <= start)
+    }
+
     /// Where a path is, or else where it would go.
     pub fn find(self, path: Path<'_>) -> Result<usize, usize> {
         let (mut low, mut high) = (0, self.len());
@@ -159,7 +164,7 @@ pub(super) fn get<'a>(page: &'a [u8], path: Path<'_>, hash: u16) -> Option<(Exte
         let start = entries_at + table[..at].last().map_or(0, |before| number(before));
         let entry = Entry::read(&page[start..end], hash);
         if entry.path.is(path) {
-            return Some((Extent { at: at as u16, start: start as u16, end: end as u16 }, entry));
+            return Some((Extent { start: start as u16, end: end as u16 }, entry));
         } else if path.kind == 0 {
             return None;
         }
@@ -281,6 +286,16 @@ fn resize(page: &mut Box<[u8]>, bytes: usize) {
 }
 
 impl Extent {
+    #[inline(always)]
+    pub fn to_bits(self) -> u32 {
+        u32::from(self.start) | u32::from(self.end) << 16
+    }
+
+    #[inline(always)]
+    pub fn from_bits(bits: u32) -> Self {
+        Self { start: bits as u16, end: (bits >> 16) as u16 }
+    }
+
     #[inline(always)]
     pub fn entry(self, page: &[u8]) -> Entry<'_> {
         Entry::read(&page[self.start.into()..self.end.into()], 0)

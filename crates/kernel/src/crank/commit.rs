@@ -187,6 +187,7 @@ impl Crank<'_> {
         }
         self.count_footprint(task)?;
         self.commit_writes()?;
+        self.state.actors.keep_far_row(run.name);
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
         self.state.tasks.commit_life(run.name, &self.work.effects.life);
@@ -398,7 +399,7 @@ impl Crank<'_> {
                 let is_cancelled =
                     self.state.cancels.of_task(task.name()).is_some_and(|it| it.poll.is_decided());
                 let kind = if is_cancelled { FailureKind::Cancelled } else { FailureKind::Error };
-                let failure = Halt::Failure(Failure::new(kind, message)).into_failure()?;
+                let failure = Halt::failure(Failure::new(kind, message)).into_failure()?;
                 self.work.chain.add(Link::Failure, &failure);
                 self.report(task, failure)?;
                 task.handle = None;

@@ -76,7 +76,7 @@ fn conflict(writer: &Writer<'_, '_>) -> Halt {
          method may not act on what it read",
         writer.actor.actor_type, writer.actor.id
     );
-    Halt::Failure(Failure::new(FailureKind::Conflict, message))
+    Halt::failure(Failure::new(FailureKind::Conflict, message))
 }
 
 /// Whether an ask would change whichever actor has the name next, or read, wait for or speak for one that has it now.
@@ -105,5 +105,5 @@ fn reaches_successor(writer: &Writer<'_, '_>, ask: &Ask<'_>) -> bool {
 
 #[cold]
 pub(crate) fn outlived() -> Halt {
-    Halt::Failure(Failure::new(FailureKind::Error, "the actor was destroyed"))
+    Halt::failure(Failure::new(FailureKind::Error, "the actor was destroyed"))
 }

@@ -64,7 +64,7 @@ impl Lens<'_> {
             "one delivery to {actor_type}/{id} needs more values converted than there is fuel for; \
              roll back, or deploy a version that uses fewer at a time or converts them faster"
         );
-        Err(Halt::Failure(Failure::new(FailureKind::Migration, message)))
+        Err(Halt::failure(Failure::new(FailureKind::Migration, message)))
     }
 
     #[inline]
@@ -106,7 +106,7 @@ impl Lens<'_> {
             let message = format!(
                 "{place} of {actor_type}/{id} cannot go {way} its migration {number}: {why}"
             );
-            Halt::Failure(Failure::new(FailureKind::Migration, message))
+            Halt::failure(Failure::new(FailureKind::Migration, message))
         };
         self.check_budget(*fuel)?;
         let released = self.state.apps.converter(actor_type, map, Shape(below.0 + 1));

@@ -127,7 +127,7 @@ pub(crate) fn check_new_map(lens: Lens<'_>, map: &str, fuel: &mut u64) -> Result
          in the map `{map}`; deploy a version that lists that map as retired, or gives it a last \
          migration with {ALLOW_REMOVAL}"
     );
-    Err(Halt::Failure(Failure::new(FailureKind::Migration, message)))
+    Err(Halt::failure(Failure::new(FailureKind::Migration, message)))
 }
 
 /// Whether the actor's root value has a newer shape than the code's.
@@ -364,7 +364,7 @@ impl<'a> Check<'a, '_> {
             name_value(map),
             field.unwrap_or_default(),
         );
-        Halt::Failure(Failure::new(FailureKind::Migration, message))
+        Halt::failure(Failure::new(FailureKind::Migration, message))
     }
 
     fn refusal(&self, map: Option<&str>, from: Shape, action: &str, remedy: &str) -> Halt {
@@ -375,6 +375,6 @@ impl<'a> Check<'a, '_> {
              of the new fields",
             name_value(map)
         );
-        Halt::Failure(Failure::new(FailureKind::Migration, message))
+        Halt::failure(Failure::new(FailureKind::Migration, message))
     }
 }

@@ -161,7 +161,7 @@ impl Crank<'_> {
     /// Fails the whole transaction, whatever its handlers would catch.
     #[cold]
     fn fail_whole(&mut self, kind: FailureKind, words: String) -> Halt {
-        match Halt::Failure(Failure::new(kind, words)).into_failure() {
+        match Halt::failure(Failure::new(kind, words)).into_failure() {
             Ok(failure) => self.set_back(Setback::Failed(failure)),
             Err(fault) => fault.into(),
         }
@@ -176,5 +176,5 @@ impl Crank<'_> {
 
 #[cold]
 fn interrupted() -> Halt {
-    Halt::Failure(Failure::new(FailureKind::Conflict, ""))
+    Halt::failure(Failure::new(FailureKind::Conflict, ""))
 }

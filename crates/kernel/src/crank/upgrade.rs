@@ -18,6 +18,7 @@ use crate::apps::Target;
 use crate::checkpoint::chain::Link;
 use crate::crank::Crank;
 use crate::messages::message::{Body, Message, Sender, Start, Waiter};
+use crate::messages::txn::Call;
 use crate::state::State;
 use crate::streams::parcel::Frame;
 use crate::tasks::task::open_start;
@@ -69,6 +70,18 @@ impl State {
             return Ok(routed);
         }
         self.apps.reroute(routed, (start, caller), fuel)
+    }
+
+    /// The same for a call within a transaction.
+    #[inline(always)]
+    pub fn route_nested(&self, call: &Call<'_>, fuel: &mut u64) -> Result<Target<'_>, Failure> {
+        let &Call { caller, envelope, written_for, .. } = call;
+        let routed = self.apps.resolve_for(written_for, Some(caller), envelope.to, envelope.method)?;
+        if self.apps.is_active(routed.program) {
+            return Ok(routed);
+        }
+        let start = &Start::nested(caller, envelope, written_for);
+        self.apps.reroute(routed, (start, Some(caller)), fuel)
     }
 
     /// Why a message cannot be delivered yet, if it may come from code that this kernel lacks.

@@ -79,18 +79,18 @@ impl<'a> Rows<'a> {
 
     #[inline]
     pub fn status(self) -> Result<Option<Status>, Fault> {
-        self.find_status(&mut Cursor::default())
-    }
-
-    #[inline(always)]
-    pub fn find_status(self, cursor: &mut Cursor) -> Result<Option<Status>, Fault> {
-        let room = &mut RowRoom::new();
-        let row = self.actors.find_row(self.name, room.row(STATUS, [ONLY_KEY, &[]]), cursor)?;
+        let row = self.find_status(&mut Cursor::default())?;
         row.map(|row| Status::read(row).ok_or_else(damaged)).transpose()
     }
 
+    /// The row of the status.
+    #[inline(always)]
+    pub fn find_status(self, cursor: &mut Cursor) -> Result<Option<&'a [u8]>, Fault> {
+        self.actors.find_row(self.name, RowRoom::new().row(STATUS, [ONLY_KEY, &[]]), cursor)
+    }
+
     pub fn has_status(self) -> bool {
-        !matches!(self.actors.row(self.name, STATUS, ONLY_KEY), Ok(None))
+        !matches!(self.find_status(&mut Cursor::default()), Ok(None))
     }
 
     /// Whether there is an actor of this name. The escrow also keeps rows for one that was destroyed, or only named in a transfer.
@@ -116,9 +116,9 @@ impl<'a> Rows<'a> {
         row.map_or(Ok(Heard::default()), |row| read_heard(row).map_or_else(|| read_value(row), Ok))
     }
 
-    /// Sets the cursor only to an account that owns something, and whose key is its asset as it is.
+    /// The row of an account. It sets the cursor only to an account that owns something, and whose key is its asset as it is.
     #[inline(always)]
-    pub fn find_account(self, asset: &str, cursor: &mut Cursor) -> Result<Account, Fault> {
+    pub fn find_account(self, asset: &str, cursor: &mut Cursor) -> Result<Option<&'a [u8]>, Fault> {
         let row = match has_zero(asset.as_bytes()) {
             false => {
                 let room = &mut RowRoom::new();
@@ -130,8 +130,7 @@ impl<'a> Rows<'a> {
             }
             true => self.by_text(ACCOUNTS, asset)?,
         };
-        let row = if row.is_none() { self.by_text(EMPTY_ACCOUNTS, asset)? } else { row };
-        row.map_or(Ok(Account::default()), read_account)
+        if row.is_none() { self.by_text(EMPTY_ACCOUNTS, asset) } else { Ok(row) }
     }
 
     #[inline(never)]

@@ -170,9 +170,13 @@ impl Scope {
         }
     }
 
-    /// The latest that a handler has left of an actor's life.
-    pub fn life_of(&self, actor: &ActorName) -> CrankLife {
-        self.run.lives.iter().rfind(|it| it.0 == *actor).map(|it| it.1.clone()).unwrap_or_default()
+    /// Sets an actor's life to the latest that a handler has left of it.
+    #[inline(always)]
+    pub fn restore_life(&self, actor: &ActorName, life: &mut CrankLife) {
+        match self.run.lives.iter().rfind(|it| it.0 == *actor) {
+            Some((_, left)) => life.clone_from(left),
+            None => *life = CrankLife::default(),
+        }
     }
 }
 

@@ -93,9 +93,11 @@ impl Tape {
         Some(&self.pins[place]).filter(|it| it.1 == what).map(|it| &it.2)
     }
 
+    #[inline(always)]
     pub fn pin(&mut self, ask: u32, what: u64, pin: Pin) {
         match self.pins.binary_search_by_key(&ask, |it| it.0) {
             Ok(place) => self.pins[place] = (ask, what, pin),
+            Err(place) if place == self.pins.len() => self.pins.push((ask, what, pin)),
             Err(place) => self.pins.insert(place, (ask, what, pin)),
         }
     }

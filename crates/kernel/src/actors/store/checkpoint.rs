@@ -16,7 +16,7 @@ impl Part for Store {
             branches,
             hasher: _,
             recent: _,
-            busy: _,
+            busy: _, far_row: _,
             shelf,
             large,
             edits: _,

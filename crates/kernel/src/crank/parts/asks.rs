@@ -33,7 +33,7 @@ use crate::{Fault, NAME_BYTES_MAX, VALUE_BYTES_MAX};
 /// The most that one list of changes may have, so that it fits a message to the home.
 pub(in crate::crank) const CHANGES_BYTES_MAX: usize = VALUE_BYTES_MAX * 3 / 4;
 
-type Changes<'a> = SmallVec<[Change<'a>; 4]>;
+pub(in crate::crank) type Changes<'a> = SmallVec<[Change<'a>; 4]>;
 
 /// The part that a crank runs.
 pub(in crate::crank) struct Part<'w, 'a, 'k> {
@@ -82,7 +82,7 @@ impl Writer<'_, '_> {
     ) -> Result<u64, Halt> {
         let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
         if let Some(why) = objection_to_destroy(&status, parse_branch_id(self.actor.id).is_some()) {
-            return Err(Halt::Failure(Failure::new(FailureKind::Panic, why)));
+            return Err(Halt::failure(Failure::new(FailureKind::Panic, why)));
         }
         let mut store = PartStore::new(self);
         store.wake_lines();
@@ -95,6 +95,7 @@ impl Writer<'_, '_> {
 
 impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
     /// Gives nothing if the running code has no escrow.
+    #[inline(always)]
     pub fn new(writer: &'w mut Writer<'a, 'k>) -> Option<Self> {
         let Address { actor_type, id } = writer.actor;
         let branch = parse_branch_id(id).map(|(_, number)| number);
@@ -430,9 +431,13 @@ fn progress_of(refusal: Refusal<&str>) -> Progress<'_> {
 }
 
 /// A guest's amounts, without those of zero.
-#[inline(always)]
 pub(in crate::crank) fn read_list(list: &[u8]) -> Result<Changes<'_>, Halt> {
     let mut amounts = Changes::new();
+    add_amounts(list, &mut amounts).map(|()| amounts)
+}
+
+#[inline(always)]
+fn add_amounts<'a>(list: &'a [u8], amounts: &mut Changes<'a>) -> Result<(), Halt> {
     for amount in read_amounts_with(list, text) {
         let (asset, amount) = amount.ok_or_else(|| Halt::violation("the amounts are malformed"))?;
         if amount != 0 {
@@ -440,7 +445,7 @@ pub(in crate::crank) fn read_list(list: &[u8]) -> Result<Changes<'_>, Halt> {
             amounts.push((asset, amount));
         }
     }
-    Ok(amounts)
+    Ok(())
 }
 
 #[inline(always)]
@@ -452,10 +457,16 @@ pub(in crate::crank) fn check_asset(asset: &str) -> Result<(), Halt> {
 }
 
 /// A guest's changes, which name no asset twice.
-#[inline]
 pub(in crate::crank) fn read_changes(list: &[u8]) -> Result<Changes<'_>, Halt> {
+    let mut changes = Changes::new();
+    read_changes_into(list, &mut changes)?;
+    Ok(changes)
+}
+
+/// The same into an empty list, which then need not be moved.
+pub(in crate::crank) fn read_changes_into<'c, 'a>(list: &'a [u8], changes: &'c mut Changes<'a>) -> Result<&'c [Change<'a>], Halt> {
     check_size("a list of changes", list, CHANGES_BYTES_MAX)?;
-    let changes = read_list(list)?;
+    add_amounts(list, changes)?;
     let twice = match changes[..] {
         [] | [_] => None,
         [(first, _), (second, _)] => (first == second).then_some(first),
@@ -464,8 +475,8 @@ pub(in crate::crank) fn read_changes(list: &[u8]) -> Result<Changes<'_>, Halt> {
             changes.iter().map(|it| it.0).find(|asset| !seen.insert(*asset))
         }
     };
-    twice.map_or(Ok(changes), |asset| {
+    twice.map_or(Ok(&changes[..]), |asset| {
         let words = format!("`{asset}` is changed twice");
-        Err(Halt::Failure(Failure::new(FailureKind::Panic, words)))
+        Err(Halt::failure(Failure::new(FailureKind::Panic, words)))
     })
 }

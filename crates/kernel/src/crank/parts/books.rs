@@ -80,7 +80,7 @@ impl<'a> Books<'a> {
 }
 
 fn too_many() -> Halt {
-    Halt::Failure(Failure::new(FailureKind::OutOfFuel, "the actor has too many assets to add up"))
+    Halt::failure(Failure::new(FailureKind::OutOfFuel, "the actor has too many assets to add up"))
 }
 
 /// The key of an asset, or the start of all keys.

@@ -238,5 +238,5 @@ fn end_of(commits: bool) -> HoldEnd {
 }
 
 fn error(words: impl Into<String>) -> Halt {
-    Halt::Failure(Failure::new(FailureKind::Error, words))
+    Halt::failure(Failure::new(FailureKind::Error, words))
 }

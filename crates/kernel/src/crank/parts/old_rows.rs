@@ -127,5 +127,5 @@ fn whole_status(writer: &Writer<'_, '_>) -> Result<Status, Halt> {
 
 pub(crate) fn needs_whole_actor() -> Halt {
     let words = "this code was built before `crank upgrade`, so it can use the escrow only while its actor is not split";
-    Halt::Failure(Failure::new(FailureKind::Error, words))
+    Halt::failure(Failure::new(FailureKind::Error, words))
 }

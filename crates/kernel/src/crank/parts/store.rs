@@ -60,10 +60,11 @@ pub(in crate::crank) struct PartStore<'w, 'a, 'k> {
     fault: Cell<Option<Box<Fault>>>,
     /// Where the status and the last two accounts were read. Most changes write just those.
     status: Cell<Cursor>,
-    accounts: Cell<[Cursor; 2]>,
+    accounts: [Cell<Cursor>; 2],
 }
 
 impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
+    #[inline(always)]
     pub fn new(writer: &'w mut Writer<'a, 'k>) -> Self {
         let (fuel, fault, status, accounts) = Default::default();
         Self { writer, fuel, fault, status, accounts }
@@ -128,7 +129,7 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
 
     /// Writes a row with a key of this length, if it is still at the cursor and of the same size. Says whether it has.
     #[inline(always)]
-    fn overwrite(&mut self, cursor: &Cursor, key_bytes: usize, row: &[u8]) -> bool {
+    fn overwrite(&mut self, cursor: Cursor, key_bytes: usize, row: &[u8]) -> bool {
         let is_done = self.writer.crank.state.actors.overwrite(self.writer.name, cursor, row);
         self.charge(if is_done { ASK_FUEL + BYTE_FUEL * key_bytes as u64 } else { 0 });
         is_done
@@ -152,7 +153,12 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
     #[inline]
     fn checked<T>(&self, read: Result<T, Fault>) -> Option<T> {
         self.charge(ASK_FUEL);
-        read.map_err(|fault| self.fault.set(Some(Box::new(fault)))).ok()
+        read.map_err(|fault| self.note_fault(fault)).ok()
+    }
+
+    #[cold]
+    fn note_fault(&self, fault: Fault) {
+        self.fault.set(Some(Box::new(fault)));
     }
 
     fn scan<T, R: Fn(&[u8], &[u8]) -> Result<T, Fault>>(
@@ -205,16 +211,20 @@ impl Store for PartStore<'_, '_, '_> {
     #[inline]
     fn status(&self) -> Option<Status> {
         let mut cursor = Cursor::default();
-        let status = self.rows().find_status(&mut cursor);
+        let row = self.checked(self.rows().find_status(&mut cursor))??;
         self.status.set(cursor);
-        self.checked(status)?
+        let status = Status::read(row);
+        if status.is_none() {
+            self.note_fault(damaged());
+        }
+        status
     }
 
     #[inline]
     fn set_status(&mut self, status: Option<&Status>) {
         let mut row = [0; _];
         let (row, cursor) = (status.map(|status| status.write(&mut row)), self.status.get());
-        if !row.is_some_and(|row| self.overwrite(&cursor, ONLY_KEY.len(), row)) {
+        if !row.is_some_and(|row| self.overwrite(cursor, ONLY_KEY.len(), row)) {
             self.put(STATUS, ONLY_KEY, row);
         }
     }
@@ -222,9 +232,13 @@ impl Store for PartStore<'_, '_, '_> {
     #[inline]
     fn account(&self, asset: &str) -> Account {
         let mut cursor = Cursor::default();
-        let account = self.rows().find_account(asset, &mut cursor);
-        self.accounts.set([self.accounts.get()[1], cursor]);
-        self.checked(account).unwrap_or_default()
+        let row = self.checked(self.rows().find_account(asset, &mut cursor));
+        self.accounts[0].set(self.accounts[1].replace(cursor));
+        let Some(Some(row)) = row else { return Account::default() };
+        Account::read(row).unwrap_or_else(|| {
+            self.note_fault(damaged());
+            Account::default()
+        })
     }
 
     #[inline]
@@ -232,12 +246,12 @@ impl Store for PartStore<'_, '_, '_> {
         let mut row = [0; _];
         let row = account.write(&mut row);
         let is_its = |cursor: &Cursor| {
-            let key = self.writer.crank.state.actors.row_at(cursor).map(|(_, key)| key);
+            let key = self.writer.crank.state.actors.row_at(*cursor).map(|(_, key)| key);
             key.and_then(<[u8]>::split_last_chunk::<2>)
                 .is_some_and(|it| are_equal_inline(it.0, asset.as_bytes()))
         };
-        let cursor = self.accounts.get().into_iter().find(is_its).filter(|_| account.owned() != 0);
-        if !cursor.is_some_and(|cursor| self.overwrite(&cursor, asset.len() + 2, row)) {
+        let cursor = self.accounts.iter().map(Cell::get).find(is_its).filter(|_| account.owned() != 0);
+        if !cursor.is_some_and(|cursor| self.overwrite(cursor, asset.len() + 2, row)) {
             self.put_account(asset, account, row);
         }
     }

@@ -244,5 +244,5 @@ pub(in crate::crank) fn check_consent(
         Some(_) => format!("its `moved_by` does not list `{by}`"),
     };
     let words = format!("a `{by}` may not move the amounts of a `{name}`: {why}");
-    Err(Halt::Failure(Failure::new(FailureKind::Violation, words)))
+    Err(Halt::failure(Failure::new(FailureKind::Violation, words)))
 }

@@ -177,7 +177,7 @@ fn refuse(aim: Aim, party: ActorId, refusal: Option<Refusal>) -> Result<Ruling, 
         (Aim::Undo, Some(why)) => format!("{party}: {why}"),
         (_, None) => format!("{party} was destroyed"),
     };
-    Err(Halt::Failure(Failure::new(FailureKind::Error, words)))
+    Err(Halt::failure(Failure::new(FailureKind::Error, words)))
 }
 
 fn unwanted() -> Failure {

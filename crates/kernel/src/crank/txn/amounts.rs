@@ -19,7 +19,7 @@ use crate::api::id::TaskId;
 use crate::api::rules::EFFECT_FUEL;
 use crate::collections::encoding::{append, decode, encode};
 use crate::crank::Crank;
-use crate::crank::parts::asks::{Part, check_asset, read_changes, read_list};
+use crate::crank::parts::asks::{Changes, Part, check_asset, read_changes, read_changes_into, read_list};
 use crate::crank::parts::store::FOR_TRANSACTION;
 use crate::crank::transfers::asks::check_consent;
 use crate::crank::writer::Writer;
@@ -139,7 +139,7 @@ impl Writer<'_, '_> {
         }
         crate::crank::conflicts::check(self, &Ask::Escrow(ask))?;
         let ruling = match ask {
-            EscrowAsk::Change(kind, list) => self.change_now(kind, &read_changes(list)?)?,
+            EscrowAsk::Change(kind, list) => self.change_now(kind, read_changes_into(list, &mut Changes::new())?)?,
             EscrowAsk::ChangeUntil(kind, deadline_ms, list) => {
                 self.change_when_possible(kind, &read_changes(list)?, deadline_ms)?
             }
@@ -215,7 +215,7 @@ impl Writer<'_, '_> {
         });
         let outcomes = self.call_all(&Vec::from_iter(calls))?;
         let successes =
-            outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::Failure)?;
+            outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::failure)?;
         let rulings: Option<Vec<Ruling>> = successes.iter().map(|it| decode(&it.result)).collect();
         let rulings = rulings.ok_or_else(|| Halt::violation("a home's ruling is malformed"))?;
         successes.iter().for_each(|success| self.take_undos(success));

@@ -145,8 +145,10 @@ impl<'a> Writer<'a, '_> {
     /// Follows them, and says whether any has come back.
     #[inline(always)]
     pub(super) fn return_from_guests(&mut self, outcomes: &[Outcome]) -> bool {
-        let (_, is_touched) = self.crank.work.scope.run.callers.pop().expect("it was pushed");
-        self.crank.work.effects.life = self.crank.work.scope.life_of(self.name);
+        let Work { effects, scope, .. } = self.crank.work;
+        let is_touched = scope.run.callers.last().expect("it was pushed").1;
+        scope.run.callers.truncate(scope.run.callers.len() - 1);
+        scope.restore_life(self.name, &mut effects.life);
         self.crank.state.actors.begin_stretch();
         outcomes.iter().flatten().for_each(|success| self.take_undos(success));
         is_touched
@@ -257,7 +259,7 @@ impl<'a> Writer<'a, '_> {
             Ok(None) if read_result(&self.crank.work.effects.answer).is_some() => Ok(()),
             Ok(None) => self.pass_on_forward(),
             Ok(Some(_)) => Err(Halt::violation("a transaction cannot wait")),
-            Err(failure) => Err(Halt::Failure(failure)),
+            Err(failure) => Err(Halt::failure(failure)),
         };
         match end {
             Ok(()) => self.leave_life(),
@@ -456,9 +458,9 @@ impl Crank<'_> {
         is_from_afar: bool,
     ) -> Result<Result<Callee, Failure>, Halt> {
         let Envelope { to, method, .. } = call.envelope;
-        let start = Start::nested(call.caller, call.envelope, call.written_for);
+        let start = || Start::nested(call.caller, call.envelope, call.written_for);
         if let (true, Caller::Actor(caller)) = (is_from_afar, call.caller)
-            && self.state.lacks_code(caller, &start).is_some()
+            && self.state.lacks_code(caller, &start()).is_some()
         {
             let code = Some((actor_id(caller), actor_id(to), call.written_for));
             let vat =
@@ -466,7 +468,7 @@ impl Crank<'_> {
             return Err(self.stuck_at(Obstacle { vat, code }, to));
         }
         if self.work.scope.run.is_rehearsal
-            && let Some(refusal) = self.rehearse_access(&start)?
+            && let Some(refusal) = self.rehearse_access(&start())?
         {
             return Ok(Err(refusal));
         }
@@ -478,7 +480,7 @@ impl Crank<'_> {
                     .map(|(it, vat)| (it, Role::Escrow, vat))
                     .ok_or_else(|| unknown_type(to.actor_type))
             }
-            _ => self.state.route(&start, &mut self.fuel).and_then(|target| {
+            _ => self.state.route_nested(call, &mut self.fuel).and_then(|target| {
                 let run = &self.work.scope.run;
                 let understudy =
                     self.state.candidate.as_ref().filter(|it| run.is_rehearsal && it.plays(to));
@@ -518,7 +520,7 @@ impl Crank<'_> {
             run.callers.iter_mut().filter(|it| it.0 == *name).for_each(|it| it.1 = true);
         }
         (run.frame, self.vat) = (Frame { role, depth: call.depth, ..Frame::default() }, name.vat());
-        self.work.effects.life = self.work.scope.life_of(name);
+        self.work.scope.restore_life(name, &mut self.work.effects.life);
         self.note_callee(call, name)?;
         if self.state.handler_log.is_some()
             && let (Role::Escrow, Caller::Actor(asker)) = (role, call.caller)

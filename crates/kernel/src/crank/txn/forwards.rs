@@ -44,7 +44,7 @@ impl Writer<'_, '_> {
                 self.crank.work.scope.run.ends_at_workflow = true;
                 return Err(self.crank.interrupt(Interrupt::Again));
             }
-            Err(failure) => return Err(Halt::Failure(failure)),
+            Err(failure) => return Err(Halt::failure(failure)),
         }
         Ok(())
     }

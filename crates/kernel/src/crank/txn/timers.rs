@@ -36,7 +36,7 @@ impl Writer<'_, '_> {
         let (to, mut argument) = (Address { id: &id, ..self.actor }, Vec::new());
         let call = Envelope { to, method: ESCROW, argument: encode(&mut argument, &ask) };
         self.crank.allow_calls(self.task.origin);
-        let success = self.call_all(&[call])?.remove(0).map_err(Halt::Failure)?;
+        let success = self.call_all(&[call])?.remove(0).map_err(Halt::failure)?;
         let was_set = matches!(decode(&success.result), Some(Ruling::Done));
         if was_set {
             self.crank.work.effects.undos.note_effect();
