@@ -135,6 +135,14 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         is_done
     }
 
+    #[inline(always)]
+    fn is_account_at(&self, cursor: Cursor, asset: &str) -> bool {
+        let Some((_, [name @ .., _, _])) = self.writer.crank.state.actors.row_at(cursor) else {
+            return false;
+        };
+        are_equal_inline(name, asset.as_bytes())
+    }
+
     #[inline(never)]
     fn put_account(&mut self, asset: &str, account: &Account, row: &[u8]) {
         let key = key_of(&[], asset);
@@ -245,12 +253,12 @@ impl Store for PartStore<'_, '_, '_> {
     fn set_account(&mut self, asset: &str, account: &Account) {
         let mut row = [0; _];
         let row = account.write(&mut row);
-        let is_its = |cursor: &Cursor| {
-            let key = self.writer.crank.state.actors.row_at(*cursor).map(|(_, key)| key);
-            key.and_then(<[u8]>::split_last_chunk::<2>)
-                .is_some_and(|it| are_equal_inline(it.0, asset.as_bytes()))
+        let (older, newer) = (self.accounts[0].get(), self.accounts[1].get());
+        let cursor = match () {
+            _ if account.owned() == 0 => None,
+            _ if self.is_account_at(older, asset) => Some(older),
+            _ => self.is_account_at(newer, asset).then_some(newer),
         };
-        let cursor = self.accounts.iter().map(Cell::get).find(is_its).filter(|_| account.owned() != 0);
         if !cursor.is_some_and(|cursor| self.overwrite(cursor, asset.len() + 2, row)) {
             self.put_account(asset, account, row);
         }
