@@ -41,11 +41,6 @@ impl Busy {
         self.batch.wrapping_sub(written) <= GAP_BATCHES
     }
 
-    /// Whether that is the batch under way.
-    pub fn is_current(&self, written: u16) -> bool {
-        self.batch == written
-    }
-
     /// Notes a write to a page, given the last batch that wrote it. If the page is to be [added](Self::add), returns this batch.
     #[inline]
     pub fn note_write(&mut self, page: u32, written: &mut u16) -> Option<u16> {

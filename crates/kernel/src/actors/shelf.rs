@@ -13,7 +13,6 @@ use super::page::{self, Entry, Extent, Page};
 use super::place::{ActorName, Path, Place};
 use super::record::RecordKey;
 use crate::checkpoint::{Delta, Listing, Sealer, Section};
-use crate::collections::index::Tag;
 use crate::collections::lookup::Lookup;
 use crate::collections::prefetch::prefetch;
 
@@ -30,22 +29,12 @@ pub(super) struct Slot {
     page: Box<[u8]>,
     /// Whether the slot is in `Shelf::changed`.
     changed: bool,
-    rank: Rank,
-    /// For a further page, the number of its actor's first. For any other, its actor's far row, or zero.
-    link: u32,
+    /// The number of its actor's first page.
+    pub first: u32,
     /// For [`Busy`](super::busy::Busy).
     pub written: u16,
-}
-
-const _: () = assert!(size_of::<Slot>() <= 24, "there is one for each actor");
-
-/// Which of its actor's pages one is.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Rank {
-    #[default]
-    Only,
-    First,
-    Further,
+    /// Whether it is the first page of an actor that has more.
+    has_others: bool,
 }
 
 #[derive(Default)]
@@ -67,29 +56,8 @@ pub(super) struct Shelf {
 struct Copies(Vec<Vec<u8>>);
 
 impl Slot {
-    /// Whether it is the first page of an actor that has more.
     pub fn has_others(&self) -> bool {
-        self.rank == Rank::First
-    }
-
-    pub fn is_only(&self) -> bool {
-        self.rank == Rank::Only
-    }
-
-    /// Whether it is a further page of the actor with this first one.
-    pub fn follows(&self, first: u32) -> bool {
-        self.rank == Rank::Further && self.link == first
-    }
-
-    /// The row of a large actor that was last [kept](super::store::Store::keep_far_row) for its own.
-    pub fn far_row(&self) -> Option<Tag> {
-        (self.rank != Rank::Further && self.link != 0).then(|| Tag::of(self.link.into()))
-    }
-
-    /// It must be a first page.
-    pub fn set_far_row(&mut self, row: Tag) {
-        debug_assert!(self.rank != Rank::Further);
-        self.link = row.to_bits();
+        self.has_others
     }
 
     #[inline(always)]
@@ -123,21 +91,15 @@ impl Shelf {
         &mut self.chunks[number as usize / CHUNK_SLOTS][number as usize % CHUNK_SLOTS]
     }
 
-    /// The first page of this one's actor.
-    pub fn first_of(&self, number: u32) -> u32 {
-        let slot = self.slot(number);
-        if slot.rank == Rank::Further { slot.link } else { number }
-    }
-
     /// An actor's further pages, given its first.
     pub fn others(&self, first: u32) -> Option<&BTreeMap<Place, u32>> {
-        self.slot(first).has_others().then(|| self.others.get(&first))?
+        self.slot(first).has_others.then(|| self.others.get(&first))?
     }
 
     pub fn change_others(&mut self, first: u32, change: impl FnOnce(&mut BTreeMap<Place, u32>)) {
         let mut others = self.others.remove(&first).unwrap_or_default();
         change(&mut others);
-        self.slot_mut(first).rank = if others.is_empty() { Rank::Only } else { Rank::First };
+        self.slot_mut(first).has_others = !others.is_empty();
         if !others.is_empty() {
             self.others.add(first, others);
         }
@@ -160,8 +122,7 @@ impl Shelf {
         });
         self.changed_bytes += page.len() as u64;
         *self.change(number) = page;
-        let slot = self.slot_mut(number);
-        (slot.rank, slot.link) = first.map_or((Rank::Only, 0), |first| (Rank::Further, first));
+        self.slot_mut(number).first = first.unwrap_or(number);
         number
     }
 

@@ -27,11 +27,6 @@ impl Tag {
     pub fn of(hash: u64) -> Self {
         Self(((hash >> 32) as u32 ^ hash as u32).max(1))
     }
-
-    /// A number that is not zero, from which [`Self::of`] makes it again.
-    pub fn to_bits(self) -> u32 {
-        self.0
-    }
 }
 
 pub(crate) struct Index {

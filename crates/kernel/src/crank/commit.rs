@@ -187,7 +187,6 @@ impl Crank<'_> {
         }
         self.count_footprint(task)?;
         self.commit_writes()?;
-        self.state.actors.keep_far_row(run.name);
         let counters = self.state.tasks.write_counters_mut();
         counters.commit(run.name, &self.work.effects.access, &mut task.isolation);
         self.state.tasks.commit_life(run.name, &self.work.effects.life);

@@ -16,7 +16,7 @@ impl Part for Store {
             branches,
             hasher: _,
             recent: _,
-            busy: _, far_row: _,
+            busy: _,
             shelf,
             large,
             edits: _,
@@ -35,7 +35,7 @@ impl Part for Store {
             "whether Store::values has an entry for each value outside a first page",
             || {
                 let others =
-                    shelf.pages(0).filter(|(number, _)| shelf.first_of(*number) != *number);
+                    shelf.pages(0).filter(|(number, _)| shelf.slot(*number).first != *number);
                 values.len() == others.map(|(_, page)| page.len()).sum::<usize>()
             },
         );
