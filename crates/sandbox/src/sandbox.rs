@@ -199,6 +199,29 @@ mod tests {
     }
 
     #[test]
+    fn a_thread_uses_one_instance_with_and_without_a_lease_and_frees_forgotten_modules_under_one() {
+        let sandbox = Sandbox { idle_bytes_max: 0, ..Sandbox::new(Optimize::None).unwrap() };
+        let run_once = |number| {
+            let module = sandbox.load(&numbered(number)).unwrap();
+            let instance = crate::warm::take(&module.0).unwrap();
+            // Each instance holds its module, as do the cache and this function.
+            let instances = Arc::strong_count(&module.0) - 2;
+            crate::warm::give_back(instance);
+            (instances, Arc::downgrade(&module.0))
+        };
+        run_once(1);
+        let leases = [(); 2].map(|()| crate::Lease::take());
+        assert_eq!(run_once(1).0, 1);
+        drop(leases);
+        let (instances, first) = run_once(1);
+        assert_eq!(instances, 1);
+
+        let _lease = crate::Lease::take();
+        run_once(2);
+        assert_eq!(first.strong_count(), 0);
+    }
+
+    #[test]
     fn the_cache_is_bounded_and_keeps_what_is_in_demand() {
         let sandbox = Sandbox::new(Optimize::None).unwrap();
         let favourite = sandbox.load(&numbered(0)).unwrap();

@@ -105,7 +105,8 @@ pub fn take(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
 fn make(module: &Arc<Compiled>) -> Result<Box<Instance>, Fault> {
     let mut unwanted = Vec::new();
     with_shelf(|own| own.weed(&mut unwanted));
-    lock(&SHELVES).retain(|shelf| shelf.upgrade().map(|it| lock(&it).weed(&mut unwanted)).is_some());
+    lock(&SHELVES)
+        .retain(|shelf| shelf.upgrade().map(|it| lock(&it).weed(&mut unwanted)).is_some());
     drop(unwanted);
     Instance::new(module)
 }

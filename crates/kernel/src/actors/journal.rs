@@ -109,7 +109,14 @@ impl Journal {
             }
         };
         let is_timer = path.is_timer();
-        self.changes.push(Change { at, actor: self.actor.clone(), before, cursor, growth, is_timer });
+        self.changes.push(Change {
+            at,
+            actor: self.actor.clone(),
+            before,
+            cursor,
+            growth,
+            is_timer,
+        });
     }
 
     #[inline(never)]

@@ -63,10 +63,32 @@ impl Name {
 pub(crate) fn join<'r, const N: usize>(room: &'r mut [u8], parts: [&[u8]; N]) -> Option<&'r [u8]> {
     let (all, mut rest) = (room.len(), &mut *room);
     for part in parts {
-        rest.split_off_mut(..part.len())?.copy_from_slice(part);
+        copy(rest.split_off_mut(..part.len())?, part);
     }
     let length = all - rest.len();
     Some(&room[..length])
+}
+
+/// Copies the first few bytes and the last, which may overlap. Most names are too short to be worth a call of `memcpy`.
+#[inline(always)]
+fn copy(room: &mut [u8], bytes: &[u8]) {
+    // As arrays, the compiler would merge all these cases into one such call.
+    macro_rules! ends {
+        ($word:ty) => {{
+            const BYTES: usize = size_of::<$word>();
+            for at in [0, bytes.len() - BYTES] {
+                let word = <$word>::from_ne_bytes(*bytes[at..].first_chunk().expect("it fits"));
+                *room[at..].first_chunk_mut().expect("it fits") = word.to_ne_bytes();
+            }
+        }};
+    }
+    match bytes.len() {
+        0 => {}
+        4..8 => ends!(u32),
+        8..16 => ends!(u64),
+        16..=32 => ends!(u128),
+        _ => room.copy_from_slice(bytes),
+    }
 }
 
 /// Most names are too short to be worth a call of `memcmp`. One copy of this code serves all callers.
@@ -160,6 +182,14 @@ impl<'de> Deserialize<'de> for Name {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_is_its_parts_end_to_end_at_every_length() {
+        let bytes = Vec::from_iter(1..=70);
+        for (cut, end) in (0..bytes.len()).flat_map(|end| (0..=end).map(move |cut| (cut, end))) {
+            assert_eq!(Name::of([&bytes[..cut], &bytes[cut..end]]).bytes(), &bytes[..end]);
+        }
+    }
 
     #[test]
     fn names_of_any_length_compare_as_their_bytes_do() {

@@ -20,8 +20,8 @@ use crate::collections::index::Tag;
 use crate::collections::prefetch::{prefetch, prefetch_lines, prefetch_shared};
 use crate::crank::work::Work;
 use crate::messages::message::{Handle, Start, Waiter};
-use crate::messages::txn::TxnId;
 use crate::messages::needs::{NEEDS_MAX, Needs};
+use crate::messages::txn::TxnId;
 use crate::state::State;
 use crate::tasks::task::Task;
 use crate::txn::record::Record;
@@ -89,7 +89,9 @@ impl State {
             let written = record.prepared.writes.iter().map(|it| &it.0);
             let actors = record.holds.iter().map(|it| it.0).chain(written).take(FETCHED_MAX);
             actors.for_each(|actor| tags.push(self.actors.tag(actor)));
-            if let Some(start) = record.root.iter().find_map(|it| Start::read(it.message.letter.unchecked())) {
+            if let Some(start) =
+                record.root.iter().find_map(|it| Start::read(it.message.letter.unchecked()))
+            {
                 self.note_receiver(start.envelope.to, tags);
             }
         }

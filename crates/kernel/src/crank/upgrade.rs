@@ -76,7 +76,8 @@ impl State {
     #[inline(always)]
     pub fn route_nested(&self, call: &Call<'_>, fuel: &mut u64) -> Result<Target<'_>, Failure> {
         let &Call { caller, envelope, written_for, .. } = call;
-        let routed = self.apps.resolve_for(written_for, Some(caller), envelope.to, envelope.method)?;
+        let routed =
+            self.apps.resolve_for(written_for, Some(caller), envelope.to, envelope.method)?;
         if self.apps.is_active(routed.program) {
             return Ok(routed);
         }

@@ -29,7 +29,19 @@ impl CrankUndos {
     /// Forgets everything, in place.
     #[inline(always)]
     pub fn clear(&mut self) {
-        let Self { list, heard, has_effects, has_changed_escrow, mark, is_final, is_undone_by_hand, step_writes, step_has_undo, is_bookkeeping, waivers } = self;
+        let Self {
+            list,
+            heard,
+            has_effects,
+            has_changed_escrow,
+            mark,
+            is_final,
+            is_undone_by_hand,
+            step_writes,
+            step_has_undo,
+            is_bookkeeping,
+            waivers,
+        } = self;
         if list.capacity() | heard.capacity() != 0 {
             std::hint::cold_path();
             (*list, *heard) = Default::default();

@@ -464,7 +464,10 @@ pub(in crate::crank) fn read_changes(list: &[u8]) -> Result<Changes<'_>, Halt> {
 }
 
 /// The same into an empty list, which then need not be moved.
-pub(in crate::crank) fn read_changes_into<'c, 'a>(list: &'a [u8], changes: &'c mut Changes<'a>) -> Result<&'c [Change<'a>], Halt> {
+pub(in crate::crank) fn read_changes_into<'c, 'a>(
+    list: &'a [u8],
+    changes: &'c mut Changes<'a>,
+) -> Result<&'c [Change<'a>], Halt> {
     check_size("a list of changes", list, CHANGES_BYTES_MAX)?;
     add_amounts(list, changes)?;
     let twice = match changes[..] {

@@ -19,7 +19,9 @@ use crate::api::id::TaskId;
 use crate::api::rules::EFFECT_FUEL;
 use crate::collections::encoding::{append, decode, encode};
 use crate::crank::Crank;
-use crate::crank::parts::asks::{Changes, Part, check_asset, read_changes, read_changes_into, read_list};
+use crate::crank::parts::asks::{
+    Changes, Part, check_asset, read_changes, read_changes_into, read_list,
+};
 use crate::crank::parts::store::FOR_TRANSACTION;
 use crate::crank::transfers::asks::check_consent;
 use crate::crank::writer::Writer;
@@ -139,7 +141,9 @@ impl Writer<'_, '_> {
         }
         crate::crank::conflicts::check(self, &Ask::Escrow(ask))?;
         let ruling = match ask {
-            EscrowAsk::Change(kind, list) => self.change_now(kind, read_changes_into(list, &mut Changes::new())?)?,
+            EscrowAsk::Change(kind, list) => {
+                self.change_now(kind, read_changes_into(list, &mut Changes::new())?)?
+            }
             EscrowAsk::ChangeUntil(kind, deadline_ms, list) => {
                 self.change_when_possible(kind, &read_changes(list)?, deadline_ms)?
             }
