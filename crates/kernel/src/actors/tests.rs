@@ -83,7 +83,8 @@ fn writing_what_is_there_is_no_effect() {
 fn damage(actors: &mut Actors, id: &str, place: &Place, large: bool) {
     let stored = Stored::new(vec![1; if large { 5000 } else { 1 }]).damaged();
     let held = if large { Held::Large(&stored) } else { Held::Paged(Value::of(&stored)) };
-    actors.store.undo(&actor(id), place, Some(held));
+    let cursor = actors.store.get(&actor(id), place.path(&mut [0; 8])).map(|(_, it)| it);
+    actors.store.set(&actor(id), place, cursor, Some(held));
 }
 
 #[test]
