@@ -23,6 +23,7 @@ pub mod holds;
 pub mod locks;
 pub mod prepared;
 pub mod record;
+pub mod reservations;
 pub mod restarts;
 pub mod run_size;
 pub mod scope;
@@ -44,6 +45,7 @@ use self::flushes::Flushes;
 use self::followers::Followers;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
+use self::reservations::Reservations;
 use self::restarts::Restarts;
 use self::time::TimesAhead;
 use crate::api::rules::WAITING_MAX;
@@ -56,7 +58,7 @@ use crate::messages::txn::{AttemptId, LogicalTime, Placing, TxnId};
 use crate::streams::stream::Streams;
 use crate::{BatchIndex, Fault, KernelId, KeyDigest, Time};
 
-/// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
+/// Invariant: `locks` has the locks of every reservation and every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
     records: HashedTable<TxnId, Box<Record>>,
     clock: Register<(), LogicalTime>,
@@ -70,6 +72,7 @@ pub(crate) struct Transactions {
     pub locks: Locks,
     pub decisions: Decisions,
     pub doubts: Doubts,
+    pub reservations: Reservations,
     index: Index,
     /// The locks whose next claimant may be due, since the last crank.
     freed: Vec<Lock>,
@@ -80,6 +83,8 @@ pub(crate) struct Transactions {
 struct Index {
     bytes: u64,
     behind_messages: BTreeSet<(Lane, Age)>,
+    /// The roots that have [a link](Record::link), by the lanes that they block.
+    blockers: BTreeMap<Lane, TxnId>,
     /// Each is listed under one of the kernels that it waits for.
     for_flushes: BTreeSet<(KernelId, BatchIndex, TxnId)>,
     for_rights: BTreeMap<u64, TxnId>,
@@ -111,6 +116,7 @@ impl Transactions {
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
         let held_up_at = saved.take::<(), _>(Section::HeldUpAt)?.remove(&());
         let times_ahead = saved.take::<(), _>(Section::TimesAhead)?.remove(&());
+        let mut locks = Locks::new(slots);
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
@@ -120,7 +126,8 @@ impl Transactions {
             restarts: Restarts::restore(saved, slots.kernels)?,
             followers: Followers::restore(saved)?,
             times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
-            locks: Locks::new(slots),
+            reservations: Reservations::restore(saved, &mut locks)?,
+            locks,
             decisions: Decisions::of(streams)?,
             doubts: Doubts::default(),
             index: Index { awaited: Awaited::new(slots.kernels), ..Index::default() },
@@ -205,6 +212,11 @@ impl Transactions {
         }
     }
 
+    pub fn release_lock(&mut self, lock: Lock, age: Age) {
+        self.locks.release(lock, age);
+        self.freed.extend(self.locks.has_claims().then_some(lock));
+    }
+
     /// Releases the locks of fields and rows that it had not yet at this place of its list. It keeps those that guard holds.
     pub fn release_data_locks(&mut self, record: &mut Record, first: usize) {
         let (age, later) = (record.age(), record.locks.split_off(first));
@@ -237,6 +249,11 @@ impl Transactions {
         self.index.behind_messages.iter().copied()
     }
 
+    /// The root that blocks a lane, if that waits for other messages.
+    pub fn waiting_blocker_of(&self, lane: Lane) -> Option<&Record> {
+        self.get(*self.index.blockers.get(&lane)?)
+    }
+
     /// Takes in a kernel's `Flushed`, and gives those that wait for no other now.
     pub fn take_flush(&mut self, kernel: KernelId, batch: BatchIndex) -> Vec<TxnId> {
         self.flushes.note_answer(kernel, batch);
@@ -264,7 +281,8 @@ impl Transactions {
         let woken = self.restarts.has_woken().then_some(Time(0));
         let restart = woken.or(self.index.deadlines.first().map(|it| it.0));
         let restart = restart.map(|due| due.max(self.restarts.next_room()));
-        self.index.checks.first().map(|check| check.0).into_iter().chain(restart).min()
+        let check = self.index.checks.first().map(|check| check.0);
+        check.into_iter().chain(restart).chain(self.reservations.held.next_due()).min()
     }
 
     /// The roots that wait with nothing held, and whose deadlines have come.
@@ -369,6 +387,7 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
+            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat() {
@@ -382,6 +401,7 @@ impl Index {
         if let (Some(_), Placing::MovedFrom(first)) = (&record.root, record.terms.placing) {
             self.adopted.insert(first, txn);
         }
+        record.link().inspect(|link| _ = self.blockers.insert(link.blocked, txn));
         self.callees.extend(record.caller().map(|handle| (handle, txn)));
     }
 
@@ -403,6 +423,7 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
+            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat()
@@ -418,6 +439,7 @@ impl Index {
         if let (Some(_), Placing::MovedFrom(first)) = (&record.root, record.terms.placing) {
             self.adopted.remove(&first);
         }
+        record.link().inspect(|link| _ = self.blockers.remove(&link.blocked));
         record.caller().inspect(|handle| _ = self.callees.remove(handle));
     }
 }
@@ -432,6 +454,7 @@ impl Part for Transactions {
         self.restarts.checkpoint(delta);
         self.followers.checkpoint(delta);
         self.times_ahead.checkpoint(delta);
+        self.reservations.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -447,6 +470,7 @@ impl Part for Transactions {
             locks,
             decisions,
             doubts,
+            reservations,
             index,
             freed,
         } = self;
@@ -458,6 +482,7 @@ impl Part for Transactions {
         restarts.list(listing);
         followers.list(listing);
         times_ahead.list(listing);
+        reservations.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::doubts", || doubts);

@@ -9,6 +9,7 @@
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
 //! | [`refusals`] | Waiting until a refusal is certain |
+//! | [`reservations`] | Changing a split actor's scarce assets with no part at its home |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`circles`] | Transactions that wait for each other's lanes |
@@ -33,6 +34,7 @@ pub mod overload;
 pub mod part;
 pub mod reads;
 pub mod refusals;
+pub mod reservations;
 pub mod root;
 pub mod sends;
 pub mod time;
@@ -49,7 +51,7 @@ use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::guest::Halt;
-use crate::messages::message::{Body, Lane, Letter, Message, Sender};
+use crate::messages::message::{Lane, Letter, Message, Sender};
 use crate::messages::txn::{Setback, TxnMessage, side_vat};
 use crate::state::State;
 use crate::txn::scope::Interrupt;
@@ -65,7 +67,7 @@ impl State {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> Message {
         scratch.clear();
-        Letter { source, body: Body::Txn(account, &[]) }.write(scratch);
+        Letter::begin_txn(scratch, source, account);
         write(scratch);
         Letter::add_time(scratch, self.txns.tick(self.head.time));
         let lane = Lane { to, from: Sender::Vat(from) };

@@ -14,6 +14,7 @@ use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
+use crate::txn::reservations::asked::Wanted;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
@@ -87,6 +88,20 @@ pub(crate) struct Root {
     /// When each of those ends, unless it has. One of format 7 lasts as long as its transaction.
     #[serde(deserialize_with = "format_7::added")]
     pub need_deadlines: Vec<(Need, Time)>,
+    /// If its last attempt has let go behind messages: their lane, and the time before which they were sent.
+    #[serde(deserialize_with = "format_7::added")]
+    pub behind: Option<Box<(Lane, LogicalTime)>>,
+}
+
+/// How a root makes one lane wait for another.
+#[derive(Clone, Copy)]
+pub(crate) struct Link {
+    /// The lane of its own message, and when that was sent.
+    pub blocked: Lane,
+    pub sent: LogicalTime,
+    /// It waits for the messages in this lane that were sent before that time.
+    pub awaited: Lane,
+    pub until: LogicalTime,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -117,6 +132,8 @@ pub(crate) enum Wait {
     Lane(Lane, LogicalTime),
     /// For the open debits of an asset, without which a change would have so much to spare.
     Debits { lock: Lock, vat: VatId, slack: u64, until: Time },
+    /// At a root: for a home's answer.
+    Reservation(Box<Wanted>),
 }
 
 /// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
@@ -223,6 +240,23 @@ impl Record {
         }
     }
 
+    /// Whether anybody could be waiting for it: for a lock, an amount or its lane.
+    pub fn holds_up_others(&self) -> bool {
+        self.holds_any() || self.root.as_ref().is_some_and(|root| root.blocks_lane)
+    }
+
+    /// It has one if it blocks a lane, and only other messages can end its wait.
+    #[inline]
+    pub fn link(&self) -> Option<Link> {
+        let root = self.root.as_ref().filter(|it| it.blocks_lane)?;
+        let (awaited, until) = match self.wait {
+            Wait::Messages(lane) => (lane, self.terms.began),
+            Wait::Wake => **root.behind.as_ref()?,
+            _ => return None,
+        };
+        Some(Link { blocked: root.message.lane, sent: root.message.sent(), awaited, until })
+    }
+
     /// Whether it waits for a lock that it will keep.
     pub fn waits_to_keep(&self) -> bool {
         self.takes_locks && matches!(self.wait, Wait::Lock { .. })
@@ -262,7 +296,11 @@ impl Record {
     pub fn running_deadline(&self) -> Option<&Deadline> {
         let is_only_slow = matches!(
             self.wait,
-            Wait::Replies { .. } | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
+            Wait::Replies { .. }
+                | Wait::Reservation(_)
+                | Wait::Lock { .. }
+                | Wait::Flush { .. }
+                | Wait::Turn
         );
         self.deadline.as_deref().filter(|it| !(is_only_slow && it.last_try_ends.is_some()))
     }
@@ -315,6 +353,7 @@ impl Root {
             doom,
             needs,
             need_deadlines,
+            behind: None,
         }
     }
 
@@ -336,13 +375,17 @@ impl Root {
 impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
-        !matches!(self, Self::Replies { .. } | Self::Decision | Self::Time(_))
+        !matches!(
+            self,
+            Self::Replies { .. } | Self::Reservation(_) | Self::Decision | Self::Time(_)
+        )
     }
 
     /// The kernels that owe it an answer.
     pub fn kernels(&self) -> &[KernelId] {
         match self {
             Self::Replies { missing: kernels, .. } | Self::Flush { kernels, .. } => kernels,
+            Self::Reservation(wanted) => std::slice::from_ref(&wanted.kernel),
             _ => &[],
         }
     }
@@ -360,6 +403,7 @@ impl Wait {
             | Self::Wake
             | Self::Turn
             | Self::Moved(_)
+            | Self::Reservation(_)
             | Self::Time(_) => None,
         }
     }
