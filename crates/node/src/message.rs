@@ -94,6 +94,8 @@ pub(crate) enum Speech {
     WantEntry(Position),
     /// The answer, from a peer whose copy is intact.
     Entry(Entry),
+    /// The answer from a peer that has never helped to commit it.
+    NoEntry(Position),
 }
 
 /// What a replica's clocks say.
@@ -142,6 +144,8 @@ pub(crate) struct StatusReport {
     pub memory: crank_kernel::Memory,
     /// It could lead at once.
     pub fit: bool,
+    /// Its node is still opening its connections to the rest of the cluster.
+    pub is_cold: bool,
     pub speed: Option<Speed>,
     /// It has lately given up leading for being too slow, stuck or hemmed in.
     pub reluctant: bool,
@@ -149,6 +153,14 @@ pub(crate) struct StatusReport {
     pub eager: bool,
     /// The other members that it has heard lately. Followers do not speak to each other while all is well.
     pub hears: Vec<NodeId>,
+}
+
+impl StatusReport {
+    /// Whether it may take on a leader's work, by carrying or by leading. A cold one would begin that with dozens of
+    /// handshakes, which is no worse only if the leader is cold too.
+    pub fn may_take_work(&self, is_leader_cold: bool) -> bool {
+        self.fit && (!self.is_cold || is_leader_cold)
+    }
 }
 
 /// Whether a replica's hashes count towards a majority.
@@ -297,7 +309,14 @@ pub(crate) enum Response {
     Holds(Vec<u64>),
     /// For a combined read: an answer as of the batch behind which its fence stands. That may not have passed the gate, so
     /// the read shows it to nobody until it has proof.
-    Fenced(Position, crank_kernel::Answer),
+    Fenced {
+        at: Position,
+        answer: crank_kernel::Answer,
+        /// Whether the kernel has more work than it can do, so that any time for which it stands still is lost.
+        is_full: bool,
+    },
+    /// For a combined read: its fence stands behind this batch. The kernel is busy, and the answer follows.
+    Standing(Position),
 }
 
 impl Message {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crank_kernel::{Answer, BatchIndex, BranchRead, BranchResults, Code, KernelId, Problem};
 
 use crate::sizes::BRANCH_RESULTS_BYTES_MAX;
-use crate::{Combined, Position, Reply};
+use crate::{Combined, Overload, Position, Reply};
 
 /// What a kernel has answered behind a fence, or why it has not.
 pub type Heard = Result<(Position, Answer), Problem>;
@@ -18,6 +18,10 @@ pub enum Outcome {
     Again,
     /// They need one once this kernel answers.
     Silent(KernelId),
+    /// They wait for the parts that are open at the actor to end, or for a round that may ask other kernels.
+    Later,
+    /// The round had no time for it.
+    LeftOut,
     /// A kernel has refused it for load.
     Overloaded(Problem),
 }
@@ -69,6 +73,10 @@ impl Pass {
         let Stage::Gathering(_, wanted) = &self.stage else { return None };
         let kernels = (0..wanted.branches).filter(|it| *it != self.home.0 && wanted.needs(*it));
         Some((wanted, kernels.map(KernelId).collect()))
+    }
+
+    pub fn has_answer(&self) -> bool {
+        matches!(self.stage, Stage::Proving(_))
     }
 
     pub fn end(&mut self, outcome: Outcome) {
@@ -174,6 +182,7 @@ impl Pass {
 
 fn refusal(problem: Problem) -> Outcome {
     match problem.code {
+        _ if Overload::Round.is(&problem) => Outcome::LeftOut,
         Code::Overloaded => Outcome::Overloaded(problem),
         _ => Outcome::Reply(Reply::Refused(problem)),
     }
