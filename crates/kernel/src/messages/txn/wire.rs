@@ -283,6 +283,12 @@ pub(crate) fn first_callee(bytes: &[u8]) -> Option<Address<'_>> {
     read_address(rest)
 }
 
+/// The transaction that a message goes on with, if it has replies or is a commit.
+pub(crate) fn resumed_by(bytes: &[u8]) -> Option<TxnId> {
+    let ([REPLIES | COMMIT], rest) = bytes.split_first_chunk()? else { return None };
+    Some(read_attempt(&mut Reader(rest))?.txn)
+}
+
 #[inline(always)]
 fn flag(bits: u8, is_set: bool) -> u8 {
     bits * u8::from(is_set)
