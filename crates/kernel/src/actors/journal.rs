@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use super::page::Value;
 use super::place::{ActorName, Path, Place, map_and_key};
-use super::store::Held;
+use super::store::{Cursor, Held};
 use crate::api::rules::VALUE_ENTRY_BYTES;
 use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, Reader, take, write_within};
+use crate::collections::name::are_equal_inline;
 
 /// One write of the crank under way.
 pub(crate) struct Written<'a> {
@@ -29,8 +30,8 @@ pub(crate) struct Journal {
     /// The values that were overwritten: the small ones end to end, and the large ones.
     copies: Vec<u8>,
     large: Vec<Stored>,
-    /// The actor that the last step is for, and where its name is in `steps`.
-    actor: Option<(ActorName, Range<usize>)>,
+    /// Where in `steps` the name is of the actor that the last step is for. No name is empty.
+    actor: Range<usize>,
     /// How many writes came before the running handler's latest stretch.
     stretch: usize,
 }
@@ -40,6 +41,8 @@ struct Change {
     at: usize,
     actor: Range<usize>,
     before: Before,
+    /// Where it was made, if it has overwritten a value in place.
+    cursor: Cursor,
     growth: i32,
     is_timer: bool,
 }
@@ -70,15 +73,15 @@ impl Journal {
     pub(super) fn note(
         &mut self,
         actor: &ActorName,
-        path: Path<'_>,
+        (path, cursor): (Path<'_>, Cursor),
         before: Option<Held<'_>>,
         after: Option<&[u8]>,
     ) {
         let at = self.steps.len();
-        let (named, is_named) = match &self.actor {
-            Some((last, named)) if last == actor => (named.clone(), true),
-            _ => (self.name(actor), false),
-        };
+        let is_named = are_equal_inline(&self.steps[self.actor.clone()], actor.bytes());
+        if !is_named {
+            self.name(actor);
+        }
         // No slice is so long that this could wrap around.
         let bytes = path.name.len().wrapping_add(after.map_or(0, <[u8]>::len));
         write_within(
@@ -105,22 +108,32 @@ impl Journal {
                 Before::Large(self.large.len() - 1)
             }
         };
-        self.changes.push(Change { at, actor: named, before, growth, is_timer: path.is_timer() });
+        let is_timer = path.is_timer();
+        self.changes.push(Change {
+            at,
+            actor: self.actor.clone(),
+            before,
+            cursor,
+            growth,
+            is_timer,
+        });
     }
 
     #[inline(never)]
-    fn name(&mut self, actor: &ActorName) -> Range<usize> {
+    fn name(&mut self, actor: &ActorName) {
         let name = actor.bytes();
         write_within(&mut self.steps, 2 + NUMBER_BYTES_MAX + name.len(), |pen| {
             pen.byte(Link::Write as u8).optional(Some(name))
         });
-        let named = self.steps.len() - name.len()..self.steps.len();
-        self.actor = Some((actor.clone(), named.clone()));
-        named
+        self.actor = self.steps.len() - name.len()..self.steps.len();
     }
 
     pub(super) fn growths(&self) -> impl Iterator<Item = (i64, bool)> {
         self.changes.iter().map(|it| (it.growth.into(), it.is_timer))
+    }
+
+    pub(super) fn cursor(&self, nth: usize) -> Cursor {
+        self.changes[nth].cursor
     }
 
     /// What the nth write has replaced.
@@ -160,7 +173,7 @@ impl Journal {
         self.changes.clear();
         self.copies.clear();
         self.large.clear();
-        (self.actor, self.stretch) = (None, 0);
+        (self.actor, self.stretch) = (0..0, 0);
     }
 
     /// Forgets all but the first so many writes.
@@ -170,7 +183,7 @@ impl Journal {
         }
         if let Some(first_gone) = self.changes.get(count) {
             self.steps.truncate(first_gone.at);
-            self.actor = None;
+            self.actor = 0..0;
             self.changes.truncate(count);
         }
         self.stretch = self.stretch.min(count);
