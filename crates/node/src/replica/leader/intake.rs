@@ -145,6 +145,11 @@ impl Intake {
         self.room.is_crowded()
     }
 
+    /// Whether its kernel has more work than it can do, and not only what one stall has left.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.is_refusing() || self.room.has_long_been_crowded(now)
+    }
+
     /// Whether it would [join](Self::join) a request that is running.
     pub fn is_known_repeat(&self, operation: &Operation) -> bool {
         let Operation::Call(request, until) = operation else { return false };

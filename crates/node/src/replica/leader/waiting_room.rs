@@ -20,6 +20,8 @@ use crate::{Instant, Limits, Operation, Overload};
 
 /// What comes within this time is one burst. A node reads 10,000 lines of a stream in less.
 const BURST: Duration = Duration::from_millis(50);
+/// The crowd that a host's usual stalls leave is gone in less.
+const LONG: Duration = Duration::from_millis(200);
 /// What a call from the crowd needs for its hops, since those are crowded too. It is never more than half of its patience.
 const TIME_TO_RUN: Duration = Duration::from_secs(1);
 /// Those who have not filled the memory may make it this much fuller.
@@ -65,6 +67,10 @@ impl WaitingRoom {
 
     pub fn is_crowded(&self) -> bool {
         self.crowd.len() > 0
+    }
+
+    pub fn has_long_been_crowded(&self, now: Instant) -> bool {
+        self.is_crowded() && now >= self.crowded_since + LONG
     }
 
     pub fn is_mostly_for_few(&self) -> bool {
