@@ -45,7 +45,22 @@ A shorter room was worse. We think that periods of 40 ms hold too few batches, s
 
 16 kernels of five replicas on machines of two cores, with two generators and 37,500 requests a second. These are single runs on shared hosts.
 
-RESULTS
+The two builds of a row ran on the same machines, and the later also has [cheaper reads](reads-that-wait.md) and an earlier start of runs.
+
+| 500,000 requests a second for 8 s | Before | After |
+|---|---|---|
+| Saturation, in a closed loop | 135,000 | 238,000 |
+| Settled a second in the surge | 111,000 to 198,000 | 231,000 to 300,000 |
+| Requests with no answer | 4,445 | 0 |
+| p99 of single attempts that were answered, by second | Not timed | 330 to 470 ms, and 550 in the first |
+| p99 of 429s | Not timed | 64 to 126 ms |
+| Back to a p99 of about 100 ms | Not within 7 s | After 2 s |
+
+In both, the generators had 300,000 requests in flight, which is their limit, so orders also queued there. On faster machines they did not: 330,000 settled a second, attempts had a p99 of 350 to 420 ms and 429s of 25, and all was usual after 1 s.
+The earlier build had taken 4 s there, after a surge of only 350,000.
+
+A leader that was stopped for 250 ms refused nobody. When the largest firm's kernel had no majority for 3 s, the requests of the first whole second after its return had a p99 of 114 ms, and 45 of one generator's were given up.
+The report cannot tell the trades that needed that kernel from the others.
 
 ## What stands in the way
 

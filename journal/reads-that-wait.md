@@ -36,7 +36,18 @@ An exact read of several kernels needs an instant after every batch that it show
 
 16 kernels of five replicas on machines of two cores. These are single runs on shared hosts, where saturation varies by a fifth between runs.
 
-RESULTS
+Figures can be compared only within a set of machines.
+
+| Machines | Build | Settled at saturation | The kernel's cores then | Skewed reads: p99 of reads; of trades, in the median second |
+|---|---|---|---|---|
+| First | Before | 206,000 | 0.36 | 162; 71 ms |
+| | 1 and 5, with [the new budget](one-budget.md) | About 240,000 | | 111; 61 |
+| | And 4, and few steps directly | 186,000 | 0.35 | 80; 63 |
+| | And 2 | 251,000 | 0.46 | 123; 76 |
+| Second | Before | 135,000 | 0.32 | 261; 99 |
+| | All five, and an earlier start of runs, which gives 9% | 238,000 | 0.55 | 325; 73 |
+LAST
+In the last row of the second set, a kernel counted as full whenever its waiting room was crowded, as it is after any stall. It must now have been so for 200 ms.
 
 **A wrong guess:** that one period would do for all rounds. Once most rounds only ran views, their median was short, and those that stopped kernels came every 60 ms. A surge then settled 225,000 a second, against 330,000 without the waiting.
 
