@@ -66,4 +66,6 @@ The report cannot tell the trades that needed that kernel from the others.
 
 - **A request's own wait in a surge is still seconds,** since a refused one pauses and is sent again. Only single attempts are quick.
 - **A kernel that is swamped by packets** is bounded by [its own budget](waits-and-budgets.md#one-budget), whose floors are counts: 256 vats, and a window of frames. In the simulator, where one kernel does 300 calls a second, calls that need it take up to 2.7 s. The others are not refused, and take twice their usual time.
+  [Thin funds show it on real machines](bugs/calls-that-need-a-swamped-kernel-wait-for-seconds.md).
+- **A closed loop measures its slowest kernel,** since refused requests keep their places. On one set of machines it settled 200,000 a second, and a surge 280,000.
 - **The first second of a burst** on firms that have yet to split still has attempts of 1.4 to 2.8 s.

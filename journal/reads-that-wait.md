@@ -46,8 +46,10 @@ Figures can be compared only within a set of machines.
 | | And 2 | 251,000 | 0.46 | 123; 76 |
 | Second | Before | 135,000 | 0.32 | 261; 99 |
 | | All five, and an earlier start of runs, which gives 9% | 238,000 | 0.55 | 325; 73 |
-LAST
+| Third | As it is now, with cheaper trades too | 200,000, and 280,000 in a surge | | 71; 55, and in another run 92; 57 |
+
 In the last row of the second set, a kernel counted as full whenever its waiting room was crowded, as it is after any stall. It must now have been so for 200 ms.
+With even reads, trades on the third set had a p99 of 38 ms. So skewed reads still cost them about 17.
 
 **A wrong guess:** that one period would do for all rounds. Once most rounds only ran views, their median was short, and those that stopped kernels came every 60 ms. A surge then settled 225,000 a second, against 330,000 without the waiting.
 
