@@ -30,7 +30,7 @@ With thin funds the slow ones are refusals, which take nine batches or more. By 
 |---|---|---|---|---|
 | Before | 169,900 | 109,300 | 60,100 | 406 |
 | Shorter messages, which are read once less | 162,500 | 108,000 | 59,900 | 302 |
-| Tidewater calls the far firm first, and joins two far ones | 142,000 | 102,800 | 59,800 | 302 |
+| Tidewater calls the far firm first, and joins two far ones | 142,300 | 103,200 | 60,200 | 302 |
 
 **Messages.** A letter's source is three short numbers. A frame leaves out the end of its lane that is the root's vat, and calls leave out their account and their caller's vat, since the letter has each already. About 4,000 of the instructions were the sampler of hot vats,
 which decoded whole messages, and which samples far less often in a long run. Half of what is left of a call is its names and its argument.

@@ -161,3 +161,18 @@ fn messages_whose_handlers_call_back_keep_their_order() {
         assert_eq!(cluster.notes_of(&to), ["a", "b", "back", "c"]);
     }
 }
+
+#[test]
+fn it_passes_no_message_that_was_committed_while_its_root_held_no_locks() {
+    let (mut cluster, [ada, bob, pat, far]) = firms(2, [0, 0, 0, 1]);
+    cluster.order_for_firm(&pat, Command::Pause);
+    cluster.stopped = Some(1);
+    let later = cluster.begin_deal(&ada, &[send(&bob, "later"), call(&bob, &[]), call(&far, &[])]);
+    cluster.run_for(4);
+    cluster.deal(&ada, &[Send(bob.clone(), vec![call(&pat, &[]), note("earlier")])]);
+    cluster.stopped = None;
+    cluster.run_for(20);
+    cluster.order_for_firm(&pat, Command::Resume);
+    cluster.wait(later).bytes();
+    assert_eq!(cluster.notes_of(&bob), ["earlier", "later"]);
+}

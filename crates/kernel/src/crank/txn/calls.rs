@@ -414,7 +414,8 @@ impl Crank<'_> {
         if self.is_past_tape() && !call.is_one_way {
             self.follow_messages(lane, left)?;
         } else if call.is_one_way
-            && (self.is_past_tape() || !self.work.scope.record.takes_locks)
+            // A root's earlier runs may have had no lock on the lane, though this one has.
+            && (self.is_past_tape() || self.work.scope.record.root.is_some())
             && let Err(failure) = self.follow_whole_lane(lane)?
         {
             return Ok(Err(failure));
