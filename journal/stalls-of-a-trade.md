@@ -16,9 +16,10 @@ The machine was crowded, so the two builds were timed side by side on one core, 
 | `node`, a settlement | 102,183 | 93,905 | 20.6, 17.7; 18.1, 16.2; 20.1, 18.1 |
 | `streams`, a settlement | 170,074 | 171,616 | 35.4, 34.6; 26.1, 25.0; 27.3, 25.9 |
 | `hot-actor`, a notice | 22,671 | 22,713 | 2.64, 2.65; 2.14, 2.15; 2.19, 2.20, to deliver |
+| `small` in TypeScript, a settlement | 965,689 | 963,654 | Not timed |
 
 `node` was counted with 20,000 contracts, and timed with 200,000 and `--batch-ms 30`. With three deliveries a batch, an earlier build gained only 3 to 8%.
-Fuel and the transcript's bytes are as they were. A module built with 627c58c1's SDK runs, in 58,533 instructions.
+Replay was not timed. Fuel and the transcript's bytes are as they were. A module built with 627c58c1's SDK runs, in 58,533 instructions.
 
 ## What changed
 
