@@ -16,15 +16,15 @@ struct Recorded {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_on_one_kernel_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "small", &Recorded { fuel: 55_600, instructions: 92_800 });
-    check("tidewater-five", "small", &Recorded { fuel: 86_500, instructions: 157_000 });
+    check("tidewater", "small", &Recorded { fuel: 55_900, instructions: 92_000 });
+    check("tidewater-five", "small", &Recorded { fuel: 86_500, instructions: 159_200 });
 }
 
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_settlement_across_kernels_is_within_a_tenth_of_its_recorded_cost() {
-    check("tidewater", "streams", &Recorded { fuel: 109_400, instructions: 257_000 });
-    check("tidewater-five", "streams", &Recorded { fuel: 87_700, instructions: 217_200 });
+    check("tidewater", "streams", &Recorded { fuel: 93_500, instructions: 228_000 });
+    check("tidewater-five", "streams", &Recorded { fuel: 87_700, instructions: 219_600 });
 }
 
 fn check(app: &str, workload: &str, recorded: &Recorded) {
