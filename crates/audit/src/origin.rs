@@ -34,6 +34,11 @@ pub trait Origin: Sync {
         Ok((self.inventory(node, kernel)?, Default::default()))
     }
 
+    /// Whether its kernels may run further batches while it is read.
+    fn may_grow(&self) -> bool {
+        false
+    }
+
     /// Where the cluster runs, if that is known here.
     fn whereabouts(&self) -> io::Result<Option<Whereabouts>> {
         Ok(None)

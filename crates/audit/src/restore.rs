@@ -49,6 +49,12 @@ impl Export {
         self.index.hash_of_cut()
     }
 
+    /// The history before a kernel's first segment. That of a recovery begins late if others keep the rest.
+    pub fn before_first_segment(&self, id: KernelId) -> Result<Summary, Finding> {
+        let first = self.listing(id).spans().next().map(|span| self.segment(id, span));
+        Ok(first.transpose()?.map(|it| it.before().clone()).unwrap_or_default())
+    }
+
     /// Has a fresh archive on a kernel's store keep the whole history, and a checkpoint at the end.
     pub fn restore_into(
         &self,
@@ -167,6 +173,11 @@ impl Restored {
     /// The kernel's last batch, and its hash.
     pub fn end(&self) -> (BatchIndex, Hash) {
         (self.kernel.batch(), self.kernel.hash())
+    }
+
+    /// Has its archive count the batches up to one as the shared store's.
+    pub fn leave_to_store(&mut self, through: BatchIndex) -> Result<(), RestoreError> {
+        Ok(self.archive.handle(Order::Stored { through, compared: Vec::new() }).map(drop)?)
     }
 
     /// Runs and keeps the new cluster's first batch. Says where the kernel then stands.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crank_kernel::{
     Answer, Batch, Command, Content, Delivery, Input, Kernel, KernelId, Notice, Outcome, Outputs,
-    Query, QuotaChanges, RULES, StreamPosition, Time,
+    Query, QuotaChanges, RULES, RecoveryInput, StreamPosition, Time,
 };
 use fastrand::Rng;
 
@@ -370,6 +370,12 @@ pub(crate) fn run_traced(
                 );
             }
             Input::Command(command) => println!("{label} takes in {command:?}"),
+            Input::Redo(it) => println!("{label} admits again: {:?}", it.outcome),
+            Input::Recovery(it) => match &**it {
+                RecoveryInput::Turns(turns) => println!("{label} gives {turns:x?}"),
+                RecoveryInput::EndEra(_) => println!("{label} begins its redo"),
+                _ => {}
+            },
             _ => {}
         }
     }

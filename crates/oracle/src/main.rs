@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use crank_oracle::{App, Feature, Features, Story, explore, shrink};
+use crank_oracle::{App, Feature, Features, Loss, Story, Violation, explore, recover, shrink};
 use rayon::prelude::*;
 
 /// Runs random transactions on bare kernels, and looks for a serial order that explains what their clients saw.
@@ -17,6 +17,9 @@ struct Arguments {
     /// Try every interleaving of that story's requests.
     #[arg(long, requires = "story")]
     explore: bool,
+    /// Have each history suffer this loss, and judge its recovery.
+    #[arg(long, value_name = "LOSS", conflicts_with = "story")]
+    recover: Option<Loss>,
     /// Run this one seed.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
@@ -72,6 +75,14 @@ fn main() -> anyhow::Result<ExitCode> {
 }
 
 impl Arguments {
+    /// The seed also decides where the history is cut.
+    fn check(&self, app: &App, (story, seed): (&Story, u64), is_traced: bool) -> Result<(), Violation> {
+        match self.recover {
+            Some(loss) => recover(app, story, (loss, seed), is_traced).map(drop),
+            None => story.run(app, is_traced),
+        }
+    }
+
     fn sweep(&self, app: &App) -> bool {
         let mut features: Features =
             self.only.clone().map_or_else(Feature::all, Features::from_iter);
@@ -82,7 +93,7 @@ impl Arguments {
         // A panic is a failure like any other, and shrinking repeats it many times.
         let usual_hook = std::panic::take_hook();
         std::panic::set_hook(Box::new(|_| {}));
-        let run = |seed| Some((seed, draw(seed).run(app, false).err()?));
+        let run = |seed| Some((seed, self.check(app, (&draw(seed), seed), false).err()?));
         let failed: Vec<_> = seeds.clone().into_par_iter().filter_map(run).collect();
         println!("{} seeds from {}: {} failed", seeds.end - seeds.start, seeds.start, failed.len());
         let mut by_rule = BTreeMap::<_, Vec<_>>::new();
@@ -93,21 +104,23 @@ impl Arguments {
             println!("{:>6} {rule}, first in {first:?}", failures.len());
             for (seed, violation) in failures.into_iter().take(self.show) {
                 println!("Shrinking seed {seed}, in which {violation}");
-                shown.push((seed, shrink(app, draw(*seed), violation.clone())));
+                let check = |story: &Story| self.check(app, (story, *seed), false);
+                shown.push((seed, shrink((draw(*seed), violation.clone()), check)));
             }
         }
         std::panic::set_hook(usual_hook);
 
-        for (seed, (story, violation)) in shown {
+        for (seed, (story, violation)) in &shown {
             println!("\n# Seed {seed}, shrunk.\n{}\n{story}", story.placement());
             if self.trace {
-                _ = story.run(app, true);
+                _ = self.check(app, (story, **seed), true);
             }
             println!("{violation}");
         }
-        if let Some(story) = self.seed.filter(|_| failed.is_empty() && self.trace).map(draw) {
+        if let Some(seed) = self.seed.filter(|_| shown.is_empty() && self.trace) {
+            let story = draw(seed);
             println!("{}\n{story}", story.placement());
-            _ = story.run(app, true);
+            _ = self.check(app, (&story, seed), true);
         }
         failed.is_empty()
     }

@@ -8,12 +8,12 @@ use crank_kernel::{
 use crank_redo::{Error, Progress, Recovered, Report, Surviving, Survivors};
 use fastrand::Rng;
 
-use crate::cluster::{Cluster, populate};
+use crate::cluster::{Cluster, START, populate, run_traced};
 use crate::reader::{dead_letters, open_work, read};
 use crate::{App, Story, Violation};
 
 /// What befalls a history before it is recovered.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Loss {
     /// Every log is intact, and the cut is forced back. Nothing at all may change.
     Nothing,
@@ -42,13 +42,14 @@ struct Replayed {
 }
 
 /// Plays a story, and has its history suffer a loss at a place that a seed decides. Gives the last report, and how many passes it took.
+/// It may print the deliveries of both histories.
 pub fn recover(
     app: &App,
     story: &Story,
-    loss: Loss,
-    seed: u64,
+    (loss, seed): (Loss, u64),
+    is_traced: bool,
 ) -> Result<(Report, usize), Violation> {
-    let (mut random, logs) = (Rng::with_seed(seed), Cluster::new(app, story, false).logs(story)?);
+    let (mut random, logs) = (Rng::with_seed(seed), Cluster::new(app, story, is_traced).logs(story)?);
     let surviving = |batch| Surviving { batch, hash: None, is_committed: true };
     let tails = Vec::from_iter(
         logs.iter().map(|log| Vec::from_iter(log.iter().map(Batch::encode).map(surviving))),
@@ -69,7 +70,7 @@ pub fn recover(
             }
             _ => logs.kept[kernel] = batch,
         }
-        let (first, progress) = (logs.replay(false)?, Progress::default());
+        let (first, progress) = (logs.replay(false, false)?, Progress::default());
         let Recovered { batches, report, .. } = crank_redo::recover(&logs, &progress)
             .map_err(|error| violation("there is no recovery", error.to_string()))?;
         let recorded = |(batch, hash)| Surviving { batch, hash: Some(hash), is_committed: true };
@@ -77,7 +78,7 @@ pub fn recover(
             &mut logs.tails,
             batches.into_iter().map(|it| it.into_iter().map(recorded).collect()).collect(),
         );
-        let now = logs.replay(story.has(crate::Feature::Restores))?;
+        let now = logs.replay(story.has(crate::Feature::Restores), is_traced)?;
         first.check_answers(&now, &report)?;
         if loss != Loss::Batches {
             check_is_empty(&report, progress.passes())?;
@@ -126,7 +127,7 @@ fn check_no_corrections(redo: &[Surviving]) -> Result<(), Violation> {
 
 impl Logs<'_> {
     /// Runs them as replicas would. Those that `are_restored` go on from their records now and then.
-    fn replay(&self, are_restored: bool) -> Result<Replayed, Violation> {
+    fn replay(&self, are_restored: bool, is_traced: bool) -> Result<Replayed, Violation> {
         let (mut kernels, mut answers) =
             (populate(self.app, self.story.kernels, &self.story.population), BTreeMap::new());
         for (index, (kernel, tail)) in kernels.iter_mut().zip(&self.tails).enumerate() {
@@ -134,7 +135,14 @@ impl Logs<'_> {
                 if are_restored && nth % 7 == 0 {
                     *kernel = self.app.restore(kernel.records(), index, self.story.kernels);
                 }
-                let outputs = Batch::decode(batch).and_then(|batch| kernel.run(&batch));
+                let outputs = Batch::decode(batch).and_then(|batch| match is_traced {
+                    true => {
+                        let ms = batch.time.0.saturating_sub(START.0);
+                        let label = format!("{ms:>5} k{index} #{}", kernel.batch().next());
+                        run_traced(kernel, &batch, &label, |_| {})
+                    }
+                    false => kernel.run(&batch),
+                });
                 let outputs = outputs
                     .map_err(|fault| violation("a kernel has faulted", fault.to_string()))?;
                 if hash.is_some_and(|it| it != outputs.hash) {

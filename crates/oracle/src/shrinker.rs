@@ -4,13 +4,16 @@ use oracle_actors::{Op, Program, Step};
 use rayon::prelude::*;
 
 use crate::story::Action;
-use crate::{App, Story, Violation};
+use crate::{Story, Violation};
 
 /// A smaller story interleaves differently, so each is tried on so many networks.
 const NETWORKS: u64 = 24;
 
-/// A story that breaks the same rule, and of which no part can be left out.
-pub fn shrink(app: &App, mut story: Story, mut violation: Violation) -> (Story, Violation) {
+/// A story that breaks the same rule of `check`, and of which no part can be left out.
+pub fn shrink(
+    (mut story, mut violation): (Story, Violation),
+    check: impl Fn(&Story) -> Result<(), Violation> + Sync,
+) -> (Story, Violation) {
     for networks in [1, NETWORKS] {
         let (mut next, mut tried_in_vain) = (0, 0);
         loop {
@@ -23,7 +26,7 @@ pub fn shrink(app: &App, mut story: Story, mut violation: Violation) -> (Story, 
                 let candidate = &candidates[next];
                 let candidate =
                     Story { network_seed: candidate.network_seed + offset, ..candidate.clone() };
-                let found = candidate.run(app, false).err().filter(|it| it.rule == violation.rule);
+                let found = check(&candidate).err().filter(|it| it.rule == violation.rule);
                 found.map(|found| (candidate, found))
             };
             match (0..networks).into_par_iter().find_map_first(fails) {

@@ -13,7 +13,7 @@ fn check_seeds(loss: Loss, seeds: u64) {
     let given = given.as_ref().and_then(|it| it.split_once(".."));
     let seeds = given.map_or(0..seeds, |it| it.0.parse().unwrap()..it.1.parse().unwrap());
     let app = App::build();
-    let run = |seed| (seed, recover(&app, &Story::draw(seed, &Feature::all(), None), loss, seed));
+    let run = |seed| (seed, recover(&app, &Story::draw(seed, &Feature::all(), None), (loss, seed), false));
     let results: Vec<_> = seeds.clone().into_par_iter().map(run).collect();
     let failures =
         Vec::from_iter(results.iter().filter_map(|(seed, it)| Some((*seed, it.as_ref().err()?))));
@@ -61,7 +61,7 @@ fn every_answer_stands_or_is_listed_if_batches_are_lost() {
 fn every_story_is_redone_exactly() {
     let app = App::build();
     let story = |seed| Story::draw(seed, &Feature::all(), None);
-    let is_inexact = |&seed: &u64| recover(&app, &story(seed), Loss::Nothing, seed).is_err();
+    let is_inexact = |&seed: &u64| recover(&app, &story(seed), (Loss::Nothing, seed), false).is_err();
     if let Some(seed) = (400..2000).into_par_iter().find_any(is_inexact) {
         panic!("seed {seed} is not redone exactly");
     }

@@ -34,7 +34,7 @@ fn check_seeds(app: &App, seeds: u64, change: fn(Story) -> Story) {
     for seed in 0..seeds {
         let story = change(Story::draw(seed, &Feature::all(), None));
         if let Err(violation) = story.run(app, false) {
-            let (story, violation) = shrink(app, story, violation);
+            let (story, violation) = shrink((story, violation), |it| it.run(app, false));
             panic!("seed {seed} shrinks to this story:\n{story}\n{violation}");
         }
     }

@@ -1,17 +1,23 @@
 //! Nodes, folders, stores and exports, as the replicas of one origin.
 
+use std::cmp::Reverse;
 use std::io;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::{NodeId, Remnant};
 use crank_storage::Inventory;
+use crank_storage::segment::{Segment, Span};
 use rayon::prelude::*;
 
-use super::RecoveryError;
+use super::{Keepers, RecoveryError};
 use crate::origin::STORE;
 use crate::source::Source;
+use crate::sweep::in_turns;
 use crate::{ExportError, Live, Origin};
+
+/// How many places are asked at once what they have of one kernel.
+const QUESTIONS_AT_ONCE: usize = 8;
 
 /// Every place that holds some of a cluster's history. Each was asked once, and none that failed is left out in silence.
 pub struct Sources {
@@ -31,6 +37,22 @@ struct Copy {
 /// The copies of one source alone.
 struct Only<'a>(&'a Sources, usize);
 
+impl Copy {
+    /// An intact log that is empty still vouches that no batch is lost.
+    fn has_any(&self) -> bool {
+        let is_empty = |it: Inventory| {
+            it.manifest.is_none()
+                && it.tail.is_none()
+                && it.store_error.is_none()
+                && !it.has_lost_tail
+                && it.spans.len() + it.spares.len() + it.landmarks.len() == 0
+        };
+        self.log.is_intact
+            || !self.log.entries.is_empty()
+            || !Inventory::decode(&self.inventory).is_ok_and(is_empty)
+    }
+}
+
 impl Sources {
     /// Asks each named source what it has.
     pub fn gather(origins: Vec<(String, Box<dyn Origin>)>) -> Result<Self, RecoveryError> {
@@ -41,16 +63,21 @@ impl Sources {
             return Err(RecoveryError::Source(name.clone(), words));
         }
         let copies_of = |kernel| {
-            let mut copies = Vec::new();
-            for (origin, (name, source)) in origins.iter().enumerate() {
-                for node in source.replicas(kernel) {
-                    let failed = |error| {
-                        RecoveryError::Source(name.clone(), format!("kernel {kernel}: {error}"))
-                    };
-                    let (inventory, log) = source.holding(node, kernel).map_err(failed)?;
-                    copies.push(Copy { origin, node, inventory, log });
-                }
-            }
+            let places = origins.iter().enumerate();
+            let places = places.flat_map(|(nth, it)| it.1.replicas(kernel).into_iter().map(move |it| (nth, it)));
+            let read = |&(origin, node): &(usize, NodeId)| {
+                let (name, source) = &origins[origin];
+                let failed =
+                    |error| RecoveryError::Source(name.clone(), format!("kernel {kernel}: {error}"));
+                let (inventory, log) = source.holding(node, kernel).map_err(failed)?;
+                Ok::<_, RecoveryError>(Copy { origin, node, inventory, log })
+            };
+            let copies = in_turns(&Vec::from_iter(places), QUESTIONS_AT_ONCE, read);
+            let mut copies = copies.into_iter().collect::<Result<Vec<_>, _>>()?;
+            // Most nodes of a large cluster have nothing of it, and each would be asked for every file. One must give the settings.
+            let first = copies.iter().position(Copy::has_any).unwrap_or(0);
+            let mut places = 0..;
+            copies.retain(|it| places.next() == Some(first) || it.has_any());
             Ok(copies)
         };
         let copies = (0..kernels)
@@ -77,6 +104,33 @@ impl Sources {
             Vec::from_iter(copies.iter().filter(is_damaged).map(words))
         };
         self.copies.iter().enumerate().flat_map(of_kernel).collect()
+    }
+
+    pub(super) fn may_grow(&self) -> bool {
+        self.origins.iter().any(|it| it.1.may_grow())
+    }
+
+    /// The last batch, up to a limit, with all before which one of the keepers has a kernel's history.
+    pub(super) fn kept_through(
+        &self,
+        (history, keepers): (&Source<'_>, &Keepers),
+        limit: BatchIndex,
+    ) -> BatchIndex {
+        let kernel = history.kernel;
+        let last_span = |copy: &Copy| {
+            let (spans, mut next) = (Inventory::decode(&copy.inventory).ok()?.spans, BatchIndex(1));
+            let follows = |it: &Span| std::mem::replace(&mut next, it.last.next()) == it.first;
+            spans.into_iter().take_while(follows).take_while(|it| it.last <= limit).last()
+        };
+        let copies = self.copies[kernel.0 as usize].iter().filter(|it| keepers.include(kernel, it.node));
+        let mut ends = Vec::from_iter(copies.filter_map(|it| Some((last_span(it)?, it))));
+        ends.sort_by_key(|it| Reverse(it.0.last));
+        let is_history = |&(span, copy): &(Span, &Copy)| {
+            let file = self.origins[copy.origin].1.file(copy.node, kernel, &span.name());
+            let segment = file.ok().and_then(|it| Segment::decode_as(kernel, span, &it).ok());
+            segment.is_some_and(|it| history.digest(span.last).is_ok_and(|own| own == it.digest()))
+        };
+        ends.into_iter().find(is_history).map_or(BatchIndex(0), |it| it.0.last)
     }
 
     pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &Remnant> {

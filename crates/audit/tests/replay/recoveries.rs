@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_audit::{Exported, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources};
+use crank_audit::{Exported, Keepers, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources};
 use crank_storage::{MemoryStore, Store, StoreError};
 
 use crate::script::SANDBOX;
@@ -22,7 +22,7 @@ fn recover(cluster: Cluster, store: Arc<dyn Store>) -> Result<Exported, Recovery
     let origin: Box<dyn Origin> = Box::new(cluster);
     let (sources, progress) =
         (Sources::gather(vec![("nodes".into(), origin)])?, Progress::default());
-    Recovery::plan((&sources, &[]), (&SANDBOX, &progress), &Default::default())?.write(store)
+    Recovery::plan((&sources, &[]), (&SANDBOX, &progress), &Default::default())?.write(store, &Keepers::Nobody)
 }
 
 #[test]

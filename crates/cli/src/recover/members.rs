@@ -47,6 +47,7 @@ pub struct Members<'a> {
 pub struct MembersOrigin {
     nodes: Nodes,
     all: Vec<NodeId>,
+    are_sealed: bool,
 }
 
 impl<'a> Members<'a> {
@@ -193,7 +194,8 @@ impl<'a> Members<'a> {
 
     pub fn origin(&self) -> MembersOrigin {
         let nodes = Nodes::at(self.cluster.clone(), self.endpoints.clone(), self.runtime);
-        MembersOrigin { nodes, all: self.endpoints.keys().copied().collect() }
+        let all = self.endpoints.keys().copied().collect();
+        MembersOrigin { nodes, all, are_sealed: self.are_sealed() }
     }
 
     /// Whether every kernel serves. A cluster that has only just started is given some time if `is_patient`, unless a kernel is shut.
@@ -226,9 +228,11 @@ impl<'a> Members<'a> {
         }))
     }
 
-    pub fn seal(&self) -> Result<()> {
+    pub fn seal(&mut self) -> Result<()> {
         let next = Generation { number: self.map().generation().number + 1, id: 0 };
-        self.each(async |node| self.order(node, next, "seal", Bytes::new()).await)
+        self.each(async |node| self.order(node, next, "seal", Bytes::new()).await)?;
+        self.states.iter_mut().for_each(|it| it.is_sealed = true);
+        Ok(())
     }
 
     /// A generation's report, if every node has been sent all of its files.
@@ -356,6 +360,10 @@ impl Origin for MembersOrigin {
 
     fn replicas(&self, _: KernelId) -> Vec<NodeId> {
         self.all.clone()
+    }
+
+    fn may_grow(&self) -> bool {
+        !self.are_sealed
     }
 
     fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {

@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crank_audit::{
-    ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
+    Keepers, ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
 };
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
 use crank_redo::ClientRecord;
-use crank_storage::{Store, Whereabouts};
+use crank_storage::{Store, Whereabouts, with_inherited};
 use tokio::runtime::Runtime;
 
 use self::dead::Dead;
@@ -116,11 +116,12 @@ impl Options {
         self.with_recovery(found, |planned| {
             let Planned { recovery, proposal, snapshots, .. } = &planned;
             if self.accept.is_none() {
-                return planned.write().map(|it| self.show(&it.proposal, report));
+                return planned.write(&Keepers::Nobody).map(|it| self.show(&it.proposal, report));
             }
             let export = Arc::new(create_privately(destination)?);
             whereabouts.iter().try_for_each(|it| it.write(&*export))?;
-            let proposal = proposal.with_warnings(&recovery.write(export.clone())?.short);
+            let written = recovery.write(export.clone(), &Keepers::Nobody)?;
+            let proposal = proposal.with_warnings(&written.short);
             snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&*export))?;
             proposal.show(
                 report,
@@ -146,7 +147,7 @@ impl Options {
                 members.check_store(&dead)?;
             }
             let Err(error) =
-                self.seal(&members, &dead).and_then(|()| self.install(&members, &dead, report))
+                self.seal(&mut members, &dead).and_then(|()| self.install(&members, &dead, report))
             else {
                 return Ok(());
             };
@@ -164,7 +165,7 @@ impl Options {
     }
 
     /// Seals the nodes, unless they are sealed or this is only a plan.
-    fn seal(&self, members: &Members<'_>, dead: &BTreeSet<NodeId>) -> Result<()> {
+    fn seal(&self, members: &mut Members<'_>, dead: &BTreeSet<NodeId>) -> Result<()> {
         if self.plan || members.are_sealed() {
             return Ok(());
         }
@@ -175,8 +176,9 @@ impl Options {
             );
             // A seal cannot be taken back, so whatever can fail must do so while the other kernels serve.
             let found = Found { phase: "before the seal: ", ..self.find(Some(members))? };
+            let keepers = self.keepers(members, &found, dead);
             members.check_against(&found.map(), dead)?;
-            self.with_recovery(found, |it| it.write().map(drop))?;
+            self.with_recovery(found, |it| it.write(&keepers).map(drop))?;
         }
         eprintln!("sealing every node: the cluster serves nothing until a recovery is accepted");
         members.seal()
@@ -202,8 +204,11 @@ impl Options {
                  site {site} confirmed after the times above is then LOST, whatever the bound"
             )
         }));
+        let keepers = self.keepers(members, &found, dead);
+        let is_in_store = matches!(keepers, Keepers::Store);
         // Two runs that would install other maps, or have read other sources, must not be taken for one.
-        let given = postcard::to_allocvec(&(&old, dead, &self.from, &self.add, &tokens))?;
+        let given = (&old, dead, &self.from, &self.add, &tokens, is_in_store);
+        let given = postcard::to_allocvec(&given)?;
         let generation_of = |hash: Hash| Generation {
             number: old.generation().number + 1,
             id: Hash::of(&[&hash.0[..], &given].concat()).short(),
@@ -212,14 +217,16 @@ impl Options {
         if self.accept.map(sent_report).transpose()?.flatten().is_none() {
             self.with_recovery(found, |planned| {
                 let (hash, is_accepted) = (planned.proposal.hash(), self.accept.is_some());
-                let written = planned.write()?;
+                let written = planned.write(&keepers)?;
                 if !is_accepted {
                     self.show(&written.proposal, report);
                 }
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
-                let mut facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
+                let inheritance = is_in_store.then(|| planned.recovery.inheritance()).transpose()?;
+                let mut facts =
+                    crank_server::facts_of_recovery(hash, &planned.snapshots.1, inheritance);
                 facts.extend(planned.snapshots.0.iter().map(|it| crank_server::snapshot_note(it)));
                 let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
                 facts.extend(tokens.facts(times.fold(crank_trust::now_ms(), u64::max)));
@@ -242,6 +249,20 @@ impl Options {
         members.until_serving(generation)?;
         report.result(&accepted, format!("The cluster serves again, in generation {generation}."));
         Ok(())
+    }
+
+    /// Who goes on holding the old history. A source that is named may have what they have lost, so all is then read and copied.
+    fn keepers(&self, members: &Members<'_>, found: &Found, dead: &BTreeSet<NodeId>) -> Keepers {
+        let old = found.map();
+        match (members.stores().len(), found.stores.len()) {
+            _ if !self.from.is_empty() => Keepers::Nobody,
+            (1, 1) => Keepers::Store,
+            (0, _) if !crank_server::has_shared_store(&old) => {
+                let next = old.succeeded_by(Generation::default(), dead, Vec::new());
+                Keepers::Nodes(next.groups().map(|(_, it)| it.wanted.clone()).collect())
+            }
+            _ => Keepers::Nobody,
+        }
     }
 
     fn show(&self, proposal: &Proposal, report: Report) {
@@ -314,12 +335,13 @@ impl Options {
 
 impl Planned<'_> {
     /// Writes all that the nodes need, and tries whether they can load it.
-    fn write(&self) -> Result<Written> {
+    fn write(&self, keepers: &Keepers) -> Result<Written> {
         let folder =
             crate::scratch::folder().context("cannot make a folder for the new history")?;
         let export = Arc::new(ObjectStore::create(folder.path())?);
         eprintln!("{}writing the new history, and loading it as a node would", self.phase);
-        let proposal = self.proposal.with_warnings(&self.recovery.write(export.clone())?.short);
+        let written = self.recovery.write(export.clone(), keepers)?;
+        let proposal = self.proposal.with_warnings(&written.short);
         export.put(crank_server::REPORT, proposal.json(true).to_string().into())?;
         Ok(Written { export, proposal, _folder: folder })
     }
@@ -390,6 +412,5 @@ fn showing<T>((phase, progress): (&str, &crank_redo::Progress), work: impl FnOnc
 }
 
 fn open_store(place: &str) -> Result<SharedStore> {
-    let store: Arc<dyn Store> = Arc::new(ObjectStore::open(place)?);
-    Ok(SharedStore::open(store)?)
+    Ok(SharedStore::open(with_inherited(Arc::new(ObjectStore::open(place)?), place)?)?)
 }

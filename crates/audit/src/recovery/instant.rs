@@ -1,0 +1,38 @@
+//! The logs of a cluster that still serves, as they may have stood at one instant.
+//!
+//! They are read one after another, so a kernel may have heard from batches that its sender made after its own log was read.
+//! Those are not lost. The batches that rest on them are left out instead.
+
+use crank_kernel::{Batch, BatchIndex, Input};
+use crank_redo::Surviving;
+use rayon::prelude::*;
+
+use super::Tail;
+
+/// Shortens the tails until none has heard from beyond the end of one that is whole. A kernel that is not whole does not serve.
+pub fn trim(tails: &mut [Tail], floors: &[BatchIndex]) {
+    let senders = |it: &Surviving| {
+        let inputs = Batch::decode(&it.batch).into_iter().flat_map(|it| it.inputs);
+        let sender = |it| if let Input::Packet(it) = it { Some((it.from, it.batch)) } else { None };
+        Vec::from_iter(inputs.filter_map(sender))
+    };
+    let of_tail = |tail: &Tail| Vec::from_iter(tail.batches.iter().map(senders));
+    let heard: Vec<_> = tails.par_iter().map(of_tail).collect();
+    loop {
+        let end = |(tail, floor): (&Tail, &BatchIndex)| {
+            tail.is_whole.then_some(BatchIndex(floor.0 + tail.batches.len() as u64))
+        };
+        let (ends, mut has_trimmed) = (Vec::from_iter(tails.iter().zip(floors).map(end)), false);
+        for (tail, heard) in tails.iter_mut().zip(&heard).filter(|it| it.0.is_whole) {
+            let first = heard[..tail.batches.len()].iter().position(|senders| {
+                let mut ends = senders.iter().map(|it| (it.1, ends.get(it.0.0 as usize)));
+                ends.any(|(batch, end)| end.copied().flatten().is_some_and(|end| batch > end))
+            });
+            first.into_iter().for_each(|it| tail.batches.truncate(it));
+            has_trimmed |= first.is_some();
+        }
+        if !has_trimmed {
+            return;
+        }
+    }
+}
