@@ -163,6 +163,17 @@ impl Kernel {
         open
     }
 
+    /// Those of them that are being cancelled, in order.
+    pub fn open_cancels(&self) -> Result<Vec<crate::RequestId>, Fault> {
+        let (state, mut open) = (&self.state, Vec::new());
+        for key in state.cancels.requests() {
+            let known = state.keys.find(key, state.head.time)?;
+            open.extend(known.map(|it| state.request_id(key, it.admitted)));
+        }
+        open.sort_unstable();
+        Ok(open)
+    }
+
     /// How many transactions it has a part in that have not ended.
     pub fn open_transactions(&self) -> usize {
         self.state.txns.unordered().count()

@@ -3,11 +3,7 @@
 use crank_oracle::{App, Feature, Loss, Story, recover};
 use rayon::prelude::*;
 
-/// About one story in a hundred is not yet redone exactly: see `journal/redo-by-steps.md`. Which ones changes with any change to the
-/// kernel, so a few are let through.
-const INEXACT_PERCENT_MAX: usize = 3;
-
-/// `RECOVERY_SEEDS=FIRST..END` tries others, and lets none through.
+/// `RECOVERY_SEEDS=FIRST..END` tries others.
 fn check_seeds(loss: Loss, seeds: u64) {
     let given = std::env::var("RECOVERY_SEEDS").ok();
     let given = given.as_ref().and_then(|it| it.split_once(".."));
@@ -18,11 +14,7 @@ fn check_seeds(loss: Loss, seeds: u64) {
     let failures =
         Vec::from_iter(results.iter().filter_map(|(seed, it)| Some((*seed, it.as_ref().err()?))));
     let story = |seed| Story::draw(seed, &Feature::all(), None).to_string();
-    let is_strict = given.is_some() || loss == Loss::Batches;
-    let allowed = if is_strict { 0 } else { results.len() * INEXACT_PERCENT_MAX / 100 };
-    if failures.len() > allowed
-        && let Some((seed, violation)) = failures.iter().min_by_key(|it| story(it.0).len())
-    {
+    if let Some((seed, violation)) = failures.iter().min_by_key(|it| story(it.0).len()) {
         let all =
             String::from_iter(failures.iter().map(|(seed, it)| format!("{seed}: {}\n", it.rule)));
         panic!("{all}The shortest is seed {seed}:\n{}\n{violation}", story(*seed));
@@ -42,7 +34,7 @@ fn check_seeds(loss: Loss, seeds: u64) {
 
 #[test]
 fn nothing_changes_if_the_cut_is_forced_back_with_every_log_intact() {
-    check_seeds(Loss::Nothing, 400);
+    check_seeds(Loss::Nothing, 2000);
 }
 
 #[test]
@@ -53,16 +45,4 @@ fn nor_does_it_in_a_second_recovery() {
 #[test]
 fn every_answer_stands_or_is_listed_if_batches_are_lost() {
     check_seeds(Loss::Batches, 200);
-}
-
-/// This is expected to fail. See `journal/redo-by-steps.md`.
-#[test]
-#[should_panic(expected = "is not redone exactly")]
-fn every_story_is_redone_exactly() {
-    let app = App::build();
-    let story = |seed| Story::draw(seed, &Feature::all(), None);
-    let is_inexact = |&seed: &u64| recover(&app, &story(seed), (Loss::Nothing, seed), false).is_err();
-    if let Some(seed) = (400..2000).into_par_iter().find_any(is_inexact) {
-        panic!("seed {seed} is not redone exactly");
-    }
 }

@@ -155,15 +155,27 @@ fn difference(
         match has_same_dealings
             && (was_refused || agree(|it| if it.is_leg { it.amounts } else { 0 }))
         {
-            true => (!agree(|it| it.stored)).then_some(Difference::Stored),
+            true => (!agree(|it| it.stored) || stores_anew(first, now)).then_some(Difference::Stored),
             false => Some(Difference::Dealings),
         }
     };
     first.chunk_by(|one, other| one.1.actor == other.1.actor).filter_map(of_actor).max()
 }
 
+/// Whether a run that first stored nothing now stores something. It is known by its dealings.
+fn stores_anew(first: &[(u64, Effect)], now: &[(u64, Effect)]) -> bool {
+    if sum(first, |it| it.stored) == sum(now, |it| it.stored) {
+        return false;
+    }
+    let writers = now.iter().filter(|it| it.1.stored != 0).map(|it| it.1.digest.dealings);
+    let writers = FxHashSet::from_iter(writers);
+    !is_among(first, now, |it| {
+        if it.stored == 0 && writers.contains(&it.digest.dealings) { it.digest.dealings } else { 0 }
+    })
+}
+
 /// Whether that part of each first effect, unless it is 0, is also that of one of the others.
-fn is_among(first: &[(u64, Effect)], now: &[(u64, Effect)], part: fn(&Effect) -> u64) -> bool {
+fn is_among(first: &[(u64, Effect)], now: &[(u64, Effect)], part: impl Fn(&Effect) -> u64) -> bool {
     let sorted = |all: &[(u64, Effect)]| {
         let mut parts = Vec::from_iter(all.iter().map(|it| part(&it.1)).filter(|&it| it != 0));
         parts.sort_unstable();
@@ -178,4 +190,15 @@ fn is_among(first: &[(u64, Effect)], now: &[(u64, Effect)], part: fn(&Effect) ->
 
 fn sum(effects: &[(u64, Effect)], part: fn(&Effect) -> u64) -> u64 {
     effects.iter().map(|it| part(&it.1)).fold(0, u64::wrapping_add)
+}
+
+#[test]
+fn a_run_that_stored_nothing_and_now_does_differs() {
+    let run = |dealings, stored| {
+        let digest = crank_kernel::Digest { dealings, places: 0 };
+        (1, Effect { digest, stored, ..Effect::default() })
+    };
+    assert_eq!(difference(&[run(7, 0)], &[run(7, 100)], false), Some(Difference::Stored));
+    // The first run of a further step may be lost.
+    assert_eq!(difference(&[run(7, 0)], &[run(7, 0), run(7, 100), run(8, 5)], false), None);
 }

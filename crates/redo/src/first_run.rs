@@ -33,6 +33,7 @@ pub struct FirstRun {
     pub versions: Vec<Version>,
     pub last_numbers: [u64; 2],
     floor_moment: Moment,
+    floor_cancels: Vec<RequestId>,
     batches: Vec<Ran>,
 }
 
@@ -55,6 +56,8 @@ pub struct Ran {
     pub moments: (Moment, Moment),
     /// How far the incidents that its commands name had been repaired before it.
     pub repairs: Vec<Repairs>,
+    /// The requests that are being cancelled after it.
+    cancels: Vec<RequestId>,
     /// Whether an earlier recovery has written it, and the next too.
     is_amid_recovery: bool,
 }
@@ -73,6 +76,7 @@ impl FirstRun {
         let mut kernel = survivors.at_floor(id)?;
         let (start, mut batches) = (kernel.mark(), Vec::new());
         let (floor_moment, mut is_amid_recovery) = (kernel.moment(Time::default()), false);
+        let floor_cancels = kernel.open_cancels().map_err(|it| Error::Fault(id, start.batch, it))?;
         for surviving in survivors.tail(id) {
             let index = kernel.batch().next();
             let fault = |fault| Error::Fault(id, index, fault);
@@ -113,6 +117,7 @@ impl FirstRun {
                 observed,
                 moments,
                 repairs,
+                cancels: kernel.open_cancels().map_err(fault)?,
                 is_amid_recovery,
             });
             progress.advance(1);
@@ -142,6 +147,7 @@ impl FirstRun {
             versions,
             last_numbers,
             floor_moment,
+            floor_cancels,
             batches,
         })
     }
@@ -193,6 +199,11 @@ impl FirstRun {
     /// The same by its logical clock.
     pub fn moment_after(&self, index: BatchIndex) -> Moment {
         self.get(index).map_or(self.floor_moment, |ran| ran.moments.1)
+    }
+
+    /// The requests that are being cancelled after a batch that is not before the floor.
+    pub fn cancels_after(&self, index: BatchIndex) -> &[RequestId] {
+        self.get(index).map_or(&self.floor_cancels, |ran| &ran.cancels)
     }
 
     /// The last batch up to one that is not amid an earlier recovery. Its echoes, its redo and its corrections make sense only together.

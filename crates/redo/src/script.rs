@@ -3,6 +3,7 @@
 //! Every step that survives stands at its [moment](Moment). A step of a lost batch is known only by what it sent, or by its
 //! transaction's `Commit`. Each of those is a [`Trace`], and stands at the moment that it carries.
 
+mod cancels;
 mod commands;
 mod reader;
 
@@ -144,8 +145,9 @@ impl Script {
                 (None, None) => undecided.push(retry.at(place, None).1),
             }
         }
-        let (commands, last_commands) = commands::place(given, cut, &script.under_way);
-        placed.extend(commands.into_iter().chain(commands::releases(cut)));
+        let cancels = given.extract_if(.., |it| cancels::request_of(&it.1).is_some()).collect();
+        placed.extend(cancels::place(cancels, (cut, &traces), &script.under_way));
+        placed.extend(commands::place(given, cut).into_iter().chain(commands::releases(cut)));
         placed.extend(steps.into_iter().chain(traces));
         placed.par_sort_by_key(|(moment, _)| *moment);
 
@@ -155,7 +157,7 @@ impl Script {
         };
         script.entries = placed.into_iter().scan(Time::default(), never_back).collect();
         script.decided = script.entries.len();
-        let last = undecided.into_iter().chain(last_commands);
+        let last = undecided.into_iter().chain(cancels::still_open(cut));
         script.entries.extend(last.map(|entry| Entry { time: end, ..entry }));
         let named = script.entries.par_iter().enumerate();
         let named = named.filter_map(|(place, it)| Some((it.step()?.turn.step, place)));
@@ -189,6 +191,8 @@ fn steps_beyond(cut: &Cut, requests: &mut FxHashMap<u64, (Place, Retry)>) -> Vec
     // A delivery that was put off, or passed on from a branch, counts where it last ran.
     let last = steps.par_iter().enumerate().map(|(nth, (_, step))| (step.head.name, nth));
     let last = ByKey::new(last.collect());
+    let decisions = cut.all_beyond().flat_map(|ran| &ran.log.decisions).filter(|it| it.is_own);
+    let moved = FxHashMap::from_iter(decisions.map(|it| (it.transaction, it.values.0)));
     let (mut chains, mut entries) = (FxHashMap::default(), Vec::with_capacity(steps.len()));
     for (nth, (ran, step)) in steps.into_iter().enumerate() {
         let LoggedStep { head, kernel, moment, cranks: (crank, cause), ref turn, .. } = *step;
@@ -196,6 +200,8 @@ fn steps_beyond(cut: &Cut, requests: &mut FxHashMap<u64, (Place, Retry)>) -> Vec
             continue;
         }
         let before = chains.remove(&head.request).filter(|(crank, _)| Some(*crank) == cause);
+        // A cancel must find all at rest that was sent before it.
+        let before = before.filter(|_| !turn.ending.is_cancels_work());
         let chain = before.map_or(nth + 1, |(_, chain)| chain);
         if turn.ending == StepEnd::Open {
             chains.insert(head.request, (crank, chain));
@@ -207,11 +213,12 @@ fn steps_beyond(cut: &Cut, requests: &mut FxHashMap<u64, (Place, Retry)>) -> Vec
                 // Its client may have paid in another way since, so it must not take effect now.
                 StepEnd::LeavesNothing(_) => redo.outcome.clone_from(first),
                 StepEnd::Repeats(_) => redo.is_on_trial = true,
-                StepEnd::Open => {}
+                StepEnd::Open | StepEnd::IsCancelled | StepEnd::Cancels(_) => {}
             }
         }
         let (request, is_from_clock) = (head.request, head.sender.is_none() && !is_request);
-        let step = Scripted { request, turn: turn.clone(), chain, is_from_clock, retry };
+        let time = step.transaction.and_then(|it| moved.get(&it)).map_or(turn.time, |it| *it);
+        let step = Scripted { request, turn: Turn { time, ..turn.clone() }, chain, is_from_clock, retry };
         let time = Place::in_batch(ran, moment).time;
         entries.push((moment, Entry { kernel, time, action: Action::Step(Box::new(step)) }));
     }

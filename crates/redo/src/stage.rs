@@ -14,7 +14,7 @@ mod window;
 use std::ops::Range;
 
 use crank_abi::FailureKind;
-use crank_kernel::{Input, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
+use crank_kernel::{Command, Input, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::kernels::{Ended, Kernels};
@@ -158,6 +158,9 @@ impl<'a> Stage<'a> {
         match action {
             Action::Release(release) => self.kernels.give_release(kernel, **release)?,
             Action::Command(input, repairs) => {
+                if let Some(Command::Cancel { .. }) = input.command() {
+                    self.kernels.heed_cancels();
+                }
                 let (member, command) =
                     (self.kernels.member(kernel), input.command().expect("it is one"));
                 let are_lacking =

@@ -151,6 +151,8 @@ pub struct Decision {
     pub moment: Moment,
     /// The time and the seed that it was given.
     pub values: (Time, u64),
+    /// Whether this kernel has decided, since the request had moved here. It may have read a later time than the parts know.
+    pub is_own: bool,
 }
 
 /// A step that waits for its turn.

@@ -113,6 +113,10 @@ pub enum StepEnd {
     LeavesNothing(Box<Outcome>),
     /// It is all of a request. It fails as revoked unless its first handler does this again.
     Repeats(Digest),
+    /// It brings a reply to a task, which a cancel has failed before its handler could hear that.
+    IsCancelled,
+    /// It is no delivery: a cancel has failed a task that waited in this vat.
+    Cancels(crank_abi::VatId),
 }
 
 /// Something that a kernel has chosen, and that follows neither from a step's turn nor from its actors' state.
@@ -122,8 +126,17 @@ pub enum Recalled {
     Refusal,
     /// Its deadline had passed, while this party was waited for.
     Late(Box<crate::ActorId>),
-    /// The number of a timer or of an incident.
+    /// The number of a timer, of an incident, or of a task that was cancelled.
     Number(u64),
     /// A part of a transaction ran this module, and its kernel took another release before the commit.
     Module(Hash),
+    /// Messages of this kind are acted on, though a redo otherwise leaves their work to turns.
+    Heeded,
+}
+
+impl Recalled {
+    /// The name under which cancels are [heeded](Self::Heeded).
+    pub const CANCELS: u64 = 0;
+    /// The same for the withdrawals of calls that have timed out.
+    pub const WITHDRAWALS: u64 = 1;
 }

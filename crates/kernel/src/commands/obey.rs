@@ -134,6 +134,7 @@ impl State {
             Command::Recovered { era } => {
                 (self.restores.era, self.restores.recovered_in) = (*era, attempt.batch);
                 self.restores.is_redoing = true;
+                self.forget_cancels();
                 return Ok(self.hold_open_roots()?);
             }
             Command::Restored { mark } => {

@@ -4,6 +4,7 @@
 
 mod call;
 mod kept_replies;
+mod redo;
 mod request;
 mod task;
 mod withdrawal;
@@ -24,6 +25,9 @@ impl Crank<'_> {
     #[cold]
     pub fn deliver_cancel(&mut self, cancel: &Cancel<'_>) -> Result<(), Fault> {
         match *cancel {
+            _ if !self.state.heeds(cancel) => Ok(()),
+            Cancel::Forget => self.forget_cancels(),
+            Cancel::Again(step) => self.cancel_step_again(step),
             Cancel::Order(order) => self.take_order(order),
             Cancel::Step(ballot, Step::Ask { decides, route }) => {
                 self.take_ask(ballot, decides, route)

@@ -16,7 +16,7 @@ use crate::messages::message::{Body, Manner, Message, Sender, Verdict, Waiter};
 use crate::messages::txn::{LogicalTime, Placing, Setback, TxnId};
 use crate::outside::turns;
 use crate::state::State;
-use crate::tasks::task::{Phase, Purpose};
+use crate::tasks::task::{Phase, Purpose, Task, open_start};
 use crate::txn::record::Wait;
 use crate::txn::scope::Interrupt;
 use crate::{
@@ -33,6 +33,8 @@ pub(crate) struct Running {
     nothing_left: Option<Outcome>,
     /// The time that its handler was told, outside a transaction.
     pub told: Option<Time>,
+    /// Whether a cancel has failed its task instead.
+    pub is_cancelled: bool,
 }
 
 /// A message that is a step.
@@ -101,6 +103,11 @@ impl State {
         self.turns.add_waiter((head.name, number), waiter);
     }
 
+    /// The name of the step that a message is, if it is one.
+    pub fn name_of_step(&self, message: &Message) -> Result<Option<u64>, Fault> {
+        Ok(self.heading(message)?.map(|it| it.head.name))
+    }
+
     /// Nothing for the kernel's own business, such as a cancel, or the lending of rights.
     fn heading(&self, message: &Message) -> Result<Option<Heading>, Fault> {
         let start = match message.open()?.body {
@@ -114,6 +121,8 @@ impl State {
         let kind = match start.manner {
             _ if start.lineage == Lineage::default() => return Ok(None),
             Manner::Request(..) => StepKind::Request,
+            // Its step was where a cancel or a withdrawal failed it.
+            Manner::Call(call) if self.mail.has_dropped(call) => return Ok(None),
             Manner::Call(_) => StepKind::Call,
             _ if start.is_escrows() => return Ok(None),
             _ => StepKind::Message,
@@ -185,14 +194,16 @@ impl Crank<'_> {
         }
         let moment = self.state.handler_log.is_some().then(|| self.state.moment());
         let notices = self.work.notices.len();
+        let (nothing_left, told, is_cancelled) = Default::default();
         self.work.step =
-            Some(Box::new(Running { name: head.name, turn, nothing_left: None, told: None }));
+            Some(Box::new(Running { name: head.name, turn, nothing_left, told, is_cancelled }));
         self.act_on(message)?;
         let values = self.values_of_step();
-        let Running { nothing_left, .. } = *self.work.step.take().expect("steps do not nest");
+        let Running { nothing_left, is_cancelled, .. } = *self.work.step.take().expect("steps do not nest");
         let is_over = !self.work.scope.is_interrupted() && self.held_back.is_none();
         if is_over {
             self.state.turns.spend(head.name);
+            self.note_task_for_cancel(head.name, message)?;
         }
         let Some((log, moment)) = self.state.handler_log.as_mut().zip(moment) else {
             return Ok(());
@@ -202,7 +213,8 @@ impl Crank<'_> {
             self.work.notices[notices..].iter().any(|it| matches!(it, Notice::Refused(..)));
         let is_repeat = head.kind == StepKind::Request && draft.is_none() && nothing_left.is_none();
         if is_over && !is_repeat && !(is_refused && head.kind == StepKind::Request) {
-            let ended = (draft.unwrap_or_default(), nothing_left);
+            let ending = nothing_left.map(leaves_nothing);
+            let ended = (draft.unwrap_or_default(), ending.or(is_cancelled.then_some(StepEnd::IsCancelled)));
             self.log_step((heading, message), (moment, values), ended)?;
         }
         Ok(())
@@ -314,8 +326,28 @@ impl Crank<'_> {
     pub fn log_unsent_call(&mut self, call: &Message, failure: &Failure) -> Result<(), Fault> {
         let Some(heading) = self.state.heading(call)? else { return Ok(()) };
         let place = (self.state.moment(), self.values_of_run());
-        let ended = (Draft::default(), Some(Outcome::Failed(failure.clone())));
+        let ended = (Draft::default(), Some(leaves_nothing(Outcome::Failed(failure.clone()))));
         self.log_step((heading, call), place, ended)
+    }
+
+    /// Logs that a cancel fails a task, as a step of its own.
+    #[cold]
+    pub fn log_cancel(&mut self, task: &Task) -> Result<(), Fault> {
+        let name = name_of_cancel(name_of_start(task.lineage, open_start(&task.start)?.envelope.to));
+        let (request, vat, kind) = (task.origin.account.tag(), task.name().1, StepKind::Resumption);
+        let (moment, (time, seed)) = (self.state.moment(), self.values_of_run());
+        let log = &mut self.state.handler_log.as_mut().expect("a log is kept").entries;
+        log.choices.push((name, Recalled::Number(task.id.0)));
+        log.steps.push(LoggedStep {
+            head: StepHead { name, request, kind, is_escrows: false, vat, sender: None },
+            kernel: self.state.id,
+            moment,
+            turn: Turn { step: name, time, seed, ending: StepEnd::Cancels(vat) },
+            transaction: None,
+            cranks: (self.id, None),
+            sent: None,
+        });
+        Ok(())
     }
 
     /// Logs that the transaction in the scope commits, on another kernel than its step's or after it has moved: now, or at the time
@@ -333,7 +365,9 @@ impl Crank<'_> {
             (terms.origin.account.tag(), (mail.slots.owner(first.vat), first.vat));
         let mut draft = log.drafts.remove(&transaction).unwrap_or_default();
         let voted = draft.moment;
-        log.entries.decisions.push(Decision { request, transaction, root, voted, moment, values });
+        let is_own = heard.is_none();
+        let decision = Decision { request, transaction, root, voted, moment, values, is_own };
+        log.entries.decisions.push(decision);
 
         let is_active = |module| apps.program(module).is_ok_and(|it| apps.is_active(it));
         let replaced = draft.modules.iter().filter(|it| !is_active(it.1));
@@ -346,7 +380,7 @@ impl Crank<'_> {
             return Ok(());
         };
         let result = Bytes::copy_from_slice(answer.result.read()?);
-        let nothing_left = answer.has_rolled_back.then_some(Outcome::Returned(result));
+        let nothing_left = answer.has_rolled_back.then(|| leaves_nothing(Outcome::Returned(result)));
         let Some(heading) = self.state.heading(&message)? else { return Ok(()) };
         self.log_step((heading, &message), (moment, values), (draft, nothing_left))
     }
@@ -355,22 +389,21 @@ impl Crank<'_> {
         &mut self,
         (Heading { head, actor, reply }, message): (Heading, &Message),
         (moment, (time, seed)): (Moment, (Time, u64)),
-        (draft, nothing_left): (Draft, Option<Outcome>),
+        (draft, ending): (Draft, Option<StepEnd>),
     ) -> Result<(), Fault> {
         let (slots, txn) = (self.state.mail.slots, self.work.scope.record.id());
         let log = self.state.handler_log.as_mut().expect("a log is kept");
         let (request, owner) = (head.request, head.name);
-        let ending = match (nothing_left, draft.whole) {
-            (Some(outcome), _) => StepEnd::LeavesNothing(Box::new(outcome)),
-            (None, whole) => {
+        let ending = match (ending, draft.whole) {
+            (Some(ending @ StepEnd::LeavesNothing(_)), _) => ending,
+            (ending, whole) => {
                 log.commit(draft);
                 let heard = |dealings| Digest { dealings, places: 0 };
                 let heard =
                     |it| Effect { request, owner, actor, digest: heard(it), ..Effect::default() };
                 log.entries.effects.extend(reply.map(heard));
-                whole
-                    .filter(|_| head.kind == StepKind::Request)
-                    .map_or(StepEnd::Open, StepEnd::Repeats)
+                let whole = whole.filter(|_| head.kind == StepKind::Request);
+                ending.or(whole.map(StepEnd::Repeats)).unwrap_or(StepEnd::Open)
             }
         };
         // A timer that runs no handler has still found that it was cancelled.
@@ -406,6 +439,15 @@ fn sender_of(message: &Message) -> Option<crank_abi::VatId> {
 
 fn name_of_start(lineage: Lineage, actor: Address<'_>) -> u64 {
     xxh3_64_with_seed(&lineage.to_bytes(), hash_of(actor))
+}
+
+/// The name of the step in which a cancel fails the task that began with another.
+pub(super) fn name_of_cancel(start: u64) -> u64 {
+    xxh3_64_with_seed(b"cancel", start)
+}
+
+fn leaves_nothing(outcome: Outcome) -> StepEnd {
+    StepEnd::LeavesNothing(Box::new(outcome))
 }
 
 fn name_of_transaction(TxnId { vat, number }: TxnId) -> u64 {

@@ -15,6 +15,10 @@ pub(crate) enum Cancel<'a> {
     Order(#[serde(borrow)] Order<'a>),
     /// One step between the two ends of a call.
     Step(Ballot, Step),
+    /// A redo begins, so all that are under way are forgotten.
+    Forget,
+    /// In a redo, the step of this name was a cancel's work.
+    Again(u64),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -101,6 +105,8 @@ impl fmt::Display for Cancel<'_> {
                 let colon = if note.is_empty() { "" } else { ": " };
                 return write!(formatter, "ordered by {who}{colon}{note}");
             }
+            Self::Forget => return formatter.write_str("a recovery calls all off"),
+            Self::Again(_) => return formatter.write_str("end it as at first"),
             Self::Step(_, step) => step,
         };
         formatter.write_str(match step {

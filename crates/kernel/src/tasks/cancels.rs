@@ -168,6 +168,22 @@ impl Cancels {
         self.requests.insert(key, cancel);
     }
 
+    /// The requests whose cancels have yet to end.
+    pub fn requests(&self) -> impl Iterator<Item = KeyDigest> {
+        self.requests.range(..).map(|it| *it.0)
+    }
+
+    pub fn are_any_under_way(&self) -> bool {
+        self.requests.len() + self.tasks.len() + self.agreed_calls.len() > 0
+    }
+
+    /// Gives the tasks that have been asked, and the calls that have agreed.
+    pub fn forget_requests(&mut self) -> (Vec<InVat<TaskId>>, Vec<Handle>) {
+        self.requests.remove_if(|_| true);
+        let tasks = self.tasks.range(..).map(|it| *it.0).collect();
+        (tasks, self.agreed_calls.range(..).map(|it| *it.0).collect())
+    }
+
     /// Whether [`Self::end_request`] could find anything.
     #[inline(always)]
     pub fn knows_requests(&self) -> bool {

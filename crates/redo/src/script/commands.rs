@@ -1,17 +1,15 @@
 //! Where commands and releases stand in the script.
 //!
-//! Most stand at the start of their batch. A cancel takes effect only later, a pause must let the transactions end that had passed
-//! its vat already, and a kernel that has lost batches must be given the releases that it took in them.
+//! Most stand at the start of their batch. A pause must let the transactions end that had passed its vat already,
+//! and a kernel that has lost batches must be given the releases that it took in them.
 
 use std::collections::BTreeMap;
 
 use crank_kernel::{
     Answer, Command, Fault, Incident, Kernel, KernelId, Moment, Outcome, Query, Release, Remedy,
-    RequestId,
 };
 use rustc_hash::FxHashMap;
 
-use super::reader::cancelled_by;
 use super::{Action, Entry, Place};
 use crate::cut::Cut;
 use crate::first_run::Ran;
@@ -49,34 +47,11 @@ impl Repairs {
     }
 }
 
-/// Gives commands their moments. Also gives the cancels that had yet to take effect when the history ends.
-pub fn place(
-    mut commands: Vec<(Place, Entry)>,
-    cut: &Cut,
-    under_way: &BTreeMap<RequestId, Outcome>,
-) -> (Vec<(Moment, Entry)>, Vec<Entry>) {
+/// Gives commands their moments.
+pub fn place(mut commands: Vec<(Place, Entry)>, cut: &Cut) -> Vec<(Moment, Entry)> {
     commands.sort_by_key(|(place, _)| *place);
-    let mut cancels = Vec::from_iter(cut.all_beyond().flat_map(|ran| &ran.log.cancels));
-    cancels.sort_unstable_by_key(|(request, moment)| (request.digest_start(), *moment));
-    let (mut placed, mut last, mut paused, mut parts) =
-        (Vec::new(), Vec::new(), FxHashMap::default(), None);
+    let (mut placed, mut paused, mut parts) = (Vec::new(), FxHashMap::default(), None);
     for (Place { mut moment, .. }, entry) in commands {
-        if let Some(request) = cancelled_by(&entry) {
-            let own = (request.key.start(), moment);
-            let next = cancels.get(cancels.partition_point(|it| (it.0.digest_start(), it.1) < own));
-            let is_open = cut.runs()[entry.kernel.0 as usize].open.binary_search(&request).is_ok();
-            match next.filter(|it| it.0.digest_start() == own.0) {
-                Some(&&(_, moment)) => placed.push((moment, entry)),
-                None if is_open => last.push(entry),
-                None if matches!(under_way.get(&request), Some(Outcome::Returned(_))) => {}
-                // It may have taken effect in a lost batch.
-                None if cut.runs().iter().any(|run| cut.may_have_lost(run.id)) => {
-                    placed.push((moment, entry))
-                }
-                None => {}
-            }
-            continue;
-        }
         if let Action::Command(input, _) = &entry.action {
             match input.command() {
                 Some(Command::Pause(vat)) => {
@@ -92,7 +67,7 @@ pub fn place(
         }
         placed.push((moment, entry));
     }
-    (placed, last)
+    placed
 }
 
 /// When each part of a transaction voted, and when the last of all up to it was decided.

@@ -8,7 +8,7 @@ use crank_kernel::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Action, Entry, Place, Retry};
+use super::{Action, Entry, Place, Retry, cancels};
 use crate::Error;
 use crate::cut::Cut;
 use crate::finder::Finder;
@@ -37,11 +37,11 @@ impl Reader {
         // A request that has succeeded was not cancelled.
         let succeeded = reader.requests.iter().map(|(_, (_, retry))| retry);
         let succeeded = succeeded.filter(|it| matches!(it.first, Some(Outcome::Returned(_))));
-        if reader.commands.iter().any(|it| cancelled_by(&it.1).is_some()) {
+        if reader.commands.iter().any(|it| cancels::request_of(&it.1).is_some()) {
             let succeeded = FxHashSet::from_iter(succeeded.map(|it| it.id));
             reader
                 .commands
-                .retain(|it| cancelled_by(&it.1).is_none_or(|id| !succeeded.contains(&id)));
+                .retain(|it| cancels::request_of(&it.1).is_none_or(|id| !succeeded.contains(&id)));
         }
         Ok(reader)
     }
@@ -123,10 +123,4 @@ impl Reader {
         }
         Ok(())
     }
-}
-
-/// The request that an entry cancels, if it does.
-pub fn cancelled_by(entry: &Entry) -> Option<RequestId> {
-    let Action::Command(input, _) = &entry.action else { return None };
-    if let Some(&Command::Cancel { request, .. }) = input.command() { Some(request) } else { None }
 }

@@ -3,7 +3,7 @@
 //! They run in *rounds*, in each of which every kernel that has work runs one batch.
 
 use bytes::Bytes;
-use crank_kernel::{Answer, Command, Era, Hash, Input, Kernel, KernelId, Query, Release, Time};
+use crank_kernel::{Answer, Command, Era, Hash, Input, Kernel, KernelId, Query, Recalled, RecoveryInput, Release, Time};
 use rayon::prelude::*;
 
 use super::member::Member;
@@ -26,6 +26,7 @@ pub struct Kernels {
     pub time: Time,
     /// All seeds follow from this, and so from the surviving history.
     pub salt: Hash,
+    heed_cancels: bool,
 }
 
 impl Kernels {
@@ -40,7 +41,7 @@ impl Kernels {
         let member = |id| Member::at_cut((survivors, cut), id, (&era_end, &commands), refusals);
         let members = runs.par_iter().map(|run| member(run.id)).collect::<Result<Vec<_>, _>>()?;
         let time = members.iter().map(|it| it.pressure.time).min().unwrap_or_default();
-        Ok(Self { members, time, salt })
+        Ok(Self { members, time, salt, heed_cancels: false })
     }
 
     pub fn member(&mut self, kernel: KernelId) -> &mut Member {
@@ -98,6 +99,15 @@ impl Kernels {
         Ok(())
     }
 
+    /// Has all act on cancels from now on.
+    pub fn heed_cancels(&mut self) {
+        if !std::mem::replace(&mut self.heed_cancels, true) {
+            let choices = vec![(Recalled::CANCELS, Recalled::Heeded)];
+            let input = Box::new(RecoveryInput::Recall { choices, last_numbers: [0; 2] });
+            self.members.iter_mut().for_each(|it| it.inbox.push(Input::Recovery(input.clone())));
+        }
+    }
+
     /// Gives every kernel the latest releases that any has.
     pub fn finish_deploys(&mut self) -> Result<(), Error> {
         let mut releases = Releases::default();
@@ -138,7 +148,7 @@ impl Kernels {
 
     /// No kernel hears anything of the same round, so the result does not depend on which runs first.
     fn run_round(&mut self, has_work: &[bool], script: &Script) -> Result<(), Error> {
-        let Self { members, time, salt } = self;
+        let Self { members, time, salt, .. } = self;
         let busy =
             Vec::from_iter(members.iter_mut().zip(has_work).filter(|it| *it.1).map(|it| it.0));
         let is_small =

@@ -88,6 +88,7 @@ impl State {
                 let mut due = Vec::new();
                 turns.iter().for_each(|turn| self.turns.give(turn, &mut due));
                 self.let_go(due);
+                turns.iter().for_each(|turn| self.cancel_again(turn));
             }
             RecoveryInput::End { .. } => self.end_redo(),
             RecoveryInput::Publish(events) => {

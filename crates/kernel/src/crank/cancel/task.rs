@@ -109,7 +109,7 @@ impl Crank<'_> {
             };
         if ends {
             self.announce(task, &mut cancel)?;
-            self.fail_as_cancelled(task)?;
+            self.cancel_in_step(task)?;
         } else if has_callee_decided && !cancel.poll.is_decided() {
             self.announce(task, &mut cancel)?;
             self.give_replies_back(task);
@@ -177,7 +177,7 @@ impl Crank<'_> {
             self.give_replies_back(task);
             return Ok(());
         }
-        self.fail_as_cancelled(task)
+        self.cancel_between_steps(task)
     }
 
     /// Tells a task's callees and its caller that the cancel is decided. Its answer may wait for one of those to hear that.
@@ -201,6 +201,21 @@ impl Crank<'_> {
         })
     }
 
+    /// Fails a task in the step that has brought it a reply.
+    pub(super) fn cancel_in_step(&mut self, task: &mut Task) -> Result<(), Fault> {
+        let Some(step) = &mut self.work.step else { return self.cancel_between_steps(task) };
+        step.is_cancelled = true;
+        self.fail_as_cancelled(task)
+    }
+
+    /// Fails one that waits.
+    pub(super) fn cancel_between_steps(&mut self, task: &mut Task) -> Result<(), Fault> {
+        if self.state.handler_log.is_some() {
+            self.log_cancel(task)?;
+        }
+        self.fail_as_cancelled(task)
+    }
+
     fn fail_as_cancelled(&mut self, task: &mut Task) -> Result<(), Fault> {
         self.give_replies_back(task);
         self.state.release_holds_by_undos(task)?;
@@ -208,7 +223,7 @@ impl Crank<'_> {
     }
 
     /// Lets a task and its callees go on as if they had never been asked.
-    fn go_on(&mut self, task: &Task, cancel: TaskCancel, vote: Option<Vote>) -> Result<(), Fault> {
+    pub(super) fn go_on(&mut self, task: &Task, cancel: TaskCancel, vote: Option<Vote>) -> Result<(), Fault> {
         self.release(&cancel.poll, task.handles())?;
         self.give_replies_back(task);
         self.wake_again(task, cancel.kept_back)?;
@@ -259,7 +274,7 @@ fn pending_calls<'t>(task: &'t Task, poll: &Poll) -> impl Iterator<Item = &'t Op
 }
 
 /// Any other task is ending a hold or its whole request, and is left to answer.
-fn takes_part(task: &Task) -> Result<bool, Fault> {
+pub(super) fn takes_part(task: &Task) -> Result<bool, Fault> {
     Ok(match task.phase {
         Phase::Waiting { .. } | Phase::Draining(_) => true,
         Phase::Deciding { .. } => open_start(&task.start)?.asks_for_change(),

@@ -75,7 +75,7 @@ fn timed_out(task: &Task, call: CallId) -> Option<OpenCall> {
     (call.wait == Wait::LateReply && call.purpose == Purpose::Plain).then_some(call)
 }
 
-fn withdrawn() -> Failure {
+pub(super) fn withdrawn() -> Failure {
     Failure::new(FailureKind::Cancelled, WITHDRAWN)
 }
 

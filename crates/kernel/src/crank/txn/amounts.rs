@@ -543,6 +543,8 @@ impl Part<'_, '_, '_> {
         manner: Manner<'_>,
     ) -> Decision<'n> {
         if let (Lines::LastTry(Some((place, deadline))), Some(birth)) = (manner.lines, manner.birth)
+            // A redo's funds come at other times, and it recalls the refusals.
+            && !self.store().writer().crank.state.restores.is_redoing
             && let Some(&(asset, ..0)) = changes.get(place)
             && self.store().funded_ms(asset, birth).is_some_and(|ms| ms >= deadline.0)
         {

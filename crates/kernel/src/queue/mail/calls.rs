@@ -113,6 +113,10 @@ impl Mail {
         self.calls.dropped.insert(call.key(), ());
     }
 
+    pub fn has_dropped(&self, call: Handle) -> bool {
+        self.calls.dropped.contains(&call.key())
+    }
+
     /// Whether a call whose turn has come was dropped while it waited.
     #[inline(always)]
     pub fn take_dropped(&mut self, call: Option<Handle>) -> bool {
