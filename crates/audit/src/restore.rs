@@ -60,7 +60,7 @@ impl Export {
         &self,
         id: KernelId,
         store: &Arc<dyn Store>,
-        mut archive: Archive,
+        archive: Archive,
         sandbox: &Sandbox,
     ) -> Result<Restored, RestoreError> {
         let newest = self.checkpoints(id).last().copied().unwrap_or_default();
@@ -128,15 +128,7 @@ impl Export {
             self.copy_checkpoint(id, &manifest, &**store)?;
         }
 
-        let reports = archive.handle(Order::Load { at_least: from })?.reports;
-        let loaded = reports.into_iter().find_map(|report| match report {
-            Report::Loaded { kernel, .. } => Some(kernel),
-            _ => None,
-        });
-        let unloadable = || Finding::in_checkpoint(id, from, "it cannot be loaded");
-        let kernel = loaded.filter(|kernel| kernel.batch() == from).ok_or_else(unloadable)?;
-        archive.handle(Order::Stored { through: deposits.through, compared: Vec::new() })?;
-        let mut restored = Restored { id, kernel, archive };
+        let mut restored = Restored::load(id, archive, from)?.leaving_to_store(deposits.through)?;
         for span in run {
             let segment = read(span, &mut summary)?;
             restored.run(&segment)?;
@@ -170,14 +162,32 @@ impl Export {
 }
 
 impl Restored {
+    /// A kernel that has no history, in a fresh archive on its store.
+    pub fn newborn(id: KernelId, store: &Arc<dyn Store>, archive: Archive) -> Result<Self, RestoreError> {
+        store.delete(MANIFEST)?;
+        Self::load(id, archive, BatchIndex(0))
+    }
+
+    fn load(id: KernelId, mut archive: Archive, batch: BatchIndex) -> Result<Self, RestoreError> {
+        let reports = archive.handle(Order::Load { at_least: batch })?.reports;
+        let loaded = reports.into_iter().find_map(|report| match report {
+            Report::Loaded { kernel, .. } => Some(kernel),
+            _ => None,
+        });
+        let unloadable = || Finding::in_checkpoint(id, batch, "it cannot be loaded");
+        let kernel = loaded.filter(|kernel| kernel.batch() == batch).ok_or_else(unloadable)?;
+        Ok(Self { id, kernel, archive })
+    }
+
     /// The kernel's last batch, and its hash.
     pub fn end(&self) -> (BatchIndex, Hash) {
         (self.kernel.batch(), self.kernel.hash())
     }
 
     /// Has its archive count the batches up to one as the shared store's.
-    pub fn leave_to_store(&mut self, through: BatchIndex) -> Result<(), RestoreError> {
-        Ok(self.archive.handle(Order::Stored { through, compared: Vec::new() }).map(drop)?)
+    pub fn leaving_to_store(mut self, through: BatchIndex) -> Result<Self, RestoreError> {
+        self.archive.handle(Order::Stored { through, compared: Vec::new() })?;
+        Ok(self)
     }
 
     /// Runs and keeps the new cluster's first batch. Says where the kernel then stands.

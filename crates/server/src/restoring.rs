@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_audit::{Auditor, Export, ObjectStore, Progress};
+use crank_audit::{Auditor, Export, ObjectStore, Progress, Restored};
 use crank_control::{Fact, Map, StandbyGroup};
-use crank_kernel::{Hash, KernelId, Members, Sandbox, Standbys};
+use crank_kernel::{BatchIndex, Hash, KernelId, Members, Sandbox, Standbys};
 use crank_node::SavedLog;
 use crank_storage::{ArchiveConfig, Folder, Inheritance, Store, Whereabouts, link_history};
+use crank_trust::JoinSecret;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -76,7 +77,9 @@ async fn end_predecessors(
         tracing::warn!("{location} does not say where its cluster ran, so nothing stops that one");
         return Ok(Vec::new());
     };
-    let own = succession::whereabouts(map, settings.archiving.store.clone());
+    let secret = settings.security.join_secret.as_deref().map(JoinSecret::load).transpose();
+    let secret = secret.map_err(|it| StartError::Settings(it.to_string()))?;
+    let own = succession::whereabouts(map, settings.archiving.store.clone(), secret.as_ref());
     succession::take_over(settings, old, &own).await.map_err(|why| {
         StartError::Settings(format!(
             "cannot restore {location}: {why}. Stop that cluster for good, or add --rehearsal for a drill"
@@ -145,14 +148,14 @@ pub fn restore(
         let voters = map.group(kernel).map_or(&[][..], |group| &group.wanted);
         Members { standbys: Standbys { nodes, max_lag_ms }, ..Members::founders(voters) }
     };
-    let is_due = |&(&kernel, ref log): &(&KernelId, &mut SavedLog)| {
-        let is_founder = map.epoch(kernel) == 0 && founders(kernel).contains(custody.node);
-        is_founder && kernel != map.control() && log.label.is_none() && !log.damaged
-    };
-    let mut due: Vec<_> = saved.iter_mut().filter(is_due).collect();
     let generation = map.generation();
     let installed = crate::generations::export_of(&settings.data_dir, generation);
     let is_installed = generation.number > 0 && installed.exists();
+    let is_due = |&(&kernel, ref log): &(&KernelId, &mut SavedLog)| {
+        let is_founder = map.epoch(kernel) == 0 && founders(kernel).contains(custody.node);
+        is_founder && (is_installed || kernel != map.control()) && log.label.is_none() && !log.damaged
+    };
+    let mut due: Vec<_> = saved.iter_mut().filter(is_due).collect();
     // The map learns only later that a kernel has run, so an earlier disk may have confirmed requests.
     let may_have_run = if generation.number > 0 { !is_installed } else { own.is_replacement };
     due.iter_mut().for_each(|(_, log)| log.damaged = may_have_run);
@@ -178,16 +181,19 @@ pub fn restore(
         let (tuning, settings) = (settings.archiving.tuning, settings.kernel.clone());
         let config = ArchiveConfig { kernel, settings, sandbox: sandbox.clone(), tuning };
         let (archive, _) = custody.archive(config, Arc::clone(&store));
-        let left_out = export.before_first_segment(kernel).map_err(StartError::storage)?;
-        if is_installed && !is_in_store {
-            link_history(&data, &aside, (kernel, &left_out)).map_err(StartError::storage)?;
-        }
-        let restored = export.restore_into(kernel, &store, archive, sandbox).and_then(|mut it| {
-            if is_in_store {
-                it.leave_to_store(left_out.batch)?;
+        // A group that is founded on blank disks would wait for a member that has died meanwhile.
+        let restored = if kernel == map.control() {
+            Restored::newborn(kernel, &store, archive)
+        } else {
+            let left_out = export.before_first_segment(kernel).map_err(StartError::storage)?;
+            if is_installed && !is_in_store {
+                link_history(&data, &aside, (kernel, &left_out)).map_err(StartError::storage)?;
             }
-            it.begin(&sequel)
-        });
+            let in_store = if is_in_store { left_out.batch } else { BatchIndex(0) };
+            let restored = export.restore_into(kernel, &store, archive, sandbox);
+            restored.and_then(|it| it.leaving_to_store(in_store))
+        };
+        let restored = restored.and_then(|it| it.begin(&sequel));
         let (era, batch) = restored.map_err(StartError::storage)?;
         tracing::info!("kernel {kernel}: restored up to batch {batch}");
         log.label = SavedLog::beginning_after(era, batch, founders(kernel)).label;

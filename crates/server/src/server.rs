@@ -165,7 +165,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let charter = api.control.map().charter().clone();
     tracing::info!("node {} of {charter} serves clients at {}", api.me, rounds.profile.url);
     let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&api)));
-    tokio::spawn(succession::announce(api.control.map(), first_store));
+    tokio::spawn(succession::announce(Arc::clone(&api), first_store));
     tokio::spawn(succession::call_on_predecessors(Arc::clone(&api), rounds.profile.peer.clone()));
 
     let ended = tokio::select! {

@@ -2,15 +2,18 @@
 //!
 //! A restore, and a recovery that names dead nodes, first make sure that those neither listen at their addresses nor
 //! answer through [their store](Succession). The successor then says in that store that the old generation has ended.
-//! A restored cluster also keeps calling the old addresses. A node that comes back [waits for that news](crate::cluster::join::clearance),
+//! It also keeps calling the old addresses, and a restore is refused if neither way could reach them.
+//! A node that comes back [waits for that news](crate::cluster::join::clearance),
 //! and seals itself. A drill does none of this.
 
 use std::mem;
 use std::sync::Arc;
 
 use crank_control::Map;
+use crank_kernel::Hash;
 use crank_node::NodeId;
-use crank_storage::{Liveness, ObjectStore, StoreError, Succession, Whereabouts};
+use crank_storage::{Heeds, Liveness, ObjectStore, StoreError, Succession, Whereabouts};
+use crank_trust::JoinSecret;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -19,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::control::Control;
 use crate::cluster::trust;
+use crate::given_up::{self, GivenUp};
 use crate::http::ApiState;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, connect, within};
@@ -34,18 +38,40 @@ const SUCCESSORS_MAX: usize = 64;
 pub struct Notice {
     pub old: String,
     pub new: String,
+    /// The caller's. After a recovery both names are the same.
+    pub generation: u32,
+}
+
+impl Notice {
+    /// Whether it is for the generation of this map.
+    pub fn ends(&self, map: &Map) -> bool {
+        self.old == map.charter().to_string()
+            && (self.new != self.old || map.generation().number < self.generation)
+    }
 }
 
 /// Where the generation of this map runs.
-pub fn whereabouts(map: &Map, store: Option<String>) -> Whereabouts {
-    Whereabouts {
+pub fn whereabouts(map: &Map, store: Option<String>, secret: Option<&JoinSecret>) -> Whereabouts {
+    let authority = |it: &JoinSecret| Heeds::Authority(Hash::of(it.authority()).to_string());
+    let own = Whereabouts {
         cluster: map.charter().to_string(),
         ancestor: restoring::ancestor(map),
         generation: map.generation().number,
         store,
         peers: map.nodes().map(|(_, member)| member.profile.peer.clone()).collect(),
-        predecessors: restoring::predecessors(map),
-    }
+        heeds: Some(secret.map_or(Heeds::Anybody, authority)),
+        predecessors: Vec::new(),
+    };
+    let dead = given_up::all(map).into_iter().map(|GivenUp { generation, peers, .. }| {
+        Whereabouts { generation, store: None, peers, ..own.clone() }
+    });
+    Whereabouts { predecessors: restoring::predecessors(map).into_iter().chain(dead).collect(), ..own }
+}
+
+/// Those of a running node's generation.
+pub fn own_whereabouts(api: &ApiState) -> Whereabouts {
+    let secret = api.trust.as_deref().map(|it| &it.secret);
+    whereabouts(&api.control.map(), api.settings.archiving.store.clone(), secret)
 }
 
 /// The first of these addresses at which something listens. A paused process does, and would confirm requests as it woke.
@@ -84,6 +110,7 @@ pub async fn take_over(
                 Whereabouts::FILE
             ));
         }
+        check_can_be_told(&old, own)?;
         let (asked, successor) = (old.clone(), own.clone());
         let found = spawn_blocking(move || end_if_dead(&asked, &successor));
         chain.push(old.clone());
@@ -117,6 +144,27 @@ pub async fn take_over(
     Err(format!("it has had over {SUCCESSORS_MAX} successors; restore a later export"))
 }
 
+/// Fails if an old node could come back at its address, and hear neither from a store nor from this cluster.
+fn check_can_be_told(old: &Whereabouts, own: &Whereabouts) -> Result<(), String> {
+    if old.store.is_some() || old.peers.iter().all(|it| own.peers.contains(it)) {
+        return Ok(());
+    }
+    let why = match &old.heeds {
+        None => "are of format 7, and do not wait for its call. Move their data folders away for good",
+        Some(Heeds::Authority(_)) if old.heeds != own.heeds => {
+            "believe only their own authority. Give the new seeds its files, or else move the old \
+             data folders away for good"
+        }
+        Some(_) => return Ok(()),
+    };
+    Err(format!(
+        "nothing could stop {} from coming back beside this cluster: its nodes have no shared \
+         store, and {why} and delete {} from the export",
+        old.cluster,
+        Whereabouts::FILE
+    ))
+}
+
 fn with_predecessors(mut chain: Vec<Whereabouts>) -> Vec<Whereabouts> {
     let earlier = Vec::from_iter(chain.iter_mut().flat_map(|it| mem::take(&mut it.predecessors)));
     for cluster in earlier {
@@ -142,9 +190,9 @@ fn succession_of(old: &Whereabouts) -> Result<Option<Succession>, StoreError> {
 }
 
 /// Tells the stores of all earlier generations that they have ended, however long that takes.
-pub async fn announce(map: Arc<Map>, first_store: Option<String>) {
+pub async fn announce(api: Arc<ApiState>, first_store: Option<String>) {
+    let (map, own) = (api.control.map(), own_whereabouts(&api));
     let store_of = |number| first_store.as_deref().map(|it| crate::store_of(it, number));
-    let own = whereabouts(&map, store_of(map.generation().number));
     let earlier = (0..own.generation).map(|generation| Whereabouts {
         generation,
         store: store_of(generation),
@@ -164,35 +212,47 @@ pub async fn announce(map: Arc<Map>, first_store: Option<String>) {
     }
 }
 
-/// Tells whatever node comes back at an address of the clusters that this one has followed. Only seeds do, and in a secure
-/// cluster only those that have the authority's key are believed.
+/// Tells whatever node comes back at an address of the clusters that this one has followed, or of the nodes that it has given up.
+/// A secure cluster's nodes believe only those that have the authority's key. In an open one the seeds call, and the control
+/// kernel's voters, since the seeds may be among the dead.
 pub async fn call_on_predecessors(api: Arc<ApiState>, own_address: String) {
     let (map, trust) = (api.control.map(), api.trust.as_deref());
-    if !api.settings.seeds.contains(&own_address) || trust.is_some_and(|it| !it.is_issuer()) {
-        return;
-    }
-    let tell = async |address: &str, notice: &Greeting| {
+    let is_caller = |map: &Map| match trust {
+        Some(trust) => trust.is_issuer(),
+        None => {
+            api.settings.seeds.contains(&own_address)
+                || map.group(map.control()).is_some_and(|it| it.holds(api.me))
+        }
+    };
+    let tell = async |address: &str, notice: &Greeting, trust| {
         let tcp = within(CALLING_PAUSE, connect(api.settings.dial(address))).await?;
         let said = async { handshake::say(&mut trust::apply(trust, tcp).await?, notice).await };
         within(HANDSHAKE_LIMIT, said).await
     };
-    let call_on = async |address: String, notice: Greeting| {
-        while crank_trust::now_ms()
-            < restoring::restored_at_ms(&map) + CALLING_TIME.as_millis() as u64
-        {
-            let is_ours = api.control.map().nodes().any(|(_, it)| it.profile.peer == address);
+    let call_on = async |address: String, (old, since_ms, may_be_open): (String, u64, bool)| {
+        let (new, generation) = (map.charter().to_string(), map.generation().number);
+        let notice = Greeting::Succeeds(Notice { old, new, generation });
+        while crank_trust::now_ms() < since_ms + CALLING_TIME.as_millis() as u64 {
+            let map = api.control.map();
+            let is_due = is_caller(&map) && map.nodes().all(|(_, it)| it.profile.peer != address);
             // Nobody is there, as a rule.
-            let call = async { is_ours || tell(&address, &notice).await.is_ok() };
+            let call = async {
+                let has_failed = is_due && tell(&address, &notice, trust).await.is_err();
+                has_failed && may_be_open && tell(&address, &notice, None).await.is_ok()
+            };
             tokio::join!(call, sleep(CALLING_PAUSE));
         }
     };
-    let calls = restoring::predecessors(&map).into_iter().flat_map(
-        |Whereabouts { cluster, peers, .. }| {
-            let notice = Notice { old: cluster, new: map.charter().to_string() };
-            peers.into_iter().map(move |address| (address, Greeting::Succeeds(notice.clone())))
-        },
-    );
-    join_all(calls.map(|(address, notice)| call_on(address, notice))).await;
+    let restored = restoring::predecessors(&map).into_iter().map(|it| {
+        let may_be_open = trust.is_some() && it.heeds == Some(Heeds::Anybody);
+        (it.peers, (it.cluster, restoring::restored_at_ms(&map), may_be_open))
+    });
+    let dead = given_up::all(&map).into_iter();
+    let dead = dead.map(|it| (it.peers, (map.charter().to_string(), it.time_ms, false)));
+    let calls = restored.chain(dead).flat_map(|(peers, call)| {
+        peers.into_iter().map(move |address| (address, call.clone()))
+    });
+    join_all(calls.map(|(address, call)| call_on(address, call))).await;
 }
 
 /// Answers questions in the store, and keeps the cluster's whereabouts there. Returns only if this node must exit, and says why.
@@ -203,7 +263,7 @@ pub async fn watch(api: Arc<ApiState>) -> String {
         let (map, me, shared) = (api.control.map(), api.me, shared.clone());
         // A few nodes are enough, and those of the first kernel archive anyway.
         let writes = map.group(crank_kernel::KernelId(0)).is_some_and(|it| it.holds(me));
-        let own = writes.then(|| whereabouts(&map, api.settings.archiving.store.clone()));
+        let own = writes.then(|| own_whereabouts(&api));
         // The uploaders report a store that fails.
         let round = spawn_blocking(move || {
             if own != written && own.iter().all(|it| it.write(&shared.root()).is_ok()) {

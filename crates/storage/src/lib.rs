@@ -67,4 +67,4 @@ pub use store::{MemoryStore, ObjectStore, Store, StoreError, UNREADABLE};
 pub use succession::{Liveness, Succession};
 pub use summary::{Moment, Summary};
 pub use uploader::{TailSender, Uploader, UploaderError};
-pub use whereabouts::Whereabouts;
+pub use whereabouts::{Heeds, Whereabouts};

@@ -174,6 +174,7 @@ mod tests {
             generation: 0,
             store: None,
             peers: Vec::new(),
+            heeds: None,
             predecessors: Vec::new(),
         }
     }

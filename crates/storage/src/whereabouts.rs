@@ -18,9 +18,22 @@ pub struct Whereabouts {
     pub store: Option<String>,
     /// Its nodes' peer addresses.
     pub peers: Vec<String>,
-    /// The clusters whose place it has taken, each without its own.
+    /// Whose call its nodes wait for as they start, if they have no store. Those of format 7 wait for none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heeds: Option<Heeds>,
+    /// The clusters and the given-up nodes whose place it has taken, each without its own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predecessors: Vec<Whereabouts>,
+}
+
+/// Who can tell a cluster's nodes that it has ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Heeds {
+    /// The cluster is open, or its authority is not known here.
+    Anybody,
+    /// Whoever has the key of the authority whose certificate has this hash.
+    Authority(String),
 }
 
 impl Whereabouts {

@@ -36,3 +36,30 @@ pub fn trim(tails: &mut [Tail], floors: &[BatchIndex]) {
         }
     }
 }
+
+#[test]
+fn what_rests_on_batches_that_were_made_after_a_reading_is_left_out() {
+    let batch = |heard: &Option<(u32, u64)>| {
+        let packet = |(from, batch)| {
+            let (from, batch) = (crank_kernel::KernelId(from), BatchIndex(batch));
+            let (to, era, hash, cut, ack, first, count, messages, probe, resend) = Default::default();
+            let packet = crank_kernel::Packet { from, to, era, batch, hash, cut, ack, first, count, messages, probe, resend };
+            Input::Packet(packet)
+        };
+        let batch = Batch { inputs: heard.map(packet).into_iter().collect(), ..Batch::default() };
+        Surviving { batch: batch.encode(), hash: None, is_committed: true }
+    };
+    let tail = |is_whole, heard: &[_]| Tail {
+        batches: heard.iter().map(batch).collect(),
+        stranded: Vec::new(),
+        is_whole,
+    };
+    // The last kernel is shut, and what the first has heard of it is truly lost.
+    let mut tails = [
+        tail(true, &[Some((2, 9)), Some((1, 2))]),
+        tail(true, &[Some((0, 1)), Some((0, 3))]),
+        tail(false, &[None]),
+    ];
+    trim(&mut tails, &[BatchIndex(0); 3]);
+    assert_eq!(tails.map(|it| it.batches.len()), [1, 1, 1]);
+}

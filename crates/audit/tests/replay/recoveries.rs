@@ -1,13 +1,16 @@
 //! A recovery needs only a checkpoint and what follows it, and writes nothing that the nodes could not load.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_audit::{Exported, Keepers, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources};
-use crank_storage::{MemoryStore, Store, StoreError};
+use crank_kernel::KernelId;
+use crank_node::NodeId;
+use crank_storage::{Inventory, MemoryStore, Store, StoreError};
 
 use crate::script::SANDBOX;
-use crate::{Cluster, SCRIPTS, restore};
+use crate::{Cluster, SCRIPTS, restore, settings};
 
 /// One node, whose kernel 0 has caught up from a checkpoint, and has yet to fetch its history.
 fn caught_up(reached: usize) -> Cluster {
@@ -18,7 +21,7 @@ fn caught_up(reached: usize) -> Cluster {
     cluster
 }
 
-fn recover(cluster: Cluster, store: Arc<dyn Store>) -> Result<Exported, RecoveryError> {
+fn recover(cluster: impl Origin + 'static, store: Arc<dyn Store>) -> Result<Exported, RecoveryError> {
     let origin: Box<dyn Origin> = Box::new(cluster);
     let (sources, progress) =
         (Sources::gather(vec![("nodes".into(), origin)])?, Progress::default());
@@ -80,4 +83,36 @@ fn files_that_other_programs_leave_are_no_snapshots() {
         store.put(&SnapshotCut::file_name(&name), Bytes::new()).unwrap();
     }
     assert!(SnapshotCut::ids_in(&store).unwrap().iter().eq([id]));
+}
+
+/// The three nodes, after a hundred that hold nothing.
+struct Crowd(Cluster);
+
+impl Origin for Crowd {
+    fn kernels(&self) -> u32 {
+        self.0.kernels()
+    }
+
+    fn replicas(&self, _: KernelId) -> Vec<NodeId> {
+        (1..=103).rev().map(NodeId).collect()
+    }
+
+    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        match node.0 {
+            ..=3 => self.0.inventory(node, kernel),
+            _ => Ok(Inventory::of_copy(settings(2), Vec::new(), Vec::new()).encode()),
+        }
+    }
+
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        assert!(node.0 <= 3, "node {node} is asked for {name}");
+        self.0.file(node, kernel, name)
+    }
+}
+
+#[test]
+fn nodes_that_have_nothing_of_a_kernel_are_asked_for_no_file() {
+    let store = MemoryStore::default();
+    recover(Crowd(Cluster::new(&SCRIPTS, &[30; 3])), Arc::new(store.clone())).unwrap();
+    restore(&store, 0, None).unwrap();
 }

@@ -138,7 +138,7 @@ impl<'a> Members<'a> {
     pub fn check_store(&self, dead: &BTreeSet<NodeId>) -> Result<()> {
         let store = self.stores().first().map(|&it| it.to_owned());
         let dead = Vec::from_iter(dead.iter().copied());
-        match crank_server::ask_of(&crank_server::whereabouts(self.map(), store), &dead) {
+        match crank_server::ask_of(&crank_server::whereabouts(self.map(), store, None), &dead) {
             Ok(Liveness::Alive(node)) => bail!(
                 "node {node} is not dead: it answers through the shared store; stop it for good, or leave it out of --dead"
             ),

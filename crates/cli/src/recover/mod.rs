@@ -230,6 +230,7 @@ impl Options {
                 facts.extend(planned.snapshots.0.iter().map(|it| crank_server::snapshot_note(it)));
                 let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
                 facts.extend(tokens.facts(times.fold(crank_trust::now_ms(), u64::max)));
+                facts.push(crank_server::fact_of_dead(&old, dead, crank_trust::now_ms()));
                 let map = old.succeeded_by(generation_of(hash), dead, facts);
                 match members.send(&written.export, &map) {
                     Err(error) if !is_accepted => {
@@ -367,7 +368,7 @@ impl Found {
     /// Where the latest generation among the sources ran. A data folder does not say where its store is.
     fn whereabouts(&self) -> Result<Option<Whereabouts>> {
         let mut known =
-            Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None)));
+            Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None, None)));
         for (_, origin) in &self.origins {
             known.extend(origin.whereabouts()?);
         }

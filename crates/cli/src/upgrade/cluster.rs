@@ -158,6 +158,11 @@ fn check_archives(job: &Job, map: &Map) -> Result<()> {
         );
         return Ok(());
     };
+    ensure!(
+        job.old_archive.is_some() || job.accept_gaps || !crank_server::has_shared_store(map),
+        "only the cluster's shared store can say whether another cluster has taken its place; name \
+         it with --old-archive URL or, if it is lost and nothing was restored from it, add --accept-gaps"
+    );
     if location.contains("://") || Path::new(location).exists() {
         let files = ObjectStore::open(location).and_then(|store| store.list(""));
         let files = files.with_context(|| format!("cannot use {location}"))?;

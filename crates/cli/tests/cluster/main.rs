@@ -42,6 +42,7 @@ mod investigation;
 mod keys;
 mod levers;
 mod live_history;
+mod inherited_history;
 mod lost_disks;
 mod lost_early;
 mod lost_majority;

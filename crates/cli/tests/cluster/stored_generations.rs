@@ -8,7 +8,8 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::archive::{offline, path};
-use crate::lost_disks::{recover, try_to_recover, wait_until_shut};
+use crate::inherited_history::lose_all_disks_but_the_third;
+use crate::lost_disks::{recover, try_to_recover};
 use crate::stage::{body, crank, is_open, open_firm_on, post, setup};
 
 fn start() -> (Cluster, TempDir) {
@@ -38,13 +39,6 @@ fn export(cluster: &Cluster, store: &Path) -> Result<(bool, u64), String> {
     let report = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap_or_default();
     let batch = report["kernels"][0]["batch"].as_u64();
     Ok((output.status.success(), batch.ok_or_else(|| format!("{output:?}"))?))
-}
-
-fn lose_all_disks_but_the_third(cluster: &mut Cluster) {
-    cluster.kill(&cluster.running()).unwrap();
-    [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
-    cluster.restart(&[1, 2, 3]).unwrap();
-    wait_until_shut(cluster, 3);
 }
 
 #[test]

@@ -178,3 +178,40 @@ fn nodes_that_were_named_as_dead_seal_themselves_by_the_store_alone() {
     let said = String::from_utf8_lossy(&again.stderr);
     assert!(!again.status.success() && said.contains("has taken their place"), "{said}");
 }
+
+#[test]
+fn nodes_that_were_named_as_dead_are_sealed_by_a_call_once_the_survivor_is_replaced() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    cluster.wait_until_serving().and_then(|_| cluster.kill(&[2, 3])).unwrap();
+    recover(&mut cluster, &["--dead", "2,3"]);
+    // The dead know only the first node's address.
+    let newcomer = cluster.add_node(&[]).unwrap();
+    let has_control = |it: &Cluster| {
+        let control = it.describe().ok()?.control?;
+        control.replicas.iter().find(|it| it.node == newcomer && it.answers).map(drop)
+    };
+    cluster.wait_for("the newcomer to hold the control kernel", has_control).unwrap();
+    cluster.kill(&[1]).and_then(|()| cluster.restart(&[2, 3])).unwrap();
+    for node in [2, 3] {
+        let seal = cluster.node(node).data_dir.join("sealed");
+        cluster.wait_for("the node to be sealed", |_| seal.exists().then_some(())).unwrap();
+    }
+}
+
+#[test]
+fn a_restore_is_refused_if_nothing_could_tell_the_old_nodes() {
+    let mut old = setup(1, 1).shape(1, 1, 1).flags(["--secure"]).start().unwrap();
+    let export = path(&old, "export");
+    passes(&old, &["history", "export", &export]);
+    old.kill(&[1]).unwrap();
+    let refusal = || begin_restore(&export, true).log(1).unwrap();
+    assert!(refusal().contains("believe only their own authority"));
+
+    // As `crank upgrade` leaves those of format 7.
+    let files = ObjectStore::open(&export).unwrap();
+    let known = Whereabouts::read(&files).unwrap().unwrap();
+    Whereabouts { heeds: None, ..known }.write(&files).unwrap();
+    assert!(refusal().contains("are of format 7"));
+    fs::remove_file(Path::new(&export).join(Whereabouts::FILE)).unwrap();
+    begin_restore(&export, false);
+}

@@ -25,7 +25,7 @@ impl Crank<'_> {
     #[cold]
     pub fn deliver_cancel(&mut self, cancel: &Cancel<'_>) -> Result<(), Fault> {
         match *cancel {
-            _ if !self.state.heeds(cancel) => Ok(()),
+            _ if !self.state.heeds_cancel(cancel) => Ok(()),
             Cancel::Forget => self.forget_cancels(),
             Cancel::Again(step) => self.cancel_step_again(step),
             Cancel::Order(order) => self.take_order(order),

@@ -50,7 +50,7 @@ pub fn routes() -> Vec<Route> {
 }
 
 async fn whereabouts(State(api): Shared) -> Json<Whereabouts> {
-    Json(crate::whereabouts(&api.control.map(), api.settings.archiving.store.clone()))
+    Json(crate::succession::own_whereabouts(&api))
 }
 
 async fn hash(

@@ -19,7 +19,7 @@ use crate::cluster::join::identify::Process;
 use crate::cluster::join::knock;
 use crate::listen::{accept, open_files_max};
 use crate::porch::Porch;
-use crate::succession::{Notice, give_way};
+use crate::succession::give_way;
 use crate::timeouts::peer::{COMPLAINT_PAUSE, HANDSHAKE_LIMIT};
 
 /// Callers at one entrance that have yet to say who they are, or to be told.
@@ -103,9 +103,9 @@ impl Peers {
                 within(HANDSHAKE_LIMIT, handshake::say(&mut stream, &answer)).await?;
                 Ok(None)
             }
-            Greeting::Succeeds(Notice { old, new }) => {
-                if old == self.hello.charter.to_string()
-                    && let Some(why) = give_way(&self.desk.control, &new).await
+            Greeting::Succeeds(notice) => {
+                if notice.ends(&self.desk.control.map())
+                    && let Some(why) = give_way(&self.desk.control, &notice.new).await
                 {
                     self.dismiss(why);
                 }

@@ -25,8 +25,8 @@ fn the_restore_of_an_upgraded_export_ends_its_cluster_which_is_then_not_upgraded
     old.close().unwrap();
     let new = begin_restore(&converted, false);
     let mut command = upgrade(&old, old.folder(), &new.folder().join("upgraded"));
-    command.args(["--old-archive", archive, "--archive", &path(&new, "store")]);
-    fails(&mut command, "these nodes were given up");
+    fails(command.args(["--archive", &path(&new, "store")]), "name it with --old-archive");
+    fails(command.args(["--old-archive", archive]), "these nodes were given up");
     old.restart(&[1]).and_then(|()| old.wait_until_ended(1)).unwrap();
     assert!(old.log(1).unwrap().contains("this cluster was restored as"));
 }

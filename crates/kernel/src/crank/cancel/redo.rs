@@ -20,7 +20,7 @@ use crate::{Attempt, Fault, Outcome, Recalled, Source, StepEnd, Turn};
 
 impl State {
     /// Whether a message of a cancel is acted on.
-    pub(super) fn heeds(&self, cancel: &Cancel<'_>) -> bool {
+    pub(super) fn heeds_cancel(&self, cancel: &Cancel<'_>) -> bool {
         let kind = match cancel {
             _ if !self.restores.is_redoing => return true,
             Cancel::Forget | Cancel::Again(_) | Cancel::Step(_, Step::WithdrawAgain(_)) => return true,

@@ -20,7 +20,7 @@ use crate::cluster::trust::{self, Trust};
 use crate::listen::accept;
 use crate::peer::handshake::{self, Greeting};
 use crate::peer::{HANDSHAKE_LIMIT, connect, within};
-use crate::succession::{Notice, dismissal};
+use crate::succession::dismissal;
 use crate::timeouts::join::WARNING_PAUSE;
 use crate::timeouts::succession::{ASKING_PAUSE, SUCCESSORS_TURN};
 use crate::{Settings, StartError, custody, generations};
@@ -126,10 +126,10 @@ async fn hear_successor(map: &Map, listener: &TcpListener, trust: Option<&Trust>
         tokio::select! {
             (tcp, _) = accept(listener), if calls.len() < CALLS_MAX => calls.push(hear(tcp)),
             Some(heard) = calls.next() => {
-                if let Ok(Some((_, Greeting::Succeeds(Notice { old, new })))) = heard
-                    && old == map.charter().to_string()
+                if let Ok(Some((_, Greeting::Succeeds(notice)))) = heard
+                    && notice.ends(map)
                 {
-                    return Fate::Ended(new);
+                    return Fate::Ended(notice.new);
                 }
             }
         }

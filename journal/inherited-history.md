@@ -1,0 +1,23 @@
+# A generation inherits the old history
+
+**The problem.** A recovery wrote all history to a temporary export, copied it for the trial, and sent it to every replica, which copied it again and uploaded it to a new store. All but the first try happened after the seal. So the pause grew with the history, [a node held it three times](bugs/recovery-fills-the-disks-it-installs-on.md), and [a history larger than a disk](bugs/recovery-needs-all-history-on-each-disk.md) could never be installed.
+
+Only the option in bold was built, so the others are arguments.
+
+| Option | |
+|---|---|
+| Send the old history before the seal | The pause is short, but the disks still need the room |
+| Kernels that do not move back keep their folders | Every kernel is told of the recovery, and its group is founded anew. And a kernel that moves back by one batch would still copy everything |
+| The new store fetches from the old one, as after a move | Until it has, nodes take the history for lost. The index then stops checking text keys |
+| **The export begins at a checkpoint. A store reads through to the earlier generation's, and without one the survivors link their old files** | Nothing is copied, and at no moment is anything missing |
+
+The command decides for each kernel how far a *keeper* has the history from its first batch: the store, or a node that stays in the group. It reads the keeper's last such segment, and compares its digest. All that follows is written as before.
+The map notes how far the store inherits. That follows from the cut alone, so two runs of the command agree on it.
+
+**Costs.**
+
+- Without a store, the old history has only the survivors' copies until the others have fetched it. They answer meanwhile, and `--accept` returns once most have it.
+- The folders of earlier generations in a store must be kept. A list of segments costs one more request for each generation.
+- Old segments are not read, so damage there is found by the scrub, and not named in the report.
+
+**What is left.** With `--from`, or a store that cannot be read, all history is copied as before, since a named source may hold what the keepers have lost. Each node rebuilds its index from the history, in the background.
