@@ -1,7 +1,10 @@
 //! A recovery redoes the oracle's programs just as they ran.
 
-use crank_oracle::{App, Feature, Loss, Story, recover};
+use crank_oracle::{App, Feature, Loss, Story, recover, shrink};
 use rayon::prelude::*;
+
+/// How many failures are shrunk and traced.
+const SHOWN_MAX: usize = 5;
 
 /// `RECOVERY_SEEDS=FIRST..END` tries others.
 fn check_seeds(loss: Loss, seeds: u64) {
@@ -13,12 +16,16 @@ fn check_seeds(loss: Loss, seeds: u64) {
     let results: Vec<_> = seeds.clone().into_par_iter().map(run).collect();
     let failures =
         Vec::from_iter(results.iter().filter_map(|(seed, it)| Some((*seed, it.as_ref().err()?))));
-    let story = |seed| Story::draw(seed, &Feature::all(), None).to_string();
-    if let Some((seed, violation)) = failures.iter().min_by_key(|it| story(it.0).len()) {
-        let all =
-            String::from_iter(failures.iter().map(|(seed, it)| format!("{seed}: {}\n", it.rule)));
-        panic!("{all}The shortest is seed {seed}:\n{}\n{violation}", story(*seed));
+    for &(seed, violation) in failures.iter().take(SHOWN_MAX) {
+        let check = |it: &Story, is_traced| recover(&app, it, (loss, seed), is_traced).map(drop);
+        let story = Story::draw(seed, &Feature::all(), None);
+        let (story, violation) = shrink((story, violation.clone()), |it| check(it, false));
+        println!("# Seed {seed}, shrunk.\n{}\n{story}", story.placement());
+        _ = check(&story, true);
+        println!("{violation}");
     }
+    let failures = Vec::from_iter(failures.iter().map(|(seed, it)| (seed, it.rule)));
+    assert_eq!(failures, []);
     let reports = || results.iter().flat_map(|it| &it.1);
     let [redone, changed, differing, passes] = [
         reports().map(|it| it.0.redone).sum::<usize>(),
