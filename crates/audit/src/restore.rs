@@ -163,7 +163,11 @@ impl Export {
 
 impl Restored {
     /// A kernel that has no history, in a fresh archive on its store.
-    pub fn newborn(id: KernelId, store: &Arc<dyn Store>, archive: Archive) -> Result<Self, RestoreError> {
+    pub fn newborn(
+        id: KernelId,
+        store: &Arc<dyn Store>,
+        archive: Archive,
+    ) -> Result<Self, RestoreError> {
         store.delete(MANIFEST)?;
         Self::load(id, archive, BatchIndex(0))
     }

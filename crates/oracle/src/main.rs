@@ -76,7 +76,12 @@ fn main() -> anyhow::Result<ExitCode> {
 
 impl Arguments {
     /// The seed also decides where the history is cut.
-    fn check(&self, app: &App, (story, seed): (&Story, u64), is_traced: bool) -> Result<(), Violation> {
+    fn check(
+        &self,
+        app: &App,
+        (story, seed): (&Story, u64),
+        is_traced: bool,
+    ) -> Result<(), Violation> {
         match self.recover {
             Some(loss) => recover(app, story, (loss, seed), is_traced).map(drop),
             None => story.run(app, is_traced),

@@ -49,7 +49,8 @@ pub fn recover(
     (loss, seed): (Loss, u64),
     is_traced: bool,
 ) -> Result<(Report, usize), Violation> {
-    let (mut random, logs) = (Rng::with_seed(seed), Cluster::new(app, story, is_traced).logs(story)?);
+    let (mut random, logs) =
+        (Rng::with_seed(seed), Cluster::new(app, story, is_traced).logs(story)?);
     let surviving = |batch| Surviving { batch, hash: None, is_committed: true };
     let tails = Vec::from_iter(
         logs.iter().map(|log| Vec::from_iter(log.iter().map(Batch::encode).map(surviving))),

@@ -12,7 +12,9 @@ fn check_seeds(loss: Loss, seeds: u64) {
     let given = given.as_ref().and_then(|it| it.split_once(".."));
     let seeds = given.map_or(0..seeds, |it| it.0.parse().unwrap()..it.1.parse().unwrap());
     let app = App::build();
-    let run = |seed| (seed, recover(&app, &Story::draw(seed, &Feature::all(), None), (loss, seed), false));
+    let run = |seed| {
+        (seed, recover(&app, &Story::draw(seed, &Feature::all(), None), (loss, seed), false))
+    };
     let results: Vec<_> = seeds.clone().into_par_iter().map(run).collect();
     let failures =
         Vec::from_iter(results.iter().filter_map(|(seed, it)| Some((*seed, it.as_ref().err()?))));

@@ -155,7 +155,9 @@ fn difference(
         match has_same_dealings
             && (was_refused || agree(|it| if it.is_leg { it.amounts } else { 0 }))
         {
-            true => (!agree(|it| it.stored) || stores_anew(first, now)).then_some(Difference::Stored),
+            true => {
+                (!agree(|it| it.stored) || stores_anew(first, now)).then_some(Difference::Stored)
+            }
             false => Some(Difference::Dealings),
         }
     };

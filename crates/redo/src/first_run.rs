@@ -76,7 +76,8 @@ impl FirstRun {
         let mut kernel = survivors.at_floor(id)?;
         let (start, mut batches) = (kernel.mark(), Vec::new());
         let (floor_moment, mut is_amid_recovery) = (kernel.moment(Time::default()), false);
-        let floor_cancels = kernel.open_cancels().map_err(|it| Error::Fault(id, start.batch, it))?;
+        let floor_cancels =
+            kernel.open_cancels().map_err(|it| Error::Fault(id, start.batch, it))?;
         for surviving in survivors.tail(id) {
             let index = kernel.batch().next();
             let fault = |fault| Error::Fault(id, index, fault);

@@ -218,7 +218,8 @@ fn steps_beyond(cut: &Cut, requests: &mut FxHashMap<u64, (Place, Retry)>) -> Vec
         }
         let (request, is_from_clock) = (head.request, head.sender.is_none() && !is_request);
         let time = step.transaction.and_then(|it| moved.get(&it)).map_or(turn.time, |it| *it);
-        let step = Scripted { request, turn: Turn { time, ..turn.clone() }, chain, is_from_clock, retry };
+        let step =
+            Scripted { request, turn: Turn { time, ..turn.clone() }, chain, is_from_clock, retry };
         let time = Place::in_batch(ran, moment).time;
         entries.push((moment, Entry { kernel, time, action: Action::Step(Box::new(step)) }));
     }

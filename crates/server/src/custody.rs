@@ -131,7 +131,8 @@ fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
 pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
-    let store = ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
+    let store =
+        ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
     let store = store.map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));

@@ -112,7 +112,8 @@ pub fn facts_of_recovery(
     lost: &[&crank_audit::SnapshotCut],
     inheritance: Option<Inheritance>,
 ) -> Vec<Fact> {
-    let inheritance = inheritance.map(|it| serde_json::to_vec(&it).expect("it is plain data").into());
+    let inheritance =
+        inheritance.map(|it| serde_json::to_vec(&it).expect("it is plain data").into());
     let facts = [
         Fact::Note(ACCEPTED_NOTE.into(), Some(accepted.0.to_vec().into())),
         Fact::Note(crate::custody::STORE_NOTE.into(), None),
@@ -153,7 +154,10 @@ pub fn restore(
     let is_installed = generation.number > 0 && installed.exists();
     let is_due = |&(&kernel, ref log): &(&KernelId, &mut SavedLog)| {
         let is_founder = map.epoch(kernel) == 0 && founders(kernel).contains(custody.node);
-        is_founder && (is_installed || kernel != map.control()) && log.label.is_none() && !log.damaged
+        is_founder
+            && (is_installed || kernel != map.control())
+            && log.label.is_none()
+            && !log.damaged
     };
     let mut due: Vec<_> = saved.iter_mut().filter(is_due).collect();
     // The map learns only later that a kernel has run, so an earlier disk may have confirmed requests.
@@ -175,7 +179,8 @@ pub fn restore(
     };
     let sequel = sequel.map_err(StartError::storage)?;
     let (data, is_in_store) = (ObjectStore::open(&settings.data_dir), inheritance(map).is_some());
-    let (data, aside) = (data.map_err(StartError::storage)?, crate::generations::before(generation));
+    let (data, aside) =
+        (data.map_err(StartError::storage)?, crate::generations::before(generation));
     due.into_par_iter().try_for_each(|(&kernel, log)| {
         let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
         let (tuning, settings) = (settings.archiving.tuning, settings.kernel.clone());

@@ -65,7 +65,10 @@ pub fn whereabouts(map: &Map, store: Option<String>, secret: Option<&JoinSecret>
     let dead = given_up::all(map).into_iter().map(|GivenUp { generation, peers, .. }| {
         Whereabouts { generation, store: None, peers, ..own.clone() }
     });
-    Whereabouts { predecessors: restoring::predecessors(map).into_iter().chain(dead).collect(), ..own }
+    Whereabouts {
+        predecessors: restoring::predecessors(map).into_iter().chain(dead).collect(),
+        ..own
+    }
 }
 
 /// Those of a running node's generation.
@@ -150,7 +153,9 @@ fn check_can_be_told(old: &Whereabouts, own: &Whereabouts) -> Result<(), String>
         return Ok(());
     }
     let why = match &old.heeds {
-        None => "are of format 7, and do not wait for its call. Move their data folders away for good",
+        None => {
+            "are of format 7, and do not wait for its call. Move their data folders away for good"
+        }
         Some(Heeds::Authority(_)) if old.heeds != own.heeds => {
             "believe only their own authority. Give the new seeds its files, or else move the old \
              data folders away for good"
@@ -249,9 +254,9 @@ pub async fn call_on_predecessors(api: Arc<ApiState>, own_address: String) {
     });
     let dead = given_up::all(&map).into_iter();
     let dead = dead.map(|it| (it.peers, (map.charter().to_string(), it.time_ms, false)));
-    let calls = restored.chain(dead).flat_map(|(peers, call)| {
-        peers.into_iter().map(move |address| (address, call.clone()))
-    });
+    let calls = restored
+        .chain(dead)
+        .flat_map(|(peers, call)| peers.into_iter().map(move |address| (address, call.clone())));
     join_all(calls.map(|(address, call)| call_on(address, call))).await;
 }
 

@@ -50,7 +50,8 @@ pub fn store_of(first: &str, number: u32) -> String {
 /// The store at a place, with all that its generation inherits.
 pub fn with_inherited(own: Arc<dyn Store>, place: &str) -> Result<Arc<dyn Store>, StoreError> {
     let parts = place.trim_end_matches('/').rsplit_once('/');
-    let parse = |(first, last): (_, &str)| Some((first, last.strip_prefix(GENERATION)?.parse().ok()?));
+    let parse =
+        |(first, last): (_, &str)| Some((first, last.strip_prefix(GENERATION)?.parse().ok()?));
     let Some((first, number)) = parts.and_then(parse) else { return Ok(own) };
     let first = ObjectStore::on_demand(format!("{first}/"))?;
     Ok(Arc::new(Heir { own, first, number, ancestors: OnceLock::new() }))
@@ -76,14 +77,17 @@ pub fn link_history(
     let Some(&last) = spans.last() else { return Ok(()) };
     // A gap after them is filled from a peer, which shows whether they join.
     if last.last == end.batch
-        && Segment::decode_as(kernel, last, &get(&last.name())?).is_ok_and(|it| it.digest() != end.digest)
+        && Segment::decode_as(kernel, last, &get(&last.name())?)
+            .is_ok_and(|it| it.digest() != end.digest)
     {
         return Ok(());
     }
     let mut landmarks = list(landmark::FOLDER)?;
     landmarks.retain(|it| landmark::parse(it).is_some_and(|it| it <= last.last));
     let names = spans.iter().map(|it| it.name()).chain(list(landmark::PIECES)?).chain(landmarks);
-    names.into_iter().try_for_each(|it| data.copy(&format!("{from}{it}"), &format!("{to}{it}")).map(drop))
+    names
+        .into_iter()
+        .try_for_each(|it| data.copy(&format!("{from}{it}"), &format!("{to}{it}")).map(drop))
 }
 
 impl Inheritance {
@@ -124,7 +128,8 @@ impl Heir {
                 let Some(mut passed_on) = next else { break };
                 let later = all.last().into_iter().flat_map(|it| &it.passed_on.0);
                 passed_on.0.iter_mut().zip(later).for_each(|(own, later)| *own = *later.min(own));
-                let prefix = if number == 0 { String::new() } else { format!("{GENERATION}{number}/") };
+                let prefix =
+                    if number == 0 { String::new() } else { format!("{GENERATION}{number}/") };
                 next = Inheritance::read(&*self.first, &prefix)?;
                 all.push(Ancestor { prefix, passed_on });
             }

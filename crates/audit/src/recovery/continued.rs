@@ -42,7 +42,8 @@ impl<'a, 'o> Continued<'a, 'o> {
         let continuation = |place: usize| {
             let (kernel, floor) = (KernelId(place as u32), remains.floors[place]);
             let (outline, cut) = (history.outline(kernel)?, report.kernels[place].cut);
-            let mut spans = Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
+            let mut spans =
+                Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
             let (mut summary, mut start) = (Summary::default(), BatchIndex(0));
             if let Some(&span) = spans.last() {
                 let damaged = |damage| Finding::in_file(kernel, span.last, &span.name(), damage);

@@ -42,8 +42,22 @@ fn what_rests_on_batches_that_were_made_after_a_reading_is_left_out() {
     let batch = |heard: &Option<(u32, u64)>| {
         let packet = |(from, batch)| {
             let (from, batch) = (crank_kernel::KernelId(from), BatchIndex(batch));
-            let (to, (era, hash, cut, ack, first, count, messages, probe, resend)) = (from, Default::default());
-            let packet = crank_kernel::Packet { from, to, era, batch, hash, cut, ack, first, count, messages, probe, resend };
+            let (to, (era, hash, cut, ack, first, count, messages, probe, resend)) =
+                (from, Default::default());
+            let packet = crank_kernel::Packet {
+                from,
+                to,
+                era,
+                batch,
+                hash,
+                cut,
+                ack,
+                first,
+                count,
+                messages,
+                probe,
+                resend,
+            };
             Input::Packet(packet)
         };
         let batch = Batch { inputs: heard.map(packet).into_iter().collect(), ..Batch::default() };

@@ -97,12 +97,14 @@ impl<'a> Recovery<'a> {
             let tail = Tail::of(&history, (kernel, floor), sources.logs(kernel))?;
             Ok::<_, Finding>(Tail { is_whole: tail.is_whole && sources.are_whole(kernel), ..tail })
         };
-        let mut tails: Vec<_> = floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
+        let mut tails: Vec<_> =
+            floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
         if sources.may_grow() {
             instant::trim(&mut tails, &floors);
         }
         let old_batches = floors.iter().map(|_| Mutex::default()).collect();
-        let remains = Remains { sources, history, sandbox, progress, floors, tails, records, old_batches };
+        let remains =
+            Remains { sources, history, sandbox, progress, floors, tails, records, old_batches };
         let mut recovered = crank_redo::recover(&remains, redo)?;
         recovered.kernels.par_drain(..).for_each(drop);
         Ok(Self { remains, recovered })
@@ -127,7 +129,8 @@ impl<'a> Recovery<'a> {
 
     /// How far the old generation's segments are those of the new history: up to the last checkpoint before each cut.
     pub fn inheritance(&self) -> Result<Inheritance, Finding> {
-        let through = |it: &KernelEnd| Ok(self.remains.history.outline(it.kernel)?.checkpoint_by(it.cut));
+        let through =
+            |it: &KernelEnd| Ok(self.remains.history.outline(it.kernel)?.checkpoint_by(it.cut));
         self.report().kernels.iter().map(through).collect::<Result<_, _>>().map(Inheritance)
     }
 
@@ -145,7 +148,8 @@ impl<'a> Recovery<'a> {
             }
             exported => exported?,
         };
-        let kept = Vec::from_iter(continued.left_out().map(|(kernel, it)| describe_gap(kernel, it)));
+        let kept =
+            Vec::from_iter(continued.left_out().map(|(kernel, it)| describe_gap(kernel, it)));
         exported.short.retain(|it| !kept.contains(it));
         let ends =
             self.remains.floors.iter().zip(&self.recovered.batches).map(|(floor, batches)| {

@@ -64,11 +64,13 @@ impl Sources {
         }
         let copies_of = |kernel| {
             let places = origins.iter().enumerate();
-            let places = places.flat_map(|(nth, it)| it.1.replicas(kernel).into_iter().map(move |it| (nth, it)));
+            let places = places
+                .flat_map(|(nth, it)| it.1.replicas(kernel).into_iter().map(move |it| (nth, it)));
             let read = |&(origin, node): &(usize, NodeId)| {
                 let (name, source) = &origins[origin];
-                let failed =
-                    |error| RecoveryError::Source(name.clone(), format!("kernel {kernel}: {error}"));
+                let failed = |error| {
+                    RecoveryError::Source(name.clone(), format!("kernel {kernel}: {error}"))
+                };
                 let (inventory, log) = source.holding(node, kernel).map_err(failed)?;
                 Ok::<_, RecoveryError>(Copy { origin, node, inventory, log })
             };
@@ -122,7 +124,8 @@ impl Sources {
             let follows = |it: &Span| std::mem::replace(&mut next, it.last.next()) == it.first;
             spans.into_iter().take_while(follows).take_while(|it| it.last <= limit).last()
         };
-        let copies = self.copies[kernel.0 as usize].iter().filter(|it| keepers.include(kernel, it.node));
+        let copies =
+            self.copies[kernel.0 as usize].iter().filter(|it| keepers.include(kernel, it.node));
         let mut ends = Vec::from_iter(copies.filter_map(|it| Some((last_span(it)?, it))));
         ends.sort_by_key(|it| Reverse(it.0.last));
         let is_history = |&(span, copy): &(Span, &Copy)| {

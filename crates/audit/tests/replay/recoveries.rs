@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_audit::{Exported, Keepers, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources};
+use crank_audit::{
+    Exported, Keepers, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources,
+};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 use crank_storage::{Inventory, MemoryStore, Store, StoreError};
@@ -21,11 +23,15 @@ fn caught_up(reached: usize) -> Cluster {
     cluster
 }
 
-fn recover(cluster: impl Origin + 'static, store: Arc<dyn Store>) -> Result<Exported, RecoveryError> {
+fn recover(
+    cluster: impl Origin + 'static,
+    store: Arc<dyn Store>,
+) -> Result<Exported, RecoveryError> {
     let origin: Box<dyn Origin> = Box::new(cluster);
     let (sources, progress) =
         (Sources::gather(vec![("nodes".into(), origin)])?, Progress::default());
-    Recovery::plan((&sources, &[]), (&SANDBOX, &progress), &Default::default())?.write(store, &Keepers::Nobody)
+    Recovery::plan((&sources, &[]), (&SANDBOX, &progress), &Default::default())?
+        .write(store, &Keepers::Nobody)
 }
 
 #[test]

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crank_audit::{
-    Keepers, ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
+    Keepers, ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut,
+    Sources,
 };
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
@@ -224,7 +225,8 @@ impl Options {
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
-                let inheritance = is_in_store.then(|| planned.recovery.inheritance()).transpose()?;
+                let inheritance =
+                    is_in_store.then(|| planned.recovery.inheritance()).transpose()?;
                 let mut facts =
                     crank_server::facts_of_recovery(hash, &planned.snapshots.1, inheritance);
                 facts.extend(planned.snapshots.0.iter().map(|it| crank_server::snapshot_note(it)));

@@ -43,7 +43,10 @@ fn recovers_twice_with_no_copy(cluster: &mut Cluster, is_ready: impl Fn(&Cluster
     let firm = open_firm_on(cluster, 0);
     for _ in 0..2 {
         make_history(cluster);
-        cluster.wait_until_serving().and_then(|_| cluster.wait_for("the keeper", &is_ready)).unwrap();
+        cluster
+            .wait_until_serving()
+            .and_then(|_| cluster.wait_for("the keeper", &is_ready))
+            .unwrap();
         lose_all_disks_but_the_third(cluster);
         assert_eq!(recover(cluster, &[])["warnings"], serde_json::json!([]));
     }
@@ -60,7 +63,9 @@ fn the_survivor_keeps_the_old_history_and_the_others_fetch_it() {
     let mut cluster = setup(3, 1).start().unwrap();
     recovers_twice_with_no_copy(&mut cluster, |_| Some(()));
     cluster.kill(&[3]).unwrap();
-    cluster.wait_for("a leader", |it| it.describe().ok()?.kernels[0].leader.filter(|it| *it != 3)).unwrap();
+    cluster
+        .wait_for("a leader", |it| it.describe().ok()?.kernels[0].leader.filter(|it| *it != 3))
+        .unwrap();
     passes(&cluster, &["history", "export", &path(&cluster, "from-the-others")]);
 }
 
@@ -68,10 +73,13 @@ fn the_survivor_keeps_the_old_history_and_the_others_fetch_it() {
 fn a_generations_store_reads_the_old_history_from_the_earlier_ones() {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let place = store.path().to_str().unwrap();
-    let mut cluster = setup(3, 1).flags(["--archive", place, "--local-batches", "1"]).start().unwrap();
-    let segments = |folder: &Path| fs::read_dir(folder.join("kernels/0/history")).into_iter().flatten();
+    let mut cluster =
+        setup(3, 1).flags(["--archive", place, "--local-batches", "1"]).start().unwrap();
+    let segments =
+        |folder: &Path| fs::read_dir(folder.join("kernels/0/history")).into_iter().flatten();
     let begins_with_first = |folder: &Path| {
-        segments(folder).any(|it| it.unwrap().file_name().to_string_lossy().starts_with("0000000000000001-"))
+        segments(folder)
+            .any(|it| it.unwrap().file_name().to_string_lossy().starts_with("0000000000000001-"))
     };
     let is_pruned = |it: &Cluster| (!begins_with_first(&it.node(3).data_dir)).then_some(());
     recovers_twice_with_no_copy(&mut cluster, is_pruned);
@@ -79,11 +87,13 @@ fn a_generations_store_reads_the_old_history_from_the_earlier_ones() {
     let export = path(&cluster, "from-the-store");
     let is_whole = |it: &Cluster| {
         let ran = it.crank().args(["history", "export", &export, "--from", place]).output();
-        (segments(&store.path().join("generation-2")).count() > 0 && ran.unwrap().status.success()).then_some(())
+        (segments(&store.path().join("generation-2")).count() > 0 && ran.unwrap().status.success())
+            .then_some(())
     };
     cluster.wait_for("the store to be whole", is_whole).unwrap();
     passes(&cluster, &["replay", &export]);
-    let holders = ["", "generation-1", "generation-2"].map(|it| begins_with_first(&store.path().join(it)));
+    let holders =
+        ["", "generation-1", "generation-2"].map(|it| begins_with_first(&store.path().join(it)));
     assert_eq!(holders, [true, false, false]);
 }
 

@@ -199,7 +199,8 @@ impl Crank<'_> {
             Some(Box::new(Running { name: head.name, turn, nothing_left, told, is_cancelled }));
         self.act_on(message)?;
         let values = self.values_of_step();
-        let Running { nothing_left, is_cancelled, .. } = *self.work.step.take().expect("steps do not nest");
+        let Running { nothing_left, is_cancelled, .. } =
+            *self.work.step.take().expect("steps do not nest");
         let is_over = !self.work.scope.is_interrupted() && self.held_back.is_none();
         if is_over {
             self.state.turns.spend(head.name);
@@ -214,7 +215,10 @@ impl Crank<'_> {
         let is_repeat = head.kind == StepKind::Request && draft.is_none() && nothing_left.is_none();
         if is_over && !is_repeat && !(is_refused && head.kind == StepKind::Request) {
             let ending = nothing_left.map(leaves_nothing);
-            let ended = (draft.unwrap_or_default(), ending.or(is_cancelled.then_some(StepEnd::IsCancelled)));
+            let ended = (
+                draft.unwrap_or_default(),
+                ending.or(is_cancelled.then_some(StepEnd::IsCancelled)),
+            );
             self.log_step((heading, message), (moment, values), ended)?;
         }
         Ok(())
@@ -333,7 +337,8 @@ impl Crank<'_> {
     /// Logs that a cancel fails a task, as a step of its own.
     #[cold]
     pub fn log_cancel(&mut self, task: &Task) -> Result<(), Fault> {
-        let name = name_of_cancel(name_of_start(task.lineage, open_start(&task.start)?.envelope.to));
+        let name =
+            name_of_cancel(name_of_start(task.lineage, open_start(&task.start)?.envelope.to));
         let (request, vat, kind) = (task.origin.account.tag(), task.name().1, StepKind::Resumption);
         let (moment, (time, seed)) = (self.state.moment(), self.values_of_run());
         let log = &mut self.state.handler_log.as_mut().expect("a log is kept").entries;
@@ -380,7 +385,8 @@ impl Crank<'_> {
             return Ok(());
         };
         let result = Bytes::copy_from_slice(answer.result.read()?);
-        let nothing_left = answer.has_rolled_back.then(|| leaves_nothing(Outcome::Returned(result)));
+        let nothing_left =
+            answer.has_rolled_back.then(|| leaves_nothing(Outcome::Returned(result)));
         let Some(heading) = self.state.heading(&message)? else { return Ok(()) };
         self.log_step((heading, &message), (moment, values), (draft, nothing_left))
     }

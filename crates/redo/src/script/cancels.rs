@@ -48,7 +48,9 @@ pub fn place(
         let is_open = cut.runs()[request.kernel.0 as usize].open.binary_search(&request).is_ok();
         match next.filter(|it| it.0 == start) {
             Some(&(_, moment)) => Some((moment, entry)),
-            None if is_open || matches!(under_way.get(&request), Some(Outcome::Returned(_))) => None,
+            None if is_open || matches!(under_way.get(&request), Some(Outcome::Returned(_))) => {
+                None
+            }
             // It may have taken effect in a lost batch.
             None => Some((moment, entry)),
         }

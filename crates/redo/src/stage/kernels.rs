@@ -3,7 +3,10 @@
 //! They run in *rounds*, in each of which every kernel that has work runs one batch.
 
 use bytes::Bytes;
-use crank_kernel::{Answer, Command, Era, Hash, Input, Kernel, KernelId, Query, Recalled, RecoveryInput, Release, Time};
+use crank_kernel::{
+    Answer, Command, Era, Hash, Input, Kernel, KernelId, Query, Recalled, RecoveryInput, Release,
+    Time,
+};
 use rayon::prelude::*;
 
 use super::member::Member;

@@ -72,7 +72,8 @@ impl Member {
         let refusals = refusals.map(|it| (it.1, Recalled::Refusal));
         let choices = cut.beyond(id).iter().flat_map(|ran| &ran.log.choices).cloned();
         // A withdrawal in a lost batch has left no step.
-        let choices = choices.chain(may_have_lost.then_some((Recalled::WITHDRAWALS, Recalled::Heeded)));
+        let choices =
+            choices.chain(may_have_lost.then_some((Recalled::WITHDRAWALS, Recalled::Heeded)));
         let (choices, last_numbers) = (Vec::from_iter(choices.chain(refusals)), run.last_numbers);
         for choices in choices.chunks(CHOICES_A_BATCH).chain(choices.is_empty().then_some(&[][..]))
         {

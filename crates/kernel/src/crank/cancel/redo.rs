@@ -13,7 +13,9 @@ use crate::api::id::{InVat, TaskId};
 use crate::crank::Crank;
 use crate::crank::steps::name_of_cancel;
 use crate::messages::cancel::{Cancel, Step};
-use crate::messages::message::{Body, Handle, Lane, Letter, Manner, Message, Sender, Verdict, Waiter};
+use crate::messages::message::{
+    Body, Handle, Lane, Letter, Manner, Message, Sender, Verdict, Waiter,
+};
 use crate::state::State;
 use crate::tasks::task::Task;
 use crate::{Attempt, Fault, Outcome, Recalled, Source, StepEnd, Turn};
@@ -23,7 +25,9 @@ impl State {
     pub(super) fn heeds_cancel(&self, cancel: &Cancel<'_>) -> bool {
         let kind = match cancel {
             _ if !self.restores.is_redoing => return true,
-            Cancel::Forget | Cancel::Again(_) | Cancel::Step(_, Step::WithdrawAgain(_)) => return true,
+            Cancel::Forget | Cancel::Again(_) | Cancel::Step(_, Step::WithdrawAgain(_)) => {
+                return true;
+            }
             Cancel::Step(_, Step::Withdraw) => Recalled::WITHDRAWALS,
             Cancel::Order(_) | Cancel::Step(..) => Recalled::CANCELS,
         };
@@ -109,7 +113,8 @@ impl Crank<'_> {
         let roots = txns.unordered().filter_map(|it| Some((&it.root.as_ref()?.message, true)));
         let mut found = None;
         for (message, is_open) in mail.queued().map(|it| (it, false)).chain(roots) {
-            if mail.is_suspended(message.lane.to) && self.state.name_of_step(message)? == Some(step) {
+            if mail.is_suspended(message.lane.to) && self.state.name_of_step(message)? == Some(step)
+            {
                 found = handle_of(message)?.map(|call| (call, is_open));
             }
         }
@@ -147,7 +152,6 @@ impl Crank<'_> {
         }
         Ok(())
     }
-
 }
 
 /// The redo may have come out otherwise.

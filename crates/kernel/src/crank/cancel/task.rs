@@ -223,7 +223,12 @@ impl Crank<'_> {
     }
 
     /// Lets a task and its callees go on as if they had never been asked.
-    pub(super) fn go_on(&mut self, task: &Task, cancel: TaskCancel, vote: Option<Vote>) -> Result<(), Fault> {
+    pub(super) fn go_on(
+        &mut self,
+        task: &Task,
+        cancel: TaskCancel,
+        vote: Option<Vote>,
+    ) -> Result<(), Fault> {
         self.release(&cancel.poll, task.handles())?;
         self.give_replies_back(task);
         self.wake_again(task, cancel.kept_back)?;
