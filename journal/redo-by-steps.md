@@ -14,9 +14,19 @@ Gone are the rehearsals, `Command::Withdraw`, the table of first values, the sec
 
 **Check.** `oracle/tests/recovery.rs` runs the oracle's programs and forces the cut back with every log intact, once and twice. State, answers, events and dead letters must be the same, and the report empty. With batches lost, each answer must stand or be listed.
 
+**What was not exact at first.** 15 of the first 1,500 stories differed, six of them with nothing in the report. Each was shrunk (`oracle --recover nothing --trace`), and there were four causes.
+
+| Stories | Cause | Now |
+|---|---|---|
+| 5 | A cancel was ordered again where it first took effect, and its protocol ran anew. But where it ends depends on what each ask finds on its way, and a reply that it had met came first | Each effect of a cancel is a step. The protocol runs only for a request with lost steps, or for a cancel that had not ended |
+| 5 | A call that was withdrawn in its lane was logged again when the lane passed over it. So it failed later, and as a cancel | That delivery is no step. A withdrawal is heeded only on a kernel that has lost batches |
+| 1 | A last try at a deadline was refused funds that had come "too late" by the redo's clock | Refusals are recalled, so that check is left out |
+| 1 | A request that had moved got the time that its own kernel's part knew. Its root had since taken a later one | It gets the root's |
+
+The other three were not traced, and pass now. A first idea was to make every message of a cancel a step. That would not do, since an ask also looks into lanes, and a redo's lanes are empty.
+
 **Limits.**
 
-- **About one story in a hundred is not yet exact,** so the test lets 3% through. Most of those are revoked and listed without need. They have a cancel or a withdrawal, which has no turn of its own, or a wait for funds that was open at the cut. A few end in another state with nothing listed.
 - Changes of an amount run side by side until a pass shows its funds to be short. So even with nothing lost there may be a second pass.
 - A lost step of a workflow gets a new time and seed. If that shows, its request is struck or listed.
 - A request that differs after a call to the outside is listed, and goes on. It does not stall.

@@ -48,7 +48,7 @@ fn nothing_changes_if_the_cut_is_forced_back_with_every_log_intact() {
 
 #[test]
 fn nor_does_it_in_a_second_recovery() {
-    check_seeds(Loss::NothingTwice, 200);
+    check_seeds(Loss::NothingTwice, 400);
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn make_history(cluster: &Cluster) {
 }
 
 pub fn lose_all_disks_but_the_third(cluster: &mut Cluster) {
-    cluster.kill(&[1, 2, 3]).unwrap();
+    cluster.kill(&cluster.running()).unwrap();
     [1, 2].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart(&[1, 2, 3]).unwrap();
     wait_until_shut(cluster, 3);
