@@ -185,6 +185,7 @@ fn nodes_that_were_named_as_dead_are_sealed_by_a_call_once_the_survivor_is_repla
     cluster.wait_until_serving().and_then(|_| cluster.kill(&[2, 3])).unwrap();
     recover(&mut cluster, &["--dead", "2,3"]);
     // The dead know only the first node's address.
+    cluster.add_node(&[]).unwrap();
     let newcomer = cluster.add_node(&[]).unwrap();
     let has_control = |it: &Cluster| {
         let control = it.describe().ok()?.control?;
