@@ -12,6 +12,7 @@
 //!
 //! This folder is the state. [`crank::txn`](crate::crank::txn) runs it, and [`messages::txn`](crate::messages::txn) has what the parts say.
 
+mod awaited;
 pub mod crowds;
 pub mod decisions;
 pub mod doubts;
@@ -22,6 +23,7 @@ pub mod holds;
 pub mod locks;
 pub mod prepared;
 pub mod record;
+pub mod reservations;
 pub mod restarts;
 pub mod run_size;
 pub mod scope;
@@ -35,6 +37,7 @@ use std::mem;
 
 use crank_abi::VatId;
 
+use self::awaited::Awaited;
 use self::crowds::Crowds;
 use self::decisions::Decisions;
 use self::doubts::Doubts;
@@ -42,6 +45,7 @@ use self::flushes::Flushes;
 use self::followers::Followers;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
+use self::reservations::Reservations;
 use self::restarts::Restarts;
 use self::time::TimesAhead;
 use crate::api::rules::WAITING_MAX;
@@ -54,7 +58,7 @@ use crate::messages::txn::{AttemptId, LogicalTime, Placing, TxnId};
 use crate::streams::stream::Streams;
 use crate::{BatchIndex, Fault, KernelId, KeyDigest, Time};
 
-/// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
+/// Invariant: `locks` has the locks of every reservation and every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
     records: HashedTable<TxnId, Box<Record>>,
     clock: Register<(), LogicalTime>,
@@ -68,6 +72,7 @@ pub(crate) struct Transactions {
     pub locks: Locks,
     pub decisions: Decisions,
     pub doubts: Doubts,
+    pub reservations: Reservations,
     index: Index,
     /// The locks whose next claimant may be due, since the last crank.
     freed: Vec<Lock>,
@@ -87,7 +92,7 @@ struct Index {
     /// The same for the roots that wait with nothing held. Each is the start of an attempt.
     deadlines: BTreeSet<(Time, TxnId)>,
     /// For each kernel, how many [depend on its answering](Record::awaited_kernels).
-    awaited: Vec<u32>,
+    awaited: Awaited,
     waiting_at: BTreeMap<VatId, Waiting>,
     /// The roots that a workflow has called.
     callees: BTreeMap<Handle, TxnId>,
@@ -111,6 +116,7 @@ impl Transactions {
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
         let held_up_at = saved.take::<(), _>(Section::HeldUpAt)?.remove(&());
         let times_ahead = saved.take::<(), _>(Section::TimesAhead)?.remove(&());
+        let mut locks = Locks::new(slots);
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
@@ -120,10 +126,11 @@ impl Transactions {
             restarts: Restarts::restore(saved, slots.kernels)?,
             followers: Followers::restore(saved)?,
             times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
-            locks: Locks::new(slots),
+            reservations: Reservations::restore(saved, &mut locks)?,
+            locks,
             decisions: Decisions::of(streams)?,
             doubts: Doubts::default(),
-            index: Index { awaited: vec![0; slots.kernels as usize], ..Index::default() },
+            index: Index { awaited: Awaited::new(slots.kernels), ..Index::default() },
             freed: Vec::new(),
         };
         for record in all.records.values() {
@@ -205,6 +212,11 @@ impl Transactions {
         }
     }
 
+    pub fn release_lock(&mut self, lock: Lock, age: Age) {
+        self.locks.release(lock, age);
+        self.freed.extend(self.locks.has_claims().then_some(lock));
+    }
+
     /// Releases the locks of fields and rows that it had not yet at this place of its list. It keeps those that guard holds.
     pub fn release_data_locks(&mut self, record: &mut Record, first: usize) {
         let (age, later) = (record.age(), record.locks.split_off(first));
@@ -269,7 +281,8 @@ impl Transactions {
         let woken = self.restarts.has_woken().then_some(Time(0));
         let restart = woken.or(self.index.deadlines.first().map(|it| it.0));
         let restart = restart.map(|due| due.max(self.restarts.next_room()));
-        self.index.checks.first().map(|check| check.0).into_iter().chain(restart).min()
+        let check = self.index.checks.first().map(|check| check.0);
+        check.into_iter().chain(restart).chain(self.reservations.held.next_due()).min()
     }
 
     /// The roots that wait with nothing held, and whose deadlines have come.
@@ -279,7 +292,7 @@ impl Transactions {
 
     /// The kernels on whose answering a record depends.
     pub fn awaited_kernels(&self) -> impl Iterator<Item = KernelId> {
-        (0..).zip(&self.index.awaited).filter(|it| *it.1 > 0).map(|it| KernelId(it.0))
+        self.index.awaited.kernels()
     }
 
     /// Lets [`Restarts`] look at a root, if that waits with nothing held.
@@ -353,11 +366,7 @@ impl Index {
 
     #[inline]
     fn count_awaited(&mut self, record: &Record, locks: &Locks, change: i32) {
-        record.awaited_kernels(locks.slots()).for_each(|kernel| {
-            if let Some(count) = self.awaited.get_mut(kernel.0 as usize) {
-                *count = count.strict_add_signed(change);
-            }
-        });
+        record.awaited_kernels(locks.slots()).for_each(|it| self.awaited.count(it, change));
     }
 
     fn add(&mut self, record: &Record, locks: &mut Locks) {
@@ -378,6 +387,7 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
+            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat() {
@@ -413,6 +423,7 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
+            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat()
@@ -443,6 +454,7 @@ impl Part for Transactions {
         self.restarts.checkpoint(delta);
         self.followers.checkpoint(delta);
         self.times_ahead.checkpoint(delta);
+        self.reservations.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -458,6 +470,7 @@ impl Part for Transactions {
             locks,
             decisions,
             doubts,
+            reservations,
             index,
             freed,
         } = self;
@@ -469,6 +482,7 @@ impl Part for Transactions {
         restarts.list(listing);
         followers.list(listing);
         times_ahead.list(listing);
+        reservations.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::doubts", || doubts);

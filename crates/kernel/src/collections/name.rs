@@ -14,12 +14,26 @@ const SHORT_BYTES: usize = 46;
 /// The bytes, zeros, and last the length. So padded, names keep their order.
 type Padded = [u8; SHORT_BYTES + 1];
 
+/// It fills three aligned vectors, and the compiler keeps a name's variant in its last byte. With the variant first, every copy
+/// would be in odd pieces, and the processor cannot read those back at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(C, align(8))]
+pub(crate) struct Short(Padded, Zero);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+enum Zero {
+    Zero,
+}
+
+const _: () = assert!(size_of::<Option<Name>>() == size_of::<Short>());
+
 /// Bytes, in their usual order.
 ///
 /// Invariant: a name that can be short is.
 #[derive(Debug, Clone, Eq)]
 pub(crate) enum Name {
-    Short(Padded),
+    Short(Short),
     Long(Arc<[u8]>),
 }
 
@@ -27,18 +41,18 @@ impl Name {
     /// The parts, end to end.
     #[inline(always)]
     pub fn of<const N: usize>(parts: [&[u8]; N]) -> Self {
-        let mut padded = [0; SHORT_BYTES + 1];
-        let Some(length) = join(&mut padded[..SHORT_BYTES], parts).map(<[u8]>::len) else {
+        let mut short = Short([0; _], Zero::Zero);
+        let Some(length) = join(&mut short.0[..SHORT_BYTES], parts).map(<[u8]>::len) else {
             return Self::Long(parts.concat().into());
         };
-        padded[SHORT_BYTES] = length as u8;
-        Self::Short(padded)
+        short.0[SHORT_BYTES] = length as u8;
+        Self::Short(short)
     }
 
     #[inline(always)]
     pub fn bytes(&self) -> &[u8] {
         match self {
-            Self::Short(padded) => &padded[..padded[SHORT_BYTES].into()],
+            Self::Short(Short(padded, _)) => &padded[..padded[SHORT_BYTES].into()],
             Self::Long(bytes) => bytes,
         }
     }
@@ -49,10 +63,32 @@ impl Name {
 pub(crate) fn join<'r, const N: usize>(room: &'r mut [u8], parts: [&[u8]; N]) -> Option<&'r [u8]> {
     let (all, mut rest) = (room.len(), &mut *room);
     for part in parts {
-        rest.split_off_mut(..part.len())?.copy_from_slice(part);
+        copy(rest.split_off_mut(..part.len())?, part);
     }
     let length = all - rest.len();
     Some(&room[..length])
+}
+
+/// Copies the first few bytes and the last, which may overlap. Most names are too short to be worth a call of `memcpy`.
+#[inline(always)]
+fn copy(room: &mut [u8], bytes: &[u8]) {
+    // As arrays, the compiler would merge all these cases into one such call.
+    macro_rules! ends {
+        ($word:ty) => {{
+            const BYTES: usize = size_of::<$word>();
+            for at in [0, bytes.len() - BYTES] {
+                let word = <$word>::from_ne_bytes(*bytes[at..].first_chunk().expect("it fits"));
+                *room[at..].first_chunk_mut().expect("it fits") = word.to_ne_bytes();
+            }
+        }};
+    }
+    match bytes.len() {
+        0 => {}
+        4..8 => ends!(u32),
+        8..16 => ends!(u64),
+        16..=32 => ends!(u128),
+        _ => room.copy_from_slice(bytes),
+    }
 }
 
 /// Most names are too short to be worth a call of `memcmp`. One copy of this code serves all callers.
@@ -88,7 +124,7 @@ pub(crate) fn are_equal_inline(left: &[u8], right: &[u8]) -> bool {
 impl Ord for Name {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        let (Self::Short(left), Self::Short(right)) = (self, other) else {
+        let (Self::Short(Short(left, _)), Self::Short(Short(right, _))) = (self, other) else {
             return self.bytes().cmp(other.bytes());
         };
         for start in [0, 8, 16, 24, 32, SHORT_BYTES + 1 - 8] {
@@ -107,10 +143,11 @@ impl PartialEq for Name {
     #[inline(always)]
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
-            // Halves are compared in place, where the whole would be a call.
-            (Self::Short(left), Self::Short(right)) => {
+            // Pieces are compared in place, where the whole would be a call.
+            (Self::Short(Short(left, _)), Self::Short(Short(right, _))) => {
                 left.first_chunk::<32>() == right.first_chunk()
-                    && left.last_chunk::<16>() == right.last_chunk()
+                    && left[32..40] == right[32..40]
+                    && left[39..] == right[39..]
             }
             (Self::Long(left), Self::Long(right)) => are_equal(left, right),
             _ => false,
@@ -145,6 +182,14 @@ impl<'de> Deserialize<'de> for Name {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_is_its_parts_end_to_end_at_every_length() {
+        let bytes = Vec::from_iter(1..=70);
+        for (cut, end) in (0..bytes.len()).flat_map(|end| (0..=end).map(move |cut| (cut, end))) {
+            assert_eq!(Name::of([&bytes[..cut], &bytes[cut..end]]).bytes(), &bytes[..end]);
+        }
+    }
 
     #[test]
     fn names_of_any_length_compare_as_their_bytes_do() {

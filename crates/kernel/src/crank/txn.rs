@@ -9,6 +9,7 @@
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
 //! | [`refusals`] | Waiting until a refusal is certain |
+//! | [`reservations`] | Changing a split actor's scarce assets with no part at its home |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`circles`] | Transactions that wait for each other's lanes |
@@ -33,6 +34,7 @@ pub mod overload;
 pub mod part;
 pub mod reads;
 pub mod refusals;
+pub mod reservations;
 pub mod root;
 pub mod sends;
 pub mod time;
@@ -161,7 +163,7 @@ impl Crank<'_> {
     /// Fails the whole transaction, whatever its handlers would catch.
     #[cold]
     fn fail_whole(&mut self, kind: FailureKind, words: String) -> Halt {
-        match Halt::Failure(Failure::new(kind, words)).into_failure() {
+        match Halt::failure(Failure::new(kind, words)).into_failure() {
             Ok(failure) => self.set_back(Setback::Failed(failure)),
             Err(fault) => fault.into(),
         }
@@ -176,5 +178,5 @@ impl Crank<'_> {
 
 #[cold]
 fn interrupted() -> Halt {
-    Halt::Failure(Failure::new(FailureKind::Conflict, ""))
+    Halt::failure(Failure::new(FailureKind::Conflict, ""))
 }

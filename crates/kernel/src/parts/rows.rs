@@ -79,18 +79,18 @@ impl<'a> Rows<'a> {
 
     #[inline]
     pub fn status(self) -> Result<Option<Status>, Fault> {
-        self.find_status(&mut Cursor::default())
-    }
-
-    #[inline(always)]
-    pub fn find_status(self, cursor: &mut Cursor) -> Result<Option<Status>, Fault> {
-        let room = &mut RowRoom::new();
-        let row = self.actors.find_row(self.name, room.row(STATUS, [ONLY_KEY, &[]]), cursor)?;
+        let row = self.find_status(&mut Cursor::default())?;
         row.map(|row| Status::read(row).ok_or_else(damaged)).transpose()
     }
 
+    /// The row of the status.
+    #[inline(always)]
+    pub fn find_status(self, cursor: &mut Cursor) -> Result<Option<&'a [u8]>, Fault> {
+        self.actors.find_row(self.name, RowRoom::new().row(STATUS, [ONLY_KEY, &[]]), cursor)
+    }
+
     pub fn has_status(self) -> bool {
-        !matches!(self.actors.row(self.name, STATUS, ONLY_KEY), Ok(None))
+        !matches!(self.find_status(&mut Cursor::default()), Ok(None))
     }
 
     /// Whether there is an actor of this name. The escrow also keeps rows for one that was destroyed, or only named in a transfer.
@@ -112,12 +112,13 @@ impl<'a> Rows<'a> {
     }
 
     pub fn heard(self) -> Result<Heard, Fault> {
-        Ok(self.value(HEARD, ONLY_KEY)?.unwrap_or_default())
+        let row = self.actors.row(self.name, HEARD, ONLY_KEY)?;
+        row.map_or(Ok(Heard::default()), |row| read_heard(row).map_or_else(|| read_value(row), Ok))
     }
 
-    /// Sets the cursor only to an account that owns something, and whose key is its asset as it is.
+    /// The row of an account. It sets the cursor only to an account that owns something, and whose key is its asset as it is.
     #[inline(always)]
-    pub fn find_account(self, asset: &str, cursor: &mut Cursor) -> Result<Account, Fault> {
+    pub fn find_account(self, asset: &str, cursor: &mut Cursor) -> Result<Option<&'a [u8]>, Fault> {
         let row = match has_zero(asset.as_bytes()) {
             false => {
                 let room = &mut RowRoom::new();
@@ -129,8 +130,7 @@ impl<'a> Rows<'a> {
             }
             true => self.by_text(ACCOUNTS, asset)?,
         };
-        let row = if row.is_none() { self.by_text(EMPTY_ACCOUNTS, asset)? } else { row };
-        row.map_or(Ok(Account::default()), read_account)
+        if row.is_none() { self.by_text(EMPTY_ACCOUNTS, asset) } else { Ok(row) }
     }
 
     #[inline(never)]
@@ -267,6 +267,21 @@ pub(crate) fn read_account(row: &[u8]) -> Result<Account, Fault> {
     Account::read(row).ok_or_else(damaged)
 }
 
+/// Every handler at a branch may ask for this, so the CBOR that is written today is read by hand.
+fn read_heard(row: &[u8]) -> Option<Heard> {
+    fn number(bytes: &[u8]) -> Option<(u64, &[u8])> {
+        let (digits, rest) = match bytes.split_first()? {
+            (&small @ ..24, rest) => return Some((small.into(), rest)),
+            (&code @ 24..28, rest) => rest.split_at_checked(1 << (code - 24))?,
+            _ => return None,
+        };
+        Some((digits.iter().fold(0, |number, digit| number << 8 | u64::from(*digit)), rest))
+    }
+    let (split, rest) = number(row.strip_prefix(b"\xa2\x65split")?)?;
+    let (ended, rest) = number(rest.strip_prefix(b"\x65ended")?)?;
+    rest.is_empty().then_some(Heard { split, ended })
+}
+
 pub(crate) fn read_value<T: DeserializeOwned>(row: &[u8]) -> Result<T, Fault> {
     serde_cbor_2::from_slice(row).map_err(|_| damaged())
 }
@@ -274,4 +289,14 @@ pub(crate) fn read_value<T: DeserializeOwned>(row: &[u8]) -> Result<T, Fault> {
 #[cold]
 pub(crate) fn damaged() -> Fault {
     Fault::Damaged("a row of an escrow is malformed".into())
+}
+
+#[test]
+fn what_a_branch_has_heard_is_read_as_it_was_written() {
+    let numbers = || (0..=64).map(|bits| u64::MAX.unbounded_shr(bits)).chain([23, 24, 256]);
+    for heard in numbers().flat_map(|split| numbers().map(move |ended| Heard { split, ended })) {
+        let row = to_cbor(&heard);
+        assert_eq!(read_heard(&row), Some(heard));
+        assert!((0..row.len()).all(|end| read_heard(&row[..end]).is_none()));
+    }
 }

@@ -8,11 +8,13 @@ use crate::api::rules::WAITS_BEFORE_LOCKING;
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
 use crate::collections::format_7;
+use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
+use crate::txn::reservations::asked::Wanted;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
@@ -130,6 +132,8 @@ pub(crate) enum Wait {
     Lane(Lane, LogicalTime),
     /// For the open debits of an asset, without which a change would have so much to spare.
     Debits { lock: Lock, vat: VatId, slack: u64, until: Time },
+    /// At a root: for a home's answer.
+    Reservation(Box<Wanted>),
 }
 
 /// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
@@ -198,6 +202,15 @@ impl Record {
         strife.blocked.clear();
         (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
         *locked_at = Time::default();
+    }
+
+    /// Fetches what it keeps on the heap.
+    pub fn prefetch_lists(&self) {
+        self.root.iter().for_each(|root| root.message.letter.prefetch());
+        self.tape.prefetch();
+        self.holds.prefetch();
+        prefetch(&self.locks[..]);
+        prefetch(&self.prepared.writes[..]);
     }
 
     pub fn id(&self) -> TxnId {
@@ -283,7 +296,11 @@ impl Record {
     pub fn running_deadline(&self) -> Option<&Deadline> {
         let is_only_slow = matches!(
             self.wait,
-            Wait::Replies { .. } | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
+            Wait::Replies { .. }
+                | Wait::Reservation(_)
+                | Wait::Lock { .. }
+                | Wait::Flush { .. }
+                | Wait::Turn
         );
         self.deadline.as_deref().filter(|it| !(is_only_slow && it.last_try_ends.is_some()))
     }
@@ -358,13 +375,17 @@ impl Root {
 impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
-        !matches!(self, Self::Replies { .. } | Self::Decision | Self::Time(_))
+        !matches!(
+            self,
+            Self::Replies { .. } | Self::Reservation(_) | Self::Decision | Self::Time(_)
+        )
     }
 
     /// The kernels that owe it an answer.
     pub fn kernels(&self) -> &[KernelId] {
         match self {
             Self::Replies { missing: kernels, .. } | Self::Flush { kernels, .. } => kernels,
+            Self::Reservation(wanted) => std::slice::from_ref(&wanted.kernel),
             _ => &[],
         }
     }
@@ -382,6 +403,7 @@ impl Wait {
             | Self::Wake
             | Self::Turn
             | Self::Moved(_)
+            | Self::Reservation(_)
             | Self::Time(_) => None,
         }
     }

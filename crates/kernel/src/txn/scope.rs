@@ -13,6 +13,7 @@ use crate::txn::holds::Sums;
 use crate::txn::locks::Lock;
 use crate::txn::prepared::{Served, Vats};
 use crate::txn::record::{Kernels, Record, Wait};
+use crate::txn::reservations::Ticket;
 use crate::txn::run_size::RunSize;
 use crate::txn::sends::Sends;
 use crate::txn::spare::Spare;
@@ -72,6 +73,8 @@ pub(crate) struct RunState {
     pub outgoing: Vec<Message>,
 
     pub sums: Sums,
+    /// The reservations whose changes it has made.
+    pub reserved: Vec<Ticket>,
     pub sends: Sends,
     /// What each handler has left of its actor's life, as it called or ended.
     pub lives: Vec<(ActorName, CrankLife)>,
@@ -170,9 +173,13 @@ impl Scope {
         }
     }
 
-    /// The latest that a handler has left of an actor's life.
-    pub fn life_of(&self, actor: &ActorName) -> CrankLife {
-        self.run.lives.iter().rfind(|it| it.0 == *actor).map(|it| it.1.clone()).unwrap_or_default()
+    /// Sets an actor's life to the latest that a handler has left of it.
+    #[inline(always)]
+    pub fn restore_life(&self, actor: &ActorName, life: &mut CrankLife) {
+        match self.run.lives.iter().rfind(|it| it.0 == *actor) {
+            Some((_, left)) => life.clone_from(left),
+            None => *life = CrankLife::default(),
+        }
     }
 }
 
@@ -216,6 +223,7 @@ impl RunState {
             busiest,
             outgoing,
             sums,
+            reserved,
             sends,
             lives,
             served,
@@ -239,6 +247,7 @@ impl RunState {
         callers.clear();
         outgoing.clear();
         sums.clear();
+        reserved.clear();
         sends.roll_back_to(0, 0);
         lives.clear();
         served.clear();

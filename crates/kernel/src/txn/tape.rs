@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::checkpoint::stored::Stored;
+use crate::collections::prefetch::prefetch;
 use crate::escrow::Refusal;
 use crate::messages::message::{Letter, Message};
 use crate::messages::txn::Calls;
@@ -92,9 +93,11 @@ impl Tape {
         Some(&self.pins[place]).filter(|it| it.1 == what).map(|it| &it.2)
     }
 
+    #[inline(always)]
     pub fn pin(&mut self, ask: u32, what: u64, pin: Pin) {
         match self.pins.binary_search_by_key(&ask, |it| it.0) {
             Ok(place) => self.pins[place] = (ask, what, pin),
+            Err(place) if place == self.pins.len() => self.pins.push((ask, what, pin)),
             Err(place) => self.pins.insert(place, (ask, what, pin)),
         }
     }
@@ -104,6 +107,16 @@ impl Tape {
         self.entries.clear();
         self.pins.clear();
         self.bytes = 0;
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.entries[..]);
+        prefetch(&self.pins[..]);
+    }
+
+    /// Then the first few of its messages.
+    pub fn prefetch_entries(&self) {
+        self.entries.iter().take(4).filter_map(Entry::stored).for_each(Stored::prefetch);
     }
 
     pub fn check(&self) -> Result<(), Fault> {

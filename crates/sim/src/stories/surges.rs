@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crank_kernel::{Code, Key, Request};
+use crank_kernel::{Code, KernelId, Key, Request};
 use crank_node::{NodeId, Operation, Reply, Ticket, Until};
 use serde_json::json;
 
@@ -38,11 +38,15 @@ struct Waits {
 
 impl Market {
     fn open() -> Self {
+        Self::of(Shape::new(NODES, 2, 3))
+    }
+
+    fn of(shape: Shape) -> Self {
         let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
         let world = world(&app, Shape::new(1, 1, 1));
         let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
         let seed = std::env::var("SURGE_SEED").map_or(0, |it| it.parse().expect("it is a number"));
-        stage.found_with_seed(Shape::new(NODES, 2, 3), seed);
+        stage.found_with_seed(shape, seed);
         (1..=NODES).for_each(|node| stage.world.machine(NodeId(node)).pace.run_estimates = 30);
         Self { stage, open: BTreeMap::new(), patience: PATIENCE, flood: BTreeSet::new() }
     }
@@ -101,8 +105,12 @@ impl Market {
     }
 
     fn offer(&mut self, per_s: u32, seconds: u32) -> Waits {
+        self.offer_for(per_s, Duration::from_secs(seconds.into()))
+    }
+
+    fn offer_for(&mut self, per_s: u32, span: Duration) -> Waits {
         let mut waits = Waits::default();
-        for _ in 0..per_s * seconds {
+        for _ in 0..(span * per_s).as_secs() {
             self.ask();
             self.hear_until(self.stage.world.now() + Duration::from_secs(1) / per_s, &mut waits);
         }
@@ -145,6 +153,67 @@ fn at_three_times_their_capacity_kernels_do_what_they_can_and_refuse_the_rest_at
     assert!(market.calm(capacity) <= 2 * usual);
     assert_eq!(market.overloads(), [""; 0]);
     market.stage.world.audit();
+}
+
+/// The onset counts too.
+#[test]
+fn at_twice_their_capacity_nearly_every_call_ends_within_half_a_second() {
+    let mut market = Market { patience: 5 * PATIENCE, ..Market::open() };
+    let capacity = market.capacity();
+    let usual = market.calm(capacity);
+    let Waits { finished, refused, others, .. } = market.offer(2 * capacity, 8);
+    assert!(finished.len() * 10 >= 8 * capacity as usize * 9, "{} of {capacity}", finished.len());
+    let late = |waits: &[Duration], most| waits.iter().filter(|it| **it > ms(most)).count();
+    let late = late(&finished, 500) + late(&refused, 100) + others;
+    assert!(100 * late <= finished.len(), "{late} of {} were late", finished.len());
+    assert!(market.calm(capacity) <= 2 * usual);
+}
+
+/// Its own leader cannot help it, since most of its work comes in packets.
+#[test]
+fn one_slow_kernel_has_a_bounded_backlog_and_only_the_calls_that_need_it_are_refused() {
+    let mut market = Market { patience: 5 * PATIENCE, ..Market::of(Shape::new(NODES, 3, 1)) };
+    let (capacity, slow) = (market.capacity(), KernelId(0));
+    let usual = market.calm(capacity);
+    let node = market.stage.world.leader(slow).expect("it has a leader");
+    market.stage.world.machine(node).pace.run_estimates *= 5;
+    for counts_slow in [true, true, false] {
+        let mut waits = Waits::default();
+        for _ in 0..2 * capacity {
+            let (number, stage) = (market.stage.keys + 1, &mut market.stage);
+            let drills = ["a", "b"].map(|it| call(&format!("drill/{it}{number}"), "", json!(null)));
+            let needs_slow = drills.iter().any(|it| stage.home(it) == slow);
+            let ticket = market.ask_of(&format!("drill/a{number}"));
+            match needs_slow == counts_slow {
+                true => _ = market.open.insert(ticket, market.stage.world.now()),
+                false => _ = market.flood.insert(ticket),
+            }
+            market.hear_until(market.stage.world.now() + 2 * PATIENCE / capacity, &mut waits);
+        }
+        market.flood.extend(std::mem::take(&mut market.open).into_keys());
+        waits.finished.sort();
+        let p99 = waits.finished[waits.finished.len() * 99 / 100];
+        assert!(
+            waits.others == 0 && (counts_slow || p99 <= 3 * usual),
+            "{p99:?}, against {usual:?}"
+        );
+        assert_eq!(waits.refused.is_empty(), !counts_slow);
+    }
+}
+
+#[test]
+fn one_short_stall_refuses_nobody() {
+    let mut market = Market { patience: 5 * PATIENCE, ..Market::open() };
+    let capacity = market.capacity();
+    market.calm(capacity);
+    for stalled in [1..=1, 2..=3, 1..=NODES] {
+        stalled.clone().for_each(|node| market.stage.world.pause(NodeId(node), false));
+        let during = market.offer_for(capacity * 2 / 3, ms(250));
+        stalled.clone().for_each(|node| market.stage.world.resume(NodeId(node)));
+        for Waits { refused, others, .. } in [during, market.offer(capacity * 2 / 3, 3)] {
+            assert_eq!((refused.len(), others), (0, 0), "after a stall of nodes {stalled:?}");
+        }
+    }
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl Crank<'_> {
         let scope = &self.work.scope;
         match scope.run.interrupt {
             Some(Interrupt::Wait(_)) if scope.record.terms.placing == Placing::OnTrial => false,
-            Some(Interrupt::Wait(Wait::Replies { .. }))
+            Some(Interrupt::Wait(Wait::Replies { .. } | Wait::Reservation(_)))
             | Some(Interrupt::Setback(
                 Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_),
             )) => true,
@@ -249,6 +249,10 @@ impl Crank<'_> {
     fn end_transaction(&mut self) -> Result<(), Fault> {
         let scope = &mut self.work.scope;
         if scope.record.id().number == 0 {
+            debug_assert!(
+                scope.record.flushed.is_empty(),
+                "the next record would have these notes"
+            );
             scope.record.tape.clear();
             // The next record would save them, but not on a replica that is restored meanwhile.
             scope.record.terms = Default::default();
@@ -289,6 +293,7 @@ impl Crank<'_> {
 
     /// Drops the present attempt of the record in the scope, here and on the kernels that it knows of.
     pub(super) fn end_attempt(&mut self) -> Result<(), Fault> {
+        self.end_reservations(false);
         let record = &mut self.work.scope.record;
         let (id, peers) = (record.terms.id, mem::take(&mut record.peers));
         record.end_attempt();
