@@ -65,7 +65,7 @@ impl Crank<'_> {
         let is_due = self.work.scope.record.check_at.is_some_and(|at| at <= now);
         let record = &self.work.scope.record;
         let behind = self.behind_silence(&record.wait, record.deadline.as_deref());
-        let why = match (record.running_deadline(), &record.wait) {
+        let why = match (self.state.deadline_of(record), &record.wait) {
             (Some(deadline), wait) if deadline.ends_at() <= now => {
                 let replies =
                     if let Wait::Replies { missing, .. } = wait { &missing[..] } else { &[] };
@@ -205,10 +205,14 @@ impl State {
             Wait::Rights { .. } => Some(self.next_check()),
             _ => is_awaited.then(|| self.next_check()),
         };
-        // A redo's clock may be ahead of a step's own time, and no party is slow there.
-        let may_be_late = !self.restores.is_redoing || matches!(record.wait, Wait::Wake);
-        let end = record.running_deadline().filter(|_| may_be_late).map(Deadline::ends_at);
+        let end = self.deadline_of(record).map(Deadline::ends_at);
         end.into_iter().chain(record.wakes_at()).chain(waited).min()
+    }
+
+    /// The deadline at which a record's wait ends. A redo's clock may be ahead of a step's own time, and no party is slow there.
+    fn deadline_of<'r>(&self, record: &'r Record) -> Option<&'r Deadline> {
+        let may_be_late = !self.restores.is_redoing || matches!(record.wait, Wait::Wake);
+        record.running_deadline().filter(|_| may_be_late)
     }
 
     /// Whether a record is to run again, since its time has come or the lane that it waits for has moved.
