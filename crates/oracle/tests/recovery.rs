@@ -1,32 +1,33 @@
 //! A recovery redoes the oracle's programs just as they ran.
 
-use crank_oracle::{App, Feature, Loss, Story, recover};
+use crank_oracle::{App, Feature, Loss, Story, recover, shrink};
 use rayon::prelude::*;
 
-/// About one story in a hundred is not yet redone exactly: see `journal/redo-by-steps.md`. Which ones changes with any change to the
-/// kernel, so a few are let through.
-const INEXACT_PERCENT_MAX: usize = 3;
+/// How many failures are shrunk and traced.
+const SHOWN_MAX: usize = 5;
 
-/// `RECOVERY_SEEDS=FIRST..END` tries others, and lets none through.
+/// `RECOVERY_SEEDS=FIRST..END` tries others.
 fn check_seeds(loss: Loss, seeds: u64) {
     let given = std::env::var("RECOVERY_SEEDS").ok();
     let given = given.as_ref().and_then(|it| it.split_once(".."));
     let seeds = given.map_or(0..seeds, |it| it.0.parse().unwrap()..it.1.parse().unwrap());
     let app = App::build();
-    let run = |seed| (seed, recover(&app, &Story::draw(seed, &Feature::all(), None), loss, seed));
+    let run = |seed| {
+        (seed, recover(&app, &Story::draw(seed, &Feature::all(), None), (loss, seed), false))
+    };
     let results: Vec<_> = seeds.clone().into_par_iter().map(run).collect();
     let failures =
         Vec::from_iter(results.iter().filter_map(|(seed, it)| Some((*seed, it.as_ref().err()?))));
-    let story = |seed| Story::draw(seed, &Feature::all(), None).to_string();
-    let is_strict = given.is_some() || loss == Loss::Batches;
-    let allowed = if is_strict { 0 } else { results.len() * INEXACT_PERCENT_MAX / 100 };
-    if failures.len() > allowed
-        && let Some((seed, violation)) = failures.iter().min_by_key(|it| story(it.0).len())
-    {
-        let all =
-            String::from_iter(failures.iter().map(|(seed, it)| format!("{seed}: {}\n", it.rule)));
-        panic!("{all}The shortest is seed {seed}:\n{}\n{violation}", story(*seed));
+    for &(seed, violation) in failures.iter().take(SHOWN_MAX) {
+        let check = |it: &Story, is_traced| recover(&app, it, (loss, seed), is_traced).map(drop);
+        let story = Story::draw(seed, &Feature::all(), None);
+        let (story, violation) = shrink((story, violation.clone()), |it| check(it, false));
+        println!("# Seed {seed}, shrunk.\n{}\n{story}", story.placement());
+        _ = check(&story, true);
+        println!("{violation}");
     }
+    let failures = Vec::from_iter(failures.iter().map(|(seed, it)| (seed, it.rule)));
+    assert_eq!(failures, []);
     let reports = || results.iter().flat_map(|it| &it.1);
     let [redone, changed, differing, passes] = [
         reports().map(|it| it.0.redone).sum::<usize>(),
@@ -42,27 +43,15 @@ fn check_seeds(loss: Loss, seeds: u64) {
 
 #[test]
 fn nothing_changes_if_the_cut_is_forced_back_with_every_log_intact() {
-    check_seeds(Loss::Nothing, 400);
+    check_seeds(Loss::Nothing, 2000);
 }
 
 #[test]
 fn nor_does_it_in_a_second_recovery() {
-    check_seeds(Loss::NothingTwice, 200);
+    check_seeds(Loss::NothingTwice, 400);
 }
 
 #[test]
 fn every_answer_stands_or_is_listed_if_batches_are_lost() {
     check_seeds(Loss::Batches, 200);
-}
-
-/// This is expected to fail. See `journal/redo-by-steps.md`.
-#[test]
-#[should_panic(expected = "is not redone exactly")]
-fn every_story_is_redone_exactly() {
-    let app = App::build();
-    let story = |seed| Story::draw(seed, &Feature::all(), None);
-    let is_inexact = |&seed: &u64| recover(&app, &story(seed), Loss::Nothing, seed).is_err();
-    if let Some(seed) = (400..2000).into_par_iter().find_any(is_inexact) {
-        panic!("seed {seed} is not redone exactly");
-    }
 }
