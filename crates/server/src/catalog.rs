@@ -22,11 +22,17 @@ use crate::Settings;
 use crate::runtime::inbox::Inbox;
 use crate::timeouts::catalog::{HEDGE, LISTING_PATIENCE, PATIENCE_MAX, SPACING};
 
+/// A node that has yet to open its connections asks only so many kernels besides its own. After a power cut none answers at
+/// first, and every node would search for the leaders of all.
+const OTHERS_WHILE_COLD: usize = 2;
+
 /// The deployed apps, as last heard.
 pub struct Catalog {
     inbox: Inbox,
     /// Every kernel, those with a replica here first.
     sources: Vec<KernelId>,
+    sources_while_cold: usize,
+    is_cold: Box<dyn Fn() -> bool + Send + Sync>,
     patience: Duration,
     known: RwLock<Arc<Listing>>,
     last_read: tokio::sync::Mutex<Option<Read>>,
@@ -46,12 +52,26 @@ struct Read {
 
 impl Catalog {
     /// A catalog that knows nothing yet.
-    pub fn new(settings: &Settings, me: NodeId, placement: &Placement, inbox: Inbox) -> Self {
+    pub fn new(
+        settings: &Settings,
+        (me, placement): (NodeId, &Placement),
+        inbox: Inbox,
+        is_cold: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
         let mut sources: Vec<KernelId> = (0..settings.kernel.kernels).map(KernelId).collect();
+        // So that not all nodes turn to the same one next.
+        sources.rotate_left((me.0 % u64::from(settings.kernel.kernels)) as usize);
         let seat = |&kernel: &_| placement.group(kernel).iter().position(|&id| id == me);
         sources.sort_by_key(|kernel| seat(kernel).unwrap_or(usize::MAX));
-        let patience = PATIENCE_MAX.min(settings.request_timeout / 4);
-        Self { inbox, sources, patience, known: RwLock::default(), last_read: Default::default() }
+        Self {
+            inbox,
+            sources_while_cold: sources.iter().filter_map(seat).count() + OTHERS_WHILE_COLD,
+            sources,
+            is_cold: Box::new(is_cold),
+            patience: PATIENCE_MAX.min(settings.request_timeout / 4),
+            known: RwLock::default(),
+            last_read: Default::default(),
+        }
     }
 
     /// What is known, without asking.
@@ -129,7 +149,8 @@ impl Catalog {
     async fn ask(&self, freshness: Freshness, patience: Duration) -> Option<Vec<App>> {
         let ask =
             |&kernel| self.inbox.perform(kernel, Operation::Read(Query::Apps, freshness), patience);
-        let (mut sources, mut asked) = (self.sources.iter(), FuturesUnordered::new());
+        let most = if (self.is_cold)() { self.sources_while_cold } else { usize::MAX };
+        let (mut sources, mut asked) = (self.sources.iter().take(most), FuturesUnordered::new());
         let mut wave = 1;
         loop {
             asked.extend(sources.by_ref().take(wave).map(ask));
@@ -163,5 +184,21 @@ impl Listing {
     /// How a type maps to vats.
     pub fn vats(&self, actor_type: &str) -> Option<VatRule> {
         self.types.get(actor_type).copied()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_node_whose_kernel_is_silent_does_not_turn_to_all_others() {
+    let (me, nodes) = (NodeId(100), Vec::from_iter((1..=320).map(NodeId)));
+    let placement = Placement::spread(&nodes, 64, 5);
+    let settings =
+        Settings { kernel: crank_kernel::Settings::new(64), ..crate::peer::tests::settings() };
+    for (is_cold, reads) in [(true, 3), (false, 64)] {
+        let (inbox, mail) = Inbox::new(crank_node::Shards::new(&placement, me, 1));
+        let catalog = Catalog::new(&settings, (me, &placement), inbox, move || is_cold);
+        assert!(timeout(PATIENCE_MAX, catalog.refresh(Instant::now())).await.is_err());
+        let mut asked = std::collections::VecDeque::new();
+        mail[0].take(Duration::ZERO, false, &mut asked);
+        assert_eq!(asked.len(), reads);
     }
 }

@@ -355,10 +355,13 @@ fn start(
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),
     };
+    let network = Arc::clone(&peers);
     let api = ApiState {
         guard,
         trust,
-        catalog: Catalog::new(&settings, me, &placement, inbox.clone()),
+        catalog: Catalog::new(&settings, (me, &placement), inbox.clone(), move || {
+            network.is_cold()
+        }),
         phase: watch::Sender::new(Phase::Open),
         tails: http::Tails::default(),
         past_reads: Default::default(),
