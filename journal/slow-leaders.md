@@ -59,3 +59,21 @@ makes every replica of its kernels take a checkpoint, which is the other suspect
 - A machine that is quick enough to follow but not to lead is tried again after 24 s, and then after twice as long each time.
 - The first runs of the overload still showed two elections. They were the rig's own: it restarts all nodes, and the preferred leaders came back a moment into the run.
 - Looking for a successor only at heartbeats sampled the followers' delay at just the wrong moments, and a test caught it. The longest delay since the last look now counts.
+
+## Does moving the lead help?
+
+On 320 machines the lead moved 679 times in twelve minutes "for slowness". That was the rule for hosts that take time: on 80 machines it made 54 of 55 such moves. It now has a remark of its own, `busy_host`, which is no warning.
+
+It helps, so it stays. Those 80 machines were restarted between loads of 20 s at a quarter of the peak, and in every second load the nodes were shown no stolen time. That also kept them from choosing carriers by it.
+One generator lost over a core to its own host in the last four, so the figures are the other's.
+
+| The p99 of the median second, in ms | First pair | Second | Third |
+|---|---|---|---|
+| With the rule, and 4 to 7 moves | 47 | 43 | 44 |
+| Without | 61 | 57 | 49 |
+
+The 320 machines show why. At the peak, the preferred leaders' hosts took 11% of their time at the median, and over 26% from a quarter of them. Those that did lead lost 1%, and nine in ten under 6%.
+
+| A leader's host took, over four seconds | Under 2% | 5 to 10% | 10 to 20% | 20 to 30% | More |
+|---|---|---|---|---|---|
+| Its calls' mean wait in the run with faults, in ms | 17 | 21 | 24 | 31 | 40 |

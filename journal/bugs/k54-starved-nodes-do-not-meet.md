@@ -1,6 +1,6 @@
 # Starved nodes of a secure cluster did not meet again after restarts
 
-**Open.** This is K54, which three full checks of the promises showed at a load of 200 to 400. It has now been reproduced, and a fix was tried and did not help. It costs time, and gives no wrong answer.
+**Fixed in part.** This is K54, which three full checks of the promises showed at a load of 200 to 400. Starved nodes [now meet](#what-has-helped), but those behind a slow proxy were not tried again. It costs time, and gives no wrong answer.
 
 ## How it shows
 
@@ -23,5 +23,12 @@ and a link that swallows a call would have healed up to 12 s later. So it was ta
 The calls on seeds were left alone. They are what keeps [wiped seeds from founding a second cluster](wiped-seeds-found-anew.md), and those listen for only three seconds. To pace them needs a longer wait at every founding.
 
 An earlier cause is fixed: [rounds of questions](k66-slow-links-make-no-token.md) ended after 1.2 s however slow the answers were.
+
+## What has helped
+
+Handshakes used P-384 by mistake, and every question to a witness had one of its own. [Both are mended](../returns-and-starts.md), with most other calls of a start.
+160 secure nodes with a tenth of a core each settled nothing for 30 s after a restart, and now have leaders after 2 s.
+
+The calls on seeds are as they were, and alone exceed what the slow proxy lets through.
 
 The fault `restart_behind_slow_dials` of the promises' check is expected to fail.
