@@ -37,6 +37,7 @@ mod full_size;
 mod generated_clients;
 mod http;
 mod incidents;
+mod inherited_history;
 mod instructions;
 mod investigation;
 mod keys;
