@@ -165,7 +165,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
     let charter = api.control.map().charter().clone();
     tracing::info!("node {} of {charter} serves clients at {}", api.me, rounds.profile.url);
     let clients = runtimes.clients.spawn(http::serve(http_listener, Arc::clone(&api)));
-    tokio::spawn(succession::announce(api.control.map(), first_store));
+    tokio::spawn(succession::announce(Arc::clone(&api), first_store));
     tokio::spawn(succession::call_on_predecessors(Arc::clone(&api), rounds.profile.peer.clone()));
 
     let ended = tokio::select! {
@@ -355,10 +355,13 @@ fn start(
         }
         None => Guard::Open(settings.security.hosts_with(&rounds.profile.url)),
     };
+    let network = Arc::clone(&peers);
     let api = ApiState {
         guard,
         trust,
-        catalog: Catalog::new(&settings, me, &placement, inbox.clone()),
+        catalog: Catalog::new(&settings, (me, &placement), inbox.clone(), move || {
+            network.is_cold()
+        }),
         phase: watch::Sender::new(Phase::Open),
         tails: http::Tails::default(),
         past_reads: Default::default(),
