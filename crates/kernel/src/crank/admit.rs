@@ -3,6 +3,6 @@
 pub mod door;
 pub mod limits;
 pub mod memory;
-mod redo;
+pub mod redo;
 pub mod results;
 pub mod room;

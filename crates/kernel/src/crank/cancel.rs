@@ -25,7 +25,12 @@ impl Crank<'_> {
     #[cold]
     pub fn deliver_cancel(&mut self, cancel: &Cancel<'_>) -> Result<(), Fault> {
         match *cancel {
-            _ if !self.state.heeds_cancel(cancel) => Ok(()),
+            _ if !self.state.heeds_cancel(cancel) => {
+                if let Cancel::Order(order) = cancel {
+                    self.dismiss(order.asker);
+                }
+                Ok(())
+            }
             Cancel::Forget => self.forget_cancels(),
             Cancel::Again(step) => self.cancel_step_again(step),
             Cancel::Order(order) => self.take_order(order),

@@ -177,11 +177,12 @@ impl Cancels {
         self.requests.len() + self.tasks.len() + self.agreed_calls.len() > 0
     }
 
-    /// Gives the tasks that have been asked, and the calls that have agreed.
-    pub fn forget_requests(&mut self) -> (Vec<InVat<TaskId>>, Vec<Handle>) {
+    /// Gives those who wait for a notice, the tasks that have been asked, and the calls that have agreed.
+    pub fn forget_requests(&mut self) -> (Vec<Asker>, Vec<InVat<TaskId>>, Vec<Handle>) {
+        let askers = self.requests.range(..).flat_map(|it| it.1.askers.iter().copied()).collect();
         self.requests.remove_if(|_| true);
         let tasks = self.tasks.range(..).map(|it| *it.0).collect();
-        (tasks, self.agreed_calls.range(..).map(|it| *it.0).collect())
+        (askers, tasks, self.agreed_calls.range(..).map(|it| *it.0).collect())
     }
 
     /// Whether [`Self::end_request`] could find anything.

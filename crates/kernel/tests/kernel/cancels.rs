@@ -3,7 +3,7 @@
 use bank_actors::Op::{self, *};
 use bank_actors::{End, Target};
 use crank_abi::FailureKind;
-use crank_kernel::{Answer, Code, Command, Directive, Input, KernelId, Key, Query, RequestId};
+use crank_kernel::{Answer, Code, Command, Directive, Input, KernelId, Key, Notice, Query, RequestId};
 use rand::RngExt;
 use serde_json::json;
 
@@ -11,6 +11,7 @@ use crate::cluster::{Cluster, Ticket, actor};
 use crate::exchange::verdict;
 use crate::fate::Fate;
 use crate::network::Weather::{Calm, Stormy};
+use crate::recovery::Logs;
 use crate::typescript::build_project;
 
 const LONG_MS: u64 = 1_000_000;
@@ -449,4 +450,26 @@ fn a_task_whose_reply_waits_for_a_lock_agrees() {
     assert_eq!(bank.cluster.wait(cancel), Fate::Done);
     bank.cluster.drain();
     assert_eq!(bank.books()[1].0[0], 1, "only the transaction's change stays");
+}
+
+#[test]
+fn a_cancel_that_is_queued_or_under_way_at_a_recoverys_cut_gets_its_notice() {
+    for fuel in [Some(0), None] {
+        let mut bank = Bank::new();
+        let request = bank.begin(&[bank.call(2, vec![Sleep(LONG_MS)])]);
+        let cluster = &mut bank.cluster;
+        (cluster.network.cut_off, cluster.fuel) = (Some(KernelId(2)), fuel);
+        let cancel = cluster.begin_cancel(request);
+        (0..30).for_each(|_| cluster.step());
+        assert!(cluster.fate(cancel).is_open());
+
+        let cut = cluster.members[0].log.len();
+        let (after, _) = Logs::losing(cluster, cut).recover();
+        let notices = after.members[0].log.iter().flat_map(|it| &it.1.notices);
+        let refusals = notices.filter_map(|notice| match notice {
+            Notice::Refused(attempt, problem) => Some((attempt.batch.0 <= cut as u64, problem.code)),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(refusals), [(true, Code::Unavailable)], "with fuel {fuel:?}");
+    }
 }

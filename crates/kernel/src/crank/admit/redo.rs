@@ -130,6 +130,12 @@ impl State {
     }
 }
 
+/// The refusal of an input that had no notice yet at the cut.
+pub(crate) fn recovered_meanwhile() -> Problem {
+    let detail = "the cluster was recovered while this request waited; send it again";
+    Problem::new(Code::Unavailable, detail)
+}
+
 impl Crank<'_> {
     /// The first crank of such a request, which cannot refuse it.
     #[cold]

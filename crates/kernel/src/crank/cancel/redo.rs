@@ -11,14 +11,15 @@ use super::withdrawal::withdrawn;
 use super::{cancelled, is_withdrawal};
 use crate::api::id::{InVat, TaskId};
 use crate::crank::Crank;
+use crate::crank::admit::redo::recovered_meanwhile;
 use crate::crank::steps::name_of_cancel;
-use crate::messages::cancel::{Cancel, Step};
+use crate::messages::cancel::{Asker, Cancel, Step};
 use crate::messages::message::{
     Body, Handle, Lane, Letter, Manner, Message, Sender, Verdict, Waiter,
 };
 use crate::state::State;
 use crate::tasks::task::Task;
-use crate::{Attempt, Fault, Outcome, Recalled, Source, StepEnd, Turn};
+use crate::{Attempt, Fault, Notice, Outcome, Recalled, Source, StepEnd, Turn};
 
 impl State {
     /// Whether a message of a cancel is acted on.
@@ -72,7 +73,8 @@ impl StepEnd {
 impl Crank<'_> {
     /// Lets all go on that stands still.
     pub(super) fn forget_cancels(&mut self) -> Result<(), Fault> {
-        let (own, (tasks, calls)) = (self.vat, self.state.cancels.forget_requests());
+        let (own, (askers, tasks, calls)) = (self.vat, self.state.cancels.forget_requests());
+        askers.into_iter().for_each(|asker| self.dismiss(asker));
         calls.into_iter().for_each(|call| self.release_call(call));
         for name in tasks {
             let cancel = self.state.cancels.take_task(name).expect("it was just listed");
@@ -81,6 +83,11 @@ impl Crank<'_> {
         }
         self.vat = own;
         Ok(())
+    }
+
+    /// Gives its notice to an order that the redo does not go on with.
+    pub(super) fn dismiss(&mut self, asker: Asker) {
+        self.work.notices.push(Notice::Refused(asker.attempt, recovered_meanwhile()));
     }
 
     /// Does to a task, or to a call that has none, what a cancel did in this step.
