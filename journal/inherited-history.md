@@ -21,3 +21,12 @@ The map notes how far the store inherits. That follows from the cut alone, so tw
 - Old segments are not read, so damage there is found by the scrub, and not named in the report.
 
 **What is left.** With `--from`, or a store that cannot be read, all history is copied as before, since a named source may hold what the keepers have lost. Each node rebuilds its index from the history, in the background.
+
+**The redo itself,** with `bench/run recover-cut-back --seconds 6 --rate 30000 --kernels 10 --contracts 50000 --firms 3000`, in single runs on a crowded machine, before this change:
+
+| 180,000 requests are redone | To the report | Of which after the seal | The command's CPU | Its memory |
+|---|---|---|---|---|
+| 627c58c1 | 5.4 s | All | 24 s | 1.5 GiB |
+| 1b38cdb1 | 14.7 s, 13.9 s | About 5 s | 74 s, 67 s | 1.9 GiB |
+
+The difference is the whole trial before the seal, during which healthy kernels serve, and the load of the result. No function has over 7% of the time. That trial stays, since a seal cannot be taken back.

@@ -23,10 +23,11 @@ Gone are the rehearsals, `Command::Withdraw`, the table of first values, the sec
 | 1 | A last try at a deadline was refused funds that had come "too late" by the redo's clock | Refusals are recalled, so that check is left out |
 | 1 | A request that had moved got the time that its own kernel's part knew. Its root had since taken a later one | It gets the root's |
 
-The other three were not traced, and pass now. A fifth cause showed in a second recovery: a part that was open at the cut found its deadline passed by the redo's clock. Only a root that sleeps is late in a redo. A first idea was to make every message of a cancel a step. That would not do, since an ask also looks into lanes, and a redo's lanes are empty.
+The other three were not traced, and pass now. A fifth cause showed in a second recovery: a part that was open at the cut found its deadline passed by the redo's clock. Only a root that sleeps is late in a redo. And a sixth once more actors split: a refusal was recalled only on the kernel that had made it, though its handler now ran at a branch. Every kernel recalls all refusals. A first idea was to make every message of a cancel a step. That would not do, since an ask also looks into lanes, and a redo's lanes are empty.
 
 **Limits.**
 
+- The last two causes each showed in one story of some 3,000, so rarer ones may be left.
 - Changes of an amount run side by side until a pass shows its funds to be short. So even with nothing lost there may be a second pass.
 - A lost step of a workflow gets a new time and seed. If that shows, its request is struck or listed.
 - A request that differs after a call to the outside is listed, and goes on. It does not stall.
