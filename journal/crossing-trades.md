@@ -34,6 +34,7 @@ With thin funds the slow ones are refusals, which take nine batches or more. By 
 
 **Messages.** A letter's source is three short numbers. A frame leaves out the end of its lane that is the root's vat, and calls leave out their account and their caller's vat, since the letter has each already. About 4,000 of the instructions were the sampler of hot vats,
 which decoded whole messages, and which samples far less often in a long run. Half of what is left of a call is its names and its argument.
+On eight kernels, `small-bank` takes 2.4% fewer instructions for it, and `hot-fields` 2.0%. Their requests a round are the same, but for two overloaded cases of `hot-fields`, which lose 2.4% and 0.3%.
 
 **The order of calls** is the app's gain and not the kernel's, so other apps get it only by doing the same. What precedes a far call runs twice, and the contract lies beside the firm that it called first. A trade that a firm asks for keeps its order, or its timing would betray the other's cash. So does one whose first firm is a branch, which may need its home.
 The price is a round trip for a trade that the near firm rejects, which it could have done at once.
