@@ -74,7 +74,8 @@ impl Member {
         let choices = cut.runs().iter().flat_map(|run| {
             let all = cut.beyond(run.id).iter().flat_map(|ran| &ran.log.choices);
             let is_own = run.id == id;
-            all.filter(move |it| is_own || matches!(it.1, Recalled::Refusal | Recalled::Late(_))).cloned()
+            all.filter(move |it| is_own || matches!(it.1, Recalled::Refusal | Recalled::Late(_)))
+                .cloned()
         });
         // A withdrawal in a lost batch has left no step.
         let choices =
