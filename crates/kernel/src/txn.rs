@@ -307,7 +307,9 @@ impl Transactions {
 
     /// Ends a batch.
     pub fn review_restarts(&mut self) {
-        let runs = |it: &Record| matches!(it.wait, Wait::Turn | Wait::Moved(_)) || it.holds_any();
+        let asked = &self.reservations.asked;
+        let runs =
+            |it: &Record| matches!(it.wait, Wait::Turn | Wait::Moved(_)) || it.holds_any(asked);
         self.restarts.review(|txn| self.records.get(&txn).is_some_and(|it| runs(it)));
     }
 

@@ -419,12 +419,14 @@ impl Crank<'_> {
                 let envelope =
                     if handle.is_some() { self.route_call(envelope) } else { for_home(envelope) };
                 let premise = self.forward_watch(task, actor, envelope.to)?;
+                // These draws follow from its lineage, so a callee with the same could repeat them.
+                let has_drawn = self.work.scope.run.ends_at_workflow && self.work.effects.draws > 0;
                 let message = self.address(Start {
                     premise,
                     caller: Caller::Actor(actor),
                     envelope,
                     manner: handle.map_or(Manner::OneWay, Manner::Call),
-                    lineage: task.lineage.forward(task.offspring, runs_on),
+                    lineage: task.lineage.forward(task.offspring, runs_on || has_drawn),
                     origin: task.origin,
                     handover,
                     written_for: self.state.apps.written_for(program, envelope.to),

@@ -82,10 +82,12 @@ impl Lineage {
     }
 
     /// Of a forwarded call. One that is only passed on stays the same, since it might have come directly.
-    pub fn forward(self, mut made: Offspring, runs_on: bool) -> Self {
+    ///
+    /// The forwarder `has_other_use` for its own if it runs on, or has drawn random values by it.
+    pub fn forward(self, mut made: Offspring, has_other_use: bool) -> Self {
         // Whether a branch has had to ask its home may differ after a restore.
         made.0[Kind::Escrow as usize] = 0;
-        let is_passed_on = !runs_on && made == Offspring::default();
+        let is_passed_on = !has_other_use && made == Offspring::default();
         if is_passed_on { self } else { self.child(Kind::Forward, 0) }
     }
 

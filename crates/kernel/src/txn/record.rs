@@ -14,7 +14,7 @@ use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
-use crate::txn::reservations::asked::Wanted;
+use crate::txn::reservations::asked::{Asked, Wanted};
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
@@ -241,8 +241,8 @@ impl Record {
     }
 
     /// Whether anybody could be waiting for it: for a lock, an amount or its lane.
-    pub fn holds_up_others(&self) -> bool {
-        self.holds_any() || self.root.as_ref().is_some_and(|root| root.blocks_lane)
+    pub fn holds_up_others(&self, asked: &Asked) -> bool {
+        self.holds_any(asked) || self.root.as_ref().is_some_and(|root| root.blocks_lane)
     }
 
     /// It has one if it blocks a lane, and only other messages can end its wait.
@@ -276,9 +276,12 @@ impl Record {
         if let Waiter::Client(key) = self.root.as_ref()?.handle?.waiter { Some(key) } else { None }
     }
 
-    /// Whether its attempt may have locks or holds, here or on another kernel.
-    pub fn holds_any(&self) -> bool {
-        self.tape.len() > 0 || !self.locks.is_empty() || !self.holds.is_empty()
+    /// Whether its attempt may have locks, holds or reservations, here or on another kernel.
+    pub fn holds_any(&self, asked: &Asked) -> bool {
+        self.tape.len() > 0
+            || !self.locks.is_empty()
+            || !self.holds.is_empty()
+            || asked.of(self.id()).iter().any(|it| it.is_open())
     }
 
     /// For a part: its root's kernel, and the kernel that has first called it. An abort comes by way of that.

@@ -1,5 +1,7 @@
 //! A method with no mark that forwards is one with the method that it leads to.
 
+use std::collections::BTreeSet;
+
 use deals_actors::Op;
 
 use crate::cluster::Cluster;
@@ -29,4 +31,30 @@ fn it_has_the_fuel_that_its_callee_asks_for() {
         let ticket = cluster.ask(&first, "pass_on", &(path, 3));
         cluster.wait(ticket).bytes();
     }
+}
+
+/// What a chain of so many forwarders draws in each of some requests. The first is on kernel 0, and the rest are one firm on `kernel`.
+fn draws_of_chain(length: usize, kernel: usize, requests: usize) -> Vec<u64> {
+    let (mut cluster, [first, rest]) = firms(2, [0, kernel]);
+    for _ in 0..requests {
+        cluster.call(&name(&first), "relay", &(vec![&rest; length - 1], Vec::<Op>::new())).bytes();
+    }
+    cluster.notes_of(&rest).iter().map(|it| it.parse().unwrap()).collect()
+}
+
+#[test]
+fn no_two_of_a_chain_draw_the_same_value() {
+    for (length, kernel) in [(2, 0), (2, 1), (4, 0), (4, 1)] {
+        let different = BTreeSet::from_iter(draws_of_chain(length, kernel, 30));
+        assert_eq!(different.len(), 30 * length, "a chain of {length} that ends on {kernel}");
+    }
+}
+
+/// This is expected to fail. See `journal/bugs/second-forwarder-draws-twice.md`.
+#[test]
+#[should_panic(expected = "went to the workflow")]
+fn the_second_of_a_chain_chooses_a_workflow_as_often_as_it_draws_one() {
+    let draws = draws_of_chain(2, 1, 200);
+    let count = draws.chunks(2).filter(|it| it[1].is_multiple_of(2)).count();
+    assert!(count > 75, "only {count} of 200 went to the workflow");
 }

@@ -134,6 +134,22 @@ impl Firm {
         if is_heads { to.work(script).forward() } else { to.run(script).forward() }
     }
 
+    /// It has no mark. Each of a chain of firms adds the note of a random number to the script. The last one follows that: as a workflow if its own is even.
+    #[public]
+    fn relay(
+        &mut self,
+        ctx: Context<Self>,
+        (mut chain, mut script): (Vec<String>, Vec<Op>),
+    ) -> Answer<Report> {
+        let drawn = ctx.random();
+        script.push(Op::Note(drawn.to_string()));
+        match chain.pop() {
+            Some(next) => ctx.actor::<Self>(&next).relay((chain, script)).forward(),
+            None if drawn.is_multiple_of(2) => ctx.me().work(script).forward(),
+            None => ctx.me().run(script).forward(),
+        }
+    }
+
     #[internal]
     fn note(&mut self, word: String) {
         self.notes.push(word);
