@@ -32,6 +32,15 @@ pub fn transfer(from: &str, to: &str, cash: u64, deadline_ms: Option<u64>) -> Op
     Op::Transfer(from.into(), to.into(), cash, deadline_ms)
 }
 
+/// Splits a firm that has 100, and has a refusal bring all its rights home.
+pub fn make_scarce(cluster: &mut Cluster, firm: &str, root: &str) {
+    cluster.deal(firm, &[Op::Split]);
+    cluster.drain();
+    let too_much = cluster.begin_deal(root, &[Op::Near(firm.into(), vec![Op::Apply(-101)])]);
+    cluster.wait(too_much).failure();
+    cluster.drain();
+}
+
 impl Cluster {
     /// Sends a firm's transaction a script.
     pub fn begin_deal(&mut self, id: &str, script: &[Op]) -> Ticket {

@@ -4,7 +4,7 @@ use crank_kernel::{Answer, Command, Packet, Query};
 use deals_actors::{Op, Report};
 
 use crate::cluster::{Cluster, Ticket, cramped};
-use crate::deals::{call, firms, name, note};
+use crate::deals::{call, firms, make_scarce, name, note};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 
@@ -162,15 +162,6 @@ fn a_call_ends_though_its_kernel_is_silent_for_seconds_whenever_it_runs() {
         cluster.stopped = None;
     }
     cluster.fate(close).bytes();
-}
-
-/// Splits a firm, and has a refusal bring all its rights home.
-fn make_scarce(cluster: &mut Cluster, firm: &str, root: &str) {
-    cluster.deal(firm, &[Op::Split]);
-    cluster.drain();
-    let too_much = cluster.begin_deal(root, &[Op::Near(firm.into(), vec![Op::Apply(-101)])]);
-    cluster.wait(too_much).failure();
-    cluster.drain();
 }
 
 /// A root reserves most of such a firm's cash, and then calls a firm on its own kernel that cannot answer. A debit of all the cash must still be made.

@@ -7,10 +7,12 @@ use crank_kernel::{
     Settings, Time,
 };
 use crank_redo::{ClientRecord, Error, Report, Surviving, Survivors};
+use deals_actors::Op::{Apply, Near, Try};
 use rand::RngExt;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SANDBOX};
+use crate::deals::{firms, make_scarce};
 use crate::fate::Fate;
 use crate::network::Weather::Stormy;
 
@@ -367,5 +369,48 @@ fn give_back(has_rejections: bool) {
     for ClientRecord { request, id, result, .. } in logs.3 {
         let Fate::Finished(now) = after.send(request) else { panic!("{id} is refused") };
         assert_eq!((now.request, now.outcome), (id, Outcome::Returned(result)));
+    }
+}
+
+/// This is expected to fail. See `journal/bugs/lost-list-omits-reservations.md`.
+#[test]
+#[should_panic(expected = "the report does not name it")]
+fn a_lost_request_is_listed_if_another_kernel_has_reserved_for_it() {
+    let (mut cluster, [root, firm]) = firms(2, [0, 1]);
+    make_scarce(&mut cluster, &firm, &root);
+    let survive = cluster.members[0].log.len();
+    cluster.deal(&root, &[Near(firm, vec![Apply(-90)])]);
+    cluster.drain();
+    let report = Logs::losing(&cluster, survive).recover().1;
+    assert_eq!(report.lost.len(), 1, "the report does not name it");
+}
+
+/// This is expected to fail. See `journal/bugs/added-requests-do-not-save-thin-trades.md`.
+#[test]
+#[should_panic(expected = "answers have changed")]
+fn no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back() {
+    for seed in 0..5 {
+        let (mut cluster, all) = firms(3, [0, 1, 2, 0, 1, 2]);
+        all.iter().for_each(|firm| make_scarce(&mut cluster, firm, &all[0]));
+        (cluster.weather, cluster.random) = (Stormy, rand::SeedableRng::seed_from_u64(seed));
+        let survive = cluster.members[0].log.len();
+        for _ in 0..300 {
+            let [root, from, to] = [(); 3].map(|()| &all[cluster.random.random_range(0..FIRMS)]);
+            let cash = cluster.random.random_range(20..=50);
+            let leg = |firm: &String, change| Near(firm.clone(), vec![Apply(change)]);
+            let script = [Try(root.clone(), vec![leg(from, -cash)]), leg(to, cash - 15)];
+            let length = cluster.random.random_range(1..=2);
+            cluster.begin_deal(root, &script[..length]);
+            (0..cluster.random.random_range(0..3)).for_each(|_| cluster.step());
+        }
+        cluster.drain();
+        let mut logs = Logs::losing(&cluster, survive);
+        for (request, id, batch, outcome) in answered(&cluster) {
+            if let Outcome::Returned(result) = outcome {
+                logs.3.push(ClientRecord { request, id, batch, result });
+            }
+        }
+        let changed = logs.recover().1.changed.len();
+        assert_eq!(changed, 0, "answers have changed with seed {seed}");
     }
 }
