@@ -6,6 +6,8 @@ A payment server took 4 s against a timeout of 2 s, for 300 calls. All answered 
 
 `outbound/overdue.rs` kept 128 late calls open, while a node makes up to 2,048 at once to each server. The bound protected the node's open files. A late call could keep its turn instead, but a slow server would then make new calls wait.
 
-**The fix.** It now keeps its turn, and the bound is gone. So new calls to a server that has thousands of late ones wait, or fail as `unsent`, which is safe.
+**A first fix failed.** A late call kept its turn, and new charges then took the turns that the undos needed. An independent check saw 2,048 of 4,200 requests stall.
 
-**The test** is `an_undo_waits_for_its_late_call_however_many_others_are_late`, which failed before.
+**The fix.** Every late call is kept, and gives up its turn as before. While a server has half as many late calls as turns, new work for it waits, or fails as `unsent`, which is safe. Undos and reads go ahead.
+
+**The test** is `an_undo_waits_for_its_own_late_call_and_new_work_for_room`. Its first form failed before.

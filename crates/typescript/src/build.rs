@@ -21,6 +21,9 @@ static COMPILER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/compiler");
 /// Why there is no module.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// An installed npm package is not the one that the lock file names.
+    #[error("{0}")]
+    StalePackage(String),
     /// What the compiler said of the source.
     #[error("the app does not compile\n\n{0}")]
     Mistakes(String),
@@ -52,7 +55,7 @@ pub fn build(project: &Path) -> Result<PathBuf, Error> {
     let link = compiler.join("node_modules");
     let _ = fs::remove_file(&link);
     std::os::unix::fs::symlink(&packages, &link).at(&link)?;
-    dependencies::install(project)?;
+    dependencies::prepare(project)?;
 
     let read = |path: PathBuf| fs::read(&path).at(&path);
     node(&compiler.join("compile.mjs"), project, &scratch)?;

@@ -1,65 +1,88 @@
-//! A project's npm packages. Those that are bundled are the ones that its lock file names.
+//! A project's npm packages. Those that are bundled have the versions that its lock file names.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use serde_json::{Map, Value};
+use serde_json::Value;
 
 use crate::{Error, tools};
 
-/// Installs the locked packages, unless they are there. A project with no lock file is left alone.
-pub fn install(project: &Path) -> Result<(), Error> {
-    let lock = project.join("package-lock.json");
-    if lock.exists() && !is_installed(&lock, &project.join("node_modules/.package-lock.json")) {
-        tools::npm(project, "ci")?;
+/// In npm's order.
+const LOCK_FILES: [&str; 2] = ["npm-shrinkwrap.json", "package-lock.json"];
+
+/// Installs the locked packages if there are none yet, and fails if one has another version.
+///
+/// It does not install them again, since npm would first delete them all, and may then have no network.
+pub fn prepare(project: &Path) -> Result<(), Error> {
+    let Some((root, lock)) = find_lock(project) else { return Ok(()) };
+    if root == project && !root.join("node_modules").exists() {
+        return tools::npm(root, "ci");
+    }
+    for (folder, wanted) in locked_versions(&lock) {
+        let folder = root.join(folder);
+        // A package that is missing cannot be bundled, and a link is its maker's choice.
+        let found = read(&folder.join("package.json")).filter(|_| !folder.is_symlink());
+        let found = found.as_ref().and_then(|package| package["version"].as_str());
+        if let Some(found) = found.filter(|it| it.trim_start_matches(['v', '=']) != wanted) {
+            return Err(Error::StalePackage(format!(
+                "{} has version {found}, but the lock file names {wanted}; run `npm ci` in {}",
+                folder.display(),
+                root.display()
+            )));
+        }
     }
     Ok(())
 }
 
-/// Compares the lock file with npm's own record of what it has installed. What cannot be read is left to npm to explain.
-fn is_installed(lock: &Path, record: &Path) -> bool {
-    let Some(locked) = packages(lock) else { return false };
-    let installed = packages(record).unwrap_or_default();
-    let agrees = |(path, wanted): (&String, &Value)| match installed.get(path) {
-        Some(found) => ["version", "integrity", "resolved"].iter().all(|member| {
-            wanted.get(member).zip(found.get(member)).is_none_or(|(one, other)| one == other)
-        }),
-        // The first is the project itself.
-        None => !path.contains("node_modules/") || wanted["optional"] == true,
-    };
-    locked.iter().all(agrees) && installed.keys().all(|path| locked.contains_key(path))
+/// The project's own lock file, or that of the workspace which it is a member of, with its folder.
+fn find_lock(project: &Path) -> Option<(&Path, Value)> {
+    project.ancestors().find_map(|root| {
+        let lock = LOCK_FILES.iter().find_map(|name| read(&root.join(name)))?;
+        let member = project.strip_prefix(root).ok()?.to_str()?;
+        (root == project || lock["packages"].get(member).is_some()).then_some((root, lock))
+    })
 }
 
-fn packages(file: &Path) -> Option<Map<String, Value>> {
-    let mut lock: Value = serde_json::from_slice(&fs::read(file).ok()?).ok()?;
-    serde_json::from_value(lock.get_mut("packages")?.take()).ok()
+/// Each package's folder and version. The first form of lock file has no `packages`, and gives some versions as addresses.
+fn locked_versions(lock: &Value) -> Vec<(PathBuf, &str)> {
+    let (members, folder) = match lock.get("packages") {
+        Some(packages) => (packages, ""),
+        None => (&lock["dependencies"], "node_modules"),
+    };
+    let all = members.as_object().into_iter().flatten();
+    all.filter_map(|(name, it)| Some((Path::new(folder).join(name), it["version"].as_str()?)))
+        .filter(|(path, version)| {
+            path.iter().any(|it| it == "node_modules") && !version.contains(':')
+        })
+        .collect()
+}
+
+fn read(file: &Path) -> Option<Value> {
+    serde_json::from_slice(&fs::read(file).ok()?).ok()
 }
 
 #[test]
-fn a_package_is_installed_again_only_once_the_lock_file_names_another() {
-    let folder = tempfile::tempdir().unwrap();
-    let [ours, theirs] = ["1.0.0", "2.0.0"].map(|version| {
-        let (library, project) = (folder.path().join("lib"), folder.path().join(version));
-        let write = |folder: &Path, json: Value| {
-            crank_forge::lay::file(&folder.join("package.json"), json.to_string().as_bytes())
-        };
-        write(&library, serde_json::json!({"name": "lib", "version": version})).unwrap();
-        tools::npm(&library, "pack").unwrap();
-        let source = format!("file:../lib/lib-{version}.tgz");
-        write(&project, serde_json::json!({"name": "app", "dependencies": {"lib": source}}))
-            .unwrap();
-        tools::npm(&project, "install").unwrap();
-        project
-    });
-    let untouched = ours.join("node_modules/lib/untouched");
-    fs::write(&untouched, "").unwrap();
-    install(&ours).unwrap();
-    assert!(untouched.exists());
+fn a_package_of_another_version_than_the_locked_one_is_refused() {
+    use serde_json::json;
 
-    for file in ["package.json", "package-lock.json"] {
-        fs::copy(theirs.join(file), ours.join(file)).unwrap();
+    let third =
+        |version| json!({"packages": {"app": {}, "node_modules/lib": {"version": version}}});
+    let first = |version| json!({"dependencies": {"lib": {"version": version}}});
+    for (file, lock, project, is_sound) in [
+        ("package-lock.json", third("1.0.0"), "", true),
+        ("package-lock.json", third("2.0.0"), "", false),
+        ("package-lock.json", third("2.0.0"), "app", false),
+        ("package-lock.json", third("2.0.0"), "no-member", true),
+        ("package-lock.json", first("1.0.0"), "", true),
+        ("npm-shrinkwrap.json", first("2.0.0"), "", false),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let write = |name, json: &Value| {
+            crank_forge::lay::file(&root.path().join(name), json.to_string().as_bytes()).unwrap();
+        };
+        write("node_modules/lib/package.json", &json!({"version": "1.0.0"}));
+        write(file, &lock);
+        let outcome = prepare(&root.path().join(project));
+        assert_eq!(!matches!(outcome, Err(Error::StalePackage(_))), is_sound, "{lock} {project}");
     }
-    install(&ours).unwrap();
-    let installed = fs::read_to_string(ours.join("node_modules/lib/package.json")).unwrap();
-    assert!(installed.contains("2.0.0"), "{installed}");
 }

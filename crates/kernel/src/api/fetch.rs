@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::api::origin::Origin;
 use crate::{BatchIndex, DeliveryId};
 
 /// Names one call for good, among those of all kernels and clusters. It is the call's idempotency key, and follows
@@ -34,7 +35,18 @@ pub struct Fetch {
 ///
 /// It is no part of the state. So it is unknown for a call that was read back from there, and all compare as equal.
 #[derive(Debug, Clone, Copy, Default, Eq)]
-pub struct Requester(pub Option<[u8; 4]>);
+pub struct Requester {
+    /// Names the request.
+    pub request: Option<[u8; 4]>,
+    /// Whether the call is part of an undo.
+    pub is_undo: bool,
+}
+
+impl Requester {
+    pub(crate) fn of(origin: Origin) -> Self {
+        Self { request: Some(origin.account.request), is_undo: origin.is_undo }
+    }
+}
 
 impl PartialEq for Requester {
     fn eq(&self, _: &Self) -> bool {

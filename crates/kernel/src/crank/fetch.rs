@@ -36,7 +36,7 @@ impl Crank<'_> {
         let (origin, fetches) = (task.origin, &self.state.fetches);
         if fetches.may_open(origin, &call) || fetches.has_spare_room_for(&call) {
             self.observe(|trace| trace.fetches.push(fetch.clone()));
-            fetch.requester = crate::Requester(Some(origin.account.request));
+            fetch.requester = crate::Requester::of(origin);
             self.state.fetches.open(fetch, call, &mut self.work.fetches);
             return Ok(());
         }

@@ -194,7 +194,7 @@ impl Fetches {
         {
             let (origin, call) = self.leave_line(turn);
             let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
-            let requester = Requester(Some(origin.account.request));
+            let requester = Requester::of(origin);
             let fetch = Fetch { key: self.unused(fetch.key), opened: batch, requester, ..fetch };
             let call = Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter)));
             self.open(fetch, call, opened);

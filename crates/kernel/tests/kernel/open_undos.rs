@@ -58,6 +58,7 @@ fn a_call_that_has_waited_for_room_names_the_same_request_as_its_undo() {
     cluster.drain();
     let charge = asked(&cluster, 0, CHARGE).unwrap();
     time_out(&mut cluster, &charge);
-    let request = asked(&cluster, 0, REFUND).unwrap().requester.0.unwrap();
-    assert_eq!(charge.requester.0, Some(request), "the leader cannot have the refund wait");
+    let (charge, refund) = (charge.requester, asked(&cluster, 0, REFUND).unwrap().requester);
+    assert!(refund.request.is_some() && refund.is_undo && !charge.is_undo);
+    assert_eq!(charge.request, refund.request, "the leader cannot have the refund wait");
 }

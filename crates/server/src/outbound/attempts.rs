@@ -6,13 +6,12 @@
 //! under a new key.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use crank_abi::{Failure, FailureKind, HttpAnswer};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::Client;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::call::{Call, Ending};
@@ -22,7 +21,6 @@ use crate::timeouts::outbound_attempts::{FIRST_PAUSE, LAST_PAUSE, SILENCE_MIN};
 pub struct Attempts {
     /// The most that any of them has left.
     doubt: Doubt,
-    turn: Option<OwnedSemaphorePermit>,
 }
 
 /// What one attempt leaves open, from the least to the most.
@@ -40,12 +38,7 @@ enum Doubt {
 
 impl Attempts {
     pub fn new(is_inherited: bool) -> Self {
-        Self { doubt: if is_inherited { Doubt::AnswerLost } else { Doubt::None }, turn: None }
-    }
-
-    /// The call's turn, if it has had one.
-    pub fn into_turn(self) -> Option<OwnedSemaphorePermit> {
-        self.turn
+        Self { doubt: if is_inherited { Doubt::AnswerLost } else { Doubt::None } }
     }
 
     pub fn may_have_acted(&self) -> bool {
@@ -53,16 +46,10 @@ impl Attempts {
     }
 
     /// A call's time begins when it has its turn, and it keeps that to its end. So no call is sent too late to be answered.
-    pub async fn make(
-        &mut self,
-        call: &Call,
-        client: &Client,
-        turns: &Arc<Semaphore>,
-    ) -> HttpAnswer {
-        let Ok(Ok(turn)) = timeout(call.patience, Arc::clone(turns).acquire_owned()).await else {
+    pub async fn make(&mut self, call: &Call, client: &Client, turns: &Semaphore) -> HttpAnswer {
+        let Ok(_turn) = timeout(call.patience, turns.acquire()).await else {
             return self.fail("too many calls to that server are under way");
         };
-        self.turn = Some(turn);
         let ending = self.repeat(call, client).await;
         let hides_an_outcome = !call.only_reads()
             && !self.is_outcome(&ending)
@@ -208,7 +195,7 @@ mod tests {
         }
     }
 
-    async fn make(call: Call, turns: &Arc<Semaphore>) -> Result<u16, FailureKind> {
+    async fn make(call: Call, turns: &Semaphore) -> Result<u16, FailureKind> {
         let client = crate::outbound::connect().unwrap();
         match Attempts::new(false).make(&call, &client, turns).await {
             HttpAnswer::Response(response) => Ok(response.status),
@@ -221,7 +208,7 @@ mod tests {
         let serve = |listener| {
             replies.iter().chain(&["200 OK"]).for_each(|it| reply(next_request(&listener), it));
         };
-        make(call_to(method, 600_000, serve), &Arc::new(Semaphore::new(1))).await
+        make(call_to(method, 600_000, serve), &Semaphore::new(1)).await
     }
 
     #[tokio::test]
@@ -274,16 +261,13 @@ mod tests {
             reply(next_request(&listener), "422 In progress");
             reply(first, "200 OK");
         };
-        assert_eq!(
-            make(call_to(Method::POST, 10_000, serve), &Arc::new(Semaphore::new(1))).await,
-            Ok(200)
-        );
+        assert_eq!(make(call_to(Method::POST, 10_000, serve), &Semaphore::new(1)).await, Ok(200));
     }
 
     #[tokio::test]
     async fn a_call_that_has_waited_for_its_turn_has_all_of_its_time_or_is_unsent() {
         const MOST_OF_IT: Duration = Duration::from_secs(3);
-        let turns = Arc::new(Semaphore::new(0));
+        let turns = Semaphore::new(0);
         assert_eq!(make(call_to(Method::POST, 1, drop), &turns).await, Err(FailureKind::Unsent));
         let serve = |listener| {
             let socket = next_request(&listener);
@@ -318,14 +302,14 @@ mod tests {
             sleep(Duration::from_millis(600)).await;
             listener.accept().unwrap()
         };
-        let turns = Arc::new(Semaphore::new(1));
+        let turns = Semaphore::new(1);
         assert_eq!(tokio::join!(make(call, &turns), make_room).0, Err(FailureKind::Unsent));
     }
 
     #[tokio::test]
     async fn a_short_call_that_gets_no_connection_is_unsent() {
         let (call, _queue) = short_call_to_a_full_queue();
-        assert_eq!(make(call, &Arc::new(Semaphore::new(1))).await, Err(FailureKind::Unsent));
+        assert_eq!(make(call, &Semaphore::new(1)).await, Err(FailureKind::Unsent));
     }
 
     #[tokio::test]

@@ -284,7 +284,8 @@ async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
 }
 
 #[tokio::test]
-async fn an_undo_waits_for_its_late_call_however_many_others_are_late() {
+async fn an_undo_waits_for_its_own_late_call_and_new_work_for_room() {
+    use crank_kernel::Requester;
     use futures_util::FutureExt;
 
     let post = |open| Call {
@@ -297,16 +298,16 @@ async fn an_undo_waits_for_its_late_call_however_many_others_are_late() {
         patience: PATIENCE,
         open: Mutex::new(open),
     };
-    let (overdue, turns) = (super::Overdue::default(), Arc::new(tokio::sync::Semaphore::new(300)));
-    let requests = (0..300_u32).map(|it| crank_kernel::Requester(Some(it.to_le_bytes())));
-    for request in requests.clone() {
-        let turn = Arc::clone(&turns).try_acquire_owned().unwrap();
-        overdue.keep(request, post(vec![std::future::pending().boxed()]), turn);
-    }
-    assert_eq!(turns.available_permits(), 0, "late calls keep their turns");
+    let of = |number: u32, is_undo| Requester { request: Some(number.to_le_bytes()), is_undo };
+    let (overdue, next) = (super::Overdue::new(1, 128), post(Vec::new()));
     // Nothing here yields, so no wait can run out.
-    let undo = post(Vec::new());
-    let waiting = requests.filter(|it| overdue.make_way(*it, &undo).now_or_never().is_none());
-    let waiting = waiting.count();
-    assert_eq!(waiting, 300, "only {waiting} undos wait");
+    let waits = |requester| {
+        tokio::task::unconstrained(overdue.make_way(requester, &next)).now_or_never().is_none()
+    };
+    assert!(!waits(of(300, false)));
+    for number in 0..300 {
+        overdue.keep(of(number, false), post(vec![std::future::pending().boxed()]));
+    }
+    assert_eq!((0..300).filter(|number| waits(of(*number, true))).count(), 300);
+    assert!(waits(of(300, false)) && !waits(of(300, true)));
 }

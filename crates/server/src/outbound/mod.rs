@@ -49,7 +49,7 @@ struct Caller {
     allowed: Allowed,
     secrets: Secrets,
     /// One for each entry of `allowed`.
-    turns: Vec<Arc<Semaphore>>,
+    turns: Vec<Semaphore>,
     /// Made at the first call, since it reads the system's certificates.
     client: OnceLock<Result<Client, String>>,
     overdue: Overdue,
@@ -59,15 +59,9 @@ struct Caller {
 impl Calls {
     pub fn new(allowed: Allowed, secrets: Secrets, inbox: Inbox) -> Self {
         let share = (open_files_max() / 8 / allowed.len().max(1)).clamp(TURNS_MIN, TURNS_MAX);
-        let turns = (0..allowed.len()).map(|_| Arc::new(Semaphore::new(share))).collect();
-        let caller = Arc::new(Caller {
-            allowed,
-            secrets,
-            turns,
-            client: OnceLock::new(),
-            overdue: Overdue::default(),
-            inbox,
-        });
+        let turns = (0..allowed.len()).map(|_| Semaphore::new(share)).collect();
+        let (client, overdue) = (OnceLock::new(), Overdue::new(allowed.len(), share / 2));
+        let caller = Arc::new(Caller { allowed, secrets, turns, client, overdue, inbox });
         Self { runtime: Handle::current(), caller, running: Mutex::default() }
     }
 
@@ -91,16 +85,17 @@ impl Caller {
             Ok(mut call) => {
                 let span = Tracer::get().and_then(|tracer| tracer.span_of(&fetch));
                 span.iter().for_each(|span| call.carry(span.context()));
-                self.overdue.make_way(fetch.requester, &call).await;
-                let answer = match self.client.get_or_init(connect) {
-                    Ok(client) => attempts.make(&call, client, &self.turns[call.origin]).await,
-                    Err(why) => attempts.fail(why),
+                let way = self.overdue.make_way(fetch.requester, &call).await;
+                let answer = match (way, self.client.get_or_init(connect)) {
+                    (Ok(()), Ok(client)) => {
+                        attempts.make(&call, client, &self.turns[call.origin]).await
+                    }
+                    (Err(why), _) => attempts.fail(why),
+                    (_, Err(why)) => attempts.fail(why),
                 };
                 span.into_iter().for_each(|span| call.end_span(span, &answer));
                 let effects = attempts.may_have_acted() && !call.only_reads();
-                if let Some(turn) = attempts.into_turn() {
-                    self.overdue.keep(fetch.requester, call, turn);
-                }
+                self.overdue.keep(fetch.requester, call);
                 (answer, effects)
             }
             // Another node's list may have let it through.

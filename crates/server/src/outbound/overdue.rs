@@ -1,15 +1,16 @@
 //! Attempts that were still open when their call timed out.
 //!
 //! A slow server may yet carry one out, and an undo that overtook it would leave the charge standing. So such an attempt
-//! stays open for a while, and the next calls of its request to that server wait for its end. Its call keeps its turn
-//! meanwhile, which bounds the open sockets.
+//! stays open for a while, and the next calls of its request to that server wait for its end.
+//!
+//! Each is kept. What bounds their sockets is that a server with many of them is sent no new work, but only undos and reads.
 
 use std::collections::BTreeMap;
 
 use crank_kernel::Requester;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::call::Call;
@@ -18,23 +19,34 @@ use crate::timeouts::outbound_attempts::{PATIENCE, SILENCE_MIN};
 /// A request, and a place in the list of allowed servers.
 type Pair = ([u8; 4], usize);
 
-/// Each channel closes when the attempts of one call have ended.
-#[derive(Default)]
-pub struct Overdue(Mutex<BTreeMap<Pair, watch::Receiver<()>>>);
+pub struct Overdue {
+    /// Each channel closes when the attempts of one call have ended.
+    calls: Mutex<BTreeMap<Pair, watch::Receiver<()>>>,
+    /// How many calls are kept, for each server.
+    counts: Vec<watch::Sender<usize>>,
+    /// New work waits while a server has so many.
+    count_max: usize,
+}
 
 impl Overdue {
+    pub fn new(servers: usize, count_max: usize) -> Self {
+        let counts = (0..servers).map(|_| watch::Sender::new(0)).collect();
+        Self { calls: Mutex::default(), counts, count_max }
+    }
+
     /// Takes over what an ended call has left open.
-    pub fn keep(&self, Requester(request): Requester, call: Call, turn: OwnedSemaphorePermit) {
+    pub fn keep(&self, requester: Requester, call: Call) {
         let (server, limit) = (call.origin, call.patience.clamp(SILENCE_MIN, PATIENCE));
         let attempts = call.into_open_attempts();
-        let Some(request) = request.filter(|_| !attempts.is_empty()) else { return };
-        let mut calls = self.0.lock();
+        let Some(request) = requester.request.filter(|_| !attempts.is_empty()) else { return };
+        let mut calls = self.calls.lock();
         calls.retain(|_, ended| ended.has_changed().is_ok());
-        let (open, ended) = watch::channel(());
+        let ((open, ended), count) = (watch::channel(()), self.counts[server].clone());
         let earlier = calls.insert((request, server), ended);
+        count.send_modify(|count| *count += 1);
         tokio::spawn(async move {
             _ = timeout(limit, join_all(attempts)).await;
-            drop(turn);
+            count.send_modify(|count| *count -= 1);
             if let Some(mut earlier) = earlier {
                 _ = earlier.changed().await;
             }
@@ -42,12 +54,17 @@ impl Overdue {
         });
     }
 
-    /// Waits until a call can overtake no attempt that is kept.
-    pub async fn make_way(&self, Requester(request): Requester, call: &Call) {
-        let request = request.filter(|_| !call.only_reads());
-        let ended = request.and_then(|it| self.0.lock().get(&(it, call.origin)).cloned());
+    /// Waits until a call can overtake no attempt that is kept. Fails if it is new work, and its server has too many for
+    /// as long as the call's timeout. A call that is inherited may be an undo.
+    pub async fn make_way(&self, requester: Requester, call: &Call) -> Result<(), &'static str> {
+        let Some(request) = requester.request.filter(|_| !call.only_reads()) else { return Ok(()) };
+        let ended = self.calls.lock().get(&(request, call.origin)).cloned();
         if let Some(mut ended) = ended {
             _ = ended.changed().await;
         }
+        let mut count = self.counts[call.origin].subscribe();
+        let room = count.wait_for(|count| requester.is_undo || *count < self.count_max);
+        let waited = timeout(call.patience, room).await;
+        waited.map(drop).map_err(|_| "too many calls to that server have timed out")
     }
 }
