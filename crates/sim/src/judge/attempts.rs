@@ -36,6 +36,8 @@ pub(crate) struct Attempt {
     pub taken_at: Instant,
     due: Option<Instant>,
     pub sent_at: Duration,
+    /// How much the calendar had skipped by then.
+    skipped: Duration,
     /// When its node gives up on it, by the simulator's clock.
     pub given_up_at: Duration,
     /// The latest batch of each kernel that any client had been shown when it was sent.
@@ -53,7 +55,7 @@ pub(crate) enum Fate {
 impl Attempts {
     pub fn asked(
         &mut self,
-        sent_at: Duration,
+        (sent_at, skipped): (Duration, Duration),
         node: NodeId,
         kernel: KernelId,
         operation: Operation,
@@ -68,6 +70,7 @@ impl Attempts {
             taken_at,
             due,
             sent_at,
+            skipped,
             given_up_at,
             shown,
             fate,
@@ -217,13 +220,7 @@ impl Attempts {
     /// Checks that refused means absent: every admitted request is owed to an attempt that was sent
     /// in time and was not refused. If its key had been used before, that attempt must have been sent more than
     /// the window after the first request ended, since one that is held up at a paused node or beyond may not run again.
-    pub fn audit(
-        &self,
-        replays: &[Replay],
-        key_window_ms: u64,
-        skipped: Duration,
-        probes: &mut Probes,
-    ) {
+    pub fn audit(&self, replays: &[Replay], key_window_ms: u64, probes: &mut Probes) {
         let mut explained = BTreeSet::new();
         for (ticket, attempt) in self.attempts.iter().enumerate() {
             let Operation::Call(request, _) = &attempt.operation else { continue };
@@ -231,7 +228,7 @@ impl Attempts {
             let admissions = replay.admissions_of(request);
             let is_late = |earlier: &Admission| {
                 if earlier.is_redone {
-                    let sent = true_time(attempt.sent_at, skipped);
+                    let sent = true_time(attempt.sent_at, attempt.skipped);
                     return earlier.ended_at.is_some_and(|end| sent.0 > end.0 + key_window_ms);
                 }
                 let end = replay.finished(earlier.id).map(|it| replay.cut_at(it.batch));

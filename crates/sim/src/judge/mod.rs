@@ -415,7 +415,7 @@ impl Judge {
             replay
         });
         let replays: Vec<Replay> = replays.collect();
-        self.clients.audit(&replays, self.key_window_ms, self.skipped, probes);
+        self.clients.audit(&replays, self.key_window_ms, probes);
         self.audit_cancels(&replays, probes);
         self.audit_combined_reads(app, shape);
         replays

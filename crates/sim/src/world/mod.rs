@@ -180,7 +180,12 @@ impl World {
         patience: Duration,
     ) -> Option<Ticket> {
         self.machines[&node].process.as_ref()?;
-        let ticket = self.judge.clients.asked(self.now, node, kernel, operation.clone());
+        let ticket = self.judge.clients.asked(
+            (self.now, self.judge.skipped),
+            node,
+            kernel,
+            operation.clone(),
+        );
         self.tell(format_args!("n{node} k{kernel} asked #{} {operation:?}", ticket.0));
         self.post(node, Event::Client { ticket, kernel, operation, age: Duration::ZERO, patience });
         Some(ticket)
