@@ -6,11 +6,16 @@
 //! A round that reads a split actor stops every kernel, so those of many homes must not come one after another. They come in
 //! *waves*: a home starts such a round either as another's fence reaches it, or a whole period after the last wave. All homes
 //! then stop a kernel at about the same time, and it pays for them once. That needs no common clock.
+//!
+//! A rest is for batches. So a round that has views left over takes none if its kernels are still at the batches where the last found them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::Instant;
+use crank_kernel::KernelId;
+
 use crate::timing::Timing;
+use crate::{Instant, Position};
 
 /// The period is this many times as long as the home usually stands still in a round.
 const PERIOD_FACTOR: u32 = 5;
@@ -35,6 +40,10 @@ pub struct Cost {
     pub kernels: usize,
     /// Whether any of all its kernels had more work than it could do.
     pub met_full: bool,
+    /// The batch behind which each of them stood.
+    pub batches: BTreeMap<KernelId, Position>,
+    /// Whether it had no time for some of its views.
+    pub has_left_out: bool,
 }
 
 /// The pace of one home.
@@ -52,6 +61,10 @@ pub struct Pace {
     wave: (Instant, Duration),
     /// How many rounds in a row were refused for load.
     refusals: u32,
+    /// The batch behind which each kernel last stood.
+    batches: BTreeMap<KernelId, Position>,
+    /// Whether the last round asked only kernels with nothing to run, and the next is to go on with its views at once.
+    goes_on: bool,
 }
 
 impl Pace {
@@ -62,6 +75,9 @@ impl Pace {
 
     /// When one may start that does, unless a wave comes first.
     pub fn next_asking(&self, is_of_split: bool) -> Instant {
+        if self.goes_on {
+            return self.rested_at;
+        }
         let (began, period) = self.wave;
         let own = self.rested_at.max(self.asked_at + self.period);
         if is_of_split { own.max(began + period) } else { own }
@@ -115,6 +131,15 @@ impl Pace {
         } else {
             rest += cost.standing.min(most);
         }
+        let is_unmoved = |(kernel, at)| self.batches.get(kernel) == Some(at);
+        let were_idle =
+            !cost.met_full && !cost.batches.is_empty() && cost.batches.iter().all(is_unmoved);
+        let needs_no_rest = cost.has_left_out && were_idle;
+        if needs_no_rest {
+            rest = rest.min(PERIOD_PER_KERNEL * cost.kernels as u32);
+        }
+        self.goes_on = needs_no_rest && cost.kernels > 0;
+        self.batches.extend(cost.batches);
         self.rested_at = self.rested_at.max(now + rest);
     }
 

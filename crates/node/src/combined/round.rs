@@ -69,6 +69,9 @@ pub struct Round {
     proofs: BTreeMap<(KernelId, Position), Option<bool>>,
     kernels_stopped: usize,
     met_full: bool,
+    /// The last batch behind which it has stopped each kernel.
+    batches: BTreeMap<KernelId, Position>,
+    has_left_out: bool,
     /// The steps that this phase waits for, and all that have no reply.
     awaited: usize,
     unanswered: usize,
@@ -103,6 +106,8 @@ impl Round {
             proofs: BTreeMap::new(),
             kernels_stopped: 0,
             met_full: false,
+            batches: BTreeMap::new(),
+            has_left_out: false,
             awaited: 0,
             unanswered: 0,
             bytes: 0,
@@ -144,6 +149,7 @@ impl Round {
     /// Notes a fence that a step has raised.
     pub fn note_fence(&mut self, id: StepId, at: Position, now: Instant) {
         self.began.get_or_insert(now);
+        self.batches.insert(id.kernel, at);
         if let Step::Branch(place) = id.step {
             self.unfenced.remove(&place);
         }
@@ -167,8 +173,11 @@ impl Round {
         steps: &mut Steps,
     ) {
         self.unanswered -= 1;
-        self.is_refused |=
-            heard.as_ref().is_err_and(|it| it.code == Code::Overloaded && !Overload::Round.is(it));
+        match &heard {
+            Err(problem) if Overload::Round.is(problem) => self.has_left_out = true,
+            Err(problem) => self.is_refused |= problem.code == Code::Overloaded,
+            Ok(_) => {}
+        }
         match (id.step, self.phase) {
             (Step::Check(place), Phase::Fencing) => {
                 (self.awaited, self.unchecked) = (self.awaited - 1, self.unchecked - 1);
@@ -226,7 +235,9 @@ impl Round {
             let (standing, kernels, met_full) =
                 (self.lasted(now), self.kernels_stopped, self.met_full);
             let checking = now - self.plan.start - standing;
-            pace.end_round(now, Cost { checking, standing, kernels, met_full }, self.lease());
+            let (batches, has_left_out) = (std::mem::take(&mut self.batches), self.has_left_out);
+            let cost = Cost { checking, standing, kernels, met_full, batches, has_left_out };
+            pace.end_round(now, cost, self.lease());
         }
         let (phase, home) = (self.phase, self.home);
         let is_spare = |(kernel, _): &(KernelId, _)| match phase {

@@ -32,9 +32,13 @@ impl Rig {
         self.join_at("a", operation);
     }
 
-    fn poll_after(&mut self, ms: u64) -> Vec<StepRead> {
+    fn pass(&mut self, ms: u64) {
         self.cx.now.steady = self.cx.now.steady + Duration::from_millis(ms);
         self.cx.now.wall.0 += ms;
+    }
+
+    fn poll_after(&mut self, ms: u64) -> Vec<StepRead> {
+        self.pass(ms);
         self.reads.tick(self.cx.now.steady);
         self.reads.poll(&mut self.cx)
     }
@@ -60,7 +64,7 @@ impl Rig {
     }
 
     fn check_each(&mut self, wanted: &[&BranchRead]) -> Vec<StepRead> {
-        loop {
+        for _ in 0..20 {
             for (check, &wanted) in self.next_round().iter().zip(wanted.iter().cycle()) {
                 self.answer(check, 20, Answer::NeedsBranches(wanted.clone()));
             }
@@ -70,6 +74,7 @@ impl Rig {
             }
             self.finish(&steps);
         }
+        panic!("the views wait for open parts without end")
     }
 
     fn answer_branches(&mut self, steps: &[StepRead]) -> Vec<StepRead> {
@@ -220,7 +225,7 @@ fn a_view_that_a_round_has_no_time_for_comes_first_in_the_next_and_is_refused_in
         rig.poll_after(40);
         rig.answer(&checks[0], 7, sum());
         checks[1..].iter().for_each(|it| rig.hear(it, Reply::Refused(Overload::Round.into())));
-        let proofs = rig.poll_after(0);
+        let proofs = rig.reads.steps.take_unsent();
         rig.finish(&proofs);
         let replies = rig.replies().into_iter();
         answered.extend(replies.map(|(reader, reply)| (reader, matches!(reply, Reply::Read(..)))));
@@ -229,6 +234,49 @@ fn a_view_that_a_round_has_no_time_for_comes_first_in_the_next_and_is_refused_in
     answered.retain(|(_, is_served)| *is_served);
     assert!(answered.len() > 2 && answered.iter().zip(0..).all(|(it, nth)| it.0 == nth));
     assert!(rig.cx.now.wall.0 < 1_000, "{:?}", rig.cx.now.wall);
+}
+
+/// Reads 200 split actors at once. A view takes 1 ms, and a run has time for three. Only the busy kernel has batches to run.
+///
+/// Gives how many are answered, and after how many milliseconds the last has ended.
+fn read_costly_burst(busy: Option<KernelId>) -> (u64, u64) {
+    let mut rig = Rig::new();
+    (0..200).for_each(|reader| rig.join_at(&format!("f{reader}"), reader));
+    while rig.reads.readers() > 0 {
+        for step in rig.next_round() {
+            let batch = if busy == Some(step.id.kernel) { step.id.round } else { 1 };
+            match step.id.step {
+                Step::Check(_) => rig.answer(&step, batch, Answer::NeedsBranches(branches())),
+                Step::Branch(_) => rig.answer(&step, batch, Answer::Branch(Bytes::new())),
+                Step::Combine(3..) => rig.hear(&step, Reply::Refused(Overload::Round.into())),
+                Step::Combine(_) => {
+                    rig.pass(1);
+                    rig.answer(&step, batch, sum());
+                }
+                _ => rig.hear(&step, pong()),
+            }
+        }
+        assert!(rig.cx.tally.passes < 1_000, "the rounds have no end");
+    }
+    let answered = rig.replies().iter().filter(|it| matches!(it.1, Reply::Combined(_))).count();
+    (answered as u64, rig.cx.now.wall.0)
+}
+
+#[test]
+fn a_burst_of_costly_views_is_answered_whole_while_no_kernel_has_batches_to_run() {
+    let (answered, ms) = read_costly_burst(None);
+    assert!(answered == 200 && ms < 300, "{answered} in {ms} ms");
+}
+
+#[test]
+fn a_burst_of_costly_views_leaves_most_of_the_time_to_any_kernel_that_has_batches_to_run() {
+    for busy in [HOME, KernelId(2)] {
+        let (answered, ms) = read_costly_burst(Some(busy));
+        assert!(
+            (1..200).contains(&answered) && answered * 4 < ms,
+            "{answered} in {ms} ms beside {busy:?}"
+        );
+    }
 }
 
 #[test]
@@ -295,6 +343,8 @@ fn a_round_asks_each_root_once_however_many_actors_are_read() {
     (0..500).for_each(|reader| rig.join_at(&format!("f{reader}"), reader));
     assert_eq!(kernels(&rig.serve(&roots(&[0, 2]), 0)), [0, 2]);
     assert_eq!(rig.replies().len(), 500);
+    // Nine rounds, 6 ms apart, wait 50 ms for the parts to end. One asks.
+    assert!(rig.cx.tally.passes <= 9 + 1, "{} rounds", rig.cx.tally.passes);
     assert!(rig.reads.rounds.is_empty());
 }
 
