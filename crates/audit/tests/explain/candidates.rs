@@ -51,13 +51,16 @@ fn a_fix_differs_only_where_the_fault_struck_even_in_tasks_that_outlast_a_leg() 
 }
 
 /// Trades between two firms with thin funds, from contracts on all kernels, many at a time.
-fn transactions(weather: Weather, seed: u64) -> Record {
+///
+/// If the firms are apart, a part serves one call. Otherwise it may serve both.
+fn transactions(weather: Weather, seed: u64, are_apart: bool) -> Record {
     let mut cluster = Cluster::new(3, &["tidewater"], weather, seed);
-    for firm in ["firm/a", "firm/b"] {
+    let b = &*if are_apart { cluster.id_on(2, "firm", "b") } else { "b".to_owned() };
+    for firm in ["firm/a", &format!("firm/{b}")] {
         cluster.call(firm, "open", &json!({"cash": 100, "holdings": {"ACME": 1000}})).bytes();
     }
     for number in 0..10 {
-        let (buyer, seller) = if number % 3 == 0 { ("b", "a") } else { ("a", "b") };
+        let (buyer, seller) = if number % 3 == 0 { (b, "a") } else { ("a", b) };
         let terms = json!({"buyer": buyer, "seller": seller, "symbol": "ACME"});
         cluster.call(&format!("contract/x{number}-c"), "open", &terms).bytes();
     }
@@ -78,7 +81,7 @@ fn the_same_code_in_another_module_plays_every_part_of_every_transaction_alike()
     let with_a_custom_section = [&crank_forge::app("tidewater")[..], b"\0\x06\x01nabcd"].concat();
     let candidate = Candidate::load(&SANDBOX, &with_a_custom_section).unwrap();
     for (weather, seed) in [(Weather::Calm, 1), (Weather::Stormy, 2), (Weather::Stormy, 3)] {
-        let record = transactions(weather, seed);
+        let record = transactions(weather, seed, false);
         let tried = record.auditor(1).what_if(&candidate, None, Period::default(), 3).unwrap();
         assert_eq!((tried.different, tried.skipped), (0, 0), "{tried:?}");
         // There are 113 requests, and most trades have a part on another kernel.
@@ -93,7 +96,7 @@ fn a_difference_is_found_where_only_a_part_of_a_transaction_runs() {
     let place = module.windows(words.len()).position(|it| it == words).unwrap();
     module[place..][..other.len()].copy_from_slice(other);
     let candidate = Candidate::load(&SANDBOX, &module).unwrap();
-    let record = transactions(Weather::Calm, 1);
+    let record = transactions(Weather::Calm, 1, true);
     let tried = record.auditor(1).what_if(&candidate, None, Period::default(), 1000).unwrap();
     let differences = serde_json::to_value(&tried.differences).unwrap();
     let is_in_a_part = |it: &serde_json::Value| {
