@@ -49,12 +49,6 @@ impl Export {
         self.index.hash_of_cut()
     }
 
-    /// The history before a kernel's first segment. That of a recovery begins late if others keep the rest.
-    pub fn before_first_segment(&self, id: KernelId) -> Result<Summary, Finding> {
-        let first = self.listing(id).spans().next().map(|span| self.segment(id, span));
-        Ok(first.transpose()?.map(|it| it.before().clone()).unwrap_or_default())
-    }
-
     /// Has a fresh archive on a kernel's store keep the whole history, and a checkpoint at the end.
     pub fn restore_into(
         &self,
@@ -189,7 +183,7 @@ impl Restored {
     }
 
     /// Has its archive count the batches up to one as the shared store's.
-    pub fn leaving_to_store(mut self, through: BatchIndex) -> Result<Self, RestoreError> {
+    fn leaving_to_store(mut self, through: BatchIndex) -> Result<Self, RestoreError> {
         self.archive.handle(Order::Stored { through, compared: Vec::new() })?;
         Ok(self)
     }

@@ -1,14 +1,14 @@
 //! The history that an export or a shared store holds.
 //!
-//! A cluster archives each generation in a folder of its own. Until the nodes have filled the last one's, that may lack some of
-//! what the one before has.
+//! A cluster archives each generation in a folder of its own, and fills that with all of its history, the oldest first.
+//! So the last generation's may lack much of what the one before has.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use crank_audit::{Export, IndexError, ObjectStore, Origin, SharedStore};
 use crank_kernel::KernelId;
-use crank_storage::{Store, with_inherited};
+use crank_storage::Store;
 
 /// A generation may have ended before it could reach the store, and so may as many in a row.
 const SKIPPED_MAX: u32 = 3;
@@ -32,7 +32,7 @@ impl StoredHistory {
         for number in generations_in(&first)? {
             let place = crank_server::store_of(location, number);
             let files = Arc::new(ObjectStore::open(&place)?);
-            let store = SharedStore::open(with_inherited(files.clone(), &place)?)?;
+            let store = SharedStore::open(files.clone())?;
             shortfall = best
                 .as_ref()
                 .map(|(_, earlier)| shortfall_of(&store, earlier))

@@ -10,7 +10,7 @@ use crank_kernel::{KernelId, Time};
 use crank_node::{NodeId, ReplicaState};
 use crank_storage::{
     Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, Scrub, SharedStore, Signer, Store,
-    StoreError, Tuning, Uploader, UploaderError, former_places, with_inherited,
+    StoreError, Tuning, Uploader, UploaderError, former_places,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -131,9 +131,7 @@ fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
 pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
-    let store =
-        ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
-    let store = store.map_err(StartError::storage)?;
+    let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));
     Ok(Some(shared.trusting_id_for(id_life)))
@@ -165,9 +163,7 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
         }
         store_id(&api.control.map()).into_iter().for_each(|id| shared.expect(id));
         let (held, place) = (Arc::clone(&api), shared.clone());
-        let found = spawn_blocking(move || {
-            note_inheritance(&held, &place).and_then(|()| prepare_store(&held.settings, &place))
-        });
+        let found = spawn_blocking(move || prepare_store(&held.settings, &place));
         let found = found.await.expect("a panic ends the process");
         prepared.send_replace(Some(found.clone().map(drop)));
         match found {
@@ -183,15 +179,6 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
             Err(_) => {}
         }
         sleep(ROUND).await;
-    }
-}
-
-/// Tells a store that has yet to be claimed what it has from the earlier generation's.
-fn note_inheritance(api: &ApiState, shared: &SharedStore) -> Result<(), StoreError> {
-    let inheritance = crate::restoring::inheritance(&api.control.map());
-    match inheritance.zip(api.settings.archiving.store.as_ref()).filter(|_| shared.id().is_none()) {
-        Some((inheritance, location)) => inheritance.write(&ObjectStore::create(location)?),
-        None => Ok(()),
     }
 }
 

@@ -4,7 +4,7 @@
 //! sealed                      no replica here votes or serves again
 //! next-generation             the next start moves on to this generation
 //! generations/G/map           the first map of generation G, which is written last of all its files
-//! generations/G/export/       the checkpoints that G goes on from, and the history after them
+//! generations/G/export/       the history that G goes on from
 //! generations/G/before/       all that this node held until then, as a data folder
 //! ```
 //!
@@ -155,7 +155,7 @@ pub fn move_on(claim: &Claim, data_dir: &Path) -> Result<(), StartError> {
     let remembered: Option<(NodeId, Map, Incarnation, Latest)> = claim.memo().read()?;
     let first_map = std::fs::read(folder.join(FIRST_MAP)).ok();
     let first_map = first_map.and_then(|file| postcard::from_bytes::<Map>(&file).ok());
-    let (before, own) = (data_dir.join(before(generation)), [SEALED, "index"]);
+    let (before, own) = (folder.join("before"), [SEALED, "index"]);
     match first_map.zip(remembered) {
         Some((map, (me, _, own_start, latest))) => {
             claim.set_data_aside(&before, &own)?;
@@ -195,9 +195,12 @@ pub fn export_of(data_dir: &Path, generation: Generation) -> PathBuf {
     folder_of(data_dir, generation).join("export")
 }
 
-/// Where it keeps all that it held before that generation, within its data folder.
-pub fn before(generation: Generation) -> String {
-    format!("generations/{generation}/before")
+/// Where a generation archives, given the place of the first. Generations never share a file.
+pub fn store_of(first: &str, number: u32) -> String {
+    match number {
+        0 => first.to_owned(),
+        _ => format!("{}/generation-{number}", first.trim_end_matches('/')),
+    }
 }
 
 fn folder_of(data_dir: &Path, generation: Generation) -> PathBuf {

@@ -62,9 +62,8 @@ mod upgrading;
 
 pub use cluster::join::readdress;
 pub use cluster::trust::Security;
-pub use crank_storage::store_of;
 pub use custody::Archiving;
-pub use generations::{FIRST_MAP, Holding, NodeState, REPORT};
+pub use generations::{FIRST_MAP, Holding, NodeState, REPORT, store_of};
 pub use given_up::fact_of_dead;
 pub use http::{Offline, describe_command, describe_outcome};
 pub use outbound::{Allowed, Secrets};

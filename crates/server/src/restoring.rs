@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use crank_audit::{Auditor, Export, ObjectStore, Progress, Restored};
 use crank_control::{Fact, Map, StandbyGroup};
-use crank_kernel::{BatchIndex, Hash, KernelId, Members, Sandbox, Standbys};
+use crank_kernel::{Hash, KernelId, Members, Sandbox, Standbys};
 use crank_node::SavedLog;
-use crank_storage::{ArchiveConfig, Folder, Inheritance, Store, Whereabouts, link_history};
+use crank_storage::{ArchiveConfig, Folder, Store, Whereabouts};
 use crank_trust::JoinSecret;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,6 @@ use crate::{Settings, StartError, snapshot_notes, succession};
 const NOTE: &str = "origin";
 /// The hash of the report of the recovery that began this generation.
 const ACCEPTED_NOTE: &str = "accepted";
-/// What this generation's shared store has from the one before.
-const INHERITANCE_NOTE: &str = "inheritance";
 
 #[derive(Serialize, Deserialize)]
 struct Origin {
@@ -107,24 +105,10 @@ fn origin_of(map: &Map) -> Option<Origin> {
 }
 
 /// What a recovery adds to the next generation's map. That generation claims a store of its own, and lists no snapshot that is lost.
-pub fn facts_of_recovery(
-    accepted: Hash,
-    lost: &[&crank_audit::SnapshotCut],
-    inheritance: Option<Inheritance>,
-) -> Vec<Fact> {
-    let inheritance =
-        inheritance.map(|it| serde_json::to_vec(&it).expect("it is plain data").into());
-    let facts = [
-        Fact::Note(ACCEPTED_NOTE.into(), Some(accepted.0.to_vec().into())),
-        Fact::Note(crate::custody::STORE_NOTE.into(), None),
-        Fact::Note(INHERITANCE_NOTE.into(), inheritance),
-    ];
-    facts.into_iter().chain(lost.iter().map(|it| snapshot_notes::removal(it))).collect()
-}
-
-/// What the store of a map's generation has from the one before, if anything.
-pub fn inheritance(map: &Map) -> Option<Inheritance> {
-    serde_json::from_slice(map.note(INHERITANCE_NOTE)?).ok()
+pub fn facts_of_recovery(accepted: Hash, lost: &[&crank_audit::SnapshotCut]) -> Vec<Fact> {
+    let accepted = Fact::Note(ACCEPTED_NOTE.into(), Some(accepted.0.to_vec().into()));
+    let facts = [accepted, Fact::Note(crate::custody::STORE_NOTE.into(), None)].into_iter();
+    facts.chain(lost.iter().map(|it| snapshot_notes::removal(it))).collect()
 }
 
 /// Whether a map's generation began with the recovery whose report has this hash.
@@ -178,9 +162,6 @@ pub fn restore(
         false => Auditor::new(&export, sandbox, &progress).sequel(map.charter().id as u32),
     };
     let sequel = sequel.map_err(StartError::storage)?;
-    let (data, is_in_store) = (ObjectStore::open(&settings.data_dir), inheritance(map).is_some());
-    let (data, aside) =
-        (data.map_err(StartError::storage)?, crate::generations::before(generation));
     due.into_par_iter().try_for_each(|(&kernel, log)| {
         let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
         let (tuning, settings) = (settings.archiving.tuning, settings.kernel.clone());
@@ -190,13 +171,7 @@ pub fn restore(
         let restored = if kernel == map.control() {
             Restored::newborn(kernel, &store, archive)
         } else {
-            let left_out = export.before_first_segment(kernel).map_err(StartError::storage)?;
-            if is_installed && !is_in_store {
-                link_history(&data, &aside, (kernel, &left_out)).map_err(StartError::storage)?;
-            }
-            let in_store = if is_in_store { left_out.batch } else { BatchIndex(0) };
-            let restored = export.restore_into(kernel, &store, archive, sandbox);
-            restored.and_then(|it| it.leaving_to_store(in_store))
+            export.restore_into(kernel, &store, archive, sandbox)
         };
         let restored = restored.and_then(|it| it.begin(&sequel));
         let (era, batch) = restored.map_err(StartError::storage)?;

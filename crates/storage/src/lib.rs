@@ -21,7 +21,6 @@ pub mod envelope;
 pub mod evidence;
 mod folder;
 pub mod format7;
-mod inheritance;
 mod key_file;
 mod log;
 mod mark;
@@ -50,7 +49,6 @@ pub use archive::{Archive, ArchiveConfig, ArchiveError, HALT, Handled, Remark, T
 pub use earlier::{Earlier, first_checkpoint};
 pub use envelope::{Damage, OtherFormat};
 pub use folder::{Claim, Folder, FolderError, Identity};
-pub use inheritance::{Inheritance, link_history, store_of, with_inherited};
 pub use key_file::KEY_FILE;
 pub use log::{Log, LogError, LogSizes, OnDamage, catches_panics};
 pub use mark::MARK_LAG_MAX_MS;

@@ -199,7 +199,17 @@ impl Reader {
     ///
     /// The latter lead to the kept checkpoint without a gap, and the archive has seen that they join it.
     pub(crate) fn spans(&self, kept: BatchIndex) -> Result<(Vec<Span>, Vec<Span>), StoreError> {
-        Ok(joining(spans(&*self.store)?, kept))
+        let mut next = kept.next();
+        let is_spare = |span: &Span| {
+            let joins = span.last.next() == next;
+            next = if joins { span.first } else { next };
+            !joins
+        };
+        let (mut spares, mut joined): (Vec<_>, Vec<_>) =
+            spans(&*self.store)?.into_iter().rev().partition(is_spare);
+        spares.reverse();
+        joined.reverse();
+        Ok((spares, joined))
     }
 
     /// What this disk says that the shared store holds.
@@ -314,20 +324,6 @@ pub(crate) fn batches_after<'a>(
         return Err(StoreError::Failed(reason.into()));
     }
     Ok(batches)
-}
-
-/// Parts segments into those that may be of a past that was given up, and those that lead to a checkpoint without a gap.
-pub(crate) fn joining(spans: Vec<Span>, kept: BatchIndex) -> (Vec<Span>, Vec<Span>) {
-    let mut next = kept.next();
-    let is_spare = |span: &Span| {
-        let joins = span.last.next() == next;
-        next = if joins { span.first } else { next };
-        !joins
-    };
-    let (mut spares, mut joined): (Vec<_>, Vec<_>) = spans.into_iter().rev().partition(is_spare);
-    spares.reverse();
-    joined.reverse();
-    (spares, joined)
 }
 
 /// The segments in a store, going by their names.

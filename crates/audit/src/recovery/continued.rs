@@ -12,7 +12,7 @@ use crank_storage::segment::{Segment, Span};
 use crank_storage::{Inventory, Summary};
 use rayon::prelude::*;
 
-use super::{Keepers, Remains, read};
+use super::{Remains, read};
 use crate::origin::STORE;
 use crate::{ExportError, Finding, History, Live, Origin};
 
@@ -25,25 +25,19 @@ pub struct Continued<'a, 'o> {
 }
 
 struct Continuation {
-    /// The old history up to this batch is left to its keepers.
-    left_through: BatchIndex,
-    /// The later segments and checkpoints that stay as they are.
+    /// The old segments and checkpoints that stay as they are.
     spans: Vec<Span>,
     checkpoints: Vec<BatchIndex>,
     added: Vec<Segment>,
 }
 
 impl<'a, 'o> Continued<'a, 'o> {
-    pub(super) fn of(
-        (remains, recovered): (&'a Remains<'o>, &Recovered),
-        keepers: &Keepers,
-    ) -> Result<Self, Finding> {
+    pub(super) fn of(remains: &'a Remains<'o>, recovered: &Recovered) -> Result<Self, Finding> {
         let (history, Recovered { batches: redone, report, .. }) = (&remains.history, recovered);
         let continuation = |place: usize| {
             let (kernel, floor) = (KernelId(place as u32), remains.floors[place]);
             let (outline, cut) = (history.outline(kernel)?, report.kernels[place].cut);
-            let mut spans =
-                Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
+            let spans = Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
             let (mut summary, mut start) = (Summary::default(), BatchIndex(0));
             if let Some(&span) = spans.last() {
                 let damaged = |damage| Finding::in_file(kernel, span.last, &span.name(), damage);
@@ -56,27 +50,17 @@ impl<'a, 'o> Continued<'a, 'o> {
             }
             let mut batches = read(history, kernel, start, floor)?;
             batches.extend(numbered(floor, &redone[place]).filter(|it| it.index > start));
-            let mut checkpoints = outline.checkpoints;
-            checkpoints.retain(|&it| it <= start);
-            let newest = checkpoints.last().copied().filter(|&it| it >= outline.seam);
-            let left_through = (remains.sources)
-                .kept_through((history.source(kernel)?, keepers), newest.unwrap_or_default());
-            spans.retain(|it| it.last > left_through);
-            checkpoints.retain(|&it| it >= left_through);
-            let added = segments(kernel, summary, &batches);
-            Ok(Continuation { left_through, spans, checkpoints, added })
+            Ok(Continuation {
+                spans,
+                checkpoints: outline.checkpoints.into_iter().filter(|&it| it <= start).collect(),
+                added: segments(kernel, summary, &batches),
+            })
         };
         let kernels = (0..remains.floors.len())
             .into_par_iter()
             .map(continuation)
             .collect::<Result<_, Finding>>()?;
         Ok(Self { history, kernels })
-    }
-
-    /// The batches that it leaves out, since others keep them.
-    pub(super) fn left_out(&self) -> impl Iterator<Item = (KernelId, Span)> {
-        let span = |it: &Continuation| Span { first: BatchIndex(1), last: it.left_through };
-        (0..).map(KernelId).zip(self.kernels.iter().map(span)).filter(|it| it.1.last >= it.1.first)
     }
 }
 

@@ -4,7 +4,6 @@ mod continued;
 mod floors;
 mod folder;
 mod instant;
-mod keepers;
 mod old_batches;
 mod sources;
 mod trial;
@@ -15,16 +14,14 @@ use std::sync::{Arc, Mutex};
 use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
 use crank_node::archive::Recorded;
 use crank_node::{Entry, Remnant};
-use crank_redo::{ClientRecord, KernelEnd, Recovered, Report, Surviving, Survivors};
-use crank_storage::{Inheritance, Store};
+use crank_redo::{ClientRecord, Recovered, Report, Surviving, Survivors};
+use crank_storage::Store;
 use rayon::prelude::*;
 
 use self::continued::Continued;
 pub use self::folder::OfflineFolder;
-pub use self::keepers::Keepers;
 use self::old_batches::OldBatches;
 pub use self::sources::Sources;
-use crate::export::describe_gap;
 use crate::index::INDEX;
 use crate::{Auditor, ExportError, Exported, Finding, History, Live, Progress};
 
@@ -63,7 +60,6 @@ pub enum RecoveryError {
 
 /// Each kernel's furthest history, and the furthest log that goes on from that.
 struct Remains<'a> {
-    sources: &'a Sources,
     history: Live<'a>,
     sandbox: &'a Sandbox,
     progress: &'a Progress,
@@ -103,8 +99,7 @@ impl<'a> Recovery<'a> {
             instant::trim(&mut tails, &floors);
         }
         let old_batches = floors.iter().map(|_| Mutex::default()).collect();
-        let remains =
-            Remains { sources, history, sandbox, progress, floors, tails, records, old_batches };
+        let remains = Remains { history, sandbox, progress, floors, tails, records, old_batches };
         let mut recovered = crank_redo::recover(&remains, redo)?;
         recovered.kernels.par_drain(..).for_each(drop);
         Ok(Self { remains, recovered })
@@ -127,30 +122,11 @@ impl<'a> Recovery<'a> {
         self.report().kernels.iter().all(|it| snapshot.batch(it.kernel) <= it.cut)
     }
 
-    /// How far the old generation's segments are those of the new history: up to the last checkpoint before each cut.
-    pub fn inheritance(&self) -> Result<Inheritance, Finding> {
-        let through =
-            |it: &KernelEnd| Ok(self.remains.history.outline(it.kernel)?.checkpoint_by(it.cut));
-        self.report().kernels.iter().map(through).collect::<Result<_, _>>().map(Inheritance)
-    }
-
     /// Writes the new history as an export, and loads that as a node would. Fails, and leaves no export, unless every kernel
-    /// then stands at the end of its redo. It leaves out what the keepers have, as far as a later checkpoint can be read.
-    pub fn write(
-        &self,
-        store: Arc<dyn Store>,
-        keepers: &Keepers,
-    ) -> Result<Exported, RecoveryError> {
-        let continued = Continued::of((&self.remains, &self.recovered), keepers)?;
-        let mut exported = match crate::export(&continued, &*store, self.remains.progress) {
-            Err(ExportError::Missing(..)) if continued.left_out().next().is_some() => {
-                return self.write(store, &Keepers::Nobody);
-            }
-            exported => exported?,
-        };
-        let kept =
-            Vec::from_iter(continued.left_out().map(|(kernel, it)| describe_gap(kernel, it)));
-        exported.short.retain(|it| !kept.contains(it));
+    /// then stands at the end of its redo.
+    pub fn write(&self, store: Arc<dyn Store>) -> Result<Exported, RecoveryError> {
+        let continued = Continued::of(&self.remains, &self.recovered)?;
+        let exported = crate::export(&continued, &*store, self.remains.progress)?;
         let ends =
             self.remains.floors.iter().zip(&self.recovered.batches).map(|(floor, batches)| {
                 let (_, hash) = batches.last().expect("every kernel is told of the recovery");

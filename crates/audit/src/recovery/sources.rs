@@ -1,16 +1,14 @@
 //! Nodes, folders, stores and exports, as the replicas of one origin.
 
-use std::cmp::Reverse;
 use std::io;
 
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, KernelId};
 use crank_node::{NodeId, Remnant};
 use crank_storage::Inventory;
-use crank_storage::segment::{Segment, Span};
 use rayon::prelude::*;
 
-use super::{Keepers, RecoveryError};
+use super::RecoveryError;
 use crate::origin::STORE;
 use crate::source::Source;
 use crate::sweep::in_turns;
@@ -110,30 +108,6 @@ impl Sources {
 
     pub(super) fn may_grow(&self) -> bool {
         self.origins.iter().any(|it| it.1.may_grow())
-    }
-
-    /// The last batch, up to a limit, with all before which one of the keepers has a kernel's history.
-    pub(super) fn kept_through(
-        &self,
-        (history, keepers): (&Source<'_>, &Keepers),
-        limit: BatchIndex,
-    ) -> BatchIndex {
-        let kernel = history.kernel;
-        let last_span = |copy: &Copy| {
-            let (spans, mut next) = (Inventory::decode(&copy.inventory).ok()?.spans, BatchIndex(1));
-            let follows = |it: &Span| std::mem::replace(&mut next, it.last.next()) == it.first;
-            spans.into_iter().take_while(follows).take_while(|it| it.last <= limit).last()
-        };
-        let copies =
-            self.copies[kernel.0 as usize].iter().filter(|it| keepers.include(kernel, it.node));
-        let mut ends = Vec::from_iter(copies.filter_map(|it| Some((last_span(it)?, it))));
-        ends.sort_by_key(|it| Reverse(it.0.last));
-        let is_history = |&(span, copy): &(Span, &Copy)| {
-            let file = self.origins[copy.origin].1.file(copy.node, kernel, &span.name());
-            let segment = file.ok().and_then(|it| Segment::decode_as(kernel, span, &it).ok());
-            segment.is_some_and(|it| history.digest(span.last).is_ok_and(|own| own == it.digest()))
-        };
-        ends.into_iter().find(is_history).map_or(BatchIndex(0), |it| it.0.last)
     }
 
     pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &Remnant> {

@@ -4,9 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crank_audit::{
-    Exported, Keepers, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources,
-};
+use crank_audit::{Exported, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 use crank_storage::{Inventory, MemoryStore, Store, StoreError};
@@ -30,8 +28,7 @@ fn recover(
     let origin: Box<dyn Origin> = Box::new(cluster);
     let (sources, progress) =
         (Sources::gather(vec![("nodes".into(), origin)])?, Progress::default());
-    Recovery::plan((&sources, &[]), (&SANDBOX, &progress), &Default::default())?
-        .write(store, &Keepers::Nobody)
+    Recovery::plan((&sources, &[]), (&SANDBOX, &progress), &Default::default())?.write(store)
 }
 
 #[test]

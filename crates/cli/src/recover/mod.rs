@@ -14,14 +14,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crank_audit::{
-    Keepers, ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut,
-    Sources,
+    ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
 };
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
 use crank_redo::ClientRecord;
-use crank_storage::{Store, Whereabouts, with_inherited};
+use crank_storage::{Store, Whereabouts};
 use tokio::runtime::Runtime;
 
 use self::dead::Dead;
@@ -117,11 +116,11 @@ impl Options {
         self.with_recovery(found, |planned| {
             let Planned { recovery, proposal, snapshots, .. } = &planned;
             if self.accept.is_none() {
-                return planned.write(&Keepers::Nobody).map(|it| self.show(&it.proposal, report));
+                return planned.write().map(|it| self.show(&it.proposal, report));
             }
             let export = Arc::new(create_privately(destination)?);
             whereabouts.iter().try_for_each(|it| it.write(&*export))?;
-            let written = recovery.write(export.clone(), &Keepers::Nobody)?;
+            let written = recovery.write(export.clone())?;
             let proposal = proposal.with_warnings(&written.short);
             snapshots.0.iter().try_for_each(|snapshot| snapshot.save(&*export))?;
             proposal.show(
@@ -177,9 +176,8 @@ impl Options {
             );
             // A seal cannot be taken back, so whatever can fail must do so while the other kernels serve.
             let found = Found { phase: "before the seal: ", ..self.find(Some(members))? };
-            let keepers = self.keepers(members, &found, dead);
             members.check_against(&found.map(), dead)?;
-            self.with_recovery(found, |it| it.write(&keepers).map(drop))?;
+            self.with_recovery(found, |it| it.write().map(drop))?;
         }
         eprintln!("sealing every node: the cluster serves nothing until a recovery is accepted");
         members.seal()
@@ -205,10 +203,8 @@ impl Options {
                  site {site} confirmed after the times above is then LOST, whatever the bound"
             )
         }));
-        let keepers = self.keepers(members, &found, dead);
-        let is_in_store = matches!(keepers, Keepers::Store);
         // Two runs that would install other maps, or have read other sources, must not be taken for one.
-        let given = (&old, dead, &self.from, &self.add, &tokens, is_in_store);
+        let given = (&old, dead, &self.from, &self.add, &tokens);
         let given = postcard::to_allocvec(&given)?;
         let generation_of = |hash: Hash| Generation {
             number: old.generation().number + 1,
@@ -218,17 +214,14 @@ impl Options {
         if self.accept.map(sent_report).transpose()?.flatten().is_none() {
             self.with_recovery(found, |planned| {
                 let (hash, is_accepted) = (planned.proposal.hash(), self.accept.is_some());
-                let written = planned.write(&keepers)?;
+                let written = planned.write()?;
                 if !is_accepted {
                     self.show(&written.proposal, report);
                 }
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
-                let inheritance =
-                    is_in_store.then(|| planned.recovery.inheritance()).transpose()?;
-                let mut facts =
-                    crank_server::facts_of_recovery(hash, &planned.snapshots.1, inheritance);
+                let mut facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
                 facts.extend(planned.snapshots.0.iter().map(|it| crank_server::snapshot_note(it)));
                 let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
                 facts.extend(tokens.facts(times.fold(crank_trust::now_ms(), u64::max)));
@@ -252,20 +245,6 @@ impl Options {
         members.until_serving(generation)?;
         report.result(&accepted, format!("The cluster serves again, in generation {generation}."));
         Ok(())
-    }
-
-    /// Who goes on holding the old history. A source that is named may have what they have lost, so all is then read and copied.
-    fn keepers(&self, members: &Members<'_>, found: &Found, dead: &BTreeSet<NodeId>) -> Keepers {
-        let old = found.map();
-        match (members.stores().len(), found.stores.len()) {
-            _ if !self.from.is_empty() => Keepers::Nobody,
-            (1, 1) => Keepers::Store,
-            (0, _) if !crank_server::has_shared_store(&old) => {
-                let next = old.succeeded_by(Generation::default(), dead, Vec::new());
-                Keepers::Nodes(next.groups().map(|(_, it)| it.wanted.clone()).collect())
-            }
-            _ => Keepers::Nobody,
-        }
     }
 
     fn show(&self, proposal: &Proposal, report: Report) {
@@ -338,12 +317,12 @@ impl Options {
 
 impl Planned<'_> {
     /// Writes all that the nodes need, and tries whether they can load it.
-    fn write(&self, keepers: &Keepers) -> Result<Written> {
+    fn write(&self) -> Result<Written> {
         let folder =
             crate::scratch::folder().context("cannot make a folder for the new history")?;
         let export = Arc::new(ObjectStore::create(folder.path())?);
         eprintln!("{}writing the new history, and loading it as a node would", self.phase);
-        let written = self.recovery.write(export.clone(), keepers)?;
+        let written = self.recovery.write(export.clone())?;
         let proposal = self.proposal.with_warnings(&written.short);
         export.put(crank_server::REPORT, proposal.json(true).to_string().into())?;
         Ok(Written { export, proposal, _folder: folder })
@@ -415,5 +394,6 @@ fn showing<T>((phase, progress): (&str, &crank_redo::Progress), work: impl FnOnc
 }
 
 fn open_store(place: &str) -> Result<SharedStore> {
-    Ok(SharedStore::open(with_inherited(Arc::new(ObjectStore::open(place)?), place)?)?)
+    let store: Arc<dyn Store> = Arc::new(ObjectStore::open(place)?);
+    Ok(SharedStore::open(store)?)
 }

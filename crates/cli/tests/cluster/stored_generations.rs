@@ -8,8 +8,8 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::archive::{offline, path};
-use crate::inherited_history::lose_all_disks_but_the_third;
 use crate::lost_disks::{recover, try_to_recover};
+use crate::recovered_history::lose_all_disks_but_the_third;
 use crate::stage::{body, crank, is_open, open_firm_on, post, setup};
 
 fn start() -> (Cluster, TempDir) {

@@ -1,17 +1,15 @@
-//! A recovery copies only checkpoints and what follows them, and the history is whole all the same.
+//! A recovery reads and checks all the old history, and gives the next generation a copy of its own.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use crank_audit::Export;
 use crank_harness::Cluster;
-use crank_kernel::{BatchIndex, KernelId};
 use tidewater::actors;
 
 use crate::archive::{passes, path};
 use crate::lost_disks::{recover, try_to_recover, wait_until_shut};
-use crate::stage::{crank, fresh_id, is_open, open_firm_on, replica, setup};
+use crate::stage::{crank, fresh_id, is_open, open_firm_on, post, replica, setup};
 
 /// Opens firms until the third node has taken two more checkpoints.
 fn make_history(cluster: &Cluster) {
@@ -38,8 +36,32 @@ fn sent_to(cluster: &Cluster, node: u64) -> Vec<String> {
     generations.map(|it| it.unwrap().path().join("export").display().to_string()).collect()
 }
 
-/// Two recoveries, neither of which sends the first segment.
-fn recovers_twice_with_no_copy(cluster: &mut Cluster, is_ready: impl Fn(&Cluster) -> Option<()>) {
+/// The first segment of kernel 0 in a data folder, a store or an export.
+fn first_segment(folder: &Path) -> Option<PathBuf> {
+    let mut segments = fs::read_dir(folder.join("kernels/0/history")).ok()?.flatten();
+    let first =
+        segments.find(|it| it.file_name().to_string_lossy().starts_with("0000000000000001-"));
+    first.map(|it| it.path())
+}
+
+/// Stops the cluster, and flips a bit of that segment.
+fn damage_first_segment(cluster: &mut Cluster, folder: &Path) {
+    let segment = cluster.wait_for("the first segment", |_| first_segment(folder)).unwrap();
+    cluster.kill(&cluster.running()).unwrap();
+    let mut bytes = fs::read(&segment).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(segment, bytes).unwrap();
+}
+
+fn wait_until_new_text_key_is_taken(cluster: &mut Cluster) {
+    let key = [("idempotency-key", "a-new-key")];
+    let is_taken =
+        |it: &Cluster| post(it, 3, "firm/new/open", &key, r#"{"cash": 1}"#).status == 200;
+    cluster.wait_for("a new text key to be taken", |it| is_taken(it).then_some(())).unwrap();
+}
+
+fn recovers_twice(cluster: &mut Cluster, is_ready: impl Fn(&Cluster) -> Option<()>) {
     let firm = open_firm_on(cluster, 0);
     for _ in 0..2 {
         make_history(cluster);
@@ -50,18 +72,14 @@ fn recovers_twice_with_no_copy(cluster: &mut Cluster, is_ready: impl Fn(&Cluster
         lose_all_disks_but_the_third(cluster);
         assert_eq!(recover(cluster, &[])["warnings"], serde_json::json!([]));
     }
-    for export in sent_to(cluster, 3) {
-        let first = Export::at(&export).unwrap().before_first_segment(KernelId(0)).unwrap();
-        assert!(first.batch > BatchIndex(0), "{export}");
-    }
     assert!(is_open(cluster, &firm));
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
 
 #[test]
-fn the_survivor_keeps_the_old_history_and_the_others_fetch_it() {
+fn every_replica_has_the_old_history() {
     let mut cluster = setup(3, 1).start().unwrap();
-    recovers_twice_with_no_copy(&mut cluster, |_| Some(()));
+    recovers_twice(&mut cluster, |_| Some(()));
     cluster.kill(&[3]).unwrap();
     cluster
         .wait_for("a leader", |it| it.describe().ok()?.kernels[0].leader.filter(|it| *it != 3))
@@ -70,31 +88,62 @@ fn the_survivor_keeps_the_old_history_and_the_others_fetch_it() {
 }
 
 #[test]
-fn a_generations_store_reads_the_old_history_from_the_earlier_ones() {
+fn a_generations_store_gets_the_history_that_the_nodes_had_pruned() {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let place = store.path().to_str().unwrap();
     let mut cluster =
         setup(3, 1).flags(["--archive", place, "--local-batches", "1"]).start().unwrap();
-    let segments =
-        |folder: &Path| fs::read_dir(folder.join("kernels/0/history")).into_iter().flatten();
-    let begins_with_first = |folder: &Path| {
-        segments(folder)
-            .any(|it| it.unwrap().file_name().to_string_lossy().starts_with("0000000000000001-"))
-    };
-    let is_pruned = |it: &Cluster| (!begins_with_first(&it.node(3).data_dir)).then_some(());
-    recovers_twice_with_no_copy(&mut cluster, is_pruned);
+    let is_pruned = |it: &Cluster| first_segment(&it.node(3).data_dir).is_none().then_some(());
+    recovers_twice(&mut cluster, is_pruned);
 
     let export = path(&cluster, "from-the-store");
     let is_whole = |it: &Cluster| {
         let ran = it.crank().args(["history", "export", &export, "--from", place]).output();
-        (segments(&store.path().join("generation-2")).count() > 0 && ran.unwrap().status.success())
-            .then_some(())
+        (first_segment(&store.path().join("generation-2")).is_some()
+            && ran.unwrap().status.success())
+        .then_some(())
     };
     cluster.wait_for("the store to be whole", is_whole).unwrap();
     passes(&cluster, &["replay", &export]);
-    let holders =
-        ["", "generation-1", "generation-2"].map(|it| begins_with_first(&store.path().join(it)));
-    assert_eq!(holders, [true, false, false]);
+}
+
+#[test]
+fn a_segment_that_is_damaged_in_the_store_is_taken_from_the_survivor() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut cluster =
+        setup(3, 1).flags(["--archive", store.path().to_str().unwrap()]).start().unwrap();
+    make_history(&cluster);
+    make_history(&cluster);
+    damage_first_segment(&mut cluster, store.path());
+    lose_all_disks_but_the_third(&mut cluster);
+    recover(&mut cluster, &[]);
+    wait_until_new_text_key_is_taken(&mut cluster);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_segment_whose_last_copy_is_damaged_is_reported_and_stops_no_new_key() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    make_history(&cluster);
+    make_history(&cluster);
+    let survivor = cluster.node(3).data_dir.clone();
+    damage_first_segment(&mut cluster, &survivor);
+    lose_all_disks_but_the_third(&mut cluster);
+    let report = recover(&mut cluster, &[]);
+    assert!(report["warnings"].to_string().contains("have no copy"), "{report}");
+    wait_until_new_text_key_is_taken(&mut cluster);
+}
+
+/// This is expected to fail. See `journal/bugs/recovery-needs-all-history-on-each-disk.md`.
+#[test]
+#[should_panic(expected = "a node is sent the whole history")]
+fn a_node_needs_no_room_for_a_copy_of_the_old_history() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    make_history(&cluster);
+    lose_all_disks_but_the_third(&mut cluster);
+    try_to_recover(&cluster, &[]).unwrap();
+    let first = first_segment(Path::new(&sent_to(&cluster, 3)[0]));
+    assert!(first.is_none(), "a node is sent the whole history");
 }
 
 #[test]
