@@ -5,4 +5,3 @@
 - **The cause.** The new generation claimed the empty place, and had no copy of its own of what it was to inherit there.
 - **The fix.** [The inheritance](../inherited-history.md) is taken back, so a recovery reads, checks and copies all history again.
 - **The test.** `a_generations_store_gets_the_history_that_the_nodes_had_pruned` shows that it has one. No test takes the store away during the install.
-- **What is left.** As before that commit, a new generation claims the place even if the earlier one's store is not there.
