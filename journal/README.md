@@ -56,6 +56,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Cold state](cold-state.md): actors as pages, fetching ahead, and what did not help.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
+- [Where a trade's time goes](stalls-of-a-trade.md), and [what a crossing one costs](crossing-trades.md).
+- [Reservations](reservations.md): a split actor's scarce assets.
 - [A trade as one turn](one-turn.md): what the kernel itself spends on a request, and what each cut gained.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [A shorter path for a delivery](direct-delivery.md): local calls without the queue, live tasks, and fixed headers.
@@ -121,6 +123,11 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Compiler options](compiler-options.md): what link-time and profile-guided optimisation gain, and what they cost a build.
 - [Peer connections](peer-connections.md): few packets, and noticing a dead peer at once.
 - [Where the time goes](where-the-time-goes.md): how the limit moved after split firms, and what is left.
+- [The peak, the hard loads and the faults at full size](full-size-runs.md): where the time goes now, what each change gained, and that reads halve saturation.
+- [What a batch costs a leader](rides-and-bytes.md): ways for streams, compression, and passing batches on.
+- [Reads that wait](reads-that-wait.md), and [one budget](one-budget.md) at the leader.
+- [Returns and starts](returns-and-starts.md), and whether moving the lead helps.
+- [Rounds in passing](rounds-in-passing.md): fewer wake-ups, and the CPU outside the kernel.
 - [Where the time goes on 320 machines](time-on-320-machines.md): the limit, what the machines spend, why the last are last, and where it collapses.
 - [The beat](the-beat.md): when batches are cut, the end of the couriers, fewer hand-offs, and slow machines that lead.
 - [A leader's packets](carriers.md): streams that ride with batches, eight designs on 320 machines, and a collapse made of reads.
@@ -186,6 +193,6 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The first ten minutes](first-ten-minutes.md): two apps written from the docs alone, and every stumble.
 - [A trial of the packages](package-trial.md): an upgrade, an audit across it, and two apps, from the manual alone.
 - [The first version](first-version.md): the figures that later work is measured against.
-- [The figures of earlier builds](earlier-figures.md), and [the first runs on 320 machines](first-runs-on-320-machines.md).
+- [The figures of earlier builds](earlier-figures.md), [those up to format 7](figures-up-to-format-7.md), and [the first runs on 320 machines](first-runs-on-320-machines.md).
 
 [third-rules.md](third-rules.md) says how clusters come to run under the latest rules.

@@ -66,4 +66,4 @@ Actors are kept by their hashes, so a page of them looks at every one. An ordere
 
 ## At full size
 
-A close [meets its 300 ms](../docs/performance.md#one-large-machine).
+A close [meets its 300 ms](figures-up-to-format-7.md#one-large-machine).

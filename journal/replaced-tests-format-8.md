@@ -16,3 +16,17 @@
 | Chaos's rule for the kernels that a read names | [It knew of no moved root](bugs/judge-knows-no-moved-root.md) | The manual allows what it refused. **Weaker,** since a client cannot see which requests have moved |
 | The oracle's search | A message [may fail in a circle of lanes](bugs/messages-wait-for-each-others-lanes.md) | **Weaker:** it accepts that failure wherever an earlier message is in the way, circle or not |
 | Two unit tests of `crank status` became one | The server words stuck streams and overloads now | **Weaker.** Nothing tests those words |
+
+## With the work on speed
+
+An independent check read the changes to the tests of the simulator, the node, the server and recovery. It found three looser.
+
+| Test | Change | Now |
+|---|---|---|
+| The simulator's judge of repeats | It dates a redone request's key by its batch time, and used the time that was skipped in the whole run | It uses what was skipped when the attempt was sent |
+| `combined/tests.rs` | It had lost its count of rounds | It has a bound again |
+| `peer/warm.rs` | It no longer asserts that leaders are dialled first | Still looser |
+
+A third of the simulator's shapes now draw a low `direct_packets`, which changes those seeds' runs.
+
+These had no second reader: `damage` in the kernel's `actors/tests.rs`; the oracle's wording of a circle; the order of proofs in one test of `combined/tests.rs`; and `a_difference_is_found_where_only_a_part_of_a_transaction_runs`, whose firms are now on two kernels, since a trade joins two calls to one.

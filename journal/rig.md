@@ -81,7 +81,7 @@ The quick build on 96 nodes, one run each. They saturate at 60,184 settlements a
 
 ## The whole table
 
-[docs/performance.md](../docs/performance.md#surges-and-failures-on-small-machines) has the rows that ran on 96 nodes of a quiet machine, and their plots. They come from `bench/results/small-machines.txt`, by `bench/table --read` and `bench/plot table`.
+[Another entry](figures-up-to-format-7.md#surges-and-failures-on-small-machines) has the rows that ran on 96 nodes of a quiet machine, and their plots. They come from `bench/results/small-machines.txt`, by `bench/table --read` and `bench/plot table`.
 The loads ran on `2dd46f7d`. The lost leaders and the unread log ran on an earlier build, which that file names, before the changes to packets and checkpoints.
 
 - **Overload** gave 89, 104 and 96%. The rate still sinks during the surge, and no second of the ten after it is usual. Before checkpoints had a steady budget, [the archives' threads were the cause](admission.md#what-a-refusal-costs). It was not measured again since.

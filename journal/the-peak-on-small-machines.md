@@ -78,4 +78,4 @@ The next design would keep all leads off the worst machine, by a decision for th
 
 ## The peak on one large machine
 
-It [is not held](../docs/performance.md#one-large-machine). A settlement took 214 µs there, so the peak needs the whole machine, and it was [profiled only later](the-peak-on-one-machine.md). The p99 was 119 ms in the first 10 s, and about 30 s from then until 180 s.
+It [is not held](figures-up-to-format-7.md#one-large-machine). A settlement took 214 µs there, so the peak needs the whole machine, and it was [profiled only later](the-peak-on-one-machine.md). The p99 was 119 ms in the first 10 s, and about 30 s from then until 180 s.

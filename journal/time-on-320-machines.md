@@ -89,7 +89,7 @@ With thin funds, the largest firm's home made 83,000 deliveries a second and sen
 
 ## With a cheaper kernel too: `848b24ab`
 
-These are other machines again. [The manual](../docs/performance.md#320-small-machines) has the runs. This is its peak, with 2,000,000 contracts for 60 s.
+These are other machines again. [Another entry](figures-up-to-format-7.md#320-small-machines) has the runs. This is its peak, with 2,000,000 contracts for 60 s.
 
 | Phase | Half had finished | 90% | The last | Limit |
 |---|---|---|---|---|
