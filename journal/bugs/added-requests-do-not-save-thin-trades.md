@@ -1,6 +1,7 @@
-# A recovery revokes thin trades although `--add` gave every lost request back
+# A recovery revokes trades of scarce assets, though every lost request was given back
 
-**Open.** An independent check of reservations found both of these. Neither has a test yet.
+**Open.** Found by an independent check. It is older than reservations. All are listed, and the books agree.
 
-- Thirty clients traded on six thin split firms, with no cancels, timeouts or waits. A kernel lost its last batches, and all its requests were given back. The recovery revoked 8 to 34 confirmed transactions in five runs, and 15 to 24 before reservations. All were listed, and the books agreed. The likely cause is the place that is guessed for an added request among other changes to a scarce asset.
-- Without `--add`, the report's `lost` names 0 or 1 of those trades, where it named 139 before reservations. A call and its `Commit` named their request, and a reservation's notes probably do not.
+- **How it shows.** Thirty clients traded among six split firms with little cash, with no cancels, timeouts or waits. With all their answers in `--add`, five recoveries revoked 8 to 34 requests each. With six clients, none was revoked in one run.
+- **Cause.** It is not traced. By reading: an added request that has left no trace gets the latest place that it could have had (`redo/src/records.rs`). Among changes to a scarce asset, that may not be its true one.
+- **The test.** `kernel/recovery::no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back` is expected to fail.
