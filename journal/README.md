@@ -29,6 +29,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Waits and budgets](waits-and-budgets.md): letting go by one rule, and judging every queue by its age.
 - [Reads at one moment](reads-at-one-moment.md), and [the order of messages at splits](order-at-splits.md).
 - [A redo by steps](redo-by-steps.md): each step at its own moment.
+- [A generation that inherited the old history](inherited-history.md), and why that was taken back.
 - [Format 8](format-8.md), and [its replaced tests](replaced-tests-format-8.md).
 - [Converting format 6](converting-format-6.md): rewriting five kinds of record. [Its replaced tests](replaced-tests-format-7.md).
 - [Turns and floods](turns-and-floods.md): keeping one actor's backlog from everyone else.

@@ -68,6 +68,6 @@ None was measured alone at full size.
 | The peak | The hosts' stalls, and a lone carrier's, which no majority hides. The follower's cost has not moved |
 | The first second | 565 ms, against 299. The cause is not isolated |
 | A relay beside a flood | Its p50 was 256 ms. The slowest took 9.8 s, but the relays ran on into the power cut |
-| A recovery of one kernel | No report after 86 s, when the run was ended. It held 6.5 GB, and was still in its trial, so the cluster was not sealed |
+| A recovery of one kernel | No report after 86 s, when the run was ended. It held 6.5 GB, and was still in its trial, so the cluster was not sealed. That build [copied no old history](inherited-history.md), and later ones do |
 
 The first visit also found [a seed that never starts](bugs/seed-never-starts-beside-a-large-cluster.md), and that [fences had become the limit](reads-that-wait.md).

@@ -883,11 +883,13 @@ Each says whether it is open.
 - [actors-topic-passes-for-a-retraction](actors-topic-passes-for-a-retraction.md): An actor's event passed for a retraction.
 - [added-record-loses-its-argument](added-record-loses-its-argument.md): An added record with a misspelt member ran with no argument.
 - [added-record-with-a-round-price-is-revoked](added-record-with-a-round-price-is-revoked.md): An added record was revoked since its client wrote 10.0 as 10.
+- [added-requests-do-not-save-thin-trades](added-requests-do-not-save-thin-trades.md): A recovery revokes trades of scarce assets, though every lost request was given back.
 - [after-now-skips-events](after-now-skips-events.md): `--after now` skipped events.
 - [background-job-stalls-the-redo](background-job-stalls-the-redo.md): A job in the background stalled the redo.
 - [build-ships-stale-dependency](build-ships-stale-dependency.md): `crank build` ships an old npm dependency.
 - [call-overtakes-earlier-send](call-overtakes-earlier-send.md): A call overtook an earlier message of its own transaction.
 - [callees-migration-drops-timer](callees-migration-drops-timer.md): A callee's failing migration made a timer a dead letter.
+- [calls-that-need-a-swamped-kernel-wait-for-seconds](calls-that-need-a-swamped-kernel-wait-for-seconds.md): Calls that need a kernel which is swamped by packets wait for seconds.
 - [calls-to-dead-kernel-lock-healthy-actors](calls-to-dead-kernel-lock-healthy-actors.md): Calls to a dead kernel locked healthy actors.
 - [cancel-misses-answered-timer](cancel-misses-answered-timer.md): A cancel missed the timer of a confirmed request.
 - [cancel-scans-all-open-transactions](cancel-scans-all-open-transactions.md): A cancel scanned all open transactions.
@@ -905,9 +907,11 @@ Each says whether it is open.
 - [damage-sends-a-restore-to-before-the-recovery](damage-sends-a-restore-to-before-the-recovery.md): Damage sent a restore back to before the last recovery.
 - [damaged-description-stops-a-recovery](damaged-description-stops-a-recovery.md): A stray file among the stored snapshots stopped a recovery in a cluster.
 - [dead-middle-kernel-keeps-locks](dead-middle-kernel-keeps-locks.md): The end of a chain stayed locked while its middle was down.
+- [death-in-install-leaves-no-control-plane](death-in-install-leaves-no-control-plane.md): A death during an install left no control plane.
 - [debit-passes-credit-at-a-split](debit-passes-credit-at-a-split.md): A debit passed a credit at a split.
 - [deliveries-table-loses-moved-trades](deliveries-table-loses-moved-trades.md): The table of deliveries lost the trades with a busy actor.
 - [deploy-makes-a-callee-a-workflow](deploy-makes-a-callee-a-workflow.md): A deploy made a transaction's callee a workflow.
+- [dividend-takes-the-square-of-its-holders](dividend-takes-the-square-of-its-holders.md): Calls in turn take the square of their number.
 - [echoed-secret-enters-the-history](echoed-secret-enters-the-history.md): A secret that a server repeated in another encoding entered the history.
 - [ended-wait-leaves-a-claim-for-good](ended-wait-leaves-a-claim-for-good.md): A line counted a claim that nobody had.
 - [event-without-json-decodes-as-zero](event-without-json-decodes-as-zero.md): Go and Java decoded an event that JSON cannot hold.
@@ -921,6 +925,7 @@ Each says whether it is open.
 - [forwarded-transaction-ignores-cancel](forwarded-transaction-ignores-cancel.md): A cancel never found a transaction that was forwarded to.
 - [forwarder-draws-twice-and-keeps-its-debit](forwarder-draws-twice-and-keeps-its-debit.md): A method with no mark that forwards to a workflow draws its random values twice.
 - [forwarder-drops-its-callees-fuel](forwarder-drops-its-callees-fuel.md): A method with no mark drops the fuel of the method that it forwards to.
+- [forwarders-draw-the-same-values](forwarders-draw-the-same-values.md): Two forwarders in a row drew the same random values.
 - [frozen-sink-blocks-the-next](frozen-sink-blocks-the-next.md): A sink that froze in a COPY blocked every other.
 - [funded-trade-refused-for-a-failed-one](funded-trade-refused-for-a-failed-one.md): A funded trade was refused for one that failed.
 - [go-and-java-give-values-that-are-not-the-actors](go-and-java-give-values-that-are-not-the-actors.md): Go and Java give values that are not the actor's.
@@ -928,6 +933,7 @@ Each says whether it is open.
 - [hash-depends-on-the-checkouts-path](hash-depends-on-the-checkouts-path.md): A Rust app's hash depends on its checkout's path.
 - [helper-rolls-back-a-confirmed-payment](helper-rolls-back-a-confirmed-payment.md): A helper's roll-back dropped payments that the answer confirmed.
 - [history-of-a-close-has-half-trades](history-of-a-close-has-half-trades.md): A close's history had half of a trade.
+- [idle-cluster-refuses-reads](idle-cluster-refuses-reads.md): An idle cluster refuses reads of split actors.
 - [in-flight-lists-messages-never-sent](in-flight-lists-messages-never-sent.md): `in_flight` listed messages that were never sent.
 - [isolated-method-misses-confirmed-row](isolated-method-misses-confirmed-row.md): An isolated method acted on a row that had been changed.
 - [issuers-key-is-not-taken](issuers-key-is-not-taken.md): A new key under an old name, or one with padding, shut users out.
@@ -947,6 +953,7 @@ Each says whether it is open.
 - [located-absent-is-stale](located-absent-is-stale.md): A transaction found an actor absent, and saw its opening.
 - [locks-kept-behind-a-message](locks-kept-behind-a-message.md): A call kept its locks behind a message.
 - [long-call-starves-for-ever](long-call-starves-for-ever.md): A long call starved.
+- [lost-list-omits-reservations](lost-list-omits-reservations.md): A recovery does not list a lost request that has only made reservations.
 - [many-retractions-stop-the-sink](many-retractions-stop-the-sink.md): Many retractions stopped a sink.
 - [many-sends-then-a-call-take-minutes](many-sends-then-a-call-take-minutes.md): Thousands of messages and then a call block their receiver.
 - [memory-image-is-not-sealed](memory-image-is-not-sealed.md): A module's first instance failed now and then.
@@ -964,8 +971,10 @@ Each says whether it is open.
 - [old-nodes-confirm-beside-the-restored-cluster](old-nodes-confirm-beside-the-restored-cluster.md): Old nodes confirmed requests beside the restored cluster (L1).
 - [one-gap-refuses-all-text-keys-after-an-upgrade](one-gap-refuses-all-text-keys-after-an-upgrade.md): One gap in the history makes an upgraded kernel refuse all text keys.
 - [one-infinity-hides-an-actor-from-assertions](one-infinity-hides-an-actor-from-assertions.md): One infinity hid an actor from assertions.
+- [one-transaction-holds-its-kernel](one-transaction-holds-its-kernel.md): One large transaction holds its kernel.
 - [open-bugs-of-sites](open-bugs-of-sites.md): Open bugs of sites.
 - [overlapping-secret-enters-the-history](overlapping-secret-enters-the-history.md): A password entered the history if another secret was a part of it.
+- [own-message-passes-an-earlier-one](own-message-passes-an-earlier-one.md): A transaction's own message passed an earlier one.
 - [paid-outside-but-revoked-and-unlisted](paid-outside-but-revoked-and-unlisted.md): A request that a server outside had served was revoked.
 - [parked-sender-and-receiver-wait-for-ever](parked-sender-and-receiver-wait-for-ever.md): A parked sender and its receiver waited for each other.
 - [pause-puts-healthy-requests-on-trial](pause-puts-healthy-requests-on-trial.md): A pause kept healthy requests on trial.
@@ -974,16 +983,20 @@ Each says whether it is open.
 - [pausing-a-hot-actor-locks-its-partners](pausing-a-hot-actor-locks-its-partners.md): Pausing a hot actor shut its partners.
 - [payment-by-message-left-in-half](payment-by-message-left-in-half.md): A redone request's message failed, and nothing said so.
 - [plain-forward-keeps-its-debit](plain-forward-keeps-its-debit.md): A method with no mark kept its debit when its forward failed.
+- [plan-reports-losses-that-are-none](plan-reports-losses-that-are-none.md): A plan reported losses that were none.
 - [promotion-fails-on-a-gap](promotion-fails-on-a-gap.md): A checkpoint that followed a gap could not be recovered from.
 - [read-of-busy-actor-needs-every-kernel](read-of-busy-actor-needs-every-kernel.md): A read of a busy, whole actor needed every kernel.
 - [reader-causes-a-write-conflict](reader-causes-a-write-conflict.md): A transaction that only reads causes a write conflict.
 - [reads-of-two-actors-fork](reads-of-two-actors-fork.md): Reads of two actors showed two transactions in opposite orders.
 - [recovered-cluster-never-calls-the-dead](recovered-cluster-never-calls-the-dead.md): A recovered cluster does not call the nodes that it gave up.
+- [recovery-asks-every-node-for-every-file](recovery-asks-every-node-for-every-file.md): A recovery asked every node for every file.
 - [recovery-drops-the-standbys](recovery-drops-the-standbys.md): A recovery dropped the standbys and their bound.
 - [recovery-during-deploy-revokes](recovery-during-deploy-revokes.md): A recovery revoked requests that had run during a deploy.
 - [recovery-fills-the-disks-it-installs-on](recovery-fills-the-disks-it-installs-on.md): A recovery fills the disks that it installs on.
 - [recovery-forgets-a-close](recovery-forgets-a-close.md): A recovery forgot a close that its survivor had missed.
 - [recovery-gives-kernels-to-unknown-nodes](recovery-gives-kernels-to-unknown-nodes.md): A recovery gave kernels to nodes that it had not asked.
+- [recovery-inherits-from-an-absent-store](recovery-inherits-from-an-absent-store.md): A recovery inherited from a store that was away.
+- [recovery-keeps-a-damaged-segment](recovery-keeps-a-damaged-segment.md): A recovery kept a damaged segment, and gave no warning.
 - [recovery-needs-all-history-on-each-disk](recovery-needs-all-history-on-each-disk.md): A recovery needs all history on each disk.
 - [recovery-omits-a-lost-transfer](recovery-omits-a-lost-transfer.md): A lost transfer was not in the report.
 - [recovery-past-upgrade-wrecks-cluster](recovery-past-upgrade-wrecks-cluster.md): A recovery that went back past an upgrade installed a broken history.
@@ -991,9 +1004,14 @@ Each says whether it is open.
 - [recovery-revives-revoked-token](recovery-revives-revoked-token.md): A recovery revived a revoked token.
 - [recovery-revokes-a-long-waiter](recovery-revokes-a-long-waiter.md): A redo refused a request for the age of its key.
 - [recovery-revokes-a-trade-at-a-paused-firm](recovery-revokes-a-trade-at-a-paused-firm.md): A redo refused a request at a paused vat.
+- [recovery-sets-the-good-copy-aside](recovery-sets-the-good-copy-aside.md): A recovery set the only good copy of a segment aside.
+- [redo-revokes-one-in-a-thousand](redo-revokes-one-in-a-thousand.md): A redo revokes a request without need in one story of a thousand.
 - [redo-runs-old-requests-on-later-code](redo-runs-old-requests-on-later-code.md): Requests were redone on a later release.
+- [refusal-older-than-the-reads-before-it](refusal-older-than-the-reads-before-it.md): A transaction sees a payment, and is then refused that money.
+- [refused-request-leaves-a-note-for-the-next](refused-request-leaves-a-note-for-the-next.md): A refused request left a note for the next transaction, and replicas disagreed.
 - [repair-dropped-but-incident-closed](repair-dropped-but-incident-closed.md): A recovery dropped a repair, but closed its incident.
 - [request-that-wrote-nothing-now-charges-unlisted](request-that-wrote-nothing-now-charges-unlisted.md): After a recovery, a request that had written nothing changes a field unlisted.
+- [reservation-kept-behind-a-dead-kernel](reservation-kept-behind-a-dead-kernel.md): A root kept its reservation while it waited behind a dead kernel.
 - [restart-under-load-takes-several-times-the-memory](restart-under-load-takes-several-times-the-memory.md): A restart took several times the memory.
 - [restore-is-silent-on-a-damaged-store](restore-is-silent-on-a-damaged-store.md): A restore said nothing of a damaged store.
 - [restore-soon-after-recovery-loses-old-history](restore-soon-after-recovery-loses-old-history.md): A restore soon after a recovery lost old history.
@@ -1005,11 +1023,13 @@ Each says whether it is open.
 - [root-changes-have-no-bound](root-changes-have-no-bound.md): One transaction could take gigabytes.
 - [running-sink-spoils-a-restore](running-sink-spoils-a-restore.md): A running sink spoiled a restore of its database.
 - [second-calls-pile-up-for-dead-kernel](second-calls-pile-up-for-dead-kernel.md): Second calls piled up for a dead kernel.
+- [second-forwarder-draws-twice](second-forwarder-draws-twice.md): The second of two forwarders draws twice, and so picks a workflow too rarely.
 - [second-lock-queue-grows-without-bound](second-lock-queue-grows-without-bound.md): The queue at a second lock had no bound.
 - [second-recovery-drops-all-it-redoes](second-recovery-drops-all-it-redoes.md): A second recovery installed a history without its redo.
 - [second-recovery-lists-bare-ids](second-recovery-lists-bare-ids.md): A second recovery listed requests with no actor or key.
 - [second-restore-stops-calling-the-first-cluster](second-restore-stops-calling-the-first-cluster.md): A second restore stopped calling the first cluster.
 - [secret-with-a-space-enters-the-history](secret-with-a-space-enters-the-history.md): A secret with a space at its end entered the history.
+- [seed-never-starts-beside-a-large-cluster](seed-never-starts-beside-a-large-cluster.md): A seed never started beside a large cluster.
 - [short-hash-makes-recovery-revoke](short-hash-makes-recovery-revoke.md): Two requests with the same short hash were mixed up in a redo.
 - [short-though-funds-were-confirmed](short-though-funds-were-confirmed.md): A payment was refused though its funds were confirmed in time.
 - [sign-on-and-tracing-depart-from-the-manual](sign-on-and-tracing-depart-from-the-manual.md): Sign-on and tracing departed from the manual in six ways.
@@ -1026,6 +1046,7 @@ Each says whether it is open.
 - [slow-calls-use-up-the-allowance](slow-calls-use-up-the-allowance.md): Slow calls used up a principal's allowance.
 - [slow-reads-make-a-kernel-unavailable](slow-reads-make-a-kernel-unavailable.md): Many slow reads make a kernel unavailable.
 - [slow-trigger-stops-the-sink](slow-trigger-stops-the-sink.md): A slow trigger stopped a sink.
+- [split-home-refuses-for-a-failed-trade](split-home-refuses-for-a-failed-trade.md): A split actor refused a funded trade for one that failed.
 - [split-outlives-its-actor](split-outlives-its-actor.md): A split outlived its actor.
 - [split-reorders-messages](split-reorders-messages.md): A split actor's messages arrived out of order.
 - [sql-takes-columns-from-its-folders-name](sql-takes-columns-from-its-folders-name.md): `crank sql` took columns from its folder's name.
@@ -1054,8 +1075,8 @@ Each says whether it is open.
 - [unsafe-defaults-on-an-auditors-machine](unsafe-defaults-on-an-auditors-machine.md): Three defaults were unsafe on an auditor's machine.
 - [upgrade-revives-a-given-up-cluster](upgrade-revives-a-given-up-cluster.md): An upgrade revived a cluster that had been given up.
 - [upgrade-without-old-archive-revives-a-given-up-cluster](upgrade-without-old-archive-revives-a-given-up-cluster.md): An upgrade without `--old-archive` revives a given-up cluster.
-- [upgraded-export-stops-no-old-cluster-without-a-store](upgraded-export-stops-no-old-cluster-without-a-store.md): With no store, the restore of an upgraded export does not stop the old nodes.
 - [upgraded-export-stops-no-old-cluster](upgraded-export-stops-no-old-cluster.md): The restore of an upgraded export did not end its cluster.
+- [upgraded-export-stops-no-old-cluster-without-a-store](upgraded-export-stops-no-old-cluster-without-a-store.md): With no store, the restore of an upgraded export does not stop the old nodes.
 - [users-text-in-a-header-becomes-the-secret](users-text-in-a-header-becomes-the-secret.md): A client's text in a header became the API key.
 - [wait-for-condition-changes-first-values](wait-for-condition-changes-first-values.md): A workflow drew other values after waiting for a condition.
 - [what-if-calls-a-sound-history-wrong](what-if-calls-a-sound-history-wrong.md): What-if called a sound history wrong.
