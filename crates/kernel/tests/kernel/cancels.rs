@@ -3,7 +3,9 @@
 use bank_actors::Op::{self, *};
 use bank_actors::{End, Target};
 use crank_abi::FailureKind;
-use crank_kernel::{Answer, Code, Command, Directive, Input, KernelId, Key, Notice, Query, RequestId};
+use crank_kernel::{
+    Answer, Code, Command, Directive, Input, KernelId, Key, Notice, Query, RequestId,
+};
 use rand::RngExt;
 use serde_json::json;
 
@@ -467,7 +469,9 @@ fn a_cancel_that_is_queued_or_under_way_at_a_recoverys_cut_gets_its_notice() {
         let (after, _) = Logs::losing(cluster, cut).recover();
         let notices = after.members[0].log.iter().flat_map(|it| &it.1.notices);
         let refusals = notices.filter_map(|notice| match notice {
-            Notice::Refused(attempt, problem) => Some((attempt.batch.0 <= cut as u64, problem.code)),
+            Notice::Refused(attempt, problem) => {
+                Some((attempt.batch.0 <= cut as u64, problem.code))
+            }
             _ => None,
         });
         assert_eq!(Vec::from_iter(refusals), [(true, Code::Unavailable)], "with fuel {fuel:?}");
