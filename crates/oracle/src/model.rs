@@ -415,14 +415,15 @@ pub(crate) fn net(legs: &[Leg]) -> BTreeMap<&str, i128> {
 
 /// A message that waits for funds lets the rest of its lane go on, since those may bring them.
 fn may_be_passed(message: &Job) -> bool {
-    fn may_wait(program: &Program) -> bool {
-        program.0.iter().any(|step| match step.op {
-            Op::Add(_, wait_ms) | Op::Transfer(_, wait_ms) => wait_ms.is_some(),
-            Op::Send(_) | Op::Timer(_) => false,
-            _ => may_wait(&step.body),
-        })
-    }
     may_wait(&message.program.parse().expect("that is a program"))
+}
+
+pub(crate) fn may_wait(program: &Program) -> bool {
+    program.0.iter().any(|step| match step.op {
+        Op::Add(_, wait_ms) | Op::Transfer(_, wait_ms) => wait_ms.is_some(),
+        Op::Send(_) | Op::Timer(_) => false,
+        _ => may_wait(&step.body),
+    })
 }
 
 fn callee_of(step: &Step) -> &String {

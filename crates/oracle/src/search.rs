@@ -2,7 +2,9 @@
 //!
 //! Every write is of a value of its own, and most read the one before. So a wrong choice shows at once, and the search
 //! seldom goes back. A read of an amount names no writer, though, and any set of the changes beside it may explain that. So later
-//! rounds try the small sets first.
+//! rounds try the small sets first. Each round is first tried with [the order of deliveries](deliveries) as a guide.
+
+mod deliveries;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt::Write;
@@ -10,11 +12,12 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use oracle_actors::Job;
 
+use self::deliveries::Deliveries;
 use crate::model::{Ending, Model, Refusal, Run};
 use crate::{Span, Violation};
 
 /// For each round, how many changes may be *early* at once, and how many places are tried. A change is early while it stands
-/// before something that had ended when it seems to have been decided. Only a round that allows any number can show that there
+/// before something that had ended when it seems to have been decided. Only a round that allows any number, and has no guide, can show that there
 /// is no order. If none finds one or shows that, the search was cut short, which counts as a failure too.
 const ROUNDS: [(usize, usize); 6] = [
     (usize::MAX, 20_000),
@@ -87,6 +90,8 @@ pub(crate) struct Search<'a> {
     by_time: Vec<usize>,
     /// For each value of a field or a row, who has read it.
     readers: BTreeMap<&'a str, Vec<usize>>,
+    deliveries: Deliveries<'a>,
+    is_guided: bool,
     is_placed: Vec<bool>,
     order: Vec<Placed<'a>>,
     visited: HashSet<u64>,
@@ -116,6 +121,8 @@ impl<'a> Search<'a> {
             events,
             by_time,
             readers,
+            deliveries: Deliveries::new(transactions),
+            is_guided: false,
             is_placed,
             order,
             visited,
@@ -127,13 +134,13 @@ impl<'a> Search<'a> {
 
     pub fn find_order(mut self, start: &Model) -> Result<Vec<Placed<'a>>, Violation> {
         let mut rule = "the search for a serial order was cut short";
-        for round in ROUNDS {
-            (self.early_max, self.tries_left) = round;
+        for round in ROUNDS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            ((self.early_max, self.tries_left), self.is_guided) = round;
             self.visited.clear();
             if self.extend(start) {
                 return Ok(self.order);
             }
-            if self.early_max == usize::MAX && self.tries_left > 0 {
+            if !self.is_guided && self.early_max == usize::MAX && self.tries_left > 0 {
                 rule = "no serial order explains the history";
                 break;
             }
@@ -169,6 +176,12 @@ impl<'a> Search<'a> {
                     continue;
                 }
             };
+            let is_placed = |it| it == index || self.is_placed[it];
+            if self.is_guided
+                && self.deliveries.contradict(&placed.model, self.transactions, is_placed)
+            {
+                continue;
+            }
             let (next, changes) = (placed.model.clone(), placed.changes);
             self.is_placed[index] = true;
             self.order.push(placed);
@@ -273,7 +286,8 @@ impl<'a> Search<'a> {
     }
 
     fn note_dead_end(&mut self, objections: &[String]) {
-        if objections.is_empty()
+        if self.is_guided
+            || objections.is_empty()
             || self.furthest.as_ref().is_some_and(|it| it.0 >= self.order.len())
         {
             return;

@@ -70,6 +70,15 @@ fn messages_take_effect_once_and_in_order() {
 }
 
 #[test]
+fn senders_that_share_only_a_lane_are_put_in_order_however_late_it_is_served() {
+    let inserts = Vec::from_iter((0..30).map(|key| format!("insert {key}")));
+    let mut lines = vec![(0, 5, "a", "send b { set }", ""), (0, 6, "a", "send b { set }", "")];
+    lines.extend(inserts.iter().map(|it| (7, 50, "a", &**it, "")));
+    lines.extend([(0, 98, "", "r1.0", "r1.0.0=b"), (0, 99, "", "r0.0", "r0.0.0=r1.0.0")]);
+    assert_eq!(judge(&lines), Ok(()));
+}
+
+#[test]
 fn a_call_follows_a_message_that_was_sent_before_it_began() {
     let [sender, message] = [(0, 2, "a", "send b { set }", ""), (0, 9, "", "r0.0", "r0.0.0=b")];
     assert_eq!(judge(&[sender, message, (1, 4, "a", "call b { get }", "r2.0.0=b")]), Ok(()));
