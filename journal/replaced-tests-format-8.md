@@ -30,3 +30,4 @@ An independent check read the changes to the tests of the simulator, the node, t
 A third of the simulator's shapes now draw a low `direct_packets`, which changes those seeds' runs.
 
 These had no second reader: `damage` in the kernel's `actors/tests.rs`; the oracle's wording of a circle; the order of proofs in one test of `combined/tests.rs`; and `a_difference_is_found_where_only_a_part_of_a_transaction_runs`, whose firms are now on two kernels, since a trade joins two calls to one.
+Nor had [the oracle's guided search](bugs/search-misses-the-order-of-two-senders.md).

@@ -891,6 +891,7 @@ Each says whether it is open.
 - [callees-migration-drops-timer](callees-migration-drops-timer.md): A callee's failing migration made a timer a dead letter.
 - [calls-that-need-a-swamped-kernel-wait-for-seconds](calls-that-need-a-swamped-kernel-wait-for-seconds.md): Calls that need a kernel which is swamped by packets wait for seconds.
 - [calls-to-dead-kernel-lock-healthy-actors](calls-to-dead-kernel-lock-healthy-actors.md): Calls to a dead kernel locked healthy actors.
+- [cancel-at-the-cut-gets-no-notice](cancel-at-the-cut-gets-no-notice.md): A cancel that was open at a recovery's cut never got its notice.
 - [cancel-misses-answered-timer](cancel-misses-answered-timer.md): A cancel missed the timer of a confirmed request.
 - [cancel-scans-all-open-transactions](cancel-scans-all-open-transactions.md): A cancel scanned all open transactions.
 - [cancelled-timer-keeps-its-place](cancelled-timer-keeps-its-place.md): A cancelled timer kept its place in a line.
@@ -1022,6 +1023,7 @@ Each says whether it is open.
 - [rollback-drops-saved-requests-limit](rollback-drops-saved-requests-limit.md): A saved request is run again by a version that cannot take it.
 - [root-changes-have-no-bound](root-changes-have-no-bound.md): One transaction could take gigabytes.
 - [running-sink-spoils-a-restore](running-sink-spoils-a-restore.md): A running sink spoiled a restore of its database.
+- [search-misses-the-order-of-two-senders](search-misses-the-order-of-two-senders.md): The search for a serial order gave up on a right history.
 - [second-calls-pile-up-for-dead-kernel](second-calls-pile-up-for-dead-kernel.md): Second calls piled up for a dead kernel.
 - [second-forwarder-draws-twice](second-forwarder-draws-twice.md): The second of two forwarders draws twice, and so picks a workflow too rarely.
 - [second-lock-queue-grows-without-bound](second-lock-queue-grows-without-bound.md): The queue at a second lock had no bound.

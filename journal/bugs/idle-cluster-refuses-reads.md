@@ -27,3 +27,5 @@ To do better, a leader would have to say for how long batches have waited behind
 
 `a_burst_of_costly_views_is_answered_whole_while_no_kernel_has_batches_to_run`, and for the other side `a_burst_of_costly_views_leaves_most_of_the_time_to_any_kernel_that_has_batches_to_run`.
 Both play the kernels. In the first, 123 of 200 reads were answered before the fix, and all are now, within 300 ms of simulated time. The first reproduction, on real nodes, is not in the repository, and was not run again.
+
+A second independent check found that the fix is partial. On real idle nodes 59 of a burst of 400 still got 429, and 125 beside 20 writes a second, since one batch on any kernel brings the rests back.

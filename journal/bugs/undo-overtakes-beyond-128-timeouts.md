@@ -9,5 +9,6 @@ A payment server took 4 s against a timeout of 2 s, for 300 calls. All answered 
 **A first fix failed.** A late call kept its turn, and new charges then took the turns that the undos needed. An independent check saw 2,048 of 4,200 requests stall.
 
 **The fix.** Every late call is kept, and gives up its turn as before. While a server has half as many late calls as turns, new work for it waits, or fails as `unsent`, which is safe. Undos and reads go ahead.
+A second check showed that an undo could still give up behind charges with longer timeouts, and that a refund in a `catch` counted as new work. An undo now waits for its turn without limit, and a request's next call takes its late one's place. Nobody else has checked these two.
 
 **The test** is `an_undo_waits_for_its_own_late_call_and_new_work_for_room`. Its first form failed before.

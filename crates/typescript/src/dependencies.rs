@@ -18,12 +18,21 @@ pub fn prepare(project: &Path) -> Result<(), Error> {
     if root == project && !root.join("node_modules").exists() {
         return tools::npm(root, "ci");
     }
-    for (folder, wanted) in locked_versions(&lock) {
-        let folder = root.join(folder);
+    let locked = locked_versions(&lock);
+    // A member's own copy would hide the workspace's.
+    let hiding = locked
+        .iter()
+        .filter(|_| root != project)
+        .map(|(folder, wanted)| (project.join(folder), *wanted));
+    let hiding = hiding
+        .filter(|(own, _)| own.exists() && locked.iter().all(|(it, _)| root.join(it) != *own));
+    let all = locked.iter().map(|(folder, wanted)| (root.join(folder), *wanted));
+    for (folder, wanted) in all.chain(hiding) {
+        let is_linked = folder.ancestors().take_while(|it| *it != root).any(Path::is_symlink);
         // A package that is missing cannot be bundled, and a link is its maker's choice.
-        let found = read(&folder.join("package.json")).filter(|_| !folder.is_symlink());
+        let found = read(&folder.join("package.json")).filter(|_| !is_linked);
         let found = found.as_ref().and_then(|package| package["version"].as_str());
-        if let Some(found) = found.filter(|it| it.trim_start_matches(['v', '=']) != wanted) {
+        if let Some(found) = found.filter(|it| plain(it) != plain(wanted)) {
             return Err(Error::StalePackage(format!(
                 "{} has version {found}, but the lock file names {wanted}; run `npm ci` in {}",
                 folder.display(),
@@ -57,6 +66,11 @@ fn locked_versions(lock: &Value) -> Vec<(PathBuf, &str)> {
         .collect()
 }
 
+/// A version as a registry gives it.
+fn plain(version: &str) -> &str {
+    version.trim_start_matches(['v', '=']).split('+').next().unwrap_or_default()
+}
+
 fn read(file: &Path) -> Option<Value> {
     serde_json::from_slice(&fs::read(file).ok()?).ok()
 }
@@ -65,14 +79,15 @@ fn read(file: &Path) -> Option<Value> {
 fn a_package_of_another_version_than_the_locked_one_is_refused() {
     use serde_json::json;
 
-    let third =
-        |version| json!({"packages": {"app": {}, "node_modules/lib": {"version": version}}});
+    let third = |version| json!({"packages": {"app": {}, "stale": {}, "node_modules/lib": {"version": version}}});
     let first = |version| json!({"dependencies": {"lib": {"version": version}}});
     for (file, lock, project, is_sound) in [
         ("package-lock.json", third("1.0.0"), "", true),
         ("package-lock.json", third("2.0.0"), "", false),
         ("package-lock.json", third("2.0.0"), "app", false),
         ("package-lock.json", third("2.0.0"), "no-member", true),
+        ("package-lock.json", third("1.0.0"), "app", true),
+        ("package-lock.json", third("1.0.0"), "stale", false),
         ("package-lock.json", first("1.0.0"), "", true),
         ("npm-shrinkwrap.json", first("2.0.0"), "", false),
     ] {
@@ -80,7 +95,8 @@ fn a_package_of_another_version_than_the_locked_one_is_refused() {
         let write = |name, json: &Value| {
             crank_forge::lay::file(&root.path().join(name), json.to_string().as_bytes()).unwrap();
         };
-        write("node_modules/lib/package.json", &json!({"version": "1.0.0"}));
+        write("node_modules/lib/package.json", &json!({"version": "1.0.0+build5"}));
+        write("stale/node_modules/lib/package.json", &json!({"version": "0.9.0"}));
         write(file, &lock);
         let outcome = prepare(&root.path().join(project));
         assert_eq!(!matches!(outcome, Err(Error::StalePackage(_))), is_sound, "{lock} {project}");

@@ -21,6 +21,8 @@ use crate::timeouts::outbound_attempts::{FIRST_PAUSE, LAST_PAUSE, SILENCE_MIN};
 pub struct Attempts {
     /// The most that any of them has left.
     doubt: Doubt,
+    /// An undo waits for its turn however long that takes, since its request would otherwise stall.
+    pub is_undo: bool,
 }
 
 /// What one attempt leaves open, from the least to the most.
@@ -38,7 +40,7 @@ enum Doubt {
 
 impl Attempts {
     pub fn new(is_inherited: bool) -> Self {
-        Self { doubt: if is_inherited { Doubt::AnswerLost } else { Doubt::None } }
+        Self { doubt: if is_inherited { Doubt::AnswerLost } else { Doubt::None }, is_undo: false }
     }
 
     pub fn may_have_acted(&self) -> bool {
@@ -47,7 +49,8 @@ impl Attempts {
 
     /// A call's time begins when it has its turn, and it keeps that to its end. So no call is sent too late to be answered.
     pub async fn make(&mut self, call: &Call, client: &Client, turns: &Semaphore) -> HttpAnswer {
-        let Ok(_turn) = timeout(call.patience, turns.acquire()).await else {
+        let longest = if self.is_undo { Duration::MAX } else { call.patience };
+        let Ok(_turn) = timeout(longest, turns.acquire()).await else {
             return self.fail("too many calls to that server are under way");
         };
         let ending = self.repeat(call, client).await;
@@ -282,6 +285,20 @@ mod tests {
             tokio::join!(make(call_to(Method::POST, 5_900, serve), &turns), give_turn).0,
             Ok(200)
         );
+    }
+
+    #[tokio::test]
+    async fn an_undo_still_waits_for_its_turn_when_a_later_call_has_given_up() {
+        let (turns, client) = (Semaphore::new(0), crate::outbound::connect().unwrap());
+        let (undo, mut attempts) = (call_to(Method::POST, 1, drop), Attempts::new(false));
+        attempts.is_undo = true;
+        tokio::select! {
+            biased;
+            _ = attempts.make(&undo, &client, &turns) => panic!("the undo has given up"),
+            other = make(call_to(Method::POST, 50, drop), &turns) => {
+                assert_eq!(other, Err(FailureKind::Unsent));
+            }
+        }
     }
 
     fn short_call_to_a_full_queue() -> (Call, (Vec<TcpStream>, TcpListener)) {

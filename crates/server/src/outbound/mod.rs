@@ -81,6 +81,7 @@ impl Calls {
 impl Caller {
     async fn make(self: Arc<Self>, Outbound { kernel, term, fetch, is_inherited }: Outbound) {
         let mut attempts = Attempts::new(is_inherited);
+        attempts.is_undo = fetch.requester.is_undo;
         let (answer, effects) = match Call::prepare(&fetch, &self.allowed, &self.secrets) {
             Ok(mut call) => {
                 let span = Tracer::get().and_then(|tracer| tracer.span_of(&fetch));

@@ -60,7 +60,9 @@ impl Overdue {
         let Some(request) = requester.request.filter(|_| !call.only_reads()) else { return Ok(()) };
         let ended = self.calls.lock().get(&(request, call.origin)).cloned();
         if let Some(mut ended) = ended {
+            // It takes that call's place, and may be a refund that the handler sends itself.
             _ = ended.changed().await;
+            return Ok(());
         }
         let mut count = self.counts[call.origin].subscribe();
         let room = count.wait_for(|count| requester.is_undo || *count < self.count_max);
