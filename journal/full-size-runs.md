@@ -71,3 +71,12 @@ None was measured alone at full size.
 | A recovery of one kernel | No report after 86 s, when the run was ended. It held 6.5 GB, and was still in its trial, so the cluster was not sealed. That build [copied no old history](inherited-history.md), and later ones do |
 
 The first visit also found [a seed that never starts](bugs/seed-never-starts-beside-a-large-cluster.md), and that [fences had become the limit](reads-that-wait.md).
+
+## On one machine
+
+[The manual](../docs/performance.md#one-machine) has the runs against `627c58c1`. A settlement's CPU has not moved: the gains above are a few percent of it each, and the profile is flat. TypeScript and Postgres were not timed again.
+
+**Two loads are worse,** and neither cause is isolated. Both may have come with the fixes for transactions and reads, before the work on speed.
+
+- Thin funds have a p99 of 161 to 541 ms, against 77 on a quiet host, though fewer trades are rejected. Thin firms now split, so each read of one stops every kernel. With no gain at full size either, [reservations](reservations.md) should be timed by themselves, and taken out unless they win.
+- The clearing example answers a fifth fewer requests, with twice the p99.
