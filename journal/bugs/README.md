@@ -1066,6 +1066,7 @@ Each says whether it is open.
 - [trade-stands-at-another-price](trade-stands-at-another-price.md): A redone trade stood with other amounts.
 - [transactions-event-goes-to-the-wrong-owner](transactions-event-goes-to-the-wrong-owner.md): A transaction's event goes to the wrong owner of a name.
 - [ts-timer-after-destroy-is-lost](ts-timer-after-destroy-is-lost.md): In TypeScript, a timer that is set after a destroy is lost.
+- [two-vats-wait-in-a-healed-cluster](two-vats-wait-in-a-healed-cluster.md): Two vats waited for each other in a healed cluster.
 - [typed-files-are-misread](typed-files-are-misread.md): Slips in operators' files were taken in silence, or refused without their cause.
 - [typescript-arms-lose-an-update](typescript-arms-lose-an-update.md): Two arms of a TypeScript transaction lost an update.
 - [typescript-then-loop-overflows](typescript-then-loop-overflows.md): A loop through `then` overflows the stack after about 100 turns.
