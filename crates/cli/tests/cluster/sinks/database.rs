@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::ops::Range;
 use std::os::unix::fs::chown;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,8 @@ use tempfile::TempDir;
 pub const PASSWORD: &str = "hunter2";
 /// Postgres refuses to run as root.
 const NOBODY: u32 = 65534;
+/// Neither `crank dev` nor the system gives these out, so none is taken while its server is down.
+const PORTS: Range<u16> = 30_000..32_768;
 
 /// It ends when this is dropped.
 pub struct Database {
@@ -26,8 +29,7 @@ pub struct Database {
 
 impl Database {
     pub fn start() -> Self {
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        let mut database = Self { folder: tempfile::tempdir().unwrap(), port, server: None };
+        let mut database = Self { folder: tempfile::tempdir().unwrap(), port: 0, server: None };
         chown(&database.folder, geteuid().is_root().then_some(NOBODY), None).unwrap();
         fs::write(database.folder.path().join("password"), PASSWORD).unwrap();
         let init =
@@ -37,6 +39,8 @@ impl Database {
             -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE \
             -keyout data/server.key -out data/server.crt";
         run(database.command("openssl".as_ref()).args(certify.split(' '))).unwrap();
+        let mut ports = std::iter::repeat_with(|| fastrand::u16(PORTS));
+        database.port = ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).unwrap();
         database.restart();
         database.ask_in("postgres", "create database books").unwrap();
         database
@@ -52,7 +56,7 @@ impl Database {
             .stderr(fs::File::create(self.folder.path().join("log")).unwrap());
         let mut server = server.spawn().unwrap();
         while self.ask_in("postgres", "select").is_err() {
-            assert_eq!(server.try_wait().unwrap(), None);
+            assert_eq!(server.try_wait().unwrap(), None, "{}", self.log());
             std::thread::sleep(std::time::Duration::from_millis(50));
         }
         self.server = Some(server);
