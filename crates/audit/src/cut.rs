@@ -64,11 +64,15 @@ impl Auditor<'_> {
         Ok(consistent(&self.prefixes()?)?.iter().map(|end| end.batch).collect())
     }
 
-    /// The same among the batches up to these.
-    pub(crate) fn latest_cut_by(&self, ends: &[BatchIndex]) -> Result<Vec<BatchIndex>, Finding> {
+    /// The same among the batches up to these. `extend` moves the kernels' ends on, if something else survives beyond them.
+    pub(crate) fn latest_cut_by(
+        &self,
+        ends: &[BatchIndex],
+        extend: &dyn Fn(&mut [Moment]),
+    ) -> Result<Vec<Summary>, Finding> {
         let mut prefixes = self.prefixes()?;
         prefixes.iter_mut().zip(ends).for_each(|(prefix, &end)| prefix.end = end.min(prefix.end));
-        Ok(consistent(&prefixes)?.iter().map(|end| end.batch).collect())
+        consistent_with(&prefixes, extend)
     }
 
     /// A consistent cut through one kernel's batch, with the other kernels as near to its time as they can be.
@@ -111,9 +115,17 @@ impl Auditor<'_> {
 
 /// The latest consistent cut that the sources reach.
 pub(crate) fn consistent<S: Segments>(sources: &[S]) -> Result<Vec<Summary>, S::Error> {
+    consistent_with(sources, &|_| {})
+}
+
+fn consistent_with<S: Segments>(
+    sources: &[S],
+    extend: &dyn Fn(&mut [Moment]),
+) -> Result<Vec<Summary>, S::Error> {
     let mut edges = sources.par_iter().map(Edge::furthest).collect::<Result<Vec<_>, _>>()?;
     loop {
-        let ends: Vec<Moment> = edges.iter().map(|edge| edge.summary.moment()).collect();
+        let mut ends: Vec<Moment> = edges.iter().map(|edge| edge.summary.moment()).collect();
+        extend(&mut ends);
         if edges.iter().all(|edge| is_within(&edge.summary, &ends)) {
             return Ok(edges.into_iter().map(|edge| edge.summary).collect());
         }

@@ -81,7 +81,7 @@ pub use origin::Origin;
 pub use progress::Progress;
 pub use reading::{History, Outline};
 pub use receipts::{Checked, Receipt};
-pub use recovery::{OfflineFolder, Recovery, RecoveryError, Sources};
+pub use recovery::{Keepers, Kept, OfflineFolder, Recovery, RecoveryError, Sources};
 pub use replay::Options;
 pub use restore::{RestoreError, Restored};
 pub use sequel::Sequel;

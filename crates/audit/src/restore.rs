@@ -49,6 +49,12 @@ impl Export {
         self.index.hash_of_cut()
     }
 
+    /// The summary of what lies before a kernel's first segment here.
+    pub fn before_first_segment(&self, id: KernelId) -> Result<Summary, Finding> {
+        let first = self.listing(id).spans().next().map(|span| self.segment(id, span));
+        Ok(first.transpose()?.map(|it| it.before().clone()).unwrap_or_default())
+    }
+
     /// Has a fresh archive on a kernel's store keep the whole history, and a checkpoint at the end.
     pub fn restore_into(
         &self,
@@ -87,13 +93,6 @@ impl Export {
             } else {
                 store.put(&span.name(), segment.encode())?;
             }
-            if Some(span.last) == entry
-                && let Ok(manifest) = self.manifest(id, span.last)
-                && check_belongs(id, &manifest, &segment, &summary).is_ok()
-            {
-                let piece = |piece| self.piece(id, piece).ok()?;
-                archive.adopt_landmark(&manifest, piece, deposits.through == span.last)?;
-            }
             if span.last == from && from > newest {
                 let holding = |batch| self.listing(id).spans().find(|it| it.contains(batch));
                 let earlier = |batch| self.segment(id, holding(batch)?).ok();
@@ -107,6 +106,13 @@ impl Export {
                 let manifest = self.manifest(id, from)?;
                 check_belongs(id, &manifest, &segment, &summary)?;
                 self.copy_checkpoint(id, &manifest, &**store)?;
+            }
+            if Some(span.last) == entry
+                && let Ok(manifest) = self.manifest(id, span.last)
+                && check_belongs(id, &manifest, &segment, &summary).is_ok()
+            {
+                let piece = |piece| self.piece(id, piece).ok()?;
+                archive.adopt_landmark(&manifest, piece, deposits.through == span.last)?;
             }
         }
         // The checkpoint ends a gap, so only the segment after it shows that it belongs here.
@@ -183,7 +189,7 @@ impl Restored {
     }
 
     /// Has its archive count the batches up to one as the shared store's.
-    fn leaving_to_store(mut self, through: BatchIndex) -> Result<Self, RestoreError> {
+    pub fn leaving_to_store(mut self, through: BatchIndex) -> Result<Self, RestoreError> {
         self.archive.handle(Order::Stored { through, compared: Vec::new() })?;
         Ok(self)
     }

@@ -54,11 +54,11 @@ pub struct Nodes {
 impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let runtime = Runtime::new()?;
-        let (origin, shortfall): (Box<dyn Origin>, _) = match &self.from {
-            Some(from) => StoredHistory::at(from).map(|it| (it.origin, it.shortfall))?,
-            None => (Box::new(Nodes::of(&self.remote, &runtime)?), None),
+        let (origin, shortfall, place): (Box<dyn Origin>, _, _) = match &self.from {
+            Some(from) => StoredHistory::at(from).map(|it| (it.origin, it.shortfall, Some(it.place)))?,
+            None => (Box::new(Nodes::of(&self.remote, &runtime)?), None, None),
         };
-        let find = |id: &String| match &self.from {
+        let find = |id: &String| match &place {
             Some(from) => crate::snapshot::find_at(from, id),
             None => runtime.block_on(crate::snapshot::find(&self.remote, id)),
         };
@@ -69,7 +69,7 @@ impl Options {
         })?;
         exported.short.extend(shortfall);
         let cluster = (&self.remote, &runtime);
-        let carried = crate::snapshot::carry_over(self.from.as_deref(), cluster, &self.destination);
+        let carried = crate::snapshot::carry_over(place.as_deref(), cluster, &self.destination);
         exported.short.extend(carried.err().map(|error| format!("it lacks a snapshot: {error:#}")));
         let batches: u64 = exported.kernels.iter().map(|end| end.batch.0).sum();
         let mut words = format!(

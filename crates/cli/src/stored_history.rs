@@ -1,20 +1,21 @@
 //! The history that an export or a shared store holds.
 //!
-//! A cluster archives each generation in a folder of its own, and fills that with all of its history, the oldest first.
-//! So the last generation's may lack much of what the one before has.
+//! A cluster archives each generation in a folder of its own. Until the nodes have filled the last one's, that may lack some of
+//! what the one before has.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use crank_audit::{Export, IndexError, ObjectStore, Origin, SharedStore};
 use crank_kernel::KernelId;
-use crank_storage::Store;
+use crank_storage::{Store, with_inherited};
 
 /// A generation may have ended before it could reach the store, and so may as many in a row.
 const SKIPPED_MAX: u32 = 3;
 
 pub struct StoredHistory {
-    pub files: Arc<ObjectStore>,
+    /// Where it lies, with its snapshots. For a store, that is its generation's folder.
+    pub place: String,
     pub origin: Box<dyn Origin>,
     /// Why it is not that of the last generation, if it is not.
     pub shortfall: Option<String>,
@@ -26,27 +27,32 @@ impl StoredHistory {
         let first = Arc::new(ObjectStore::open(location)?);
         match Export::open(first.clone()) {
             Err(IndexError::Absent) => {}
-            export => return Ok(Self { origin: Box::new(export?), files: first, shortfall: None }),
+            export => return Ok(Self { place: location.into(), origin: Box::new(export?), shortfall: None }),
         }
-        let (mut best, mut shortfall) = (None::<(Arc<ObjectStore>, SharedStore)>, None);
-        for number in generations_in(&first)? {
+        let open = |number| {
             let place = crank_server::store_of(location, number);
-            let files = Arc::new(ObjectStore::open(&place)?);
-            let store = SharedStore::open(files.clone())?;
-            shortfall = best
-                .as_ref()
-                .map(|(_, earlier)| shortfall_of(&store, earlier))
-                .transpose()
-                .with_context(|| format!("cannot read {place}"))?
-                .flatten();
-            if shortfall.is_none() {
-                best = Some((files, store));
+            let files = with_inherited(Arc::new(ObjectStore::open(&place)?), &place)?;
+            let store = SharedStore::open(files).with_context(|| format!("cannot read {place}"))?;
+            anyhow::Ok((place, store))
+        };
+        let mut generations = generations_in(&first)?;
+        let (mut best, mut shortfall) = (open(generations.pop().unwrap_or_default())?, None);
+        while let Some(earlier) = generations.pop().map(open) {
+            let further = earlier.and_then(|it| Ok(shortfall_of(&best.1, &it.1)?.map(|why| (it, why))));
+            match further {
+                Ok(Some((earlier, why))) => (best, shortfall) = (earlier, Some(why)),
+                Err(error) if !was_filled(&best.1)? => return Err(error),
+                Ok(None) | Err(_) => break,
             }
         }
-        let (files, store) =
-            best.map_or_else(|| SharedStore::open(first.clone()).map(|it| (first, it)), Ok)?;
-        Ok(Self { files, origin: Box::new(store), shortfall })
+        Ok(Self { place: best.0, origin: Box::new(best.1), shortfall })
     }
+}
+
+/// Whether every kernel has been up to date in a store, so that no earlier generation's can have more.
+fn was_filled(store: &SharedStore) -> Result<bool> {
+    let mut kernels = (0..store.settings().kernels).map(KernelId);
+    kernels.try_fold(true, |all, kernel| Ok(all && store.current_at(kernel)?.is_some()))
 }
 
 /// The generations that have archived under this place, in order. A read that fails is no sign that one has not.

@@ -143,6 +143,11 @@ impl Map {
         self.notes.get(name)?.1.as_ref()
     }
 
+    /// Whether it has had a note of this name, and has none now.
+    pub fn has_struck_out(&self, name: &str) -> bool {
+        self.notes.get(name).is_some_and(|(_, note)| note.is_none())
+    }
+
     /// The notes whose names begin so, by the rest of their names.
     pub fn notes(&self, prefix: &str) -> impl Iterator<Item = (&str, &Bytes)> {
         let onwards = self.notes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));

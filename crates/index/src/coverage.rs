@@ -110,6 +110,13 @@ impl Coverage {
         });
     }
 
+    /// Drops the batches after the end of a run.
+    pub fn truncate(&mut self, end: Mark) {
+        self.spans.retain(|it| it.after.batch < end.batch);
+        let ends = self.spans.iter_mut().map(|it| &mut it.until).chain(&mut self.expired);
+        ends.filter(|it| it.batch > end.batch).for_each(|it| *it = end);
+    }
+
     pub fn expired(&self) -> Option<&Mark> {
         self.expired.as_ref()
     }
@@ -124,6 +131,12 @@ impl Coverage {
 
     pub fn pointer_lists(&self, bucket: u8) -> u32 {
         self.pointer_lists.get(usize::from(bucket)).copied().unwrap_or(0)
+    }
+
+    pub fn discount_pointer_list(&mut self, bucket: u8) {
+        if let Some(count) = self.pointer_lists.get_mut(usize::from(bucket)) {
+            *count = count.saturating_sub(1);
+        }
     }
 
     pub fn count_pointer_list(&mut self, bucket: u8) {

@@ -1,7 +1,7 @@
 //! One node's index, for any thread to use.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -251,6 +251,16 @@ impl Index {
 /// # Mending
 /// These may take hours, so they are for another thread than the one that writes.
 impl Index {
+    /// Drops all after each kernel's batch among `ends` from a folder that no index has open. A recovery changes nothing before its cut.
+    pub fn rewind(folder: &Path, ends: &[BatchIndex]) -> Result<(), StoreError> {
+        if !folder.exists() {
+            return Ok(());
+        }
+        let store = Store::open(folder, VERSION)?;
+        (0..).map(KernelId).zip(ends).try_for_each(|(kernel, &end)| store.rewind(kernel, end))?;
+        store.sync()
+    }
+
     /// What is missing of a kernel, the latest first.
     pub fn gaps(&self, kernel: KernelId) -> Result<Vec<Gap>, StoreError> {
         let Some(store) = self.opened() else { return Ok(Vec::new()) };

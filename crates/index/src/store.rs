@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use crank_kernel::{KernelId, Time};
+use crank_kernel::{BatchIndex, KernelId, Time};
 use crank_node::excerpt::{Excerpt, Tag};
 use fjall::config::{FilterPolicy, PartitioningPolicy};
 use fjall::{
     Database, Iter, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError,
-    OwnedWriteBatch, Readable, Slice,
+    OwnedWriteBatch, PersistMode, Readable, Slice,
 };
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -170,6 +170,43 @@ impl Store {
             }
             Ok(())
         })
+    }
+
+    /// Removes the runs that end after a batch.
+    pub fn rewind(&self, kernel: KernelId, last: BatchIndex) -> Result<(), StoreError> {
+        self.change(kernel, |snapshot, batch| {
+            let (keys, mut end) = (snapshot.keys(), None);
+            for span in snapshot.spans(keys.spans_from(Time(0))).rev() {
+                let Span { after, until } = span?;
+                if until.batch <= last {
+                    break;
+                }
+                batch.remove(&self.keyspace, keys.span(until.time, until.batch));
+                let pages = [
+                    keys.request_pages(until.batch),
+                    keys.event_pages_from(until.batch, Tag(0)),
+                    keys.branch_books(after.batch)..keys.branch_books(until.batch),
+                ];
+                for page in pages.into_iter().flat_map(|it| snapshot.range(it)) {
+                    batch.remove(&self.keyspace, page.key()?);
+                }
+                end = Some(after);
+            }
+            let Some(end) = end else { return Ok(()) };
+            for bucket in 0..=u8::MAX {
+                for list in snapshot.range(keys.bucket_from(bucket, end.batch.next())) {
+                    batch.remove(&self.keyspace, list.key()?);
+                    snapshot.coverage.discount_pointer_list(bucket);
+                }
+            }
+            snapshot.coverage.truncate(end);
+            Ok(())
+        })
+    }
+
+    /// Has all changes so far survive a power cut.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        Ok(self.database.persist(PersistMode::SyncAll)?)
     }
 
     /// Changes a kernel's coverage alone.

@@ -29,14 +29,15 @@ pub struct Ends {
 
 impl Cut {
     /// The last batch of each kernel, such that none has taken in a packet from beyond another's.
-    pub fn latest(runs: Vec<FirstRun>, by: impl Fn(KernelId) -> BatchIndex) -> Self {
+    pub fn latest(runs: Vec<FirstRun>, by: impl Fn(KernelId) -> BatchIndex) -> Result<Self, Error> {
         let mut ends = Vec::from_iter(runs.iter().map(|run| {
             let committed = run.after(run.floor).iter().rfind(|ran| ran.is_committed);
             let certain = committed.map_or(run.floor, |ran| ran.index);
             Ends { cut: run.end(), certain, published: run.end(), known: run.end() }
         }));
         let mut is_deposed = vec![false; runs.len()];
-        for packet in runs.iter().flat_map(|run| run.after(run.floor)).flat_map(|ran| &ran.heard) {
+        let heard = runs.iter().flat_map(|run| run.after(run.floor)).flat_map(|ran| &ran.heard);
+        for packet in heard.chain(runs.iter().flat_map(|run| &run.heard_by_floor)) {
             let from = packet.from.0 as usize;
             let Some((run, ends)) = runs.get(from).zip(ends.get_mut(from)) else { continue };
             ends.known = ends.known.max(packet.batch);
@@ -58,7 +59,11 @@ impl Cut {
         }
         let mut cut = Self { runs, ends };
         cut.make_consistent();
-        cut
+        let is_too_late = |run: &&FirstRun| run.heard_by_floor.iter().any(|it| cut.is_from_beyond(it));
+        match cut.runs.iter().find(is_too_late) {
+            Some(run) => Err(Error::BeforeFloor(run.id)),
+            None => Ok(cut),
+        }
     }
 
     /// Takes note that a client has had an answer from a batch, whose number must then not be used again.
@@ -82,24 +87,24 @@ impl Cut {
     }
 
     fn make_consistent(&mut self) {
-        let Self { runs, ends } = self;
         loop {
-            let is_from_beyond = |packet: &Heard| {
-                let from = packet.from.0 as usize;
-                runs.get(from)
-                    .is_some_and(|run| packet.batch > ends[from].cut || !run.has_sent(packet))
-            };
-            let earlier = runs.iter().zip(&*ends).map(|(run, ends)| {
-                let first =
-                    run.through(ends.cut).iter().find(|ran| ran.heard.iter().any(is_from_beyond));
+            let earlier = self.runs.iter().zip(&self.ends).map(|(run, ends)| {
+                let is_too_late = |ran: &&Ran| ran.heard.iter().any(|it| self.is_from_beyond(it));
+                let first = run.through(ends.cut).iter().find(is_too_late);
                 first.map(|ran| run.outside_recoveries(BatchIndex(ran.index.0 - 1)))
             });
             let earlier = Vec::from_iter(earlier);
             if earlier.iter().all(Option::is_none) {
                 return;
             }
-            ends.iter_mut().zip(earlier).for_each(|(ends, cut)| ends.cut = cut.unwrap_or(ends.cut));
+            let ends = self.ends.iter_mut().zip(earlier);
+            ends.for_each(|(ends, cut)| ends.cut = cut.unwrap_or(ends.cut));
         }
+    }
+
+    fn is_from_beyond(&self, packet: &Heard) -> bool {
+        let sender = self.runs.get(packet.from.0 as usize);
+        sender.is_some_and(|run| packet.batch > self.ends(run.id).cut || !run.has_sent(packet))
     }
 
     pub fn runs(&self) -> &[FirstRun] {

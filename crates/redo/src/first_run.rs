@@ -32,6 +32,8 @@ pub struct FirstRun {
     /// The modules that it has then, and the numbers that it has given out.
     pub versions: Vec<Version>,
     pub last_numbers: [u64; 2],
+    /// The last packets that it had by its floor from beyond the others'.
+    pub heard_by_floor: Vec<Heard>,
     floor_moment: Moment,
     floor_cancels: Vec<RequestId>,
     batches: Vec<Ran>,
@@ -65,10 +67,22 @@ pub struct Ran {
 /// Where a packet came from.
 #[derive(Clone, Copy)]
 pub struct Heard {
+    /// Its sender.
     pub from: KernelId,
+    /// The batch that it has left from.
     pub batch: BatchIndex,
     /// The start of that batch's hash.
     pub hash: u64,
+}
+
+impl Heard {
+    /// That of each packet in a batch.
+    pub fn all_in(batch: &Batch) -> impl Iterator<Item = Self> {
+        batch.inputs.iter().filter_map(|input| match input {
+            Input::Packet(it) => Some(Self { from: it.from, batch: it.batch, hash: it.hash }),
+            _ => None,
+        })
+    }
 }
 
 impl FirstRun {
@@ -98,10 +112,6 @@ impl FirstRun {
             if surviving.hash.is_some_and(|recorded| recorded != outputs.hash) {
                 return Err(Error::Diverged(id, index));
             }
-            let heard = batch.inputs.iter().filter_map(|input| match input {
-                Input::Packet(it) => Some(Heard { from: it.from, batch: it.batch, hash: it.hash }),
-                _ => None,
-            });
             let (time, moments) = (kernel.mark().time, (start, kernel.moment(batch.time)));
             let (mut log, mut observed) = (kernel.handler_log().take(), Observed::default());
             observed.take_from(&mut log);
@@ -111,7 +121,7 @@ impl FirstRun {
                 hash: outputs.hash,
                 is_committed: surviving.is_committed,
                 time,
-                heard: heard.collect(),
+                heard: Heard::all_in(&batch).collect(),
                 notices: outputs.notices,
                 events: outputs.emitted,
                 log,
@@ -147,6 +157,7 @@ impl FirstRun {
             open,
             versions,
             last_numbers,
+            heard_by_floor: survivors.heard_by_floor(id).to_vec(),
             floor_moment,
             floor_cancels,
             batches,

@@ -42,6 +42,7 @@ use self::comparison::Comparison;
 pub use self::comparison::Difference;
 use self::cut::Cut;
 use self::first_run::FirstRun;
+pub use self::first_run::Heard;
 use self::footprints::{Caution, Footprints};
 pub use self::progress::Progress;
 pub use self::records::ClientRecord;
@@ -58,7 +59,7 @@ const WINDOW_STEPS_MAX: usize = 16_384;
 /// After so many passes that have broken the order, all amounts count as scarce. After twice as many, steps run one at a time.
 const DISORDERLY_PASSES_MAX: usize = 4;
 
-/// What survives of all kernels. Each is given from its *floor* on, and the floors are a consistent cut of true history.
+/// What survives of all kernels. Each is given from its *floor* on, up to which its history is true.
 pub trait Survivors: Sync {
     /// How many kernels there are.
     fn kernels(&self) -> u32;
@@ -71,6 +72,11 @@ pub trait Survivors: Sync {
 
     /// Whether those are certain to include every batch that it has committed.
     fn is_whole(&self, kernel: KernelId) -> bool;
+
+    /// The last packets that it had by its floor from beyond their senders' floors. If the floors are a consistent cut, there are none.
+    fn heard_by_floor(&self, _: KernelId) -> &[Heard] {
+        &[]
+    }
 
     /// What clients have kept. Those whose requests survive are ignored.
     fn records(&self) -> &[ClientRecord] {
@@ -97,6 +103,13 @@ pub struct Surviving {
     pub is_committed: bool,
 }
 
+impl Surviving {
+    /// Where its packets came from.
+    pub fn heard(&self) -> Vec<Heard> {
+        Batch::decode(&self.batch).map(|it| Heard::all_in(&it).collect()).unwrap_or_default()
+    }
+}
+
 /// The history that a cluster can go on from.
 pub struct Recovered {
     /// For each kernel, the encoded batches that follow its floor, with their hashes.
@@ -121,6 +134,9 @@ pub enum Error {
         "batch {1} of kernel {0} gives another hash here; recover with the build that the nodes ran"
     )]
     Diverged(KernelId, BatchIndex),
+    /// A kernel had heard by its floor from a batch that is given up.
+    #[error("kernel {0} must go back to before its floor")]
+    BeforeFloor(KernelId),
     /// A client's record cannot be true.
     #[error("the record of request {0} cannot be used: {1}")]
     Record(RequestId, String),
@@ -131,7 +147,7 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     let ids = Vec::from_iter((0..survivors.kernels()).map(KernelId));
     progress.begin(0, ids.iter().map(|&id| survivors.tail(id).len()).sum());
     let runs = ids.into_par_iter().with_max_len(1).map(|id| FirstRun::of(survivors, id, progress));
-    let mut cut = Cut::latest(runs.collect::<Result<_, _>>()?, |it| survivors.cut_by(it));
+    let mut cut = Cut::latest(runs.collect::<Result<_, _>>()?, |it| survivors.cut_by(it))?;
     survivors.records().iter().try_for_each(|record| cut.hear_of(record))?;
     let script = Script::of(survivors, &cut)?;
     let (comparison, mut footprints) = (Comparison::new(&cut, &script), Footprints::default());

@@ -33,7 +33,7 @@ impl fmt::Display for Progress {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (done, total) = (self.done.load(Relaxed), self.total.load(Relaxed));
         match self.passes() {
-            0 if total == 0 => write!(out, "reading what survives"),
+            0 if total == 0 => write!(out, "finding the cut"),
             0 => write!(out, "running the surviving batches: {done} of {total}"),
             pass => write!(out, "redoing, pass {pass}: {done} of {total} steps and commands"),
         }

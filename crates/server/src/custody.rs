@@ -10,7 +10,7 @@ use crank_kernel::{KernelId, Time};
 use crank_node::{NodeId, ReplicaState};
 use crank_storage::{
     Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, Scrub, SharedStore, Signer, Store,
-    StoreError, Tuning, Uploader, UploaderError, former_places,
+    StoreError, Tuning, Uploader, UploaderError, former_places, with_inherited,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing::Level;
 
 use crate::http::ApiState;
+use crate::inherited::Inherited;
 use crate::runtime::hands::Hands;
 use crate::runtime::pacer::Budget;
 use crate::snapshot_notes::Archived;
@@ -93,9 +94,11 @@ impl Custody {
         }
     }
 
-    /// The same, but without the shared store unless the map names it and it is ready to be written.
-    pub fn with_certain_store(&self, settings: &Settings) -> Self {
-        let is_ready = |it: &SharedStore| it.id().is_some() && prepare_store(settings, it).is_ok();
+    /// The same, but without the shared store unless a new cluster's map names it and it is ready to be written.
+    pub fn for_restore(&self, settings: &Settings, map: &Map) -> Self {
+        let is_ready = |it: &SharedStore| {
+            map.generation().number == 0 && it.id().is_some() && prepare_store(settings, map, it).is_ok()
+        };
         Self { shared: self.shared.clone().filter(is_ready), ..self.clone() }
     }
 
@@ -131,7 +134,8 @@ fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
 pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
-    let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;
+    let store = ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
+    let store = store.map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));
     Ok(Some(shared.trusting_id_for(id_life)))
@@ -139,7 +143,7 @@ pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore
 
 /// Claims the store for a cluster that is being founded, if it can be reached, and gives the note that says so.
 pub fn claim_store(settings: &Settings, map: &Map) -> Result<Option<Fact>, StartError> {
-    let claimed = shared_store(settings, map)?.map(|shared| prepare_store(settings, &shared));
+    let claimed = shared_store(settings, map)?.map(|shared| prepare_store(settings, map, &shared));
     let warn = |error: &_| tracing::warn!("cannot use the shared store yet: {error}");
     Ok(claimed.and_then(|id| id.inspect_err(warn).ok()).map(|id| note_store(&id)))
 }
@@ -163,7 +167,7 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
         }
         store_id(&api.control.map()).into_iter().for_each(|id| shared.expect(id));
         let (held, place) = (Arc::clone(&api), shared.clone());
-        let found = spawn_blocking(move || prepare_store(&held.settings, &place));
+        let found = spawn_blocking(move || prepare_store(&held.settings, &held.control.map(), &place));
         let found = found.await.expect("a panic ends the process");
         prepared.send_replace(Some(found.clone().map(drop)));
         match found {
@@ -184,11 +188,14 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
 
 /// Makes the store ready for this node to write to, and returns its id. Only a node that knows of no store may
 /// claim the place: to any other, an empty place means that its store is away.
-fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, StoreError> {
+fn prepare_store(settings: &Settings, map: &Map, shared: &SharedStore) -> Result<String, StoreError> {
     let location = settings.archiving.store.as_ref().expect("it has a store");
     let id = match shared.id() {
         Some(id) => id.to_owned(),
-        None => ObjectStore::create(location).and_then(|_| shared.claim())?,
+        None => {
+            Inherited::of(map).store().write(location)?;
+            ObjectStore::create(location).and_then(|_| shared.claim())?
+        }
     };
     if settings.security.join_secret.is_some() && !location.contains("://") {
         // It must be the store that is closed, and not its mount point.

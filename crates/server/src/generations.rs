@@ -4,7 +4,7 @@
 //! sealed                      no replica here votes or serves again
 //! next-generation             the next start moves on to this generation
 //! generations/G/map           the first map of generation G, which is written last of all its files
-//! generations/G/export/       the history that G goes on from
+//! generations/G/export/       the checkpoints that G goes on from, and the history after them
 //! generations/G/before/       all that this node held until then, as a data folder
 //! ```
 //!
@@ -25,6 +25,7 @@ use tokio::sync::watch;
 
 use crate::StartError;
 use crate::cluster::control::{Incarnation, Latest};
+use crate::inherited::Inherited;
 use crate::runtime::inbox::Inbox;
 
 const SEALED: &str = "sealed";
@@ -155,10 +156,11 @@ pub fn move_on(claim: &Claim, data_dir: &Path) -> Result<(), StartError> {
     let remembered: Option<(NodeId, Map, Incarnation, Latest)> = claim.memo().read()?;
     let first_map = std::fs::read(folder.join(FIRST_MAP)).ok();
     let first_map = first_map.and_then(|file| postcard::from_bytes::<Map>(&file).ok());
-    let (before, own) = (folder.join("before"), [SEALED, "index"]);
+    let (before, own) = (aside_of(data_dir, generation), [SEALED, "index"]);
     match first_map.zip(remembered) {
         Some((map, (me, _, own_start, latest))) => {
-            claim.set_data_aside(&before, &own)?;
+            let keeps_index = Inherited::of(&map).rewind_index(&data_dir.join("index"));
+            claim.set_data_aside(&before, if keeps_index { &[SEALED] } else { &own })?;
             claim.memo().write(&(me, map, own_start, latest))?;
             tracing::info!("going on in generation {generation}");
         }
@@ -195,12 +197,9 @@ pub fn export_of(data_dir: &Path, generation: Generation) -> PathBuf {
     folder_of(data_dir, generation).join("export")
 }
 
-/// Where a generation archives, given the place of the first. Generations never share a file.
-pub fn store_of(first: &str, number: u32) -> String {
-    match number {
-        0 => first.to_owned(),
-        _ => format!("{}/generation-{number}", first.trim_end_matches('/')),
-    }
+/// Where it keeps all that it held before that generation.
+pub fn aside_of(data_dir: &Path, generation: Generation) -> PathBuf {
+    folder_of(data_dir, generation).join("before")
 }
 
 fn folder_of(data_dir: &Path, generation: Generation) -> PathBuf {

@@ -1,14 +1,17 @@
 //! The nodes that recoveries have named as dead. Some may come back, so the cluster [calls on them](crate::succession).
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
-use crank_control::{Fact, Map};
+use crank_control::{Fact, Map, Version};
 use crank_node::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::timeouts::succession::CALLING_TIME;
 
 const NOTE: &str = "given-up";
+
+static FIRST_ASKED_MS: LazyLock<u64> = LazyLock::new(crank_trust::now_ms);
 
 /// Those of one recovery.
 #[derive(Serialize, Deserialize)]
@@ -22,12 +25,26 @@ pub struct GivenUp {
 
 /// Those that a map names.
 pub fn all(map: &Map) -> Vec<GivenUp> {
-    map.note(NOTE).and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default()
+    match (map.note(NOTE), map.generation().number.checked_sub(1)) {
+        (Some(note), _) => serde_json::from_slice(note).unwrap_or_default(),
+        (None, None) => Vec::new(),
+        // A recovery of format 7 left no note, so any removed node may be one, and it may have been a moment ago.
+        (None, Some(generation)) => {
+            let everything = map.since(Version::default());
+            let peers = peers_of(map, everything.removed());
+            vec![GivenUp { generation, peers, time_ms: *FIRST_ASKED_MS }]
+        }
+    }
+}
+
+fn peers_of(map: &Map, nodes: impl Iterator<Item = NodeId>) -> Vec<String> {
+    let peers = nodes.filter_map(|it| Some(map.node(it)?.profile.peer.clone()));
+    peers.filter(|it| !it.is_empty()).collect()
 }
 
 /// What adds some of a map's nodes to those, in its successor. It drops the ones that are called no more.
 pub fn fact_of_dead(map: &Map, dead: &BTreeSet<NodeId>, now_ms: u64) -> Fact {
-    let peers = dead.iter().filter_map(|&it| Some(map.node(it)?.profile.peer.clone())).collect();
+    let peers = peers_of(map, dead.iter().copied());
     let mut all = all(map);
     all.push(GivenUp { generation: map.generation().number, peers, time_ms: now_ms });
     all.retain(|it| !it.peers.is_empty() && now_ms < it.time_ms + CALLING_TIME.as_millis() as u64);

@@ -11,7 +11,7 @@ use crank_audit::{Auditor, Export, ObjectStore, Progress, Restored};
 use crank_control::{Fact, Map, StandbyGroup};
 use crank_kernel::{Hash, KernelId, Members, Sandbox, Standbys};
 use crank_node::SavedLog;
-use crank_storage::{ArchiveConfig, Folder, Store, Whereabouts};
+use crank_storage::{ArchiveConfig, Folder, OldArchive, Store, Whereabouts};
 use crank_trust::JoinSecret;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use crate::cluster::control::Incarnation;
 use crate::cluster::trust::Revoked;
 use crate::custody::{Custody, claim_store};
+use crate::inherited::Inherited;
 use crate::{Settings, StartError, snapshot_notes, succession};
 
 const NOTE: &str = "origin";
@@ -77,7 +78,7 @@ async fn end_predecessors(
     };
     let secret = settings.security.join_secret.as_deref().map(JoinSecret::load).transpose();
     let secret = secret.map_err(|it| StartError::Settings(it.to_string()))?;
-    let own = succession::whereabouts(map, settings.archiving.store.clone(), secret.as_ref());
+    let own = succession::whereabouts(map, settings.archiving.store.clone(), secret.as_ref().map(succession::heeds_of));
     succession::take_over(settings, old, &own).await.map_err(|why| {
         StartError::Settings(format!(
             "cannot restore {location}: {why}. Stop that cluster for good, or add --rehearsal for a drill"
@@ -156,12 +157,19 @@ pub fn restore(
     let Some(export) = source else { return Ok(()) };
     let _until_done = exit_on_signals()?;
     tracing::info!("restoring {} kernels", due.len());
-    let (custody, progress) = (custody.with_certain_store(settings), Progress::default());
+    let (custody, progress) = (custody.for_restore(settings, map), Progress::default());
     let sequel = match is_installed {
         true => Ok(crank_audit::Sequel::of_recovery(generation.id as u32)),
         false => Auditor::new(&export, sandbox, &progress).sequel(map.charter().id as u32),
     };
     let sequel = sequel.map_err(StartError::storage)?;
+    let inherited = Inherited::of(map);
+    let aside = crate::generations::aside_of(&settings.data_dir, generation);
+    let keep_old_history = |kernel| {
+        let end = export.before_first_segment(kernel).map_err(StartError::storage)?;
+        let old = OldArchive::open(&aside, kernel).map_err(StartError::storage)?;
+        old.map_or(Ok(()), |it| it.pass_on(&settings.data_dir, &end)).map_err(StartError::storage)
+    };
     due.into_par_iter().try_for_each(|(&kernel, log)| {
         let store: Arc<dyn Store> = Arc::new(folder.store(kernel).map_err(StartError::storage)?);
         let (tuning, settings) = (settings.archiving.tuning, settings.kernel.clone());
@@ -171,7 +179,9 @@ pub fn restore(
         let restored = if kernel == map.control() {
             Restored::newborn(kernel, &store, archive)
         } else {
-            export.restore_into(kernel, &store, archive, sandbox)
+            keep_old_history(kernel)?;
+            let restored = export.restore_into(kernel, &store, archive, sandbox);
+            restored.and_then(|it| it.leaving_to_store(inherited.stored(kernel)))
         };
         let restored = restored.and_then(|it| it.begin(&sequel));
         let (era, batch) = restored.map_err(StartError::storage)?;

@@ -46,6 +46,11 @@ pub fn snapshots_in(map: &Map) -> impl Iterator<Item = SnapshotCut> {
     map.notes(NOTES).filter_map(decode)
 }
 
+/// Whether a map has listed a snapshot, and no longer does.
+pub fn was_dropped(map: &Map, id: &str) -> bool {
+    map.has_struck_out(&format!("{NOTES}{id}"))
+}
+
 pub fn removal(snapshot: &SnapshotCut) -> Fact {
     Fact::Note(format!("{NOTES}{}", snapshot.id), None)
 }

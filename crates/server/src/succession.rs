@@ -7,13 +7,14 @@
 //! and seals itself. A drill does none of this.
 
 use std::mem;
+use std::path::Path;
 use std::sync::Arc;
 
 use crank_control::Map;
 use crank_kernel::Hash;
 use crank_node::NodeId;
 use crank_storage::{Heeds, Liveness, ObjectStore, StoreError, Succession, Whereabouts};
-use crank_trust::JoinSecret;
+use crank_trust::{Identity, JoinSecret};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -51,15 +52,14 @@ impl Notice {
 }
 
 /// Where the generation of this map runs.
-pub fn whereabouts(map: &Map, store: Option<String>, secret: Option<&JoinSecret>) -> Whereabouts {
-    let authority = |it: &JoinSecret| Heeds::Authority(Hash::of(it.authority()).to_string());
+pub fn whereabouts(map: &Map, store: Option<String>, heeds: Option<Heeds>) -> Whereabouts {
     let own = Whereabouts {
         cluster: map.charter().to_string(),
         ancestor: restoring::ancestor(map),
         generation: map.generation().number,
         store,
         peers: map.nodes().map(|(_, member)| member.profile.peer.clone()).collect(),
-        heeds: Some(secret.map_or(Heeds::Anybody, authority)),
+        heeds: Some(heeds.unwrap_or(Heeds::Anybody)),
         predecessors: Vec::new(),
     };
     let dead = given_up::all(map).into_iter().map(|GivenUp { generation, peers, .. }| {
@@ -71,10 +71,27 @@ pub fn whereabouts(map: &Map, store: Option<String>, secret: Option<&JoinSecret>
     }
 }
 
+/// Whom the nodes that have a join secret believe.
+pub fn heeds_of(secret: &JoinSecret) -> Heeds {
+    heeds_authority(secret.authority())
+}
+
+/// The same for the node of a data folder, unless its cluster is open. One that has lost its certificate believes no known authority.
+pub fn heeds_of_folder(folder: &Path, map: &Map) -> Option<Heeds> {
+    match Identity::load(&folder.join(trust::IDENTITY_FILE)) {
+        Ok(identity) => Some(heeds_authority(identity.authority())),
+        Err(_) => map.nodes().any(|(_, it)| it.profile.url.starts_with("https:")).then(|| heeds_authority(&[])),
+    }
+}
+
+fn heeds_authority(certificate: &[u8]) -> Heeds {
+    Heeds::Authority(Hash::of(certificate).to_string())
+}
+
 /// Those of a running node's generation.
 pub fn own_whereabouts(api: &ApiState) -> Whereabouts {
-    let secret = api.trust.as_deref().map(|it| &it.secret);
-    whereabouts(&api.control.map(), api.settings.archiving.store.clone(), secret)
+    let heeds = api.trust.as_deref().map(|it| heeds_of(&it.secret));
+    whereabouts(&api.control.map(), api.settings.archiving.store.clone(), heeds)
 }
 
 /// The first of these addresses at which something listens. A paused process does, and would confirm requests as it woke.

@@ -20,7 +20,7 @@ use crate::{
 /// No peer can say whose a folder is, so this is written twice.
 const IDENTITY_FILES: [&str; 2] = ["identity.json", "identity.copy.json"];
 
-const KERNELS: &str = "kernels";
+pub(crate) const KERNELS: &str = "kernels";
 
 /// Whom a data folder belongs to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

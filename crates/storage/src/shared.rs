@@ -6,6 +6,7 @@
 //! kernels/7/store-id, begun-7     the same for a kernel's folder, and the sign that it was given one
 //! whereabouts.json                where its nodes run
 //! succession.json                 whether a restore or a recovery has taken its place
+//! inheritance.json                what it has from the stores of earlier generations
 //! snapshots/ID.json               where every kernel stood at a snapshot
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
@@ -31,7 +32,7 @@ use crate::tail::Tail;
 use crate::{Inventory, Moment, Store, StoreError, envelope, mark, reader, second_history};
 
 const OWNER: &str = "archive.json";
-const ID: &str = "store-id";
+pub(crate) const ID: &str = "store-id";
 
 /// A cluster's shared store.
 #[derive(Clone)]
@@ -256,7 +257,7 @@ fn read_id(store: &dyn Store, name: &str) -> Result<Option<String>, StoreError> 
     Ok(store.get(name)?.map(|file| String::from_utf8_lossy(&file).trim().into()))
 }
 
-fn check_id(store: &dyn Store, name: &str, id: &str) -> Result<(), StoreError> {
+pub(crate) fn check_id(store: &dyn Store, name: &str, id: &str) -> Result<(), StoreError> {
     if read_id(store, name)?.as_deref() == Some(id) {
         return Ok(());
     }

@@ -30,7 +30,7 @@ pub struct Whereabouts {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Heeds {
-    /// The cluster is open, or its authority is not known here.
+    /// The cluster is open.
     Anybody,
     /// Whoever has the key of the authority whose certificate has this hash.
     Authority(String),

@@ -101,6 +101,11 @@ impl NewKey {
 }
 
 impl Identity {
+    /// The certificate of the authority that has signed it.
+    pub fn authority(&self) -> &CertificateDer<'static> {
+        &self.chain[1]
+    }
+
     fn new(key: Vec<u8>, chain: Vec<CertificateDer<'static>>) -> Result<Self, TrustError> {
         let identity = Self { key, chain };
         identity.for_tls()?;

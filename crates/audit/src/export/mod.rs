@@ -173,12 +173,7 @@ pub fn export_until(
     let cleared = index.kernels.par_iter().try_for_each(|listing| remove_unlisted(store, listing));
 
     for listing in &index.kernels {
-        short.extend(listing.gaps().into_iter().map(|Span { first, last }| {
-            format!(
-                "batches {first} to {last} of kernel {} have no copy that joins its history",
-                listing.kernel
-            )
-        }));
+        short.extend(listing.gaps().into_iter().map(|it| describe_gap(listing.kernel, it)));
     }
     // Those who held a kernel at an earlier snapshot may have left, and then its present members sign.
     let unsigned = index.kernels.iter().zip(cut.iter().zip(&sources));
@@ -194,6 +189,10 @@ pub fn export_until(
         files: index.kernels.iter().map(|listing| listing.files.len() as u64).sum(),
         bytes: bytes.into_inner(),
     })
+}
+
+pub(crate) fn describe_gap(kernel: KernelId, Span { first, last }: Span) -> String {
+    format!("batches {first} to {last} of kernel {kernel} have no copy that joins its history")
 }
 
 /// Whether an earlier export has the source's digest, at the end of its last segment that the source has not lost.

@@ -12,7 +12,9 @@ use crank_storage::segment::{Segment, Span};
 use crank_storage::{Inventory, Summary};
 use rayon::prelude::*;
 
-use super::{Remains, read};
+use super::keepers::LeftOut;
+use super::{Keepers, Kept, Remains, read};
+use crate::export::describe_gap;
 use crate::origin::STORE;
 use crate::{ExportError, Finding, History, Live, Origin};
 
@@ -25,19 +27,24 @@ pub struct Continued<'a, 'o> {
 }
 
 struct Continuation {
-    /// The old segments and checkpoints that stay as they are.
+    left_out: LeftOut,
+    /// The later segments and checkpoints that stay as they are.
     spans: Vec<Span>,
     checkpoints: Vec<BatchIndex>,
     added: Vec<Segment>,
 }
 
 impl<'a, 'o> Continued<'a, 'o> {
-    pub(super) fn of(remains: &'a Remains<'o>, recovered: &Recovered) -> Result<Self, Finding> {
+    /// With keepers, it begins at each kernel's last checkpoint before the cut.
+    pub(super) fn of(
+        (remains, recovered): (&'a Remains<'o>, &Recovered),
+        keepers: Option<&Keepers>,
+    ) -> Result<Self, Finding> {
         let (history, Recovered { batches: redone, report, .. }) = (&remains.history, recovered);
         let continuation = |place: usize| {
             let (kernel, floor) = (KernelId(place as u32), remains.floors[place]);
             let (outline, cut) = (history.outline(kernel)?, report.kernels[place].cut);
-            let spans = Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
+            let mut spans = Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
             let (mut summary, mut start) = (Summary::default(), BatchIndex(0));
             if let Some(&span) = spans.last() {
                 let damaged = |damage| Finding::in_file(kernel, span.last, &span.name(), damage);
@@ -50,17 +57,46 @@ impl<'a, 'o> Continued<'a, 'o> {
             }
             let mut batches = read(history, kernel, start, floor)?;
             batches.extend(numbered(floor, &redone[place]).filter(|it| it.index > start));
-            Ok(Continuation {
-                spans,
-                checkpoints: outline.checkpoints.into_iter().filter(|&it| it <= start).collect(),
-                added: segments(kernel, summary, &batches),
-            })
+            let mut checkpoints = outline.checkpoints;
+            checkpoints.retain(|&it| it <= start);
+            let newest = checkpoints.last().filter(|&&it| it >= outline.seam);
+            let left_out = keepers.zip(newest).map_or_else(LeftOut::default, |(keepers, &newest)| {
+                let mut old = &spans[..spans.partition_point(|it| it.last <= newest)];
+                // A replay can begin at a checkpoint only with the segment that it ends.
+                if old.last().is_some_and(|&it| history.segment(kernel, it).is_ok()) {
+                    old.split_off_last();
+                }
+                keepers.leave_out(remains.sources, kernel, old)
+            });
+            spans.retain(|it| it.last > left_out.through);
+            // The one at which it was left out is needed only if there is no later one.
+            let first = left_out.through.next().min(newest.copied().unwrap_or_default());
+            checkpoints.retain(|&it| it >= first);
+            let added = segments(kernel, summary, &batches);
+            Ok(Continuation { left_out, spans, checkpoints, added })
         };
         let kernels = (0..remains.floors.len())
             .into_par_iter()
             .map(continuation)
             .collect::<Result<_, Finding>>()?;
         Ok(Self { history, kernels })
+    }
+
+    pub(super) fn kept(&self) -> Vec<Kept> {
+        let kept = |it: &Continuation| Kept {
+            checkpoint: it.checkpoints.last().copied().unwrap_or_default(),
+            stored: it.left_out.stored,
+        };
+        self.kernels.iter().map(kept).collect()
+    }
+
+    /// Corrects what its export says of gaps, since that takes all that was left out for lost.
+    pub(super) fn correct(&self, short: &mut Vec<String>) {
+        for (kernel, Continuation { left_out, .. }) in (0..).map(KernelId).zip(&self.kernels) {
+            let all = describe_gap(kernel, Span { first: BatchIndex(1), last: left_out.through });
+            short.retain(|it| *it != all);
+            short.extend_from_slice(&left_out.warnings);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! They are read one after another, so a kernel may have heard from batches that its sender made after its own log was read.
 //! Those are not lost. The batches that rest on them are left out instead.
 
-use crank_kernel::{Batch, BatchIndex, Input};
+use crank_kernel::BatchIndex;
 use crank_redo::Surviving;
 use rayon::prelude::*;
 
@@ -11,12 +11,7 @@ use super::Tail;
 
 /// Shortens the tails until none has heard from beyond the end of one that is whole. A kernel that is not whole does not serve.
 pub fn trim(tails: &mut [Tail], floors: &[BatchIndex]) {
-    let senders = |it: &Surviving| {
-        let inputs = Batch::decode(&it.batch).into_iter().flat_map(|it| it.inputs);
-        let sender = |it| if let Input::Packet(it) = it { Some((it.from, it.batch)) } else { None };
-        Vec::from_iter(inputs.filter_map(sender))
-    };
-    let of_tail = |tail: &Tail| Vec::from_iter(tail.batches.iter().map(senders));
+    let of_tail = |tail: &Tail| Vec::from_iter(tail.batches.iter().map(Surviving::heard));
     let heard: Vec<_> = tails.par_iter().map(of_tail).collect();
     loop {
         let end = |(tail, floor): (&Tail, &BatchIndex)| {
@@ -25,7 +20,7 @@ pub fn trim(tails: &mut [Tail], floors: &[BatchIndex]) {
         let (ends, mut has_trimmed) = (Vec::from_iter(tails.iter().zip(floors).map(end)), false);
         for (tail, heard) in tails.iter_mut().zip(&heard).filter(|it| it.0.is_whole) {
             let first = heard[..tail.batches.len()].iter().position(|senders| {
-                let mut ends = senders.iter().map(|it| (it.1, ends.get(it.0.0 as usize)));
+                let mut ends = senders.iter().map(|it| (it.batch, ends.get(it.from.0 as usize)));
                 ends.any(|(batch, end)| end.copied().flatten().is_some_and(|end| batch > end))
             });
             first.into_iter().for_each(|it| tail.batches.truncate(it));
@@ -39,6 +34,8 @@ pub fn trim(tails: &mut [Tail], floors: &[BatchIndex]) {
 
 #[test]
 fn what_rests_on_batches_that_were_made_after_a_reading_is_left_out() {
+    use crank_kernel::{Batch, Input};
+
     let batch = |heard: &Option<(u32, u64)>| {
         let packet = |(from, batch)| {
             let (from, batch) = (crank_kernel::KernelId(from), BatchIndex(batch));

@@ -4,6 +4,7 @@ mod continued;
 mod floors;
 mod folder;
 mod instant;
+mod keepers;
 mod old_batches;
 mod sources;
 mod trial;
@@ -14,16 +15,17 @@ use std::sync::{Arc, Mutex};
 use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
 use crank_node::archive::Recorded;
 use crank_node::{Entry, Remnant};
-use crank_redo::{ClientRecord, Recovered, Report, Surviving, Survivors};
+use crank_redo::{ClientRecord, Heard, Recovered, Report, Surviving, Survivors};
 use crank_storage::Store;
 use rayon::prelude::*;
 
 use self::continued::Continued;
 pub use self::folder::OfflineFolder;
+pub use self::keepers::{Keepers, Kept};
 use self::old_batches::OldBatches;
 pub use self::sources::Sources;
 use crate::index::INDEX;
-use crate::{Auditor, ExportError, Exported, Finding, History, Live, Progress};
+use crate::{Auditor, ExportError, Exported, Finding, History, Live, Origin, Progress};
 
 /// The history that a cluster can go on from.
 pub struct Recovery<'a> {
@@ -60,12 +62,15 @@ pub enum RecoveryError {
 
 /// Each kernel's furthest history, and the furthest log that goes on from that.
 struct Remains<'a> {
+    sources: &'a Sources,
     history: Live<'a>,
     sandbox: &'a Sandbox,
     progress: &'a Progress,
-    /// A consistent cut through the histories.
+    /// Where each kernel begins to run.
     floors: Vec<BatchIndex>,
     tails: Vec<Tail>,
+    /// For each kernel, the last packets that it had by its floor from beyond the others'.
+    heard: Vec<Vec<Heard>>,
     records: &'a [ClientRecord],
     /// By kernel.
     old_batches: Vec<Mutex<OldBatches>>,
@@ -87,20 +92,18 @@ impl<'a> Recovery<'a> {
     ) -> Result<Self, RecoveryError> {
         let history = Live::open(sources)?;
         sources.check_against(&history)?;
-        let floors = floors::of(&history, Auditor::new(&history, sandbox, progress))?;
-        let tail = |(id, &floor)| {
-            let kernel = KernelId(id as u32);
-            let tail = Tail::of(&history, (kernel, floor), sources.logs(kernel))?;
-            Ok::<_, Finding>(Tail { is_whole: tail.is_whole && sources.are_whole(kernel), ..tail })
+        let (floors, tails, heard, old_batches) = Default::default();
+        let mut remains =
+            Remains { sources, history, sandbox, progress, floors, tails, heard, records, old_batches };
+        let mut run = |trusts_logs| {
+            remains.choose_floors(trusts_logs)?;
+            Ok(crank_redo::recover(&remains, redo)?)
         };
-        let mut tails: Vec<_> =
-            floors.par_iter().enumerate().map(tail).collect::<Result<_, _>>()?;
-        if sources.may_grow() {
-            instant::trim(&mut tails, &floors);
-        }
-        let old_batches = floors.iter().map(|_| Mutex::default()).collect();
-        let remains = Remains { history, sandbox, progress, floors, tails, records, old_batches };
-        let mut recovered = crank_redo::recover(&remains, redo)?;
+        // A log that was trusted may turn out to be a deposed leader's.
+        let mut recovered = match run(true) {
+            Err(RecoveryError::Redo(crank_redo::Error::BeforeFloor(_))) => run(false),
+            recovered => recovered,
+        }?;
         recovered.kernels.par_drain(..).for_each(drop);
         Ok(Self { remains, recovered })
     }
@@ -125,8 +128,33 @@ impl<'a> Recovery<'a> {
     /// Writes the new history as an export, and loads that as a node would. Fails, and leaves no export, unless every kernel
     /// then stands at the end of its redo.
     pub fn write(&self, store: Arc<dyn Store>) -> Result<Exported, RecoveryError> {
-        let continued = Continued::of(&self.remains, &self.recovered)?;
-        let exported = crate::export(&continued, &*store, self.remains.progress)?;
+        self.write_continued(&Continued::of((&self.remains, &self.recovered), None)?, store)
+    }
+
+    /// The same, but without the old history that the keepers have. It also says what they keep of each kernel.
+    pub fn write_for(
+        &self,
+        keepers: &Keepers,
+        store: Arc<dyn Store>,
+    ) -> Result<(Exported, Vec<Kept>), RecoveryError> {
+        let write = |keepers| {
+            let continued = Continued::of((&self.remains, &self.recovered), keepers)?;
+            Ok((self.write_continued(&continued, Arc::clone(&store))?, continued.kept()))
+        };
+        match write(Some(keepers)) {
+            // A last checkpoint has no intact copy, so the nodes must compute it from earlier history.
+            Err(RecoveryError::Export(ExportError::Missing(..))) => write(None),
+            written => written,
+        }
+    }
+
+    fn write_continued(
+        &self,
+        continued: &Continued<'_, '_>,
+        store: Arc<dyn Store>,
+    ) -> Result<Exported, RecoveryError> {
+        let mut exported = crate::export(continued, &*store, self.remains.progress)?;
+        continued.correct(&mut exported.short);
         let ends =
             self.remains.floors.iter().zip(&self.recovered.batches).map(|(floor, batches)| {
                 let (_, hash) = batches.last().expect("every kernel is told of the recovery");
@@ -137,6 +165,33 @@ impl<'a> Recovery<'a> {
             store.delete(INDEX).map_err(ExportError::from)?;
         }
         loaded.map(|()| exported)
+    }
+}
+
+impl Remains<'_> {
+    /// A kernel's floor may rest on another's log if `trusts_logs`. Otherwise the floors are a consistent cut.
+    fn choose_floors(&mut self, trusts_logs: bool) -> Result<(), RecoveryError> {
+        let (history, sources) = (&self.history, self.sources);
+        let ids = || (0..sources.kernels()).into_par_iter().map(KernelId);
+        let tail = |kernel, floor| {
+            let tail = Tail::of(history, (kernel, floor), sources.logs(kernel))?;
+            Ok::<_, Finding>(Tail { is_whole: tail.is_whole && sources.are_whole(kernel), ..tail })
+        };
+        let log = |kernel| {
+            let end = history.outline(kernel)?.end();
+            let batches = if trusts_logs { tail(kernel, end)?.batches } else { Vec::new() };
+            Ok::<_, Finding>(floors::Log::of(end, &batches))
+        };
+        let logs = ids().map(log).collect::<Result<Vec<_>, _>>()?;
+        let floors = floors::of(history, Auditor::new(history, self.sandbox, self.progress), &logs)?;
+        self.heard = ids().map(|it| floors::heard_beyond(history, it, &floors)).collect::<Result<_, _>>()?;
+        self.floors = floors.iter().map(|it| it.batch).collect();
+        self.tails = ids().map(|it| tail(it, self.floors[it.0 as usize])).collect::<Result<_, _>>()?;
+        if sources.may_grow() {
+            instant::trim(&mut self.tails, &self.floors);
+        }
+        self.old_batches = floors.iter().map(|_| Mutex::default()).collect();
+        Ok(())
     }
 }
 
@@ -232,6 +287,10 @@ impl Survivors for Remains<'_> {
 
     fn is_whole(&self, kernel: KernelId) -> bool {
         self.tails[kernel.0 as usize].is_whole
+    }
+
+    fn heard_by_floor(&self, kernel: KernelId) -> &[Heard] {
+        &self.heard[kernel.0 as usize]
     }
 
     fn records(&self) -> &[ClientRecord] {

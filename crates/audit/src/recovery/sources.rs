@@ -25,10 +25,10 @@ pub struct Sources {
 }
 
 /// What one source has of one kernel.
-struct Copy {
-    origin: usize,
-    node: NodeId,
-    inventory: Bytes,
+pub(super) struct Copy {
+    pub origin: usize,
+    pub node: NodeId,
+    pub inventory: Bytes,
     log: Remnant,
 }
 
@@ -110,8 +110,20 @@ impl Sources {
         self.origins.iter().any(|it| it.1.may_grow())
     }
 
+    pub(super) fn copies(&self, kernel: KernelId) -> impl Iterator<Item = &Copy> {
+        self.copies[kernel.0 as usize].iter()
+    }
+
+    /// A file of one copy, unless that says that it has none.
+    pub(super) fn read(&self, copy: &Copy, kernel: KernelId, name: &str) -> io::Result<Option<Bytes>> {
+        match self.origins[copy.origin].1.file(copy.node, kernel, name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => file.map(Some),
+        }
+    }
+
     pub(super) fn logs(&self, kernel: KernelId) -> impl Iterator<Item = &Remnant> {
-        self.copies[kernel.0 as usize].iter().map(|copy| &copy.log)
+        self.copies(kernel).map(|copy| &copy.log)
     }
 
     /// Whether they hold every batch that a kernel has committed.

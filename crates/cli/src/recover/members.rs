@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +20,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
+use super::phase::showing;
 use crate::export::Nodes;
 use crate::remote::Remote;
 
@@ -253,7 +255,7 @@ impl<'a> Members<'a> {
             let names = export.list(&format!("kernels/{kernel}"))?;
             files.extend(names.into_iter().map(|name| (Some(kernel), name)));
         }
-        eprintln!("sending {} files to {} nodes", files.len(), self.endpoints.len());
+        let (count, nodes, sent) = (files.len(), self.endpoints.len(), AtomicUsize::new(0));
         let upload = async |(kernel, name): (Option<KernelId>, String)| {
             let file = export.get(&name)?.context("the new history has lost a file")?;
             let needs = |node: &&NodeId| {
@@ -265,10 +267,11 @@ impl<'a> Members<'a> {
                 .keys()
                 .filter(needs)
                 .map(|&node| self.order(node, generation, &path, file.clone()));
-            try_join_all(orders).await.map(drop)
+            try_join_all(orders).await.map(|_| _ = sent.fetch_add(1, Relaxed))
         };
-        self.runtime
-            .block_on(stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload))?;
+        let describe = || format!("sending {count} files to {nodes} nodes: {} are done", sent.load(Relaxed));
+        let uploads = stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload);
+        showing(describe, || self.runtime.block_on(uploads))?;
         let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));
         self.each(async |node| self.order(node, generation, &path, file.clone()).await)
     }

@@ -2,6 +2,8 @@
 
 mod dead;
 mod members;
+mod phase;
+mod promotion;
 mod proposal;
 mod records;
 mod tokens;
@@ -9,22 +11,23 @@ mod tokens;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use crank_audit::{
-    ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
+    Keepers, Kept, ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
 };
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
 use crank_redo::ClientRecord;
-use crank_storage::{Store, Whereabouts};
+use crank_storage::{Heeds, Store, Whereabouts, with_inherited};
 use tokio::runtime::Runtime;
 
 use self::dead::Dead;
 use self::members::Members;
+use self::phase::showing;
+use self::promotion::Promotion;
 use self::proposal::Proposal;
 use self::tokens::Tokens;
 use crate::export::{create_privately, location};
@@ -32,8 +35,8 @@ use crate::remote::Remote;
 use crate::report::Report;
 use crate::stored_history::StoredHistory;
 
-/// How often the redo says how far it has come.
-const PROGRESS_PAUSE: Duration = Duration::from_secs(1);
+/// About what the nodes take to start again and elect their leaders.
+const RESTART_TIME: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -67,12 +70,17 @@ pub struct Options {
 struct Found {
     origins: Vec<(String, Box<dyn Origin>)>,
     maps: Vec<Map>,
+    /// Whose call the nodes of the data folders among them believe, unless their cluster is open.
+    heeds: Option<Heeds>,
     /// The snapshots that stores and exports describe.
     snapshots: Vec<SnapshotCut>,
     records: Vec<ClientRecord>,
     /// The cluster's own shared stores, as far as they could be read.
     stores: Vec<SharedStore>,
     warnings: Vec<String>,
+    /// Who goes on holding the old history, unless the result is an export.
+    keepers: Option<Keepers>,
+    promotion: Option<Promotion>,
     /// What each line of progress begins with.
     phase: &'static str,
 }
@@ -83,14 +91,20 @@ struct Planned<'a> {
     proposal: &'a Proposal,
     /// The snapshots that still hold, and those that do not.
     snapshots: (Vec<&'a SnapshotCut>, Vec<&'a SnapshotCut>),
+    keepers: Option<Keepers>,
     phase: &'static str,
+    /// To work it out.
+    took: Duration,
 }
 
 /// A new history that is known to load, in a folder that lasts as long as this.
 struct Written {
     export: Arc<ObjectStore>,
-    /// It also names the gaps in the old history, which show only as that is copied.
+    /// It also names the gaps in the old history.
     proposal: Proposal,
+    kept: Vec<Kept>,
+    /// To write and load it.
+    took: Duration,
     _folder: tempfile::TempDir,
 }
 
@@ -116,7 +130,7 @@ impl Options {
         self.with_recovery(found, |planned| {
             let Planned { recovery, proposal, snapshots, .. } = &planned;
             if self.accept.is_none() {
-                return planned.write().map(|it| self.show(&it.proposal, report));
+                return planned.write().map(|it| self.show(&planned, &it, report));
             }
             let export = Arc::new(create_privately(destination)?);
             whereabouts.iter().try_for_each(|it| it.write(&*export))?;
@@ -175,8 +189,7 @@ impl Options {
                 "every kernel serves, so there is nothing to recover; see `crank status`"
             );
             // A seal cannot be taken back, so whatever can fail must do so while the other kernels serve.
-            let found = Found { phase: "before the seal: ", ..self.find(Some(members))? };
-            members.check_against(&found.map(), dead)?;
+            let found = Found { phase: "before the seal: ", ..self.find_in(members, dead)? };
             self.with_recovery(found, |it| it.write().map(drop))?;
         }
         eprintln!("sealing every node: the cluster serves nothing until a recovery is accepted");
@@ -191,18 +204,10 @@ impl Options {
         dead: &BTreeSet<NodeId>,
         report: Report,
     ) -> Result<()> {
-        let mut found = self.find(Some(members))?;
+        let mut found = self.find_in(members, dead)?;
         let old = found.map();
-        members.check_against(&old, dead)?;
-        let lost_site = old.site_given_up_by(dead);
-        let tokens = Tokens::of(members, (&found.stores, &old), lost_site.is_some())?;
+        let tokens = Tokens::of(members, (&found.stores, &old), found.promotion.is_some())?;
         found.warnings.extend(tokens.warning());
-        found.warnings.extend(lost_site.map(|site| {
-            format!(
-                "if `crank sites lost` had given the standbys up, they cannot know that. All that \
-                 site {site} confirmed after the times above is then LOST, whatever the bound"
-            )
-        }));
         // Two runs that would install other maps, or have read other sources, must not be taken for one.
         let given = (&old, dead, &self.from, &self.add, &tokens);
         let given = postcard::to_allocvec(&given)?;
@@ -216,7 +221,7 @@ impl Options {
                 let (hash, is_accepted) = (planned.proposal.hash(), self.accept.is_some());
                 let written = planned.write()?;
                 if !is_accepted {
-                    self.show(&written.proposal, report);
+                    self.show(&planned, &written, report);
                 }
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
@@ -226,6 +231,8 @@ impl Options {
                 let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
                 facts.extend(tokens.facts(times.fold(crank_trust::now_ms(), u64::max)));
                 facts.push(crank_server::fact_of_dead(&old, dead, crank_trust::now_ms()));
+                let has_store = !members.stores().is_empty();
+                facts.push(crank_server::Inherited::fact(&old, written.kept, has_store));
                 let map = old.succeeded_by(generation_of(hash), dead, facts);
                 match members.send(&written.export, &map) {
                     Err(error) if !is_accepted => {
@@ -241,20 +248,42 @@ impl Options {
         let accepted: serde_json::Value =
             serde_json::from_slice(&sent.context("a node has lost its files; run this again")?)?;
         members.install(generation)?;
-        eprintln!("installed; waiting for the nodes to load it");
-        members.until_serving(generation)?;
+        let describe = || "installed; waiting for the nodes to load it, and to fetch the history that they lack".into();
+        showing(describe, || members.until_serving(generation))?;
         report.result(&accepted, format!("The cluster serves again, in generation {generation}."));
         Ok(())
     }
 
-    fn show(&self, proposal: &Proposal, report: Report) {
+    fn show(&self, planned: &Planned<'_>, written: &Written, report: Report) {
+        let (proposal, once) = (&written.proposal, planned.took + written.took);
+        // All is done once before the seal and once after it, and then the nodes load what this has loaded.
+        let pause = once + written.took + RESTART_TIME;
         let next = match self.plan {
+            true if self.to.is_none() => format!(
+                "Nothing was changed. To go ahead, run this without --plan. That takes about {} s, and the \
+                 cluster serves nothing for about {} s of those, and while you read the report.",
+                (once + pause).as_secs(),
+                pause.as_secs()
+            ),
             true => "Nothing was changed. To go ahead, run this without --plan.".to_owned(),
             false => {
                 format!("To go on from there, run this again with --accept {}", proposal.hash())
             }
         };
         proposal.show(report, false, &next);
+    }
+
+    /// The sources of a recovery in place.
+    fn find_in(&self, members: &Members<'_>, dead: &BTreeSet<NodeId>) -> Result<Found> {
+        let found = self.find(Some(members))?;
+        let old = found.map();
+        members.check_against(&old, dead)?;
+        let next = old.succeeded_by(Generation::default(), dead, Vec::new());
+        let holders = next.groups().filter(|it| it.0 != next.control()).map(|(kernel, group)| {
+            group.wanted.iter().copied().chain(next.standbys(kernel).nodes).collect()
+        });
+        let keepers = Keepers { nodes: holders.collect(), stores: found.stores.len() };
+        Ok(Found { keepers: Some(keepers), promotion: Promotion::of(&old, dead), ..found })
     }
 
     fn find(&self, members: Option<&Members<'_>>) -> Result<Found> {
@@ -293,25 +322,25 @@ impl Options {
         found: Found,
         then: impl FnOnce(Planned<'_>) -> Result<()>,
     ) -> Result<()> {
-        let Found { origins, maps, snapshots, records, mut warnings, phase, .. } = found;
+        let Found { origins, maps, snapshots, records, mut warnings, keepers, promotion, phase, .. } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
-        let redo = crank_redo::Progress::default();
-        eprintln!("{phase}{redo}");
-        let sources = Sources::gather(origins)?;
+        let (redo, began) = (crank_redo::Progress::default(), Instant::now());
+        let sources = showing(|| format!("{phase}reading what survives"), || Sources::gather(origins))?;
         warnings.extend(sources.damage());
-        let recovery = &showing((phase, &redo), || {
+        let describe = || format!("{phase}{redo}{}", from_checkpoints(&progress));
+        let recovery = &showing(describe, || {
             Recovery::plan((&sources, &records), (&sandbox, &progress), &redo)
         })?;
         let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
         let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
         let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));
-        let proposal = &Proposal::of(recovery, (&self.dead_nodes, &snapshots.1), &warnings);
+        let proposal = &Proposal::of(recovery, (&self.dead_nodes, promotion.as_ref()), (&snapshots.1, &warnings));
         ensure!(
             self.accept.is_none_or(|it| it == proposal.hash()),
             "that is not the hash of this recovery's report; run it without --accept, and read the report"
         );
-        then(Planned { recovery, proposal, snapshots, phase })
+        then(Planned { recovery, proposal, snapshots, keepers, phase, took: began.elapsed() })
     }
 }
 
@@ -321,11 +350,15 @@ impl Planned<'_> {
         let folder =
             crate::scratch::folder().context("cannot make a folder for the new history")?;
         let export = Arc::new(ObjectStore::create(folder.path())?);
-        eprintln!("{}writing the new history, and loading it as a node would", self.phase);
-        let written = self.recovery.write(export.clone())?;
+        let describe = || format!("{}writing the new history, and loading it as a node would", self.phase);
+        let began = Instant::now();
+        let (written, kept) = showing(describe, || match &self.keepers {
+            Some(keepers) => self.recovery.write_for(keepers, export.clone()),
+            None => self.recovery.write(export.clone()).map(|it| (it, Vec::new())),
+        })?;
         let proposal = self.proposal.with_warnings(&written.short);
         export.put(crank_server::REPORT, proposal.json(true).to_string().into())?;
-        Ok(Written { export, proposal, _folder: folder })
+        Ok(Written { export, proposal, kept, took: began.elapsed(), _folder: folder })
     }
 }
 
@@ -337,7 +370,10 @@ impl Found {
     /// Takes in the snapshots that a store describes. A map lists all that count, up to its latest.
     fn add_snapshots(&mut self, store: &dyn Store) -> Result<()> {
         let listed = self.maps.iter().flat_map(crank_server::snapshots_in).map(|it| it.id).max();
-        for id in SnapshotCut::ids_in(store)?.iter().filter(|id| Some(*id) > listed.as_ref()) {
+        let is_new = |id: &&String| {
+            Some(*id) > listed.as_ref() && !self.maps.iter().any(|it| crank_server::was_dropped(it, id))
+        };
+        for id in SnapshotCut::ids_in(store)?.iter().filter(is_new) {
             match SnapshotCut::load(store, id) {
                 Ok(snapshot) => self.snapshots.extend(snapshot),
                 Err(error) => self.warnings.push(format!("snapshot {id} is left out: {error}")),
@@ -349,7 +385,7 @@ impl Found {
     /// Where the latest generation among the sources ran. A data folder does not say where its store is.
     fn whereabouts(&self) -> Result<Option<Whereabouts>> {
         let mut known =
-            Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None, None)));
+            Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None, self.heeds.clone())));
         for (_, origin) in &self.origins {
             known.extend(origin.whereabouts()?);
         }
@@ -358,9 +394,9 @@ impl Found {
 
     fn open(&mut self, place: &str, own: Option<&Map>) -> Result<Box<dyn Origin>> {
         let Some(folder) = OfflineFolder::open(Path::new(place))? else {
-            let StoredHistory { files, origin, shortfall } = StoredHistory::at(place)?;
+            let StoredHistory { place: generation, origin, shortfall } = StoredHistory::at(place)?;
             self.warnings.extend(shortfall.map(|why| format!("{place}: {why}")));
-            self.add_snapshots(&*files)?;
+            self.add_snapshots(&ObjectStore::open(generation)?)?;
             return Ok(origin);
         };
         if let Some((_, map)) = folder.memo.read::<(NodeId, Map)>()? {
@@ -370,30 +406,21 @@ impl Found {
                 own.or(self.maps.first()).is_none_or(is_ours),
                 "it is of another cluster or generation"
             );
+            self.heeds = crank_server::heeds_of_folder(Path::new(place), &map).or(self.heeds.take());
             self.maps.push(map);
         }
         Ok(Box::new(folder))
     }
 }
 
-/// Does some work, and says how far it has come now and then, and at its end.
-fn showing<T>((phase, progress): (&str, &crank_redo::Progress), work: impl FnOnce() -> T) -> T {
-    std::thread::scope(|scope| {
-        let (_working, ended) = mpsc::channel::<()>();
-        scope.spawn(move || {
-            let (mut said, mut goes_on) = (progress.to_string(), true);
-            while goes_on {
-                goes_on = ended.recv_timeout(PROGRESS_PAUSE) == Err(RecvTimeoutError::Timeout);
-                if std::mem::replace(&mut said, progress.to_string()) != said {
-                    eprintln!("{phase}{said}");
-                }
-            }
-        });
-        work()
-    })
+/// How far the kernels have been run from their checkpoints, while that goes on.
+fn from_checkpoints(progress: &Progress) -> String {
+    match progress.total().saturating_sub(progress.done()) {
+        0 => String::new(),
+        left => format!("; {left} batches are left to run from checkpoints"),
+    }
 }
 
 fn open_store(place: &str) -> Result<SharedStore> {
-    let store: Arc<dyn Store> = Arc::new(ObjectStore::open(place)?);
-    Ok(SharedStore::open(store)?)
+    Ok(SharedStore::open(with_inherited(Arc::new(ObjectStore::open(place)?), place)?)?)
 }

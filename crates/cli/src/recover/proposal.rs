@@ -10,6 +10,7 @@ use crank_redo::{
 };
 use serde_json::{Value, json};
 
+use super::promotion::Promotion;
 use crate::report::{Report, printable};
 
 pub struct Proposal {
@@ -26,12 +27,16 @@ impl Proposal {
     /// `closes` are the snapshots that no longer hold.
     pub fn of(
         recovery: &Recovery<'_>,
-        (dead, closes): (&[u64], &[&SnapshotCut]),
-        warnings: &[String],
+        (dead, promotion): (&[u64], Option<&Promotion>),
+        (closes, warnings): (&[&SnapshotCut], &[String]),
     ) -> Self {
         let (report, mut lines) = (recovery.report(), Lines::default());
         let kernels = lines.list("", &report.kernels, kernel_end);
         lines.add("A request that a kernel admitted after that time is lost. Sent again with its key, it runs once.");
+        let promotion = promotion.map(|it| {
+            lines.add(&it.words());
+            json!({"site": it.site, "unbounded": it.unbounded, "loss": it.words()})
+        });
         lines.0.push('\n');
         lines.add(&format!(
             "{} requests are redone. {} answers change.",
@@ -80,11 +85,11 @@ impl Proposal {
         warnings.iter().for_each(|warning| lines.add(&format!("Warning: {warning}")));
 
         let hash =
-            Hash::of(json!([report.hash.to_string(), dead, lost, closes]).to_string().as_bytes());
+            Hash::of(json!([report.hash.to_string(), dead, lost, closes, promotion]).to_string().as_bytes());
         let json = json!({
             "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "added": report.added, "changed": changed,
             "differing": differing, "in_doubt": in_doubt, "lost": lost, "calls": calls, "unanswered": unanswered, "commands": commands, "closes": closes, "dead": dead,
-            "warnings": warnings,
+            "promotion": promotion, "warnings": warnings,
         });
         Self { hash, json, words: lines.0 }
     }

@@ -1,6 +1,7 @@
-//! A recovery reads and checks all the old history, and gives the next generation a copy of its own.
+//! A recovery leaves the old history where it lies, and the next generation has all of it.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -88,7 +89,7 @@ fn every_replica_has_the_old_history() {
 }
 
 #[test]
-fn a_generations_store_gets_the_history_that_the_nodes_had_pruned() {
+fn a_generations_store_has_the_history_that_the_nodes_had_pruned() {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let place = store.path().to_str().unwrap();
     let mut cluster =
@@ -99,12 +100,11 @@ fn a_generations_store_gets_the_history_that_the_nodes_had_pruned() {
     let export = path(&cluster, "from-the-store");
     let is_whole = |it: &Cluster| {
         let ran = it.crank().args(["history", "export", &export, "--from", place]).output();
-        (first_segment(&store.path().join("generation-2")).is_some()
-            && ran.unwrap().status.success())
-        .then_some(())
+        ran.unwrap().status.success().then_some(())
     };
     cluster.wait_for("the store to be whole", is_whole).unwrap();
     passes(&cluster, &["replay", &export]);
+    assert!(store.path().join("generation-2/kernels/0/tail").exists());
 }
 
 #[test]
@@ -134,16 +134,62 @@ fn a_segment_whose_last_copy_is_damaged_is_reported_and_stops_no_new_key() {
     wait_until_new_text_key_is_taken(&mut cluster);
 }
 
-/// This is expected to fail. See `journal/bugs/recovery-needs-all-history-on-each-disk.md`.
 #[test]
-#[should_panic(expected = "a node is sent the whole history")]
 fn a_node_needs_no_room_for_a_copy_of_the_old_history() {
     let mut cluster = setup(3, 1).start().unwrap();
     make_history(&cluster);
     lose_all_disks_but_the_third(&mut cluster);
-    try_to_recover(&cluster, &[]).unwrap();
+    let inode = |it: &Cluster| first_segment(&it.node(3).data_dir)?.metadata().ok().map(|it| it.ino());
+    let before = inode(&cluster).unwrap();
+    recover(&mut cluster, &[]);
     let first = first_segment(Path::new(&sent_to(&cluster, 3)[0]));
     assert!(first.is_none(), "a node is sent the whole history");
+    assert_eq!(inode(&cluster), Some(before), "the survivor has made a copy");
+}
+
+#[test]
+fn old_history_that_only_a_named_source_has_is_sent_to_the_nodes() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    make_history(&cluster);
+    make_history(&cluster);
+    let (export, survivor) = (path(&cluster, "old"), cluster.node(3).data_dir.clone());
+    passes(&cluster, &["history", "export", &export]);
+    damage_first_segment(&mut cluster, &survivor);
+    lose_all_disks_but_the_third(&mut cluster);
+    assert_eq!(recover(&mut cluster, &["--from", &export])["warnings"], serde_json::json!([]));
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+/// The nodes' indexes answer, since nothing else can.
+#[test]
+fn a_recovery_needs_no_store_and_claims_no_empty_place() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [store, away] = ["store", "away"].map(|name| folder.path().join(name));
+    let flags = ["--archive", store.to_str().unwrap(), "--local-batches", "1"];
+    let mut cluster = setup(3, 1).flags(flags).start().unwrap();
+    let key = [("idempotency-key", "an-old-key")];
+    assert_eq!(post(&cluster, 1, "firm/old/open", &key, r#"{"cash": 1}"#).status, 200);
+    make_history(&cluster);
+    let is_pruned = |it: &Cluster| (1..=3).all(|node| first_segment(&it.node(node).data_dir).is_none()).then_some(());
+    cluster.wait_for("the nodes to prune", is_pruned).unwrap();
+    let has_index = |node: &u64| cluster.node(*node).data_dir.join("index").exists();
+    let leader = cluster.describe().unwrap().kernels[0].leader.unwrap();
+    let survivor = (1..=3).filter(|it| *it != leader).find(has_index).unwrap();
+    let others = Vec::from_iter((1..=3).filter(|it| *it != survivor));
+    cluster.kill(&others).unwrap();
+    fs::rename(&store, &away).unwrap();
+
+    let report = recover(&mut cluster, &["--dead", &format!("{},{}", others[0], others[1])]);
+    assert!(report["warnings"].to_string().contains("unless the shared store"), "{report}");
+    let is_found = |it: &Cluster| it.get(survivor, "/v1/keys/firm/old/an-old-key").ok().filter(|it| it.status == 200);
+    cluster.wait_for("the old key's answer", is_found).unwrap();
+    assert!(!store.exists(), "an empty place has become the store");
+
+    fs::rename(&away, &store).unwrap();
+    let export = path(&cluster, "export");
+    let is_whole = |it: &Cluster| it.crank().args(["history", "export", &export]).output().ok().filter(|it| it.status.success());
+    cluster.wait_for("the store to be read again", is_whole).unwrap();
+    passes(&cluster, &["replay", &export]);
 }
 
 #[test]

@@ -62,6 +62,14 @@ fn a_generations_store_counts_only_once_it_is_filled_and_is_never_passed_over_in
     assert!(export(&cluster, store).unwrap_err().contains("archive.json"));
     fs::rename(&aside, &owner).unwrap();
 
+    let is_current = |_: &Cluster| second.join("kernels/0/current").exists().then_some(());
+    cluster.restart(&[1, 2, 3]).and_then(|()| cluster.wait_for("the mark", is_current)).unwrap();
+    cluster.kill(&[1, 2, 3]).unwrap();
+    let first_owner = fs::read(store.join("archive.json")).unwrap();
+    fs::write(store.join("archive.json"), "rot").unwrap();
+    assert!(export(&cluster, store).unwrap().0, "old damage is in the way");
+    fs::write(store.join("archive.json"), first_owner).unwrap();
+
     // As it is before the nodes have sent the first segment.
     for name in ["history", "tails", "checkpoints"] {
         _ = fs::remove_dir_all(second.join("kernels/0").join(name));
@@ -102,6 +110,30 @@ fn a_close_that_the_survivor_has_missed_is_kept() {
     assert_eq!(recover(&mut cluster, &[])["closes"], json!([]));
     assert!(is_open(&cluster, &firm));
     assert!(crank(&cluster, &["snapshots"]).to_string().contains(id.as_str().unwrap()));
+}
+
+#[test]
+fn a_dropped_close_stays_dropped_and_an_export_has_those_of_the_last_generation() {
+    let (mut cluster, store) = start();
+    let close = |cluster: &mut Cluster, folder: &str, generation: &str| {
+        let made = crank(cluster, &["snapshot", &path(cluster, folder), "--close"]);
+        let id = made["id"].as_str().unwrap().to_owned();
+        let description = store.path().join(format!("{generation}snapshots/{id}.json"));
+        cluster.wait_for("its description", |_| description.exists().then_some(())).unwrap();
+        id
+    };
+    let dropped = close(&mut cluster, "first", "");
+    crank(&cluster, &["snapshots", "drop", &dropped]);
+    cluster.terminate(&[3]).unwrap();
+    lose_all_disks_but_the_third(&mut cluster);
+    recover(&mut cluster, &[]);
+    assert!(!crank(&cluster, &["snapshots"]).to_string().contains(&dropped));
+
+    let later = close(&mut cluster, "second", "generation-1/");
+    store_a_firm(&mut cluster, store.path(), "later");
+    let export = path(&cluster, "export");
+    crank(&cluster, &["history", "export", &export, "--from", text(store.path())]);
+    assert!(Path::new(&export).join(format!("snapshots/{later}.json")).exists());
 }
 
 #[test]

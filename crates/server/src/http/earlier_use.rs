@@ -1,13 +1,13 @@
 //! Looks for an earlier use of a call's key that its kernel would not notice.
 //!
 //! A kernel forgets a key after the window, and only a UUIDv7 shows that it is so old. The index keeps every key, so any
-//! other key is looked up there first. Where the index lacks batches for good, the kernel is asked what it has left
+//! other key is looked up there first. Where the index lacks batches, the kernel is asked what it has left
 //! of their keys. And a key that came in quotes may have been stored with them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crank_index::KeyState;
+use crank_index::{KeyState, Unanswered};
 use crank_kernel::{
     Answer, BatchIndex, Code, KernelId, Key, KeyDigest, PastUse, Problem, Query, Request,
     RequestId, RequestState,
@@ -18,9 +18,10 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use super::key::GivenKey;
-use super::lookup::{Untold, find};
+use super::lookup::{Untold, ask_indexes, find};
 use super::{ApiState, Pass};
 use crate::absence::Moment;
+use crate::indexer::{self, Question};
 
 /// The bytes of the calls that wait for a search, which the node's door does not count yet. An allowance bounds its own.
 static ROOM: Semaphore = Semaphore::const_new(128 << 20);
@@ -103,7 +104,15 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => return Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         };
-        match find(api, (kernel, latest), (call.principal(), call.digest()), deadline).await {
+        let question = Question::Key { kernel, at_least: latest, key };
+        let found = ask_indexes(api, (kernel, call.principal()), question, unless_gap, deadline);
+        let found = match found.await.transpose() {
+            Some(found) => found,
+            // A gap may take long to fill, and only a key that the kernel seems to know need wait for that.
+            None if self.use_by(api, (key, latest), deadline).await? == PastUse::No => return Ok(false),
+            None => find(api, (kernel, latest), (call.principal(), key), deadline).await,
+        };
+        match found {
             Ok(KeyState::Finished(it)) if it.batch <= latest => {
                 let detail = "this key was used longer ago than the key window; /v1/keys has that \
                               call's answer, and a new call needs a new key";
@@ -147,6 +156,15 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         }
+    }
+}
+
+/// An index's answer, in which a gap counts as no state.
+fn unless_gap(answer: indexer::Answer) -> Option<Result<Option<KeyState>, Unanswered>> {
+    match answer {
+        indexer::Answer::Key(Err(Unanswered::Gap(_))) => Some(Ok(None)),
+        indexer::Answer::Key(state) => Some(state.map(Some)),
+        _ => None,
     }
 }
 

@@ -5,6 +5,7 @@
 //! memory for a second copy of the kernel, or from the runs that an upgrade has put beside the earlier format's batches.
 //! One kernel is filled at a time, and the latest batches come first, since readers want those most.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,8 +16,9 @@ use crank_audit::{Auditor, Budget, Finding, Live, Origin, Progress, bytes_to_rep
 use crank_index::{Gap, Index, StoreError, Stretch, Unanswered};
 use crank_kernel::{BatchIndex, KernelId, Memory, Sandbox};
 use crank_node::NodeId;
-use crank_storage::segment::Segment;
+use crank_storage::segment::{Segment, Span};
 use crank_storage::{Inventory, Reader};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::{Answer, Indexer, Question, Replicas};
@@ -34,6 +36,8 @@ pub struct Backfill {
     peers: Replicas,
     sandbox: Sandbox,
     runtime: Handle,
+    /// The segments that keep their names, but of which a replay has found no intact copy.
+    damaged: Mutex<BTreeSet<(KernelId, Span)>>,
 }
 
 /// The history of one replica here.
@@ -50,7 +54,8 @@ impl Backfill {
         peers: Replicas,
         sandbox: Sandbox,
     ) -> Self {
-        Self { indexer, control, metrics, peers, sandbox, runtime: Handle::current() }
+        let (runtime, damaged) = (Handle::current(), Mutex::default());
+        Self { indexer, control, metrics, peers, sandbox, runtime, damaged }
     }
 
     pub fn run(self) {
@@ -105,7 +110,8 @@ impl Backfill {
         }
         let Some(reader) = self.indexer.histories.get(kernel) else { return Ok(false) };
         let obstacle = |why: &str| Finding::in_index(kernel, gap.until, why);
-        let stock = reader.take_stock(Vec::new()).map_err(|it| obstacle(&it.to_string()))?;
+        let mut stock = reader.take_stock(Vec::new()).map_err(|it| obstacle(&it.to_string()))?;
+        self.leave_out_damaged((kernel, &reader), &mut stock);
         let seam = stock.manifest.as_ref().map(|it| it.summary.seam).unwrap_or_default();
         let missing = last_missing(&stock, gap.until);
         let lost = match missing {
@@ -114,7 +120,7 @@ impl Backfill {
             _ => BatchIndex(0),
         };
         // Readers are told that batches are lost, and text keys then go unchecked. So it must not be said while they are being fetched.
-        let is_for_good = lost > BatchIndex(0) && self.do_all_lack(kernel, gap.until, missing);
+        let is_for_good = lost > BatchIndex(0) && missing.is_some_and(|it| self.do_all_lack(kernel, it));
         self.indexer.index.set_lost(kernel, if is_for_good { lost } else { BatchIndex(0) });
         if lost == gap.until {
             return Err(obstacle("the history lacks batches that lead to it"));
@@ -199,17 +205,19 @@ impl Backfill {
         filled
     }
 
-    /// Whether every other replica's history has the same last gap.
-    fn do_all_lack(
-        &self,
-        kernel: KernelId,
-        until: BatchIndex,
-        missing: Option<BatchIndex>,
-    ) -> bool {
-        self.other_holders(kernel).into_iter().all(|node| {
-            let answer = self.ask(node, Question::Missing(kernel, until));
-            matches!(answer, Some(Answer::Missing(theirs)) if theirs == missing)
-        })
+    /// Whether no other replica can read a batch either.
+    fn do_all_lack(&self, kernel: KernelId, batch: BatchIndex) -> bool {
+        let lacks = |node| matches!(self.ask(node, Question::Lacks(kernel, batch)), Some(Answer::Lacks(true)));
+        self.other_holders(kernel).into_iter().all(lacks)
+    }
+
+    /// Takes the segments that a replay has failed to read out of a stock, unless they have been mended.
+    fn leave_out_damaged(&self, (kernel, reader): (KernelId, &Reader), stock: &mut Inventory) {
+        let mut damaged = self.damaged.lock();
+        damaged.retain(|&(its, span)| its != kernel || is_unreadable(reader, span));
+        for spans in [&mut stock.spans, &mut stock.spares] {
+            spans.retain(|&span| !damaged.contains(&(kernel, span)));
+        }
     }
 
     fn other_holders(&self, kernel: KernelId) -> Vec<NodeId> {
@@ -249,8 +257,22 @@ impl Backfill {
     }
 }
 
+/// Whether a replica that keeps a checkpoint has no intact copy of an earlier batch. What a silent store has is not lacking.
+pub fn lacks(history: &Reader, batch: BatchIndex) -> bool {
+    history.take_stock(Vec::new()).is_ok_and(|stock| {
+        let mut holders = stock.spans.iter().chain(&stock.spares).filter(|it| it.contains(batch));
+        stock.store_error.is_none()
+            && stock.manifest.is_some_and(|it| batch <= it.checkpoint.batch)
+            && holders.all(|&span| is_unreadable(history, span))
+    })
+}
+
+fn is_unreadable(history: &Reader, span: Span) -> bool {
+    matches!(history.file(&span.name()), Ok(None))
+}
+
 /// The end of the last gap among the segments that lead to a batch, within that batch's format.
-pub fn last_missing(stock: &Inventory, until: BatchIndex) -> Option<BatchIndex> {
+fn last_missing(stock: &Inventory, until: BatchIndex) -> Option<BatchIndex> {
     // What a silent store has is not lost.
     let (Some(manifest), None) = (&stock.manifest, &stock.store_error) else {
         return None;
@@ -294,6 +316,9 @@ impl Origin for OwnHistory<'_> {
     }
 
     fn file(&self, _: NodeId, _: KernelId, name: &str) -> io::Result<Bytes> {
-        Ok(self.reader.file(name).map_err(io::Error::other)?.ok_or(io::ErrorKind::NotFound)?)
+        let file = self.reader.file(name).map_err(io::Error::other)?;
+        let damaged = Span::parse(name).filter(|_| file.is_none());
+        self.backfill.damaged.lock().extend(damaged.map(|span| (self.kernel, span)));
+        Ok(file.ok_or(io::ErrorKind::NotFound)?)
     }
 }

@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::Indexer;
-use super::backfill::last_missing;
+use super::backfill::lacks;
 use crate::crash::catch_panic;
 use crate::timeouts::indexer::{CATCH_UP_LIMIT, CATCH_UP_PAUSE, HURRY_LIMIT, QUIET_AFTER};
 
@@ -58,8 +58,8 @@ pub enum Question {
     },
     /// Runs for the asker's gap.
     Stretch(KernelId, Edges),
-    /// The [last batch](last_missing) that this node's history lacks, of those that lead to this one.
-    Missing(KernelId, BatchIndex),
+    /// Whether this node's history has no intact copy of a batch.
+    Lacks(KernelId, BatchIndex),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ pub enum Answer {
     Branch(Option<BranchBooks>),
     NextEnd(Result<Option<Entry>, Unanswered>),
     Stretch(Result<Stretch, Unanswered>),
-    Missing(Option<BatchIndex>),
+    Lacks(bool),
 }
 
 impl Indexer {
@@ -109,10 +109,9 @@ impl Indexer {
                 let _ = self.bell.try_send(());
                 answer
             }
-            Question::Missing(kernel, until) => {
+            Question::Lacks(kernel, batch) => {
                 let history = self.histories.get(kernel);
-                let missing = move || last_missing(&history?.take_stock(Vec::new()).ok()?, until);
-                self.read(|_| Answer::Missing(missing())).await
+                self.read(move |_| Answer::Lacks(history.is_some_and(|it| lacks(&it, batch)))).await
             }
             Question::Pages { pages, audience, page_bytes, awaited } => {
                 self.catch_up(pages.iter().map(|it| (it.kernel, it.at_least)).collect(), awaited)

@@ -71,6 +71,9 @@ impl Archive {
             None => self.store.put(local_name, file),
         };
         for id in manifest.pieces() {
+            if shared.is_none() && self.store.copy(&id.name(), &landmark::piece(id))? {
+                continue;
+            }
             let Some(file) = piece(id).filter(|file| id.names(file)) else { return Ok(()) };
             put(&id.name(), &landmark::piece(id), file)?;
         }

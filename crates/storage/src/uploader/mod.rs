@@ -27,7 +27,7 @@ use crank_node::archive::{Order, Recorded};
 
 use crate::checkpoint::{Manifest, PieceId, landmark};
 use crate::segment::{self, Segment, Span};
-use crate::{ReadError, Reader, SharedStore, Store, StoreError, mark, reader, tail};
+use crate::{ReadError, Reader, SharedStore, Store, StoreError, Summary, mark, reader, tail};
 use beside::Beside;
 pub(crate) use beside::FOLDER as BESIDE;
 use beyond::Beyond;
@@ -285,8 +285,8 @@ impl Uploader {
                 self.still = 0;
                 self.is_current = self.carry_tail(leads || self.beside.is_some(), kept, tail)?;
             }
-            if self.stored == Some(end) && self.is_identified {
-                self.progress.lock().base = Some(kept.summary.clone());
+            if self.stored == Some(end) {
+                self.note_base(&kept.summary);
             }
         }
         Ok(())
@@ -441,15 +441,24 @@ impl Uploader {
                 return Ok(false);
             }
         } else {
+            // The store's segments end here, and this replica may lead at any moment.
+            self.note_base(segment.before());
             return Ok(false);
         }
         (self.stored, self.still) = (Some((span.last, segment.digest())), 0);
         // A busy kernel may have kept its next checkpoint by the end of each round.
-        if leads && self.is_identified && self.progress.lock().base.is_some() {
-            let end = segment.summary(span.last).ok();
-            self.progress.lock().base = end;
+        let has_base = self.progress.lock().base.is_some();
+        if has_base && let Ok(end) = segment.summary(span.last) {
+            self.note_base(&end);
         }
         Ok(true)
+    }
+
+    /// Tells the sender where the store's segments end.
+    fn note_base(&self, end: &Summary) {
+        if self.is_identified {
+            self.progress.lock().base = Some(end.clone());
+        }
     }
 
     fn holds(&self, span: Span, digest: Hash) -> Result<bool> {
