@@ -50,3 +50,16 @@ pub fn fact_of_dead(map: &Map, dead: &BTreeSet<NodeId>, now_ms: u64) -> Fact {
     all.retain(|it| !it.peers.is_empty() && now_ms < it.time_ms + CALLING_TIME.as_millis() as u64);
     Fact::Note(NOTE.into(), Some(serde_json::to_vec(&all).expect("it is plain data").into()))
 }
+
+#[test]
+fn the_nodes_that_a_recovery_of_format_7_has_removed_count_as_given_up() {
+    use crank_control::{Charter, Profile};
+    let charter = Charter { name: String::new(), id: 7, kernel: crank_kernel::Settings::new(1) };
+    let profile = |it: u64| Profile { peer: it.to_string(), ..Profile::default() };
+    let first = Map::found(charter, (1..=3).map(profile).collect(), 3);
+    let (generation, dead) = (crank_kernel::Generation { number: 1, id: 1 }, [NodeId(2)].into());
+    let peers = |map: &Map| Vec::from_iter(all(map).into_iter().flat_map(|it| it.peers));
+    assert!(peers(&first).is_empty());
+    let address = first.node(NodeId(2)).unwrap().profile.peer.clone();
+    assert_eq!(peers(&first.succeeded_by(generation, &dead, Vec::new())), [address]);
+}

@@ -79,7 +79,7 @@ pub fn heeds_of(secret: &JoinSecret) -> Heeds {
 /// The same for the node of a data folder, unless its cluster is open. One that has lost its certificate believes no known authority.
 pub fn heeds_of_folder(folder: &Path, map: &Map) -> Option<Heeds> {
     match Identity::load(&folder.join(trust::IDENTITY_FILE)) {
-        Ok(identity) => Some(heeds_authority(identity.authority())),
+        Ok(identity) => Some(heeds_authority(identity.authority().map_or(&[], |it| it))),
         Err(_) => map.nodes().any(|(_, it)| it.profile.url.starts_with("https:")).then(|| heeds_authority(&[])),
     }
 }

@@ -102,8 +102,8 @@ impl NewKey {
 
 impl Identity {
     /// The certificate of the authority that has signed it.
-    pub fn authority(&self) -> &CertificateDer<'static> {
-        &self.chain[1]
+    pub fn authority(&self) -> Option<&CertificateDer<'static>> {
+        self.chain.get(1)
     }
 
     fn new(key: Vec<u8>, chain: Vec<CertificateDer<'static>>) -> Result<Self, TrustError> {

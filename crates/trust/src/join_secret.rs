@@ -56,7 +56,7 @@ impl JoinSecret {
 
     /// The certificate of the authority that made it.
     pub fn authority(&self) -> &CertificateDer<'static> {
-        self.applicant.authority()
+        &self.applicant.chain[1]
     }
 
     pub(crate) fn save(&self, path: &Path) -> Result<(), TrustError> {

@@ -350,8 +350,8 @@ impl Planned<'_> {
         let folder =
             crate::scratch::folder().context("cannot make a folder for the new history")?;
         let export = Arc::new(ObjectStore::create(folder.path())?);
-        let describe = || format!("{}writing the new history, and loading it as a node would", self.phase);
-        let began = Instant::now();
+        let (phase, began) = (self.phase, Instant::now());
+        let describe = || format!("{phase}writing the new history, and loading it as a node would");
         let (written, kept) = showing(describe, || match &self.keepers {
             Some(keepers) => self.recovery.write_for(keepers, export.clone()),
             None => self.recovery.write(export.clone()).map(|it| (it, Vec::new())),

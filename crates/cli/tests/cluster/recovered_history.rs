@@ -1,5 +1,6 @@
 //! A recovery leaves the old history where it lies, and the next generation has all of it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -158,6 +159,26 @@ fn old_history_that_only_a_named_source_has_is_sent_to_the_nodes() {
     lose_all_disks_but_the_third(&mut cluster);
     assert_eq!(recover(&mut cluster, &["--from", &export])["warnings"], serde_json::json!([]));
     cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn a_kernel_whose_checkpoint_rests_on_anothers_log_needs_no_older_history() {
+    let mut cluster = setup(3, 2).start().unwrap();
+    let firm = open_firm_on(&cluster, 0);
+    let drill = fresh_id(&cluster, 1, "drill");
+    cluster.send(&actors::flood(&drill, &firm, 1, 0)).unwrap();
+    make_history(&cluster);
+    make_history(&cluster);
+    cluster.kill(&[1, 2, 3]).unwrap();
+    // As if all but the last of kernel 0's had been pruned, and the store lost.
+    for folder in ["history", "checkpoints"] {
+        let files = fs::read_dir(cluster.node(3).data_dir.join("kernels/0").join(folder)).unwrap();
+        let files = BTreeSet::from_iter(files.map(|it| it.unwrap().path()));
+        files.iter().rev().skip(2).for_each(|it| fs::remove_file(it).unwrap());
+    }
+    lose_all_disks_but_the_third(&mut cluster);
+    assert_eq!(recover(&mut cluster, &[])["changed"], serde_json::json!([]));
+    assert!(is_open(&cluster, &firm));
 }
 
 /// The nodes' indexes answer, since nothing else can.

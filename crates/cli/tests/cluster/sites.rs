@@ -189,6 +189,7 @@ fn standbys_take_over_by_a_switch_and_by_a_promotion_and_lose_nothing() {
     assert_refused(&cluster, "sites lost b", "crank recover --dead site:b");
     let report = crank(&cluster, &["recover", "--dead", "site:b"]);
     assert_eq!(report["changed"], serde_json::json!([]));
+    assert!(report["promotion"]["loss"].to_string().contains("site b confirmed after"), "{report}");
     let accept = ["recover", "--dead", "site:b", "--accept", report["hash"].as_str().unwrap()];
     crank(&cluster, &accept);
     crank(&cluster, &accept);

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use crank_client::Method;
 use crank_harness::Cluster;
 use serde_json::json;
 use tempfile::TempDir;
@@ -123,7 +124,8 @@ fn a_dropped_close_stays_dropped_and_an_export_has_those_of_the_last_generation(
         id
     };
     let dropped = close(&mut cluster, "first", "");
-    crank(&cluster, &["snapshots", "drop", &dropped]);
+    let deletion = (Method::DELETE, &*format!("/v1/snapshots/{dropped}"));
+    body(&cluster.http(3, deletion, &[], "").unwrap(), 200);
     cluster.terminate(&[3]).unwrap();
     lose_all_disks_but_the_third(&mut cluster);
     recover(&mut cluster, &[]);

@@ -95,6 +95,23 @@ fn a_feed_has_one_order_and_resumes_from_any_cursor() {
 }
 
 #[test]
+fn an_index_that_is_rewound_keeps_all_before_and_goes_on_in_another_past() {
+    let (folder, [mut old, mut new]) = (TempDir::new().unwrap(), [0, 0].map(History::new));
+    [&mut old, &mut new].into_iter().for_each(|it| it.run(100, 10));
+    old.run(50, 10);
+    feed(&index_in(&folder, 1), KERNEL, &old.excerpts);
+    Index::rewind(&folder.path().join("index"), &[BatchIndex(95)]).unwrap();
+
+    new.reopen(Era(1), Time(1 << 20));
+    new.run(79, 10);
+    let index = index_in(&folder, 1);
+    feed(&index, KERNEL, &new.excerpts[120..]);
+    assert_eq!(index.gaps(KERNEL).unwrap(), [Gap { after: BatchIndex(90), until: BatchIndex(120) }]);
+    index.fill(KERNEL, new.excerpts[90..120].iter().cloned()).unwrap();
+    assert_whole(&index, &new);
+}
+
+#[test]
 fn an_event_waits_until_every_kernel_has_passed_it() {
     let folder = TempDir::new().unwrap();
     let (index, [mut quiet, mut busy]) = (index_in(&folder, 2), [0, 1].map(History::new));

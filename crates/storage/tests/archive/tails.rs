@@ -212,6 +212,20 @@ fn a_sender_keeps_the_tail_current_past_checkpoints_whose_segments_have_yet_to_b
     assert_eq!(stored(&depot.shared), SCRIPT[12..15]);
 }
 
+#[test]
+fn a_follower_that_is_always_ahead_of_the_stores_segments_can_send_as_soon_as_it_leads() {
+    let mut depot = Depot::new(2);
+    let mut sender = depot.uploaders[1].tail_sender();
+    for kept in [4, 8, 12] {
+        depot.keep_until(kept);
+        depot.round(1, false).unwrap();
+        (kept < 12).then(|| depot.round(0, true).unwrap());
+    }
+    let after = |batch: BatchIndex| Some(SCRIPT[12.max(batch.0 as usize)..14].to_vec());
+    assert_eq!(sender.send(after).unwrap(), Some(BatchIndex(14)));
+    assert_eq!(stored(&depot.shared), SCRIPT[8..14]);
+}
+
 /// These batches, but from one on with other hashes.
 fn diverging(at: usize, batches: &[Recorded]) -> Vec<Recorded> {
     let mut batches = batches.to_vec();
