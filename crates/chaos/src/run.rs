@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use crank_harness::{Cluster, Setup};
 
 use crate::judge::{Verdict, judge};
-use crate::nemesis::{Nemesis, lose_some_kernels};
+use crate::nemesis::{Nemesis, force_recovery, lose_some_kernels};
 use crate::record::{self, Entry};
 use crate::{Session, Workload};
 
@@ -83,6 +83,7 @@ impl Run {
             .and_then(|()| {
                 Nemesis::new(&mut cluster, &network, &session).rage(seed, length, self.moves)
             })
+            .and_then(|()| force_recovery(&mut cluster, &session, seed))
             .and_then(|()| session.close(crank, &cluster.folder().join("export")));
         if let Err(death) = keep_logs(&cluster, &out).and(cluster.check_alive()) {
             session.wire.record.write(&Entry::Trouble(format!("{death:#}")));

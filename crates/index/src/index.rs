@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::coverage::Coverage;
 use crate::layout::VERSION;
 use crate::recent::Recent;
-use crate::store::{Earlier, Store};
+use crate::store::{Earlier, Placing, Store};
 use crate::view::View;
 use crate::{Audience, Edges, Entry, KeyState, Page, Place, StoreError, Stretch, Unanswered};
 
@@ -74,6 +74,11 @@ impl Index {
         key: KeyDigest,
     ) -> Result<KeyState, Unanswered> {
         self.read((kernel, at_least), Place::START, |view| view.find(key))
+    }
+
+    /// Whether a key was used up to a batch. This needs none of the later batches.
+    pub fn was_used_by(&self, kernel: KernelId, batch: BatchIndex, key: KeyDigest) -> Result<bool, Unanswered> {
+        self.read((kernel, batch), Place::START, |view| view.was_used_by(batch, key))
     }
 
     /// The actor and method that a request has called, unless it was indexed by a release that did not keep them.
@@ -275,7 +280,18 @@ impl Index {
 
     /// Writes what fits into a gap from its end, and says whether anything did.
     pub fn adopt(&self, kernel: KernelId, stretch: Stretch) -> Result<bool, StoreError> {
-        self.opened().map_or(Ok(false), |store| store.adopt(kernel, stretch))
+        self.opened().map_or(Ok(false), |store| store.adopt(kernel, stretch, Placing::AtEnd))
+    }
+
+    /// The same for runs from the kernel's own history, which need not reach the gap's end.
+    pub fn adopt_own(&self, kernel: KernelId, stretch: Stretch) -> Result<bool, StoreError> {
+        self.opened().map_or(Ok(false), |store| store.adopt(kernel, stretch, Placing::Anywhere))
+    }
+
+    /// The last batch that is missing, up to this one.
+    pub fn last_missing(&self, kernel: KernelId, by: BatchIndex) -> Result<Option<BatchIndex>, StoreError> {
+        let gap = self.gaps(kernel)?.into_iter().find(|it| it.after < by);
+        Ok(gap.map(|it| it.until.min(by)))
     }
 
     /// Writes consecutive excerpts that a replay has made.

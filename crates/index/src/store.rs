@@ -65,6 +65,14 @@ pub enum Earlier {
     Dropped,
 }
 
+/// Where in a gap a stretch may lie.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Placing {
+    /// At its end, which shows that it is of the same past.
+    AtEnd,
+    Anywhere,
+}
+
 impl Store {
     pub fn open(folder: &Path, version: [u8; 2]) -> Result<Self, StoreError> {
         let database = Database::builder(folder)
@@ -124,13 +132,14 @@ impl Store {
         })
     }
 
-    /// Writes those of a stretch's runs that fit into a gap from its end. Says whether there were any.
-    pub fn adopt(&self, kernel: KernelId, stretch: Stretch) -> Result<bool, StoreError> {
+    /// Writes those of a stretch's runs that fit into a gap. Says whether there were any.
+    pub fn adopt(&self, kernel: KernelId, stretch: Stretch, place: Placing) -> Result<bool, StoreError> {
         self.change(kernel, |snapshot, batch| {
             let mut has_any = false;
             for run in stretch.runs {
                 let coverage = &mut snapshot.coverage;
-                if !coverage.has_room_for(&run.span) {
+                let fits_apart = place == Placing::Anywhere && coverage.has_room_apart(&run.span);
+                if !coverage.has_room_for(&run.span) && !fits_apart {
                     continue;
                 }
                 let has_expired =

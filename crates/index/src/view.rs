@@ -98,6 +98,19 @@ impl View {
         })
     }
 
+    pub fn was_used_by(&self, batch: BatchIndex, key: KeyDigest) -> Answered<bool> {
+        let has_all = |disk: &&Snapshot| {
+            disk.coverage().holding(batch).is_some_and(|it| it.after.batch <= disk.coverage().origin())
+        };
+        let Some(disk) = self.disk.as_ref().filter(has_all) else {
+            return Ok(Err(Unanswered::Gap(self.start.time)));
+        };
+        let is_use = |(_, _, record): RequestRow<'_>| {
+            decode_request(record).filter(|it| it.0 == key && it.1 <= batch).map(drop)
+        };
+        Ok(Ok(self.find_on(disk, (Tag::of_key(key), BatchIndex(0)), is_use)?.is_some()))
+    }
+
     pub fn handler(&self, request: RequestId) -> Answered<Option<(ActorId, String)>> {
         let found = self.search(request.key, |(_, _, record)| {
             let (key, admitted, ..) = decode_request(record)?;
@@ -159,7 +172,7 @@ impl View {
             records.find_map(|record| meet((batch, hash, record.bytes.into())))
         });
         match (in_memory, self.runs()) {
-            (None, Some(disk)) => self.find_on(disk, tag, meet),
+            (None, Some(disk)) => self.find_on(disk, (tag, self.start.batch), meet),
             (found, _) => Ok(found),
         }
     }
@@ -230,7 +243,7 @@ impl View {
     fn find_on<T>(
         &self,
         disk: &Snapshot,
-        tag: Tag,
+        (tag, after): (Tag, BatchIndex),
         mut meet: impl FnMut(RequestRow<'_>) -> Option<T>,
     ) -> Result<Option<T>, StoreError> {
         let keys = disk.keys();
@@ -239,7 +252,7 @@ impl View {
             let (name, list) = entry.into_inner()?;
             let run = Keys::run_of_pointers(&name).unwrap_or_default();
             lists += 1;
-            for number in pages_of(tag, &list).filter(|_| run > self.start.batch) {
+            for number in pages_of(tag, &list).filter(|_| run > after) {
                 let page = disk.require(keys.request_page(run, number))?;
                 if let Some(state) = unpacker.last_request(&page, &mut meet)? {
                     return Ok(Some(state));

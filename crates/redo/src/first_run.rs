@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, KernelId, LogEntries, Mark, Moment,
+    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, Kernel, KernelId, LogEntries, Mark, Moment,
     Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time, Version,
 };
 
@@ -86,7 +86,8 @@ impl Heard {
 }
 
 impl FirstRun {
-    pub fn of(survivors: &dyn Survivors, id: KernelId, progress: &Progress) -> Result<Self, Error> {
+    /// It also gives the kernel after the last of them.
+    pub fn of(survivors: &dyn Survivors, id: KernelId, progress: &Progress) -> Result<(Self, Kernel), Error> {
         let mut kernel = survivors.at_floor(id)?;
         let (start, mut batches) = (kernel.mark(), Vec::new());
         let (floor_moment, mut is_amid_recovery) = (kernel.moment(Time::default()), false);
@@ -145,7 +146,7 @@ impl FirstRun {
         let (is_whole, open) = (survivors.is_whole(id), kernel.open_requests());
         let Mark { time, hash, .. } = end;
         let (versions, last_numbers) = (kernel.versions(), kernel.last_numbers());
-        Ok(Self {
+        let run = Self {
             id,
             floor,
             era,
@@ -161,7 +162,21 @@ impl FirstRun {
             floor_moment,
             floor_cancels,
             batches,
-        })
+        };
+        Ok((run, kernel))
+    }
+
+    /// The kernel after a batch that is not before the floor.
+    pub fn kernel_at(&self, survivors: &dyn Survivors, batch: BatchIndex) -> Result<Kernel, Error> {
+        let mut kernel = survivors.at_floor(self.id)?;
+        // A part that has voted before the cut is committed after it, and must be logged as it was in the first run.
+        kernel.handler_log();
+        for ran in self.through(batch) {
+            let outputs = Batch::decode(&ran.bytes).and_then(|batch| kernel.run(&batch));
+            outputs.map_err(|fault| Error::Fault(self.id, ran.index, fault))?;
+            kernel.handler_log().take();
+        }
+        Ok(kernel)
     }
 
     /// Runs the batches again, as far as these requests have any part in them, and describes their calls.

@@ -147,7 +147,11 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     let ids = Vec::from_iter((0..survivors.kernels()).map(KernelId));
     progress.begin(0, ids.iter().map(|&id| survivors.tail(id).len()).sum());
     let runs = ids.into_par_iter().with_max_len(1).map(|id| FirstRun::of(survivors, id, progress));
-    let mut cut = Cut::latest(runs.collect::<Result<_, _>>()?, |it| survivors.cut_by(it))?;
+    let (runs, kernels): (Vec<_>, Vec<_>) = runs.collect::<Result<_, _>>()?;
+    let mut cut = Cut::latest(runs, |it| survivors.cut_by(it))?;
+    // One that does not go back need not be run from its checkpoint again for the first pass.
+    let unless_cut = |(kernel, run): (Kernel, &FirstRun)| cut.beyond(run.id).is_empty().then_some(kernel);
+    let mut at_cut: Vec<_> = kernels.into_par_iter().zip(cut.runs()).map(unless_cut).collect();
     survivors.records().iter().try_for_each(|record| cut.hear_of(record))?;
     let script = Script::of(survivors, &cut)?;
     let (comparison, mut footprints) = (Comparison::new(&cut, &script), Footprints::default());
@@ -160,7 +164,7 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
         (Amendments::default(), WINDOW_STEPS_MAX, 0);
     let (stage, pass, differences) = loop {
         progress.begin(progress.passes() + 1, script.entries.len());
-        let mut stage = Stage::at_cut(survivors, &cut, &script, &amendments)?;
+        let mut stage = Stage::at_cut((survivors, &mut at_cut), &cut, &script, &amendments)?;
         let pass = stage.perform((&footprints, window_max), progress)?;
         footprints.learn(&pass.observed(), &script, pass.failed_trials());
         let differences = comparison.with(&pass);

@@ -14,7 +14,7 @@ mod window;
 use std::ops::Range;
 
 use crank_abi::FailureKind;
-use crank_kernel::{Command, Input, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
+use crank_kernel::{Command, Input, Kernel, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::kernels::{Ended, Kernels};
@@ -69,8 +69,9 @@ struct Sought<'a> {
 }
 
 impl<'a> Stage<'a> {
+    /// It takes those of the kernels that stand at the cut already.
     pub fn at_cut(
-        survivors: &dyn Survivors,
+        survivors: (&dyn Survivors, &mut [Option<Kernel>]),
         cut: &'a Cut,
         script: &'a Script,
         amendments: &'a Amendments,

@@ -12,18 +12,21 @@ use crank_storage::{
     Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, Scrub, SharedStore, Signer, Store,
     StoreError, Tuning, Uploader, UploaderError, former_places, with_inherited,
 };
+use futures_util::future::join_all;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tracing::Level;
 
+use crate::cluster::desk::{Question, Response};
 use crate::http::ApiState;
 use crate::inherited::Inherited;
 use crate::runtime::hands::Hands;
 use crate::runtime::pacer::Budget;
 use crate::snapshot_notes::Archived;
-use crate::tail_sending::{is_sender, keep_sending};
+use crate::stored_revocations::SavedRevocations;
+use crate::tail_sending::{StandIns, is_sender, keep_sending};
 use crate::timeouts::custody::{BUCKET_ID_LIFE, MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
 
@@ -56,6 +59,7 @@ pub struct Custody {
     shared: Option<SharedStore>,
     /// Where that lay before it was moved.
     former: Vec<SharedStore>,
+    pub stand_ins: Arc<StandIns>,
 }
 
 /// What one replica does at the shared store.
@@ -80,7 +84,7 @@ impl Custody {
         let signer = Signer::from_file(node, &key).map_err(|error| {
             StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
         })?;
-        Ok(Self { node, signer, shared, former })
+        Ok(Self { node, signer, shared, former, stand_ins: Arc::default() })
     }
 
     /// A kernel's archive, and a reader of it.
@@ -156,6 +160,17 @@ pub fn store_id(map: &Map) -> Option<&str> {
     str::from_utf8(map.note(STORE_NOTE)?).ok()
 }
 
+/// Whether the cluster has given its store up: none of the nodes that would keep its notes has one.
+pub async fn has_no_store(api: &ApiState) -> bool {
+    let lacks_it = async |node| {
+        let answer = api.peers.ask(node, Question::HasStore, MAP_PATIENCE).await;
+        matches!(answer, Some(Response::HasStore(false)))
+    };
+    let map = api.control.map();
+    let nodes = map.group(KernelId(0)).into_iter().flat_map(|it| it.holders());
+    join_all(nodes.filter(|&it| it != api.me).map(lacks_it)).await.into_iter().all(|it| it)
+}
+
 /// Sees that the map names a store, and that this node expects that one. Says each time whether uploaders may set out.
 ///
 /// They do not wait for the control plane: history is safer in a store that is not agreed on than in none.
@@ -205,16 +220,19 @@ fn prepare_store(settings: &Settings, map: &Map, shared: &SharedStore) -> Result
     Ok(id)
 }
 
-/// Sees that the store has a note of each snapshot. A few nodes are enough, and those of the first kernel archive anyway.
-async fn note_snapshots(api: Arc<ApiState>, shared: SharedStore) {
-    let mut archived = Archived::default();
+/// Sees that the store has a note of each snapshot and revocation. A few nodes are enough, and those of the first kernel archive anyway.
+async fn keep_notes(api: Arc<ApiState>, shared: SharedStore) {
+    let mut archived = (Archived::default(), SavedRevocations::default());
     loop {
         sleep(ROUND).await;
         let (map, root) = (api.control.map(), shared.root());
         if map.group(KernelId(0)).is_some_and(|it| it.holds(api.me)) {
             // What fails is tried again.
-            let round = spawn_blocking(move || (archived.complete(&map, &root), archived));
-            let Ok((_, returned)) = round.await else { return };
+            let round = spawn_blocking(move || {
+                _ = (archived.0.complete(&map, &root), archived.1.complete(&map, &root));
+                archived
+            });
+            let Ok(returned) = round.await else { return };
             archived = returned;
         }
     }
@@ -225,7 +243,7 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     let Some(shared) = api.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
     tokio::spawn(settle_store(Arc::clone(&api), shared.clone(), settled));
-    tokio::spawn(note_snapshots(Arc::clone(&api), shared));
+    tokio::spawn(keep_notes(Arc::clone(&api), shared));
     let mut trips = BTreeMap::<KernelId, JoinHandle<Box<Trip>>>::new();
     loop {
         sleep(ROUND).await;
@@ -265,7 +283,8 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
             };
             // A follower that lags would find all of its own batches in the store, and call that up to date.
             let is_level = api.inbox.inspect(kernel, move |node| node.is_level(kernel)).await;
-            let duty = (is_sender(api.me, replica.leader), replica.leader.is_some() && is_level);
+            let sends = is_sender(api.me, replica.leader) || api.custody.stand_ins.contains(kernel);
+            let duty = (sends, replica.leader.is_some() && is_level);
             let (api, hands, prepared) = (Arc::clone(&api), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;

@@ -288,6 +288,8 @@ fn start(
         surveyor: Arc::clone(&surveyor),
         metrics: Arc::clone(&metrics),
         proofs: Proofs::new(histories.clone()),
+        stand_ins: Arc::clone(&custody.stand_ins),
+        has_store: custody.has_shared_store(),
         routes: Arc::default(),
     };
     let node_routes = Arc::clone(&desk.routes);

@@ -3,7 +3,10 @@
 //! Each is confirmed only once the shared store has it too. A recovery that has neither that store nor most of those disks
 //! cannot know what was revoked, and so revokes every token.
 
-use crank_control::{Fact, Map};
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use crank_control::{Fact, Map, Version};
 use crank_kernel::Hash;
 use crank_storage::{Store, StoreError, envelope};
 
@@ -11,10 +14,45 @@ use crate::cluster::trust::Revoked;
 
 const FOLDER: &str = "revocations";
 
+/// The revocations that the shared store is known to have.
+#[derive(Default)]
+pub struct SavedRevocations {
+    names: BTreeSet<String>,
+    /// That of the last map of which it has all.
+    version: Version,
+}
+
+impl SavedRevocations {
+    /// Saves a map's others, such as those that were made while no node had the store.
+    pub fn complete(&mut self, map: &Map, store: &dyn Store) -> Result<(), StoreError> {
+        if self.version == map.version() {
+            return Ok(());
+        }
+        let files = Revoked::all(map).map(|(revoked, at_ms)| file_of(&revoked, at_ms));
+        let new = Vec::from_iter(files.filter(|(name, _)| !self.names.contains(name)));
+        if !new.is_empty() {
+            self.names.extend(store.list(FOLDER)?);
+        }
+        for (name, file) in new {
+            if !self.names.contains(&name) {
+                store.put(&name, file)?;
+                self.names.insert(name);
+            }
+        }
+        self.version = map.version();
+        Ok(())
+    }
+}
+
 /// Saves one, with its time.
 pub fn save(store: &dyn Store, revoked: &Revoked, at_ms: u64) -> Result<(), StoreError> {
+    let (name, file) = file_of(revoked, at_ms);
+    store.put(&name, file)
+}
+
+fn file_of(revoked: &Revoked, at_ms: u64) -> (String, Bytes) {
     let file = envelope::wrap_json(&(revoked, at_ms));
-    store.put(&format!("{FOLDER}/{}", Hash::of(&file)), file)
+    (format!("{FOLDER}/{}", Hash::of(&file)), file)
 }
 
 /// What adds the store's revocations to a map that may lack some.

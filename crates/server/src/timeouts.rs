@@ -233,6 +233,8 @@ pub mod custody {
 
     /// Between two writes of a kernel's newest batches. The shared store lags by this, and the time that one takes.
     pub const TAIL_PERIOD: Duration = Duration::from_millis(800);
+    /// For how long a follower sends those after its leader has failed to.
+    pub const STAND_IN_TIME: Duration = Duration::from_secs(3);
     /// For how long a bucket's id is not read again. No mount can leave under a bucket, and each read is a round trip.
     pub const BUCKET_ID_LIFE: Duration = Duration::from_secs(2);
     /// Between rounds of uploads.

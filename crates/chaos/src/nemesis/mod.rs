@@ -6,6 +6,7 @@
 mod disks;
 mod moves;
 mod partial;
+mod recovery;
 mod schedule;
 
 use std::thread::sleep;
@@ -21,6 +22,7 @@ use tokio::runtime::Handle;
 use crate::clients::{Session, Wire};
 use crate::record::{Divergence, Entry, Moment, Outage};
 pub use partial::lose_some_kernels;
+pub use recovery::force_recovery;
 use schedule::{Episode, Fault};
 
 /// For a signal to have reached every thread of a process.

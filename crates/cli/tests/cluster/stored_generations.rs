@@ -85,6 +85,19 @@ fn a_generations_store_counts_only_once_it_is_filled_and_is_never_passed_over_in
 }
 
 #[test]
+fn followers_send_what_their_leader_cannot() {
+    let (mut cluster, store) = start();
+    store_a_firm(&mut cluster, store.path(), "a");
+    let (leader, nowhere) = (cluster.leader(0).unwrap(), cluster.folder().join("nowhere"));
+    cluster.terminate(&[leader]).and_then(|()| cluster.set_flag(leader, "--archive", text(&nowhere))).unwrap();
+    cluster.restart(&[leader]).unwrap();
+    cluster.wait_for("it to lead again", |it| it.describe().ok()?.kernels[0].leader.filter(|it| *it == leader)).unwrap();
+    store_a_firm(&mut cluster, store.path(), "b");
+    let says_so = |it: &Cluster| it.all().into_iter().any(|node| it.log(node).is_ok_and(|it| it.contains("in its leader's place")));
+    cluster.wait_for("a follower to say so", |it| says_so(it).then_some(())).unwrap();
+}
+
+#[test]
 fn a_restore_names_a_damaged_tail() {
     let (mut cluster, store) = start();
     store_a_firm(&mut cluster, store.path(), "a");

@@ -10,7 +10,7 @@ use super::results::Results;
 use crate::amendments::Debit;
 use crate::cut::Cut;
 use crate::script::Script;
-use crate::{Error, Survivors, events};
+use crate::{Error, events};
 
 /// What each request or message adds to its batch's budget. Every round ends in a barrier, so it should do all that it can.
 const INPUT_FUEL: u64 = BATCH_FUEL / 8;
@@ -38,24 +38,17 @@ pub struct Member {
 impl Member {
     /// A kernel just after the cut, which has echoed the batches beyond that, and is told of the recovery.
     pub fn at_cut(
-        (survivors, cut): (&dyn Survivors, &Cut),
-        id: KernelId,
+        cut: &Cut,
+        (id, kernel): (KernelId, Kernel),
         (era_end, commands): (&EraEnd, &[Command]),
         refusals: &[Debit],
     ) -> Result<Self, Error> {
-        let (kernel, (batches, inbox, turns, results)) =
-            (survivors.at_floor(id)?, Default::default());
+        let (ends, run) = (cut.ends(id), &cut.runs()[id.0 as usize]);
+        let batches = run.through(ends.cut).iter().map(|ran| (ran.bytes.clone(), ran.hash)).collect();
+        let (inbox, turns, results) = Default::default();
         let (pressure, may_have_lost) = (kernel.pressure(), cut.may_have_lost(id));
         let mut member =
             Self { id, pressure, kernel, batches, inbox, turns, may_have_lost, results };
-        let (ends, run) = (cut.ends(id), &cut.runs()[id.0 as usize]);
-        // A part that has voted before the cut is committed after it, and must be logged as it was in the first run.
-        member.kernel.handler_log();
-        for ran in run.through(ends.cut) {
-            let batch = Batch::decode(&ran.bytes).map_err(|fault| member.fault(fault))?;
-            member.log(&batch, ran.bytes.clone())?;
-            member.kernel.handler_log().take();
-        }
         member.kernel.handler_log().muted = Default::default();
         for ran in cut.beyond(id) {
             member.log_input(events::echo(ran, ends.published))?;

@@ -20,6 +20,7 @@ use crate::indexer::{self, Indexer};
 use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::runtime::inbox::Inbox;
+use crate::tail_sending::StandIns;
 use crate::tracer::{Context, Tracer};
 
 /// For one node. A version is that of the asker's map.
@@ -49,6 +50,10 @@ pub enum Question {
     SquadReach(KernelId, Vec<NodeId>, Duration),
     /// Give this request's deliveries spans, below that one.
     Follow(crank_kernel::RequestTag, Context),
+    /// Send this kernel's history to the shared store for a while, since I cannot.
+    StandIn(KernelId),
+    /// Do you have a shared store?
+    HasStore,
 }
 
 /// What a door knew when it let an operator's order pass.
@@ -80,6 +85,7 @@ pub enum Response {
     Index(indexer::Answer),
     Reach(crank_storage::Moment),
     SquadReach(Findings),
+    HasStore(bool),
 }
 
 /// An HTTP response, on its way to the node that the client asked.
@@ -105,6 +111,8 @@ pub struct Desk {
     pub surveyor: Arc<Surveyor>,
     pub indexer: Arc<Indexer>,
     pub proofs: Proofs,
+    pub stand_ins: Arc<StandIns>,
+    pub has_store: bool,
     pub metrics: Arc<Metrics>,
     /// Set once the node serves HTTP.
     pub routes: Arc<OnceLock<Weak<dyn NodeRoutes>>>,
@@ -137,6 +145,11 @@ impl Desk {
                     Tracer::get().inspect(|tracer| tracer.follow(tag, context));
                     Response::Done
                 }
+                Question::StandIn(kernel) => {
+                    self.stand_ins.add(kernel);
+                    Response::Done
+                }
+                Question::HasStore => Response::HasStore(self.has_store),
                 Question::FinishCompiling => {
                     self.compiler.finish().await;
                     Response::Done

@@ -123,11 +123,7 @@ impl EarlierUse {
                 match self.use_by(api, (key, until.batch), deadline).await? {
                     PastUse::No => Ok(false),
                     PastUse::Likely => Err(expired_with_its_answer_lost()),
-                    PastUse::Unknown => {
-                        let detail = "nothing can tell whether this key was used, since history is \
-                                      lost and keys had expired before an upgrade; use a UUIDv7 as the key";
-                        Err(Problem::new(Code::KeyExpired, detail))
-                    }
+                    PastUse::Unknown => self.check_unused_before_upgrade(api, call, deadline).await,
                 }
             }
             Err(Untold::EarlierFormat(_, until)) => {
@@ -136,12 +132,34 @@ impl EarlierUse {
                     PastUse::No | PastUse::Unknown => Ok(false),
                 }
             }
-            Err(Untold::Late(why)) => {
-                let detail =
-                    format!("no index of kernel {kernel} says whether this key was used: {why}");
-                Err(Problem::new(Code::Unavailable, detail))
+            Err(Untold::Late(why)) => Err(self.unavailable(&why)),
+        }
+    }
+
+    /// The keys that had expired by then have left no trace in the kernel.
+    async fn check_unused_before_upgrade(
+        &self,
+        api: &ApiState,
+        call: &Request,
+        deadline: Instant,
+    ) -> Result<bool, Problem> {
+        let question = Question::UsedBeforeUpgrade(self.kernel, call.digest());
+        let read = |it| if let indexer::Answer::UsedBeforeUpgrade(it) = it { Some(it) } else { None };
+        match ask_indexes(api, (self.kernel, call.principal()), question, read, deadline).await {
+            Ok(false) => Ok(false),
+            Ok(true) => Err(expired_with_its_answer_lost()),
+            Err(Untold::Late(why)) => Err(self.unavailable(&why)),
+            Err(Untold::Lost(..) | Untold::EarlierFormat(..)) => {
+                let detail = "nothing can tell whether this key was used, since history is \
+                              lost and keys had expired before an upgrade; use a UUIDv7 as the key";
+                Err(Problem::new(Code::KeyExpired, detail))
             }
         }
+    }
+
+    fn unavailable(&self, why: &str) -> Problem {
+        let detail = format!("no index of kernel {} says whether this key was used: {why}", self.kernel);
+        Problem::new(Code::Unavailable, detail)
     }
 
     async fn use_by(

@@ -97,7 +97,8 @@ async fn revoke(State(api): Shared, by: Author, body: Body) -> Result<Json<Value
             let saved = timeout(api.settings.request_timeout, saving).await;
             (!matches!(saved, Ok(Ok(Ok(()))))).then_some("once the store works")
         }
-        None => crate::has_shared_store(&map).then_some("at a node that has --archive"),
+        None if !crate::has_shared_store(&map) || crate::custody::has_no_store(&api).await => None,
+        None => Some("at a node that has --archive"),
     };
     if let Some(when) = why {
         let detail = format!(

@@ -123,6 +123,13 @@ impl Backfill {
         let is_for_good = lost > BatchIndex(0) && missing.is_some_and(|it| self.do_all_lack(kernel, it));
         self.indexer.index.set_lost(kernel, if is_for_good { lost } else { BatchIndex(0) });
         if lost == gap.until {
+            // Keys that had expired by an upgrade have left no trace in the kernel, so only the index of that time knows them.
+            let earlier = self.attempt(|index| index.last_missing(kernel, seam));
+            if let Some(until) = earlier.filter(|&it| is_for_good && it < gap.until)
+                && self.copy_from_before_upgrade(kernel, (&reader, &stock), until) == Ok(true)
+            {
+                return Ok(true);
+            }
             return Err(obstacle("the history lacks batches that lead to it"));
         }
         if gap.until <= seam {
@@ -173,10 +180,13 @@ impl Backfill {
             let runs = segment.and_then(|it| Ok(it.earlier()?.index.clone()));
             let stretch = Stretch::decode(&runs.map_err(|it| finding(it.0))?).unwrap_or_default();
             let Some(start) = stretch.start() else {
-                self.indexer.index.set_lost(kernel, until);
+                // A later gap that is lost stays so.
+                if self.attempt(|index| index.gaps(kernel)).first().is_some_and(|it| it.until == until) {
+                    self.indexer.index.set_lost(kernel, until);
+                }
                 return Err(finding("the index had a gap at the upgrade".into()));
             };
-            if !self.attempt(|index| index.adopt(kernel, stretch)) {
+            if !self.attempt(|index| index.adopt_own(kernel, stretch)) {
                 break;
             }
             (has_any, until) = (true, start.batch);

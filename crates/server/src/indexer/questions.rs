@@ -60,6 +60,8 @@ pub enum Question {
     Stretch(KernelId, Edges),
     /// Whether this node's history has no intact copy of a batch.
     Lacks(KernelId, BatchIndex),
+    /// Whether a key was used before the kernel's last upgrade.
+    UsedBeforeUpgrade(KernelId, KeyDigest),
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -79,6 +81,7 @@ pub enum Answer {
     NextEnd(Result<Option<Entry>, Unanswered>),
     Stretch(Result<Stretch, Unanswered>),
     Lacks(bool),
+    UsedBeforeUpgrade(Result<bool, Unanswered>),
 }
 
 impl Indexer {
@@ -112,6 +115,14 @@ impl Indexer {
             Question::Lacks(kernel, batch) => {
                 let history = self.histories.get(kernel);
                 self.read(move |_| Answer::Lacks(history.is_some_and(|it| lacks(&it, batch)))).await
+            }
+            Question::UsedBeforeUpgrade(kernel, key) => {
+                let history = self.histories.get(kernel);
+                let read = move |index: &Index| {
+                    let summary = history.and_then(|it| it.summary()).ok_or(Unanswered::Behind);
+                    Answer::UsedBeforeUpgrade(summary.and_then(|it| index.was_used_by(kernel, it.seam, key)))
+                };
+                self.read(read).await
             }
             Question::Pages { pages, audience, page_bytes, awaited } => {
                 self.catch_up(pages.iter().map(|it| (it.kernel, it.at_least)).collect(), awaited)

@@ -186,6 +186,8 @@ impl Member {
                 crate::indexer::Indexer::new(&settings, me, inbox.clone(), Default::default());
             let desk = Desk {
                 proofs: Default::default(),
+                stand_ins: Arc::default(),
+                has_store: false,
                 me,
                 indexer,
                 allow_faults,

@@ -71,6 +71,32 @@ fn a_key_that_was_forgotten_before_the_upgrade_is_found_and_never_runs_again() {
 }
 
 #[test]
+fn a_gap_after_the_upgrade_refuses_only_the_keys_that_were_used() {
+    let mut old = old_setup("tidewater", 1, 1).flags(["--key-window-ms", "4000"]).start().unwrap();
+    let nap = |it: &Cluster, key| post(it, 1, "drill/d/nap", &[("idempotency-key", key)], r#"{"ms": 1}"#);
+    let first = body(&nap(&old, "old"), 200);
+    crate::absences::wait_until_forgotten(&mut old, &first);
+    old.close().unwrap();
+    let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
+    let mut new = new_setup(1, 1).flags(CALM).start_after(prepare).unwrap();
+    let mut last_segments = Vec::new();
+    for firm in ["a", "b", "c"] {
+        body(&post(&new, 1, &format!("firm/{firm}/open"), &[], r#"{"cash": 1}"#), 200);
+        new.terminate(&[1]).unwrap();
+        let segments = new.node(1).data_dir.join("kernels/0/history").read_dir().unwrap();
+        last_segments.extend(segments.map(|it| it.unwrap().path()).max());
+        if firm == "c" {
+            fs::remove_file(&last_segments[1]).unwrap();
+            fs::remove_dir_all(new.node(1).data_dir.join("index")).unwrap();
+        }
+        new.restart(&[1]).and_then(|()| new.wait_until_serving()).unwrap();
+    }
+    let is_taken = |new: &Cluster| (nap(new, "new").status == 200).then_some(());
+    new.wait_for("a new key to be taken", is_taken).unwrap();
+    assert_eq!(problem(&nap(&new, "old"), 409, Refused).code, "key_expired");
+}
+
+#[test]
 fn an_earlier_close_is_checked_against_its_own_history_and_against_the_upgraded_one() {
     let mut old = old_setup("tidewater", 1, 2).start().unwrap();
     let market = Market::open(&old);

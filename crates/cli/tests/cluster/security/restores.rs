@@ -35,18 +35,30 @@ fn a_restore_revives_no_token_even_if_it_was_revoked_after_the_export() {
 }
 
 #[test]
-fn a_node_without_its_clusters_store_says_that_a_revocation_is_not_saved_there() {
+fn a_revocation_must_reach_the_store_unless_no_node_has_one_and_gets_there_once_one_has() {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let flags = ["--secure", "--archive", store.path().to_str().unwrap()];
-    let mut cluster = setup(1, 1).shape(1, 1, 1).flags(flags).start().unwrap();
-    let stolen = Token::of_firm(&cluster, "a", "");
+    let place = store.path().to_str().unwrap();
+    let mut cluster = setup(3, 1).flags(["--secure", "--archive", place]).start().unwrap();
+    let [first, second] = ["a", "b"].map(|firm| Token::of_firm(&cluster, firm, ""));
     let is_claimed = |_: &_| fs::metadata(store.path().join("whereabouts.json")).ok();
     cluster.wait_for("the store", is_claimed).unwrap();
-    cluster.terminate(&[1]).and_then(|()| cluster.remove_flag(1, "--archive")).unwrap();
-    cluster.restart(&[1]).and_then(|()| cluster.wait_until_serving()).unwrap();
-    let output = cluster.crank().args(["token", "revoke", &stolen.id]).output().unwrap();
+    let restart_without_store = |cluster: &mut crank_harness::Cluster, nodes: &[u64]| {
+        cluster.terminate(nodes).unwrap();
+        nodes.iter().for_each(|&node| cluster.remove_flag(node, "--archive").unwrap());
+        cluster.restart(nodes).and_then(|()| cluster.wait_until_serving()).unwrap();
+    };
+    restart_without_store(&mut cluster, &[1]);
+    let revoke = ["token", "revoke", &first.id, "--url", &cluster.node(1).url];
+    let output = cluster.crank().args(revoke).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains("at a node that has --archive"), "{said}");
+
+    restart_without_store(&mut cluster, &[2, 3]);
+    crank(&cluster, &["token", "revoke", &second.id]);
+    cluster.terminate(&[1]).and_then(|()| cluster.set_flag(1, "--archive", place)).unwrap();
+    cluster.restart(&[1]).unwrap();
+    let has_both = |_: &_| (store.path().join("revocations").read_dir().ok()?.count() == 2).then_some(());
+    cluster.wait_for("the store to have both", has_both).unwrap();
 }
 
 #[test]
