@@ -1,9 +1,15 @@
-# A paused payee ties up its payer
+# A paused workflow behind a forwarder kept its caller's undos waiting
 
-**Fixed in part.** An independent check of suspicions from reading found it.
+**Fixed.** An independent check of the known bugs found it, as what was left of [an earlier one](withdrawal-misses-a-call.md).
 
-A workflow reserves cash, and calls a broker with a timeout. The broker counts the call, and forwards it to a paused payee. The cash stayed reserved for as long as the pause lasted.
+A workflow reserved a payer's cash, and called a broker with a timeout. The broker counted the call, and forwarded it to a workflow of a paused payee. The cash stayed reserved until the resume.
 
-A call cannot be withdrawn once its forwarder has committed a change with no undo. A forwarder is [now one transaction with its callee](plain-forward-keeps-its-debit.md), which ends this. If it forwards to a workflow, it still commits by itself, and the payer still waits.
+**Cause.** The broker committed its count before the forward. That change has no undo, so the call could not be withdrawn.
 
-`a_paused_transaction_behind_a_forwarder_keeps_no_undo_waiting` passes, and `a_paused_workflow_behind_a_forwarder_keeps_no_undo_waiting` is expected to fail.
+**Fix.** A forwarder that a workflow has called first asks its target's kernel, as if that were a transaction. While the target is paused or down, it has committed nothing, and is withdrawn like any transaction.
+
+A pause that begins once the forwarder has committed meets a workflow that is under way, and its caller waits as for any other.
+
+**Cost.** One round trip, if such a forward goes to a workflow on another kernel.
+
+**Test.** `open_endings::a_paused_workflow_behind_a_forwarder_keeps_no_undo_waiting`.

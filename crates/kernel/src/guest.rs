@@ -108,6 +108,9 @@ pub(crate) trait Answers {
     #[inline(always)]
     fn note_usage(&mut self, _usage: Usage) {}
 
+    /// Hears how much of the fuel of a run that has ended was for conversions, if any was.
+    fn note_conversions(&mut self, _fuel: u64) {}
+
     /// Whether it pays for misses of the cache.
     fn counts_misses(&self) -> bool {
         false
@@ -128,6 +131,9 @@ pub(crate) fn run_guest(
     let fuel = answers.fuel();
     let mut host = Decoder { answers, halt: None, converted: 0 };
     let run = module.run_live(entry, memory, fuel, &mut host);
+    if host.converted > 0 {
+        host.answers.note_conversions(host.converted);
+    }
     // To move the whole of it would wait for all the stores of the instance's reset.
     if let Ok(Run { fuel_used, end: End::Done }) = run {
         return Ok((fuel_used + host.converted, Ok(None)));

@@ -65,6 +65,15 @@ pub struct Fetched {
     pub effects: bool,
 }
 
+impl Fetch {
+    /// For how long after its timeout a call counts as possibly under way: as long again, within bounds.
+    pub fn grace_ms(timeout_ms: Option<u64>) -> u16 {
+        const LEAST_MS: u64 = 5_000;
+        const MOST_MS: u64 = 30_000;
+        timeout_ms.unwrap_or(MOST_MS).clamp(LEAST_MS, MOST_MS) as u16
+    }
+}
+
 impl FetchKey {
     pub(crate) fn of(parts: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new();

@@ -140,9 +140,14 @@ impl Crank<'_> {
 
     /// Has this vat take a step after so long.
     fn remind(&mut self, ballot: Ballot, step: Step, after_ms: u64) -> Result<Due, Fault> {
+        self.set_own_alarm(Body::Cancel(Cancel::Step(ballot, step)), after_ms)
+    }
+
+    /// Has this vat get a message of the kernel's own after so long.
+    pub(super) fn set_own_alarm(&mut self, body: Body<'_>, after_ms: u64) -> Result<Due, Fault> {
         let head = &mut self.state.head;
         let due = (Time(head.time.0.saturating_add(after_ms)), head.next_number());
-        let again = self.alarm(Body::Cancel(Cancel::Step(ballot, step)));
+        let again = self.alarm(body);
         self.work.chain.add(Link::Alarm, &(due, Some(again.letter.checksum())));
         if let Some(trace) = &mut self.trace {
             trace.alarms.push(Alarm::of(due, &again)?);

@@ -7,6 +7,7 @@ use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::parts::rows::Rows;
 use crate::tasks::isolation::Isolation;
+use crate::tasks::lives::FieldsWrite;
 
 /// Whether [`check`] could do anything for an ask other than [`Ask::Watch`].
 #[inline(always)]
@@ -35,9 +36,16 @@ pub(crate) fn check(writer: &mut Writer<'_, '_>, ask: &Ask<'_>) -> Result<(), Ha
         writer.crank.work.effects.access.begin_watch();
     } else if matches!(ask, Ask::SetRoot(_) | Ask::Put { .. } | Ask::Destroy)
         && writer.crank.state.tasks.write_counters().is_watched(writer.name)
-        && writes_state(writer, ask)
     {
-        writer.crank.work.effects.access.overtake();
+        let (is_change, work) = (writes_state(writer, ask), &mut *writer.crank.work);
+        if is_change {
+            work.effects.access.overtake();
+        }
+        // A transaction's writes are counted only at its commit.
+        if work.scope.run.is_atomic && matches!(ask, Ask::SetRoot(_)) {
+            let write = if is_change { FieldsWrite::Change } else { FieldsWrite::Bookkeeping };
+            work.effects.life.note_fields(write);
+        }
     }
     Ok(())
 }

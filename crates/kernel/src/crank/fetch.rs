@@ -1,6 +1,6 @@
 //! Where [calls to the outside](crate::outside::fetch) leave a crank, and where their answers come in.
 
-use crank_abi::{Failure, FailureKind};
+use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest};
 
 use crate::api::origin::Account;
 use crate::api::rules::SMALL_REQUEST_BYTES;
@@ -13,6 +13,7 @@ use crate::messages::message::{Body, Handover, Lane, Letter, Message, Sender, Ve
 use crate::outside::fetch::Open;
 use crate::state::State;
 use crate::tasks::task::{Phase, Task};
+use crate::tasks::undo::hand_over_grace;
 use crate::{Fault, Fetch, Fetched, Source};
 
 impl Crank<'_> {
@@ -69,17 +70,21 @@ impl State {
                 self.fetches.close_withheld(incident)?
             }
         };
-        self.answer_fetch(call, (&fetched.answer, fetched.effects), work);
+        let undos = grace_after(&call.0, fetched).map(hand_over_grace).unwrap_or_default();
+        let handover = match fetched.effects {
+            true => Handover { undos: &undos, ..Handover::MARKED },
+            false => Handover::default(),
+        };
+        self.answer_fetch(call, (&fetched.answer, handover), work);
         self.fetches.open_waiting(self.head.batch, &mut work.fetches)
     }
 
     pub fn answer_fetch(
         &mut self,
         (fetch, vat, waiter): Open,
-        (result, has_effects): (&[u8], bool),
+        (result, handover): (&[u8], Handover<'_>),
         work: &mut Work,
     ) {
-        let handover = if has_effects { Handover::MARKED } else { Handover::default() };
         let account = Account::default();
         let verdict = Verdict::Returned { result, handover, account };
         let letter =
@@ -87,4 +92,11 @@ impl State {
         let lane = Lane { to: vat, from: Sender::Clock };
         self.mail.post(Message::new(lane, &letter, &mut work.scratch));
     }
+}
+
+/// How long the undos of a call's request must wait, if it has timed out.
+fn grace_after(fetch: &Fetch, Fetched { answer, .. }: &Fetched) -> Option<u16> {
+    let HttpAnswer::Failure(failure) = serde_cbor_2::from_slice(answer).ok()? else { return None };
+    let HttpRequest { timeout_ms, .. } = serde_cbor_2::from_slice(&fetch.request).ok()?;
+    (failure.kind == FailureKind::Timeout).then(|| Fetch::grace_ms(timeout_ms))
 }

@@ -356,6 +356,10 @@ impl Logging<'_, '_, '_> {
 }
 
 impl Answers for Logging<'_, '_, '_> {
+    fn note_conversions(&mut self, fuel: u64) {
+        self.writer.note_conversions(fuel);
+    }
+
     fn answer(
         &mut self,
         ask: Ask<'_>,

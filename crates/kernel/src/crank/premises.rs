@@ -83,7 +83,9 @@ impl Crank<'_> {
     ) -> Result<Isolation, Fault> {
         let tasks = &self.state.tasks;
         let holds = match start.premise {
-            None => return isolation::inherit(tasks, task, start.envelope.to),
+            None | Some(Premise::DrawsFrom(_)) => {
+                return isolation::inherit(tasks, task, start.envelope.to);
+            }
             Some(Premise::IsUnwritten(writes)) => {
                 return Ok(tasks.write_counters().check(name, Isolation::Watching { writes }));
             }

@@ -24,6 +24,9 @@ impl Crank<'_> {
             let woken = task.calls[place];
             if woken.wait == Wait::Sleep {
                 task.calls.remove(place);
+                if task.phase.has_failed() {
+                    return crank.unwind(task);
+                }
                 woken
                     .alarm
                     .into_iter()

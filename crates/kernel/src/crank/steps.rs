@@ -12,7 +12,7 @@ use crate::api::handler_log::Draft;
 use crate::api::id::{InVat, TaskId};
 use crate::crank::Crank;
 use crate::messages::lineage::Lineage;
-use crate::messages::message::{Body, Manner, Message, Sender, Verdict, Waiter};
+use crate::messages::message::{Body, Manner, Message, Premise, Sender, Verdict, Waiter};
 use crate::messages::txn::{LogicalTime, Placing, Setback, TxnId};
 use crate::outside::turns;
 use crate::state::State;
@@ -281,8 +281,9 @@ impl Crank<'_> {
 
     /// Fixes the time and the seed of a transaction's attempt, unless that has begun in an earlier run.
     #[inline]
-    pub fn fix_values_of_attempt(&mut self) {
-        let anew = (self.state.head.time.max(self.work.scope.record.terms.now), self.work.seed);
+    pub fn fix_values_of_attempt(&mut self, premise: Option<Premise>) {
+        let seed = if let Some(Premise::DrawsFrom(seed)) = premise { seed } else { self.work.seed };
+        let anew = (self.state.head.time.max(self.work.scope.record.terms.now), seed);
         let values = self.turn().map_or(anew, |it| (it.time, it.seed));
         let record = &mut *self.work.scope.record;
         if record.tape.len() == 0 {

@@ -1,7 +1,7 @@
 //! Seeing a failed task to its end, so that failure is never half.
 //!
 //! The task first waits for its open calls, timed-out ones too, since their replies may bring
-//! [undos](crate::tasks::undo). Its undos then go out [all or none](crate::tasks::unwinding).
+//! [undos](crate::tasks::undo), and then for any call to the outside that may still be under way. Its undos then go out [all or none](crate::tasks::unwinding).
 //! Only when they have all answered does its caller hear of the failure: as
 //! `failed` if nothing is left of it, and otherwise as `stalled`. No guest code of the task runs
 //! meanwhile. A handler that fails in its first crank passes through all of this at once.
@@ -18,7 +18,7 @@ use crate::crank::Crank;
 use crate::crank::cancel::is_withdrawal;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{
-    CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
+    Body, CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
 };
 use crate::parts::ESCROW;
 use crate::tasks::format_6;
@@ -72,7 +72,8 @@ impl Crank<'_> {
         self.unwind(task)
     }
 
-    fn unwind(&mut self, task: &mut Task) -> Result<(), Fault> {
+    /// Takes the next step of a failed task.
+    pub(super) fn unwind(&mut self, task: &mut Task) -> Result<(), Fault> {
         if !task.calls.is_empty() {
             return Ok(());
         }
@@ -84,6 +85,14 @@ impl Crank<'_> {
             task.phase = Phase::Unwinding(unwinding.into());
         }
         let Phase::Unwinding(unwinding) = &mut task.phase else { return Ok(()) };
+        if unwinding.has_more()
+            && let Some(grace_ms) = task.undos.take_grace_ms()
+        {
+            let id = next_call(task);
+            let alarm = Some(self.set_own_alarm(Body::Wake(task.id, id), grace_ms)?);
+            task.calls.push(OpenCall { alarm, ..OpenCall::plain(id.into(), Wait::Sleep) });
+            return Ok(());
+        }
         if let Some(undo) = unwinding.next(&task.undos)? {
             return self.send_undo(task, &undo);
         }
@@ -95,10 +104,7 @@ impl Crank<'_> {
     }
 
     fn send_undo(&mut self, task: &mut Task, undo: &Undo) -> Result<(), Fault> {
-        let id = CallId(task.next_call);
-        // No other call is open, so an id may come round again.
-        task.next_call = task.next_call.wrapping_add(1);
-        let name = CallName { id, stamp: Stamp::of_batch(self.work.seed) };
+        let name = CallName { id: next_call(task), stamp: Stamp::of_batch(self.work.seed) };
         task.calls.push(OpenCall::plain(name, Wait::LateReply));
         let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
         // It is made in the name of the actor that wrote it, so a caller needs no right to its method.
@@ -234,6 +240,13 @@ impl Crank<'_> {
                 .collect(),
         })
     }
+}
+
+/// No other call is open, so an id may come round again.
+fn next_call(task: &mut Task) -> CallId {
+    let id = CallId(task.next_call);
+    task.next_call = task.next_call.wrapping_add(1);
+    id
 }
 
 fn premises_of_failed_undos(

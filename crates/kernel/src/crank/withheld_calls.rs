@@ -16,6 +16,7 @@ use crate::api::origin::Origin;
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::crank::work::Work;
+use crate::messages::message::Handover;
 use crate::outside::restores::Withholding;
 use crate::parts::to_cbor;
 use crate::state::State;
@@ -155,7 +156,7 @@ impl State {
         } else {
             let answer = to_cbor(&answer_of(remedy)?);
             let call = self.fetches.close_withheld(number)?;
-            self.answer_fetch(call, (&answer, true), work);
+            self.answer_fetch(call, (&answer, Handover::MARKED), work);
         }
         self.incidents.set(Kind::Stalled, number, None);
         Ok(())

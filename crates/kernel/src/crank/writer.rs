@@ -58,6 +58,12 @@ impl Answers for Writer<'_, '_> {
         (frame.fuel_left, frame.bytes) = (usage.fuel_left, usage.bytes);
     }
 
+    /// A transaction does not pay for them.
+    fn note_conversions(&mut self, fuel: u64) {
+        let run = &mut self.crank.work.scope.run;
+        run.frame.fuel_counted += if run.is_atomic { fuel } else { 0 };
+    }
+
     /// A task that can meet no conflict, and has no condition, needs no check before each of the usual asks.
     #[inline(always)]
     fn answer_encoded(

@@ -147,6 +147,8 @@ pub(crate) enum Premise {
     Revives(Life, Option<(TaskId, TaskId)>),
     /// For an undo from before version 3 of the rules: its name [has not passed to another](crate::tasks::turnover).
     IsFromBefore,
+    /// For a forward to another [forwarder](crate::crank::txn::forwards): it draws from this seed, as it did when it led to a workflow.
+    DrawsFrom(u64),
 }
 
 /// Tells an actor from all others that have had its name. It is the lineage of its first undo, which a restore does not change.

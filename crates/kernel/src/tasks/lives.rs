@@ -15,6 +15,7 @@ use crate::Fault;
 use crate::actors::ActorName;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
+use crate::collections::format_7;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Life, Premise};
 use crate::tasks::turnover::Turnover;
@@ -35,6 +36,17 @@ pub(crate) struct CrankLife {
     /// These two are noted only for the sake of the [`Turnover`].
     making: Option<Making>,
     is_old_undo: bool,
+    /// It is noted only while a task [watches](crate::tasks::isolation) the actor.
+    #[serde(deserialize_with = "format_7::added")]
+    fields: Option<FieldsWrite>,
+}
+
+/// Why an actor's fields were stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum FieldsWrite {
+    /// They are a new actor's, or were in an older encoding.
+    Bookkeeping,
+    Change,
 }
 
 /// How another's message has made an actor.
@@ -52,6 +64,15 @@ impl CrankLife {
 
     pub fn make(&mut self, making: Making) {
         self.making = Some(making);
+    }
+
+    pub fn note_fields(&mut self, write: FieldsWrite) {
+        self.fields = self.fields.max(Some(write));
+    }
+
+    /// Whether the fields were stored, but have not changed.
+    pub fn has_kept_fields(&self) -> bool {
+        self.fields == Some(FieldsWrite::Bookkeeping) && !self.has_destroyed
     }
 
     pub fn has_destroyed(&self) -> bool {

@@ -7,6 +7,8 @@
 //! 4. A handler that fails waits for its open calls. If it is marked, it then sends no undo, and is `stalled`.
 //! 5. Otherwise it [sends them](crate::tasks::unwinding), newest first. It is `failed` if all succeed, and stalls at the first that does not.
 //! 6. The kernel cannot check an undo that an app has written. So a request in which one has run fails as *compensated*.
+//! 7. A request to the outside that has timed out may still be under way. So it leaves a *grace period*, which is handed over too.
+//!    A handler that fails sleeps for that long before its first undo.
 //!
 //! When a branch asks its home for a change, the home's reply brings an undo like any other. The crank that hears that
 //! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::call::{Status, Undo};
 use crate::api::rules::{TASK_CALLS_MAX, UNDO_BYTES_MAX};
 use crate::collections::encoding::{append, take};
+use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handover, Verdict};
 use crate::tasks::crank_undos::CrankUndos;
@@ -28,8 +31,10 @@ use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Purpose};
 use crate::{Fault, VALUE_BYTES_MAX, escrow};
 
-/// Follows the undos of a handover, if the request is compensated. Format 6 had other flags there, all of them smaller.
+/// A flag in the byte that may follow the undos of a handover. Format 6 had other flags there, all of them smaller.
 const COMPENSATED: u8 = 16;
+/// Another. The grace period then follows, in two bytes.
+const HAS_GRACE: u8 = 32;
 
 /// The undos and the mark of a task: those of its committed cranks, and those that were handed to it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -44,6 +49,9 @@ pub(crate) struct Undos {
     is_final: bool,
     is_list_only: bool,
     by_app: ByApp,
+    /// It is a length and not a time, since kernels' clocks differ.
+    #[serde(deserialize_with = "format_7::added")]
+    grace_ms: u16,
 }
 
 /// How a list of undos stood, in a transaction.
@@ -149,6 +157,11 @@ impl Undos {
             }
         }
         Ok(false)
+    }
+
+    /// How long to sleep before the first undo, if at all.
+    pub fn take_grace_ms(&mut self) -> Option<u64> {
+        Some(std::mem::take(&mut self.grace_ms).into()).filter(|it| *it > 0)
     }
 
     /// Adds an undo that the kernel has written for a task that is about to fail.
@@ -272,7 +285,7 @@ impl Undos {
                 self.receive(handover, Status::UnheardHold(call.id))
             }
             Purpose::UndoableFetch => {
-                self.has_effects |= handover.has_effects;
+                self.receive(Handover { is_marked: false, ..handover }, Status::Received);
                 let is_its = |undo: &Undo| undo.status == Status::AwaitsFetch(call.id);
                 match self.list.iter().position(is_its) {
                     Some(place) if handover.has_effects => self.list[place].status = Status::Due,
@@ -296,9 +309,14 @@ impl Undos {
 
     #[inline(never)]
     fn receive_undos(&mut self, undos: &[u8], status: Status) {
-        let Some((mut undos, flags)) = take::<Vec<Undo>>(undos) else { return self.mark() };
-        if flags == [COMPENSATED] {
+        let Some((mut undos, rest)) = take::<Vec<Undo>>(undos) else { return self.mark() };
+        if rest.first().is_some_and(|flags| flags & COMPENSATED != 0) {
             self.note_compensation();
+        }
+        if let [flags, low, high] = *rest
+            && flags & HAS_GRACE != 0
+        {
+            self.grace_ms = self.grace_ms.max(u16::from_le_bytes([low, high]));
         }
         if undos.is_empty() || self.is_final && status == Status::Received {
             return;
@@ -316,7 +334,8 @@ impl Undos {
         let mut handover = Handover { has_effects, is_marked, has_changed_escrow, undos: &[] };
         // A handler that goes on can no longer take back what it has answered for.
         self.is_marked |= has_effects;
-        if self.is_list_only || self.list.is_empty() && !self.is_compensated() {
+        let has_news = !self.list.is_empty() || self.is_compensated() || self.grace_ms > 0;
+        if self.is_list_only || !has_news {
             return handover;
         }
         let mut due = Vec::from_iter(self.list.extract_if(.., |undo| undo.is_due()));
@@ -332,7 +351,7 @@ impl Undos {
             buffer.clear();
             append(buffer, &due);
         }
-        buffer.extend(self.is_compensated().then_some(COMPENSATED));
+        append_flags(buffer, self.is_compensated(), self.grace_ms);
         Handover { undos: buffer, ..handover }
     }
 
@@ -375,6 +394,24 @@ impl Undos {
     }
 }
 
+/// The undos of a handover that brings only a grace period.
+pub(crate) fn hand_over_grace(grace_ms: u16) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    append(&mut buffer, &Vec::<Undo>::new());
+    append_flags(&mut buffer, false, grace_ms);
+    buffer
+}
+
+fn append_flags(buffer: &mut Vec<u8>, is_compensated: bool, grace_ms: u16) {
+    let flags = if is_compensated { COMPENSATED } else { 0 };
+    if grace_ms > 0 {
+        buffer.push(flags | HAS_GRACE);
+        buffer.extend(grace_ms.to_le_bytes());
+    } else if is_compensated {
+        buffer.push(flags);
+    }
+}
+
 #[test]
 fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() {
     use crate::api::id::ModuleTag;
@@ -401,4 +438,21 @@ fn an_old_task_lists_its_own_undo_for_a_call_and_not_also_the_rebuilt_callees() 
     caller.end_call(OpenCall::plain(name, Wait::Reply), &verdict);
     assert_eq!(Vec::from_iter(caller.list().iter().map(|it| it.status)), [own]);
     assert!(caller.is_marked());
+}
+
+#[test]
+fn the_grace_period_of_a_call_goes_to_each_caller_in_turn() {
+    use crate::tasks::task::Wait;
+
+    let call = OpenCall::plain(crank_abi::CallId(0).into(), Wait::Reply);
+    let returned =
+        |handover| Verdict::Returned { result: &[], handover, account: Default::default() };
+    let (mut callee, mut caller) = (Undos::default(), Undos::default());
+    let (timed_out, mut buffer) = (hand_over_grace(8000), Vec::new());
+    let fetch = OpenCall { purpose: Purpose::UndoableFetch, ..call };
+    callee.end_call(fetch, &returned(Handover { undos: &timed_out, ..Handover::MARKED }));
+    callee.note_compensation();
+    caller.end_call(call, &returned(callee.hand_over(Some(&mut buffer))));
+    assert!(caller.is_compensated() && !caller.is_marked());
+    assert_eq!([caller.take_grace_ms(), caller.take_grace_ms()], [Some(8000), None]);
 }

@@ -126,6 +126,10 @@ impl Unwinding {
         Ok(true)
     }
 
+    pub fn has_more(&self) -> bool {
+        !self.left.is_empty()
+    }
+
     pub fn owed(&self) -> &[u32] {
         &self.owed
     }

@@ -50,11 +50,11 @@ fn no_two_of_a_chain_draw_the_same_value() {
     }
 }
 
-/// This is expected to fail. See `journal/bugs/second-forwarder-draws-twice.md`.
 #[test]
-#[should_panic(expected = "went to the workflow")]
 fn the_second_of_a_chain_chooses_a_workflow_as_often_as_it_draws_one() {
-    let draws = draws_of_chain(2, 1, 200);
-    let count = draws.chunks(2).filter(|it| it[1].is_multiple_of(2)).count();
-    assert!(count > 75, "only {count} of 200 went to the workflow");
+    for (length, kernel) in [(2, 1), (2, 0), (3, 1)] {
+        let draws = draws_of_chain(length, kernel, 200);
+        let count = draws.chunks(length).filter(|it| it[length - 1].is_multiple_of(2)).count();
+        assert!(count > 75, "only {count} of 200 went to the workflow");
+    }
 }

@@ -1,6 +1,4 @@
 //! Deploys that break what worked before them. The two versions are in the TypeScript project `revisions`.
-//!
-//! Each test that is expected to fail shows the known issue that it names.
 
 use crank_abi::{FailureKind, Manifest, MethodKind, Splitting};
 use crank_kernel::{Code, Finished, Outcome};
@@ -51,9 +49,7 @@ fn a_saved_request_outlasts_the_retirement_of_its_method() {
     fate.bytes();
 }
 
-/// `migration-uses-up-transactions-fuel`
 #[test]
-#[should_panic(expected = "the migration has used up the fuel")]
 fn a_migration_of_rows_costs_a_transaction_none_of_its_fuel() {
     const ROWS: u32 = 16_000;
     let (mut cluster, [_, new]) = stage();
@@ -68,9 +64,7 @@ fn a_migration_of_rows_costs_a_transaction_none_of_its_fuel() {
     assert_eq!(fate.result::<u32>(), ROWS);
 }
 
-/// `reader-causes-a-write-conflict`
 #[test]
-#[should_panic(expected = "a read has counted as a write")]
 fn a_transaction_that_reads_migrated_fields_is_in_conflict_with_nobody() {
     let (mut cluster, [_, new]) = stage();
     let [control, reservation] = ["room/control", "room/r"].map(|room| {

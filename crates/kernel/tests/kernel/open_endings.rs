@@ -105,9 +105,7 @@ fn a_paused_transaction_behind_a_forwarder_keeps_no_undo_waiting() {
     assert_eq!(cash_behind_a_paused_payee(false), 100);
 }
 
-/// `paused-payee-ties-up-the-payer`
 #[test]
-#[should_panic(expected = "the payer's cash stays reserved")]
 fn a_paused_workflow_behind_a_forwarder_keeps_no_undo_waiting() {
     assert_eq!(cash_behind_a_paused_payee(true), 100, "the payer's cash stays reserved");
 }

@@ -1,7 +1,6 @@
 //! Undos that come too soon or too late.
 //!
-//! After a timeout, a kernel's leader holds back the same request's next calls to that server until the late one has ended.
-//! Each test that is expected to fail shows the known issue that it names.
+//! After a timeout, the kernel has a request's undos wait, and its leader holds back that request's next calls to the same server.
 
 use crank_abi::{Failure, FailureKind, HttpAnswer};
 use crank_kernel::{Fetch, Fetched, Input};
@@ -28,9 +27,7 @@ fn time_out(cluster: &mut Cluster, fetch: &Fetch) {
     cluster.drain();
 }
 
-/// `undo-by-another-actor-overtakes`
 #[test]
-#[should_panic(expected = "a leader that knows of no charge sends the refund at once")]
 fn an_undo_on_another_kernel_waits_for_a_call_that_has_timed_out() {
     let (mut cluster, [invoice, desk, _]) = stage(Calm, 1);
     let refund = Step::Call(desk, vec![Step::Post(REFUND.into(), vec![])]);
@@ -58,6 +55,7 @@ fn a_call_that_has_waited_for_room_names_the_same_request_as_its_undo() {
     cluster.drain();
     let charge = asked(&cluster, 0, CHARGE).unwrap();
     time_out(&mut cluster, &charge);
+    cluster.pass_time(5000);
     let (charge, refund) = (charge.requester, asked(&cluster, 0, REFUND).unwrap().requester);
     assert!(refund.request.is_some() && refund.is_undo && !charge.is_undo);
     assert_eq!(charge.request, refund.request, "the leader cannot have the refund wait");

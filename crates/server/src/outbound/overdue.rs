@@ -1,20 +1,20 @@
 //! Attempts that were still open when their call timed out.
 //!
-//! A slow server may yet carry one out, and an undo that overtook it would leave the charge standing. So such an attempt
-//! stays open for a while, and the next calls of its request to that server wait for its end.
+//! A slow server may yet carry one out, and a refund that overtook it would leave the charge standing. The kernel has undos wait, but a
+//! handler may also send a refund itself. So such an attempt stays open for a while, and the next calls of its request to that server wait for its end.
 //!
 //! Each is kept. What bounds their sockets is that a server with many of them is sent no new work, but only undos and reads.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use crank_kernel::Requester;
+use crank_kernel::{Fetch, Requester};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::call::Call;
-use crate::timeouts::outbound_attempts::{PATIENCE, SILENCE_MIN};
 
 /// A request, and a place in the list of allowed servers.
 type Pair = ([u8; 4], usize);
@@ -36,7 +36,8 @@ impl Overdue {
 
     /// Takes over what an ended call has left open.
     pub fn keep(&self, requester: Requester, call: Call) {
-        let (server, limit) = (call.origin, call.patience.clamp(SILENCE_MIN, PATIENCE));
+        let grace_ms = Fetch::grace_ms(Some(call.patience.as_millis() as u64));
+        let (server, limit) = (call.origin, Duration::from_millis(grace_ms.into()));
         let attempts = call.into_open_attempts();
         let Some(request) = requester.request.filter(|_| !attempts.is_empty()) else { return };
         let mut calls = self.calls.lock();

@@ -399,6 +399,15 @@ impl Crank<'_> {
                 return Err(self.stuck_at(Obstacle { vat, code: None }, to));
             }
             Ok(found) => found,
+            // It may be a forward, which will then become a message.
+            Err(failure)
+                if failure == not_a_transaction(to, method)
+                    && let Some(vat) = self.state.apps.vat_of(to)
+                    && self.state.mail.is_suspended(vat)
+                    && !self.state.mail.is_parked(vat) =>
+            {
+                return Err(self.stuck_at(Obstacle { vat, code: None }, to));
+            }
             Err(failure) => return Ok(Err(failure)),
         };
         self.work.effects.located.push(vat);

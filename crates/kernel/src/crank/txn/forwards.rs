@@ -2,18 +2,22 @@
 //!
 //! No transaction can call a workflow. But a [forwarder](crank_abi::MethodKind::Forwarder) has no mark, and only its run shows
 //! where it leads. So it begins as a transaction. If its forwards end at a workflow, that attempt is dropped, and it runs again
-//! as the workflow's first step, with the same time and the same random values. If they end at a transaction, it has that one's fuel.
+//! as the workflow's first step, with the same time and the same random values. So does each further forwarder, with those values.
+//! If they end at a transaction, it has that one's fuel.
 
 use std::{mem, slice};
 
-use crank_abi::{Ask, Caller, Envelope, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
+use crank_abi::{Address, Ask, Caller, Envelope, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
 
 use crate::Fault;
+use crate::apps::Program;
 use crate::collections::encoding::decode;
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
-use crate::messages::message::Start;
+use crate::messages::lineage::Lineage;
+use crate::messages::message::{Premise, Start};
+use crate::tasks::task::Task;
 use crate::txn::scope::{Interrupt, Role};
 
 /// How a forward to a workflow fails. Forwarders pass this on as it is, on any kernel.
@@ -30,18 +34,22 @@ impl Writer<'_, '_> {
         };
         let frame = &self.crank.work.scope.run.frame;
         let (is_forwarder, is_root) = (frame.role == Role::Plain, frame.depth == 0);
-        let target = is_forwarder.then(|| self.kind_of_target(envelope)).flatten();
+        let from = (self.program, self.actor);
+        let target = is_forwarder.then(|| self.crank.kind_of_target(from, envelope)).flatten();
         if let Some(MethodKind::Transaction { fuel_factor }) = target {
             let thread = &mut self.crank.work.scope.run.thread;
             thread.fuel_factor = thread.fuel_factor.max(fuel_factor.min(FUEL_FACTOR_MAX));
         }
-        let outcome = if target == Some(MethodKind::Workflow) {
-            Err(Failure::new(FailureKind::Violation, ENDS_AT_WORKFLOW))
+        let is_to_workflow = target == Some(MethodKind::Workflow);
+        let ends_at_workflow = || Failure::new(FailureKind::Violation, ENDS_AT_WORKFLOW);
+        // A workflow's call can be withdrawn only while its forwarders have committed nothing. So they wait here for a target that is paused or down.
+        let outcome = if is_to_workflow && !self.crank.work.scope.record.terms.keeps_undos {
+            Err(ends_at_workflow())
         } else {
             self.leave_for_guests()?;
             let outcome = self.call_one(envelope)?;
             self.return_from_guests(slice::from_ref(&outcome));
-            outcome
+            outcome.map_err(|it| if is_to_workflow { ends_at_workflow() } else { it })
         };
         match outcome {
             Ok(success) => self.crank.answer_instead(&success.result),
@@ -56,17 +64,35 @@ impl Writer<'_, '_> {
         }
         Ok(())
     }
-
-    /// All methods of format 5 count as workflows.
-    fn kind_of_target(&mut self, envelope: Envelope<'_>) -> Option<MethodKind> {
-        let written_for = self.crank.state.apps.written_for(self.program, envelope.to);
-        let start = Start::nested(Caller::Actor(self.actor), envelope, written_for);
-        let target = self.crank.state.route(&start, &mut self.crank.fuel);
-        target.ok().map(|it| if it.program.is_old { MethodKind::Workflow } else { it.kind })
-    }
 }
 
 impl Crank<'_> {
+    /// All methods of format 5 count as workflows.
+    fn kind_of_target(
+        &mut self,
+        (program, actor): (&Program, Address<'_>),
+        envelope: Envelope<'_>,
+    ) -> Option<MethodKind> {
+        let written_for = self.state.apps.written_for(program, envelope.to);
+        let start = Start::nested(Caller::Actor(actor), envelope, written_for);
+        let target = self.state.route(&start, &mut self.fuel);
+        target.ok().map(|it| if it.program.is_old { MethodKind::Workflow } else { it.kind })
+    }
+
+    /// What has the next forwarder of a chain draw the values that it has drawn in the dropped attempt.
+    pub(in crate::crank) fn repeat_forward(
+        &mut self,
+        task: &Task,
+        from: (&Program, Address<'_>),
+        envelope: Envelope<'_>,
+    ) -> Option<(Lineage, Premise)> {
+        let is_chain = self.work.scope.run.ends_at_workflow
+            && self.kind_of_target(from, envelope) == Some(MethodKind::Forwarder);
+        let lineage =
+            || task.lineage.next_message(envelope.method, task.offspring, &mut Default::default());
+        is_chain.then(|| (lineage(), Premise::DrawsFrom(self.work.scope.record.terms.seed)))
+    }
+
     /// Readies the root in the scope to run again at once.
     pub(super) fn prepare_next_run(&mut self) -> Result<(), Fault> {
         let ends_at_workflow = self.work.scope.run.ends_at_workflow;

@@ -73,7 +73,7 @@ impl Crank<'_> {
             MethodKind::Forwarder if !self.work.scope.run.ends_at_workflow => (Role::Plain, 1),
             _ => return,
         };
-        self.fix_values_of_attempt();
+        self.fix_values_of_attempt(start.premise);
         let placing = self.placing_of_request(task.origin);
         let scope = &mut self.work.scope;
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, role);

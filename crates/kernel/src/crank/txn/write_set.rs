@@ -5,7 +5,7 @@ use std::mem;
 
 use crank_abi::{Address, Caller, Envelope, VatId};
 
-use crate::actors::{ActorName, Written};
+use crate::actors::{ActorName, Place, Written};
 use crate::api::id::{InVat, TaskId};
 use crate::api::origin::Origin;
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
@@ -199,17 +199,22 @@ impl Crank<'_> {
     /// The life of the actor that has begun it is left to the crank's own commit.
     pub fn settle_callees(&mut self, own: Option<&ActorName>) -> Result<(), Fault> {
         self.settle_holds()?;
+        let mut with_same_fields = Vec::new();
         if !self.work.scope.run.lives.is_empty() {
             let lives = BTreeMap::from_iter(mem::take(&mut self.work.scope.run.lives));
             for (actor, life) in lives.iter().filter(|it| Some(it.0) != own) {
                 self.state.tasks.commit_life(actor, life);
             }
+            with_same_fields.extend(lives.into_iter().filter(|it| it.1.has_kept_fields()).map(|it| it.0));
         }
         if self.state.conditions.is_empty() && !self.state.tasks.write_counters().watch_any() {
             return Ok(());
         }
         let mut by_actor = BTreeMap::<_, BTreeSet<_>>::new();
-        for written in self.state.actors.written() {
+        let is_change = |it: &Written<'_>| {
+            it.place != Place::Root || with_same_fields.binary_search(&it.actor).is_err()
+        };
+        for written in self.state.actors.written().filter(is_change) {
             by_actor.entry(written.actor).or_default().extend(Topic::of_write(&written.place));
         }
         for (actor, topics) in by_actor.iter().filter(|it| !it.1.is_empty()) {
