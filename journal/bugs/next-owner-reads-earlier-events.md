@@ -17,4 +17,6 @@ A follower must have no gap, so that does not hold for an end after its stream b
 
 `an_event_from_a_kernel_whose_clock_is_ahead_stays_with_its_owner` shows it, and is expected to fail. An app avoids it by calling a method of the recipient that emits the event.
 
-An independent check also found that an issuer's token counts as a minute older than it is. So one from the minute after a `destroy` reads the predecessor's events, with `after=0`. That is open too.
+**An issuer's token** counted as a minute older than it is, as another check found. So one from the minute after a `destroy` read the predecessor's events, with `after=0`.
+Its age is now a range, and only one that is surely older than the end is shown them. A stream that resumes with a token from within that range ends with `cursor_expired`, so no follower has a silent gap.
+The test is `an_issuers_token_from_about_a_destroy_reads_no_predecessor_and_has_no_silent_gap`.

@@ -54,6 +54,9 @@ pub struct Grant {
     pub rate: Option<NonZeroU32>,
     /// When it was made, finely enough to tell from a revocation just before.
     pub issued_ms: u64,
+    /// By how much later it may have been made. Only an issuer's token has any doubt, since that has its own clock.
+    #[serde(skip)]
+    pub doubt_ms: u64,
     /// From when it is refused.
     #[serde(rename = "exp")]
     pub expires_s: u64,
@@ -112,7 +115,7 @@ impl Grant {
         let expires_s = now_ms.div_ceil(1000) + lifetime_s;
         let random = ring::rand::generate(&SystemRandom::new()).map_err(TrustError::unfit)?;
         let id = TokenId(u64::from_le_bytes(random.expose()));
-        Ok(Self { id, principal, role, scopes, rate, issued_ms: now_ms, expires_s })
+        Ok(Self { id, principal, role, scopes, rate, issued_ms: now_ms, doubt_ms: 0, expires_s })
     }
 
     /// Signs it with an Ed25519 key in PKCS #8.

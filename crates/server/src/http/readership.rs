@@ -38,10 +38,29 @@ const PREDECESSORS_MAX: usize = 100;
 
 /// What actors have said about the client of one stream. They are asked about their events in order.
 pub struct Readership {
-    /// An actor that was destroyed before this is one that the client has not been following.
-    since: Time,
+    since: Since,
     unguarded_types: HashSet<String>,
     verdicts: HashMap<ActorId, Verdict>,
+}
+
+/// Where a client asks a stream to begin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Beginning {
+    /// It has not said, or has said `now`.
+    Default,
+    /// At `0`, or at a time.
+    Chosen,
+    /// At a cursor that it was sent.
+    Resumed,
+}
+
+/// Since when a client may have been following a name.
+#[derive(Clone, Copy)]
+struct Since {
+    /// It was not before this.
+    earliest: Time,
+    /// It was by this.
+    latest: Time,
 }
 
 /// What one actor has said.
@@ -60,11 +79,10 @@ enum Leave {
 }
 
 impl Readership {
-    /// A client that has a cursor may have been following since its token was made.
-    pub fn new(pass: &Pass, has_cursor: bool) -> Self {
-        let issued_ms = pass.grant().filter(|_| has_cursor).map(|grant| grant.issued_ms);
+    pub fn new(pass: &Pass, beginning: Beginning) -> Self {
+        let made = pass.grant().map(|grant| (grant.issued_ms, grant.doubt_ms));
         let (unguarded_types, verdicts) = Default::default();
-        Self { since: Time(issued_ms.unwrap_or_else(now_ms)), unguarded_types, verdicts }
+        Self { since: Since::new(made, beginning, now_ms()), unguarded_types, verdicts }
     }
 
     pub fn forget_verdicts(&mut self) {
@@ -146,6 +164,30 @@ impl Readership {
     }
 }
 
+impl Since {
+    /// A client that has a cursor may have been following since its token was made, which is known with some doubt.
+    fn new(made: Option<(u64, u64)>, beginning: Beginning, now_ms: u64) -> Self {
+        let (issued_ms, doubt_ms) =
+            made.filter(|_| beginning != Beginning::Default).unwrap_or((now_ms, 0));
+        let latest = Time(issued_ms.saturating_add(doubt_ms).min(now_ms).max(issued_ms));
+        // Only one that resumes could have a gap.
+        let earliest = if beginning == Beginning::Resumed { Time(issued_ms) } else { latest };
+        Self { earliest, latest }
+    }
+
+    /// For the events of a predecessor that had ended by the latest time. They are left out, but never in silence from its follower.
+    fn refusal(self, actor: &ActorId, ended: Time) -> Problem {
+        if ended <= self.earliest {
+            return Problem::new(Code::Forbidden, format!("that was an earlier {actor}"));
+        }
+        let detail = format!(
+            "an earlier {actor} was destroyed at about the time that this token was made, so \
+             nobody knows whether its events are for this token"
+        );
+        Problem::new(Code::CursorExpired, detail)
+    }
+}
+
 impl Verdict {
     /// Whether the client may read the event. Fails if the guard has said neither yes nor no.
     pub fn admits(self) -> Result<bool, ApiError> {
@@ -165,7 +207,7 @@ impl Verdict {
         api: &ApiState,
         pass: &Pass,
         (actor, place): (&ActorId, Place),
-        since: Time,
+        since: Since,
     ) -> Result<Self, ApiError> {
         let present = Self::new(None, ask(api, pass, actor, None).await)?;
         // These come second, so that they find any end before that answer.
@@ -202,20 +244,18 @@ impl Verdict {
         api: &ApiState,
         pass: &Pass,
         (actor, place): (&ActorId, Place),
-        since: Time,
+        since: Since,
     ) -> Result<Option<Self>, ApiError> {
         let end = match next_end(api, pass, actor, place).await? {
             NextEnd::None => return Ok(None),
             NextEnd::At(Entry { place, .. }) => place,
             NextEnd::Lost(verdict) => return Ok(Some(verdict)),
         };
-        let is_anothers = end.time <= since
+        let is_anothers = end.time <= since.latest
             && (exists(api, pass, actor).await?
                 || !matches!(next_end(api, pass, actor, end.next()).await?, NextEnd::None));
         let leave = match is_anothers {
-            true => {
-                Err(Problem::new(Code::Forbidden, format!("that was an earlier {actor}")).into())
-            }
+            true => Err(since.refusal(actor, end.time).into()),
             false => Ok(Leave::NotNeeded),
         };
         Ok(Some(Self { end: Some(end), leave }))
@@ -371,4 +411,18 @@ fn a_failed_migration_holds_up_only_its_own_actors_events() {
         [Code::MigrationFailed, Code::Unavailable].map(verdict),
         [Ok(Err(_)), Err(_)]
     ));
+}
+
+#[test]
+fn an_issuers_token_from_about_a_destroy_reads_no_predecessor_and_has_no_silent_gap() {
+    let (made, now_ms) = (Some((40_000, 121_000)), 1_000_000);
+    let outcome = |beginning, ended| {
+        let (since, ended) = (Since::new(made, beginning, now_ms), Time(ended));
+        (ended <= since.latest).then(|| since.refusal(&ActorId::new("tray", "x"), ended).code)
+    };
+    let (left_out, told) = (Some(Code::Forbidden), Some(Code::CursorExpired));
+    let ends = [39_000, 90_000, 162_000];
+    assert_eq!(ends.map(|it| outcome(Beginning::Resumed, it)), [left_out, told, None]);
+    assert_eq!(ends.map(|it| outcome(Beginning::Chosen, it)), [left_out, left_out, None]);
+    assert_eq!(ends.map(|it| outcome(Beginning::Default, it)), [left_out; 3]);
 }

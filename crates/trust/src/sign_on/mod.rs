@@ -99,7 +99,8 @@ impl SignOn {
         let id = TokenId::of(text);
         // The earliest that it can have been made by our clocks, which date revocations.
         let issued_ms = issued_s.saturating_sub(LEEWAY_S) * 1000;
-        Ok((Grant { id, issued_ms, expires_s, ..grant }, key))
+        let doubt_ms = (2 * LEEWAY_S + 1) * 1000;
+        Ok((Grant { id, issued_ms, doubt_ms, expires_s, ..grant }, key))
     }
 
     fn verify<'a, 'b>(

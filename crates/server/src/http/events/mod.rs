@@ -30,7 +30,7 @@ use self::tail::{Page, Tail};
 use super::error::ApiError;
 use super::guard::{Outbox, Places, STREAM_PLACES};
 use super::lost_events::resume_events;
-use super::readership::{Readership, Verdict};
+use super::readership::{Beginning, Readership, Verdict};
 use super::route::{Route, number, text};
 use super::{ApiState, Pass, Shared};
 
@@ -122,7 +122,12 @@ async fn open(
         // Without a cursor, a client that connects again would begin with whatever is oldest by then.
         Since::Oldest | Since::Now => None,
     };
-    let readership = Readership::new(&pass, told.is_some());
+    let beginning = match told {
+        None => Beginning::Default,
+        Some(cursor) if cursor.number == 0 => Beginning::Chosen,
+        Some(_) => Beginning::Resumed,
+    };
+    let readership = Readership::new(&pass, beginning);
     let (cursor, last_sent) = (first.after, Instant::now());
     Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
         Listener {

@@ -34,7 +34,7 @@ use super::events::frame;
 use super::events::stream::{self, EVENT_STREAM};
 use super::guard::{Outbox, Places, STREAM_PLACES};
 use super::lost_events::resume_feed;
-use super::readership::Readership;
+use super::readership::{Beginning, Readership};
 use super::route::{Route, text};
 use super::{ApiState, Pass, Shared};
 use crate::indexer::wall_time;
@@ -115,10 +115,15 @@ async fn open(
         }
         None => {
             let kernel = api.kernel_of_named(&actor).await?;
+            let beginning = match given {
+                None => Beginning::Default,
+                Some(it) if it == Cursor::starting_after(it.place()) => Beginning::Chosen,
+                Some(_) => Beginning::Resumed,
+            };
             (
                 kernel,
                 Audience::of([&actor]),
-                Feed::Own(actor, Readership::new(&pass, given.is_some())),
+                Feed::Own(actor, Readership::new(&pass, beginning)),
             )
         }
         Some(_) => return Err(wide::misplaced_app()),
