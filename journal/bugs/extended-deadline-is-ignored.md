@@ -14,12 +14,14 @@ A wait kept its first deadline, since that may be `now + X`.
 
 ## Fix
 
-It does so only if a handler has read the time by then. **In a transaction that has, an extension is still ignored:** the kernel cannot tell it from a deadline such as the end of the day, which would never come.
+It does so only if a handler has read the time by then. The end of the day also moves later, and would never come, so the two deadlines alone cannot show an extension.
 
-## Test
+When such a deadline has come, the root therefore makes one more attempt, on the present state but with the first attempt's time and random values (`txn/extensions.rs`). That ends at the wait. If it asks for a later deadline, only the state can have moved it.
 
-`kernel/places::it_lasts_until_a_deadline_that_has_been_extended`
+## Tests
+
+`kernel/places::it_lasts_until_a_deadline_that_has_been_extended`, and in `open_endings`, `a_deadline_can_be_extended_for_a_transaction_that_has_read_the_time` and `a_period_counts_from_the_first_attempt_however_often_it_is_extended_on_another_kernel`.
 
 ## Cost
 
-None.
+One more attempt, up to its wait, for a transaction that is still waiting at its deadline and may have read the time. A recovery's redo makes none, so a transaction that was open at the cut keeps the deadline that it had then.

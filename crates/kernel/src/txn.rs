@@ -16,6 +16,7 @@ mod awaited;
 pub mod crowds;
 pub mod decisions;
 pub mod doubts;
+pub mod extensions;
 pub mod flushes;
 pub mod followers;
 mod holders;

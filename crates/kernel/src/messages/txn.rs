@@ -106,6 +106,16 @@ pub(crate) struct Lessons {
     pub in_line_since: Option<Time>,
 }
 
+impl Lessons {
+    /// The time of a last entry among the deadlines that only names the wait which the attempt [checks](crate::txn::extensions).
+    pub const CHECKED: Time = Time(0);
+
+    #[inline]
+    pub fn checked_wait(&self) -> Option<u32> {
+        self.deadlines.last().filter(|it| it.at == Self::CHECKED).map(Deadline::name)
+    }
+}
+
 /// When a wait for funds ends.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Deadline {
@@ -122,6 +132,11 @@ pub(crate) struct Deadline {
 impl Deadline {
     pub fn new(wait: u64, at: Time, party: ActorId) -> Self {
         Self { wait, at, party, lacks: None, last_try_ends: None }
+    }
+
+    /// What its wait is known by, whatever the amounts are.
+    pub fn name(&self) -> u32 {
+        self.wait as u32
     }
 
     /// When to stop waiting. An attempt may still commit at the deadline itself, but funds must have come before it.
@@ -346,12 +361,23 @@ pub(crate) enum Setback {
     Overloaded(VatId),
     /// A part has passed a limit, perhaps only because its root had read a stale value.
     PartFailed(Failure),
+    /// It was [a check](crate::txn::extensions), and has asked for this deadline, unless it has not come to that wait.
+    Checked(Option<Time>),
 }
 
 impl Setback {
     /// Whether its root then waits to be woken, which may take long.
     pub fn puts_to_sleep(&self) -> bool {
         matches!(self, Self::Stuck(..) | Self::Behind(..) | Self::Short(..) | Self::StandsStill(_))
+    }
+
+    /// The deadline that its root is to keep.
+    pub fn deadline(&self) -> Option<&Deadline> {
+        match self {
+            Self::Short(_, deadline) | Self::Late(deadline) => Some(deadline),
+            Self::Stuck(_, it) | Self::Behind(.., it) | Self::StandsStill(it) => it.as_deref(),
+            _ => None,
+        }
     }
 
     /// Whether a root that a request has moved to leaves this to the request's own kernel.
@@ -486,6 +512,7 @@ impl fmt::Display for Setback {
             Self::Late(_) => "its deadline has passed",
             Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",
+            Self::Checked(_) => "it has checked whether its deadline was extended",
         })
     }
 }

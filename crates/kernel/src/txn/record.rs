@@ -11,6 +11,7 @@ use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
+use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
@@ -91,6 +92,9 @@ pub(crate) struct Root {
     /// If its last attempt has let go behind messages: their lane, and the time before which they were sent.
     #[serde(deserialize_with = "format_7::added")]
     pub behind: Option<Box<(Lane, LogicalTime)>>,
+    /// Nothing until an attempt has ended.
+    #[serde(deserialize_with = "format_7::added")]
+    pub extensions: Option<Box<Extensions>>,
 }
 
 /// How a root makes one lane wait for another.
@@ -357,6 +361,7 @@ impl Root {
             needs,
             need_deadlines,
             behind: None,
+            extensions: None,
         }
     }
 

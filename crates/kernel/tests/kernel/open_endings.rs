@@ -68,9 +68,7 @@ fn an_event_from_another_kernel_precedes_a_later_destroy_of_the_same_transaction
     assert!(far, "the event comes after its recipient's end");
 }
 
-/// What is left of `extended-deadline-is-ignored`.
 #[test]
-#[should_panic(expected = "the wait ends at its first deadline")]
 fn a_deadline_can_be_extended_for_a_transaction_that_has_read_the_time() {
     let mut cluster = stage(1);
     let now_ms = cluster.time.0;
@@ -84,6 +82,24 @@ fn a_deadline_can_be_extended_for_a_transaction_that_has_read_the_time() {
     assert!(cluster.fate(payment).is_open(), "the wait ends at its first deadline");
     cluster.call("debtor/d", "fund", &100).bytes();
     cluster.wait(payment).bytes();
+}
+
+#[test]
+fn a_period_counts_from_the_first_attempt_however_often_it_is_extended_on_another_kernel() {
+    let mut cluster = stage(2);
+    let (clerk, id) = (cluster.id_on(0, "clerk", "c"), cluster.id_on(1, "debtor", "d"));
+    let debtor = &format!("debtor/{id}");
+    cluster.call(debtor, "agree", &2000).bytes();
+    let payment = cluster.start(&format!("clerk/{clerk}"), "collect", &id);
+    cluster.drain();
+    for period_ms in [5000, 8000] {
+        cluster.call(debtor, "agree", &period_ms).bytes();
+        cluster.pass_time(3000);
+        assert!(cluster.fate(payment).is_open(), "it has not waited for {period_ms} ms");
+    }
+    cluster.pass_time(2500);
+    assert!(!cluster.fate(payment).is_open(), "its deadline has moved with the time");
+    cluster.assert_replays(1);
 }
 
 /// What a payer has, long after its call has timed out. A broker has counted that call and forwarded it to a paused payee.

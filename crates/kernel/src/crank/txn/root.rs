@@ -74,6 +74,9 @@ impl Crank<'_> {
             _ => return,
         };
         self.fix_values_of_attempt(start.premise);
+        if !self.work.scope.record.terms.lessons.deadlines.is_empty() {
+            self.consider_check();
+        }
         let placing = self.placing_of_request(task.origin);
         let scope = &mut self.work.scope;
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, role);
@@ -323,6 +326,7 @@ impl Crank<'_> {
         if self.end_trial(&mut why)? {
             return self.end_transaction();
         }
+        let why = self.review_deadlines(why);
         self.blame_for(&why);
         self.end_attempt()?;
         let mut record = self.work.scope.take_record();
@@ -351,7 +355,7 @@ impl Crank<'_> {
             // It was cancelled while it was away.
             Setback::Stuck(..) | Setback::Behind(..) | Setback::Short(..)
                 if root.doom.is_some() => {}
-            Setback::Wounded | Setback::Overloaded(_) => {}
+            Setback::Wounded | Setback::Overloaded(_) | Setback::Checked(_) => {}
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::NotALeaf => lessons.calls_in_turn = true,

@@ -11,7 +11,7 @@ use crate::Time;
 use crate::actors::ActorName;
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
-use crate::messages::txn::{Thread, TimeReaders};
+use crate::messages::txn::{Setback, Thread, TimeReaders};
 use crate::state::State;
 use crate::txn::locks::{Item, Lock};
 use crate::txn::prepared::start_of_dropped;
@@ -118,7 +118,9 @@ impl Crank<'_> {
     /// Interrupts a root that is about to end, unless its time is right.
     #[inline]
     pub(super) fn check_time(&mut self) {
-        if self.work.scope.run.rests_on_time() {
+        if self.work.scope.record.terms.lessons.checked_wait().is_some() {
+            self.set_back(Setback::Checked(None));
+        } else if self.work.scope.run.rests_on_time() {
             self.check_time_that_was_read();
         }
     }

@@ -17,8 +17,10 @@ use crate::crank::txn::calls::actor_id;
 use crate::crank::writer::Writer;
 use crate::escrow::{Birth, Change, Party, Refusal, borrow_all};
 use crate::guest::Halt;
-use crate::messages::txn::{Deadline, Need, Setback, TxnId, TxnMessage};
+use crate::messages::txn::{Deadline, Need, Placing, Setback, TxnId, TxnMessage};
 use crate::txn::locks::{Item, Lock, Mode};
+use crate::txn::record::Record;
+use crate::txn::scope::Scope;
 use crate::{ActorId, Fault, NAME_BYTES_MAX, Time};
 
 /// How a transfer has ended.
@@ -155,7 +157,8 @@ impl Writer<'_, '_> {
         }
     }
 
-    /// The deadline of the wait that is being asked for. If it may have been computed from the time, an earlier attempt's counts.
+    /// The deadline of the wait that is being asked for. If it may have been computed from the time, an earlier attempt's counts,
+    /// until [a check](crate::txn::extensions) shows that it has been extended.
     ///
     /// That attempt may have taken another path. So a wait is known by its parties and assets too, and what was lacking counts only
     /// for the same amounts.
@@ -179,9 +182,14 @@ impl Writer<'_, '_> {
         }
         let (name, amounts) = (xxh3_64(&name) as u32, xxh3_64(&amounts) as u32);
         let wait = u64::from(amounts) << u32::BITS | u64::from(name);
+        if scope.record.terms.lessons.checked_wait() == Some(name) {
+            // A recovery gives it the time that it has ended with, and not that of its first attempt.
+            let asked = Some(asked).filter(|_| !self.crank.state.restores.is_redoing);
+            return Err(self.crank.set_back(Setback::Checked(asked)));
+        }
         let mut earlier = scope.record.terms.lessons.deadlines.iter().rev();
         let stands = |at| at == asked || at < asked && scope.run.rests_on_time();
-        Ok(match earlier.find(|it| it.wait as u32 == name && stands(it.at)) {
+        Ok(match earlier.find(|it| it.name() == name && stands(it.at)) {
             Some(same) if same.wait == wait => same.clone(),
             other => {
                 let at = other.map_or(asked, |it| it.at);
@@ -209,6 +217,29 @@ impl Writer<'_, '_> {
 }
 
 impl Crank<'_> {
+    /// Makes a root's new attempt [a check](crate::txn::extensions), if one is due.
+    #[cold]
+    pub(super) fn consider_check(&mut self) {
+        let Record { root: Some(root), terms, tape, .. } = &mut *self.work.scope.record else {
+            return;
+        };
+        let may_check = tape.len() == 0 && root.doom.is_none() && !self.state.restores.is_redoing;
+        if let Some(extensions) = root.extensions.as_ref().filter(|_| may_check)
+            && let Some(values) = extensions.begin_attempt(&mut terms.lessons, self.state.head.time)
+        {
+            (terms.now, terms.seed, terms.placing) = (values.0, values.1, Placing::Fixed);
+        }
+    }
+
+    /// Precedes the end of a root's attempt.
+    pub(super) fn review_deadlines(&mut self, why: Setback) -> Setback {
+        let Scope { record, run, .. } = &mut self.work.scope;
+        // Only a run of its own shows that nobody has read the time.
+        let may_use_time = !run.is_atomic || run.rests_on_time();
+        let root = record.root.as_mut().expect("it is a root");
+        root.extensions.get_or_insert_default().end_attempt(&mut record.terms, why, may_use_time)
+    }
+
     /// Has the transaction not commit after this deadline, and not wait beyond its end.
     fn keep_to(&mut self, deadline: Deadline) {
         let earliest = &mut self.work.scope.run.thread.deadline;

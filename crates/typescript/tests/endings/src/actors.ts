@@ -55,6 +55,10 @@ export class Clerk {
     await ctx.nearest(Wallet, wallet).credit(100);
   }
 
+  @method async collect(debtor: string): Promise<void> {
+    await ctx.actor(Debtor, debtor).settleInTime();
+  }
+
   @internal write(inbox: string): void {
     ctx.emitTo(Inbox, [inbox], "statement", null);
   }
@@ -90,6 +94,10 @@ export class Debtor {
   @method async settle(): Promise<void> {
     this.lastTried = Date.now();
     await ctx.escrow.apply({ cash: -100 }, { until: this.due });
+  }
+
+  @internal async settleInTime(): Promise<void> {
+    await ctx.escrow.apply({ cash: -100 }, { until: Date.now() + this.due });
   }
 }
 
