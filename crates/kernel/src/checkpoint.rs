@@ -118,8 +118,6 @@ pub(crate) enum Section {
     TimesAhead = 173,
     Flushes = 178,
     Crowds = 179,
-    AskedReservations = 185,
-    HeldReservations = 186,
 }
 
 /// What a record's key or value can be made from. Clones must be cheap.

@@ -5,8 +5,6 @@
 //! home, which lends the branch more rights if the asset is plentiful. The home knows which branches have borrowed each
 //! asset. It recalls their rights if it must, and refuses only what the actor as a whole cannot afford.
 //!
-//! The home can also [reserve](Home::reserve) just what one change needs. The branch then makes that change, and gains no rights by it.
-//!
 //! A [`Transfer`] changes several actors at once, at their homes, and may wait for funds.
 //!
 //! This folder imports nothing else of the kernel, and reaches the world only through a [`Store`]. So `model` can run the
@@ -30,7 +28,7 @@ mod transfer;
 pub(crate) use self::account::Account;
 pub(crate) use self::branch::{AskHome, Branch};
 pub(crate) use self::ending::{destroyed, is_predecessors, note_undo, objection_to_destroy};
-pub(crate) use self::home::{Decision, Home, Lack, Offer, Request};
+pub(crate) use self::home::{Decision, Home, Lack, Request};
 pub(crate) use self::lifecycle::extra_changes;
 pub(crate) use self::line::{Birth, Subtotal, Turn};
 pub(crate) use self::message::{Action, Change, Message, Refusal, Ruling, borrow_all, own_all};

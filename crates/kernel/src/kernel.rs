@@ -174,9 +174,9 @@ impl Kernel {
         Ok(open)
     }
 
-    /// How many transactions it has a part in that have not ended. A reservation counts as a part.
+    /// How many transactions it has a part in that have not ended.
     pub fn open_transactions(&self) -> usize {
-        self.state.txns.unordered().count() + self.state.txns.reservations.held.count()
+        self.state.txns.unordered().count()
     }
 
     /// Whether it has a part in a transaction that another kernel may have committed.

@@ -23,7 +23,6 @@ pub mod holds;
 pub mod locks;
 pub mod prepared;
 pub mod record;
-pub mod reservations;
 pub mod restarts;
 pub mod run_size;
 pub mod scope;
@@ -45,7 +44,6 @@ use self::flushes::Flushes;
 use self::followers::Followers;
 use self::locks::{Age, Lock, Locks};
 use self::record::{Record, Wait};
-use self::reservations::Reservations;
 use self::restarts::Restarts;
 use self::time::TimesAhead;
 use crate::api::rules::WAITING_MAX;
@@ -58,7 +56,7 @@ use crate::messages::txn::{AttemptId, LogicalTime, Placing, TxnId};
 use crate::streams::stream::Streams;
 use crate::{BatchIndex, Fault, KernelId, KeyDigest, Time};
 
-/// Invariant: `locks` has the locks of every reservation and every record, also of the one that is taken out to run. `index` covers only those in the table.
+/// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
 pub(crate) struct Transactions {
     records: HashedTable<TxnId, Box<Record>>,
     clock: Register<(), LogicalTime>,
@@ -72,7 +70,6 @@ pub(crate) struct Transactions {
     pub locks: Locks,
     pub decisions: Decisions,
     pub doubts: Doubts,
-    pub reservations: Reservations,
     index: Index,
     /// The locks whose next claimant may be due, since the last crank.
     freed: Vec<Lock>,
@@ -116,7 +113,6 @@ impl Transactions {
         let flushes = saved.take::<(), _>(Section::Flushes)?.remove(&());
         let held_up_at = saved.take::<(), _>(Section::HeldUpAt)?.remove(&());
         let times_ahead = saved.take::<(), _>(Section::TimesAhead)?.remove(&());
-        let mut locks = Locks::new(slots);
         let mut all = Self {
             records: HashedTable::restore(Section::Transactions, saved)?,
             clock: Register::new(Section::LogicalClock, (), clock),
@@ -126,8 +122,7 @@ impl Transactions {
             restarts: Restarts::restore(saved, slots.kernels)?,
             followers: Followers::restore(saved)?,
             times_ahead: Register::new(Section::TimesAhead, (), times_ahead),
-            reservations: Reservations::restore(saved, &mut locks)?,
-            locks,
+            locks: Locks::new(slots),
             decisions: Decisions::of(streams)?,
             doubts: Doubts::default(),
             index: Index { awaited: Awaited::new(slots.kernels), ..Index::default() },
@@ -212,11 +207,6 @@ impl Transactions {
         }
     }
 
-    pub fn release_lock(&mut self, lock: Lock, age: Age) {
-        self.locks.release(lock, age);
-        self.freed.extend(self.locks.has_claims().then_some(lock));
-    }
-
     /// Releases the locks of fields and rows that it had not yet at this place of its list. It keeps those that guard holds.
     pub fn release_data_locks(&mut self, record: &mut Record, first: usize) {
         let (age, later) = (record.age(), record.locks.split_off(first));
@@ -282,7 +272,7 @@ impl Transactions {
         let restart = woken.or(self.index.deadlines.first().map(|it| it.0));
         let restart = restart.map(|due| due.max(self.restarts.next_room()));
         let check = self.index.checks.first().map(|check| check.0);
-        check.into_iter().chain(restart).chain(self.reservations.held.next_due()).min()
+        check.into_iter().chain(restart).min()
     }
 
     /// The roots that wait with nothing held, and whose deadlines have come.
@@ -307,9 +297,7 @@ impl Transactions {
 
     /// Ends a batch.
     pub fn review_restarts(&mut self) {
-        let asked = &self.reservations.asked;
-        let runs =
-            |it: &Record| matches!(it.wait, Wait::Turn | Wait::Moved(_)) || it.holds_any(asked);
+        let runs = |it: &Record| matches!(it.wait, Wait::Turn | Wait::Moved(_)) || it.holds_any();
         self.restarts.review(|txn| self.records.get(&txn).is_some_and(|it| runs(it)));
     }
 
@@ -389,7 +377,6 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
-            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat() {
@@ -425,7 +412,6 @@ impl Index {
             | Wait::Turn
             | Wait::Moved(_)
             | Wait::Time(_)
-            | Wait::Reservation(_)
             | Wait::Debits { .. } => {}
         }
         if let Some(vat) = record.wait.vat()
@@ -456,7 +442,6 @@ impl Part for Transactions {
         self.restarts.checkpoint(delta);
         self.followers.checkpoint(delta);
         self.times_ahead.checkpoint(delta);
-        self.reservations.checkpoint(delta);
     }
 
     fn list(&self, listing: &mut Listing) {
@@ -472,7 +457,6 @@ impl Part for Transactions {
             locks,
             decisions,
             doubts,
-            reservations,
             index,
             freed,
         } = self;
@@ -484,7 +468,6 @@ impl Part for Transactions {
         restarts.list(listing);
         followers.list(listing);
         times_ahead.list(listing);
-        reservations.list(listing);
         listing.unsaved("Transactions::locks", || locks.describe());
         listing.unsaved("Transactions::decisions", || decisions);
         listing.unsaved("Transactions::doubts", || doubts);

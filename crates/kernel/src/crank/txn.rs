@@ -9,7 +9,6 @@
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
 //! | [`refusals`] | Waiting until a refusal is certain |
-//! | [`reservations`] | Changing a split actor's scarce assets with no part at its home |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`circles`] | Transactions that wait for each other's lanes |
@@ -34,7 +33,6 @@ pub mod overload;
 pub mod part;
 pub mod reads;
 pub mod refusals;
-pub mod reservations;
 pub mod root;
 pub mod sends;
 pub mod time;

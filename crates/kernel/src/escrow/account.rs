@@ -144,18 +144,6 @@ impl Account {
         self.add(change);
     }
 
-    /// At a branch: makes a change for which the home has set the rights aside. The branch's own stay as they are.
-    pub(super) fn add_reserved(&mut self, change: i64) {
-        self.add(change);
-        self.give(Rights::moved_by(change));
-    }
-
-    /// At the home: frees what was set aside for such a change, and takes over what that has done to the rights.
-    pub(super) fn end_reservation(&mut self, change: i64, is_made: bool) {
-        self.end_hold(change, false);
-        self.receive(Rights::moved_by(if is_made { change } else { 0 }));
-    }
-
     pub(super) fn balance(&self) -> Balance {
         Balance { owned: self.owned, set_aside: self.set_aside() }
     }
@@ -462,10 +450,6 @@ impl Rights {
     pub(super) fn less(self, change: i64) -> Self {
         let needed = Self::needed_for(change);
         Self { spend: self.spend - needed.spend, room: self.room - needed.room }
-    }
-
-    fn moved_by(change: i64) -> Self {
-        Self { spend: change, room: change.wrapping_neg() }
     }
 
     fn needed_for(change: i64) -> Self {

@@ -42,24 +42,6 @@ impl<'a, S: Store> Branch<'a, S> {
 
     /// Applies or holds all of the changes, or none.
     pub fn attempt(self, action: Action, changes: &[Change<'_>]) -> Result<(), AskHome> {
-        self.attempt_or(action, changes, Self::ask_for_rights)
-    }
-
-    /// Applies all of the changes, or writes nothing. It then wants all the rights that it lacks, however lately it has asked for them.
-    pub fn apply(self, changes: &[Change<'_>]) -> Result<(), AskHome> {
-        self.attempt_or(Action::Apply, changes, |_, changes, accounts, status| {
-            let lacks = |at: &usize| !accounts[*at].branch_rights(status).allow(changes[*at].1);
-            AskHome { wants: Some((0..changes.len()).filter(lacks).collect()) }
-        })
-    }
-
-    #[inline(always)]
-    fn attempt_or(
-        self,
-        action: Action,
-        changes: &[Change<'_>],
-        ask: impl FnOnce(Self, &[Change<'_>], &mut [Account], &Status) -> AskHome,
-    ) -> Result<(), AskHome> {
         let mut status = self.open_status()?;
         let mut accounts: Accounts = changes.iter().map(|it| self.account(it.0)).collect();
         if !changes
@@ -67,7 +49,7 @@ impl<'a, S: Store> Branch<'a, S> {
             .zip(&accounts)
             .all(|(it, account)| account.branch_rights(&status).allow(it.1))
         {
-            return Err(ask(self, changes, &mut accounts, &status));
+            return Err(self.ask_for_rights(changes, &mut accounts, &status));
         }
         if action == Action::Reserve && !self.could_make(&status, changes, &accounts) {
             return Err(AskHome::default());
@@ -81,14 +63,6 @@ impl<'a, S: Store> Branch<'a, S> {
         status.changes = status.changes.saturating_add(1);
         status.holds += i64::from(action == Action::Hold);
         self.save(&status, changes, &accounts, action == Action::Apply)
-    }
-
-    /// Makes all of some changes that the home has [reserved](super::Home::reserve), or none.
-    pub fn make_reserved(self, changes: &[Change<'_>]) -> Result<(), AskHome> {
-        let status = self.open_status()?;
-        let mut accounts: Accounts = changes.iter().map(|it| self.account(it.0)).collect();
-        changes.iter().zip(&mut accounts).for_each(|(it, account)| account.add_reserved(it.1));
-        self.save(&status, changes, &accounts, true)
     }
 
     /// Ends a hold that was set aside under the given recovery, wherever it was taken, or writes nothing.

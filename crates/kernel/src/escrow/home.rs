@@ -49,17 +49,6 @@ pub(crate) enum Decision<'a> {
     Wait(Option<Change<'a>>),
 }
 
-/// What the home makes of a branch's ask for a reservation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Offer {
-    /// What the changes need is set aside.
-    Reserved,
-    /// The actor as a whole has only so much free of the asset in this place of the changes.
-    Short { place: usize, free: u64 },
-    /// Only a [`Request`] can tell.
-    Unsure,
-}
-
 /// How far the home's free rights fall short of a change.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Lack {
@@ -79,63 +68,18 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     /// Applies or holds all of the changes, or none.
-    pub fn attempt<'r>(self, request: Request<'_, 'r>) -> Decision<'r> {
-        let mut accounts = SmallVec::new();
-        if self.read_accounts(request.changes, &mut accounts).is_some() {
-            return self.refuse_or_recall(request, &mut accounts);
-        }
-        self.accept(request, &mut accounts);
-        Decision::Done
-    }
-
-    /// Sets aside what some changes need, for a branch to [make](super::Branch::make_reserved). Otherwise it writes nothing.
-    ///
-    /// That branch wants rights to the assets in these places.
-    pub fn reserve(self, changes: &[Change<'_>], wants: (u32, &[usize])) -> Offer {
-        if self.status.branches == 0 || self.status.stage != Stage::Steady {
-            return Offer::Unsure;
-        }
-        let mut accounts = SmallVec::new();
-        let Some(place) = self.read_accounts(changes, &mut accounts) else {
-            let (action, wants) = (Action::Reserve, Some(wants));
-            self.accept(Request { action, changes, wants, waited_ms: 0 }, &mut accounts);
-            return Offer::Reserved;
-        };
-        let free = accounts[place].home_rights(&self.status).spend.max(0).cast_unsigned();
-        let is_short = changes[place].1 < 0 && accounts[place].has_all_rights();
-        if is_short { Offer::Short { place, free } } else { Offer::Unsure }
-    }
-
-    /// Frees that. If the branch has made the changes, the home gains and loses the rights that they have freed and spent.
-    pub fn end_reservation(&mut self, changes: &[Change<'_>], is_made: bool) {
+    pub fn attempt<'r>(mut self, request: Request<'_, 'r>) -> Decision<'r> {
+        let Request { action, changes, wants, .. } = request;
+        let (mut accounts, mut has_rights) = (SmallVec::<[_; 2]>::new(), true);
         for &(asset, change) in changes {
-            let mut account = self.account(asset);
-            account.end_reservation(change, is_made);
-            self.save_settled(asset, &mut account, is_made && change > 0);
-        }
-    }
-
-    /// Reads the accounts of some changes, and gives the place of the first that the home lacks the rights to.
-    #[inline(always)]
-    fn read_accounts(
-        &self,
-        changes: &[Change<'_>],
-        accounts: &mut SmallVec<[Account; 2]>,
-    ) -> Option<usize> {
-        let mut lacking = None;
-        for (place, &(asset, change)) in changes.iter().enumerate() {
             let account = self.account(asset);
-            if !account.home_rights(&self.status).allow(change) {
-                lacking.get_or_insert(place);
-            }
+            has_rights &= account.home_rights(&self.status).allow(change);
             accounts.push(account);
         }
-        lacking
-    }
-
-    #[inline(always)]
-    fn accept(mut self, request: Request<'_, '_>, accounts: &mut [Account]) {
-        let Request { action, changes, wants, .. } = request;
+        let accounts = &mut accounts[..];
+        if !has_rights {
+            return self.refuse_or_recall(request, accounts);
+        }
         for (&(asset, change), account) in changes.iter().zip(&mut *accounts) {
             match action {
                 Action::Apply => account.add(change),
@@ -148,7 +92,8 @@ impl<'a, S: Store> Home<'a, S> {
             self.top_up(branch, places, changes, accounts);
         }
         self.status.holds += i64::from(action == Action::Hold);
-        self.lifecycle().count_change(action, changes, accounts);
+        self.lifecycle().count_change(changes, accounts);
+        Decision::Done
     }
 
     /// Gives nothing if the home has the rights to the change.
@@ -196,16 +141,11 @@ impl<'a, S: Store> Home<'a, S> {
     pub fn settle(&mut self, asset: &str, reserved: [i64; 2], change: i64) {
         let mut account = self.account(asset);
         account.settle(reserved, change);
-        self.save_settled(asset, &mut account, change > 0);
-    }
-
-    #[inline]
-    fn save_settled(&mut self, asset: &str, account: &mut Account, is_credit: bool) {
-        if is_credit && account.has_line() {
+        if change > 0 && account.has_line() {
             self.store.date_funds(asset);
         }
         // What was only reserved has been there all along.
-        self.save_after(asset, account, is_credit);
+        self.save_after(asset, &mut account, change > 0);
     }
 
     /// Adds to assets out of the home's own room, or names one for which that is too little. It never waits.

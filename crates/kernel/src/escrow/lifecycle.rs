@@ -4,15 +4,14 @@
 //! within half a second of passing its rate, and sooner if its messages pile up. A change that takes much fuel counts as
 //! several. It merges after ten seconds at an eighth of that rate, so one whose load hovers near either limit stays as it is.
 //!
-//! A workflow's change to an asset that is too scarce to lend counts against a split. A branch could only pass it on, which takes more hops
+//! A change to an asset that is too scarce to lend counts against a split. A branch could only pass it on, which takes more hops
 //! than a call to the home. Such an actor still splits if its messages pile up, since branches would at least run its code.
-//! The change of a transaction from another kernel always counts for a split, since a reservation costs the home far less than a part.
 //!
 //! A split actor needs every kernel for its reads. So it splits by itself only once every kernel has been heard from since the
 //! actor became hot. Any frame will do, since at an overloaded home the answer to a ping waits behind all earlier packets.
 
 use super::account::{Account, Rights};
-use super::message::{Action, Change, Message};
+use super::message::{Change, Message};
 use super::shares::{Share, Shares};
 use super::status::{BRANCHES_NET_MAX, Stage, Status, branch_net_max};
 use super::store::Store;
@@ -101,17 +100,11 @@ impl<'a, S: Store> Lifecycle<'a, S> {
 
     /// Counts a change, and prepares a split if the actor is hot.
     #[inline]
-    pub(super) fn count_change(
-        mut self,
-        action: Action,
-        changes: &[Change<'_>],
-        accounts: &[Account],
-    ) {
+    pub(super) fn count_change(mut self, changes: &[Change<'_>], accounts: &[Account]) {
         self.count(1);
         // The count stays high enough for a backlog to split it.
         let least = self.split_above / (1000 / HOT_WINDOW_MS) / BACKLOG_RATIO + 1;
         if self.status.branches == 0
-            && action != Action::Reserve
             && self.status.changes > least
             && self.are_scarce(changes, accounts)
         {

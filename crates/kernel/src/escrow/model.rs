@@ -27,7 +27,6 @@ const THIN: Size = Size {
     commands: 3,
     ticks: 0,
     has_holds: true,
-    has_reservations: false,
     has_read: false,
     has_deadlines: false,
     split_above: u64::MAX,
@@ -51,9 +50,6 @@ const PLENTY: Size =
 
 /// With small pages no asset is handed out until a branch asks for it.
 const WIDE: Size = Size { opening: [8, 8], menu: &[[0, -1], [-1, 1], [0, -8]], ..THIN };
-
-/// Branches have the home reserve changes, beside those that they have the rights to.
-const RESERVED: Size = Size { has_holds: false, has_reservations: true, ..THIN };
 
 /// A credit at one branch can pay for a spend at the other.
 const READ: Size =
@@ -148,20 +144,6 @@ fn a_change_that_waits_for_funds_is_woken_wherever_they_come_in() {
 }
 
 #[test]
-fn a_reserved_change_leaves_all_rights_known_through_recalls_merges_and_reads() {
-    use Reached::*;
-    assert_holds::<SMALL_PAGE>(RESERVED, &[ShortOfReservation, EndAfterMerge, Page, Resplit]);
-    let wide = Size { opening: WIDE.opening, menu: WIDE.menu, commands: 2, ..RESERVED };
-    assert_holds::<SMALL_PAGE>(wide, &[ShortOfReservation, EndAfterMerge, Grant]);
-    let full = Size { opening: FULL.opening, menu: FULL.menu, commands: 2, ..RESERVED };
-    assert_holds::<LARGE_PAGE>(full, &[Overflow, EndAfterMerge]);
-    let read = Size { menu: &[[3, 0], [-7, 1]], commands: 2, has_read: true, ..RESERVED };
-    assert_holds::<SMALL_PAGE>(read, &[EndAfterMerge, ReadAgain]);
-    let waiting = Size { menu: &[[-9, 0], [1, 1]], commands: 2, has_deadlines: true, ..RESERVED };
-    assert_holds::<SMALL_PAGE>(waiting, &[Funded, EndAfterMerge]);
-}
-
-#[test]
 fn a_combined_read_shows_whole_changes() {
     assert_holds::<SMALL_PAGE>(READ, &[Reached::ReadAgain, Reached::WrongSum]);
     assert_holds::<LARGE_PAGE>(READ_FULL, &[Reached::WrongSum]);
@@ -179,7 +161,6 @@ fn planted_mistakes_are_found() {
         (THIN, Mistake::WakeIsLost, Broken::NeedlessWait),
         (FULL, Mistake::OpenIgnoresWithheld, Broken::Rights),
         (THIN, Mistake::HomeForgetsShares, Broken::Rights),
-        (RESERVED, Mistake::EndIgnoresChange, Broken::Rights),
         (READ, Mistake::ReadIgnoresMoving, Broken::WrongRead),
         (READ, Mistake::ReadHomeFirst, Broken::WrongRead),
     ] {

@@ -169,7 +169,6 @@ impl State {
         let awaited = match &record.wait {
             TxnWait::Wake => awaited_funds(record).map_or(Awaited::Callee, |it| it.0),
             TxnWait::Replies { missing, .. } => Awaited::Kernels(missing.to_vec()),
-            TxnWait::Reservation(wanted) => Awaited::Kernels(vec![wanted.kernel]),
             TxnWait::Moved(vat) => Awaited::Decision(self.mail.slots.owner(*vat)),
             TxnWait::Decision => Awaited::Decision(self.mail.slots.owner(record.id().vat)),
             TxnWait::Lock { .. }

@@ -400,10 +400,6 @@ pub(crate) enum TxnMessage<'a> {
     EndWait(TxnId, Time, Need, Time),
     /// To the kernel of a lane: see what the root that blocks it waits for.
     Search(Box<Search>),
-    /// The [notes](crate::txn::reservations::notes) that a batch of this time has written for one kernel.
-    Notes(Time, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// To its own kernel, at the end of a batch: look at the asks for reservations that are short.
-    ReviewAsks,
 
     // These have [layouts of their own](wire). They must stay last, or serde would number the others in two ways.
     #[serde(skip)]
@@ -458,8 +454,6 @@ impl fmt::Display for TxnMessage<'_> {
             Self::LeaveLines(.., need) | Self::EndWait(_, _, need, _) => {
                 write!(out, "wait no longer at {}", need.party)
             }
-            Self::Notes(..) => out.write_str("ask for, answer or end reservations"),
-            Self::ReviewAsks => out.write_str("try the reservations that are short again"),
             Self::Watch(..) => out.write_str("say when the way is clear"),
             Self::Search(_) => out.write_str("look for a circle of waits"),
             Self::Check(_) => out.write_str("check for silence and deadlines"),

@@ -54,9 +54,6 @@ pub(crate) struct Savepoint {
     pub served: usize,
     #[serde(deserialize_with = "format_7::added")]
     pub delivered: usize,
-    /// Only a root has any, and it saves no changes.
-    #[serde(skip)]
-    pub reserved: usize,
 }
 
 /// Where the changes of the dropped calls begin. A handler that fails takes with it all that came after its start, so they are a tail.

@@ -14,7 +14,6 @@ use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
-use crate::txn::reservations::asked::{Asked, Wanted};
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
@@ -132,8 +131,6 @@ pub(crate) enum Wait {
     Lane(Lane, LogicalTime),
     /// For the open debits of an asset, without which a change would have so much to spare.
     Debits { lock: Lock, vat: VatId, slack: u64, until: Time },
-    /// At a root: for a home's answer.
-    Reservation(Box<Wanted>),
 }
 
 /// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
@@ -241,8 +238,8 @@ impl Record {
     }
 
     /// Whether anybody could be waiting for it: for a lock, an amount or its lane.
-    pub fn holds_up_others(&self, asked: &Asked) -> bool {
-        self.holds_any(asked) || self.root.as_ref().is_some_and(|root| root.blocks_lane)
+    pub fn holds_up_others(&self) -> bool {
+        self.holds_any() || self.root.as_ref().is_some_and(|root| root.blocks_lane)
     }
 
     /// It has one if it blocks a lane, and only other messages can end its wait.
@@ -276,12 +273,9 @@ impl Record {
         if let Waiter::Client(key) = self.root.as_ref()?.handle?.waiter { Some(key) } else { None }
     }
 
-    /// Whether its attempt may have locks, holds or reservations, here or on another kernel.
-    pub fn holds_any(&self, asked: &Asked) -> bool {
-        self.tape.len() > 0
-            || !self.locks.is_empty()
-            || !self.holds.is_empty()
-            || asked.of(self.id()).iter().any(|it| it.is_open())
+    /// Whether its attempt may have locks or holds, here or on another kernel.
+    pub fn holds_any(&self) -> bool {
+        self.tape.len() > 0 || !self.locks.is_empty() || !self.holds.is_empty()
     }
 
     /// For a part: its root's kernel, and the kernel that has first called it. An abort comes by way of that.
@@ -299,11 +293,7 @@ impl Record {
     pub fn running_deadline(&self) -> Option<&Deadline> {
         let is_only_slow = matches!(
             self.wait,
-            Wait::Replies { .. }
-                | Wait::Reservation(_)
-                | Wait::Lock { .. }
-                | Wait::Flush { .. }
-                | Wait::Turn
+            Wait::Replies { .. } | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
         );
         self.deadline.as_deref().filter(|it| !(is_only_slow && it.last_try_ends.is_some()))
     }
@@ -378,17 +368,13 @@ impl Root {
 impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
-        !matches!(
-            self,
-            Self::Replies { .. } | Self::Reservation(_) | Self::Decision | Self::Time(_)
-        )
+        !matches!(self, Self::Replies { .. } | Self::Decision | Self::Time(_))
     }
 
     /// The kernels that owe it an answer.
     pub fn kernels(&self) -> &[KernelId] {
         match self {
             Self::Replies { missing: kernels, .. } | Self::Flush { kernels, .. } => kernels,
-            Self::Reservation(wanted) => std::slice::from_ref(&wanted.kernel),
             _ => &[],
         }
     }
@@ -406,7 +392,6 @@ impl Wait {
             | Self::Wake
             | Self::Turn
             | Self::Moved(_)
-            | Self::Reservation(_)
             | Self::Time(_) => None,
         }
     }

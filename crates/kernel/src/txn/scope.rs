@@ -13,7 +13,6 @@ use crate::txn::holds::Sums;
 use crate::txn::locks::Lock;
 use crate::txn::prepared::{Served, Vats};
 use crate::txn::record::{Kernels, Record, Wait};
-use crate::txn::reservations::Ticket;
 use crate::txn::run_size::RunSize;
 use crate::txn::sends::Sends;
 use crate::txn::spare::Spare;
@@ -73,8 +72,6 @@ pub(crate) struct RunState {
     pub outgoing: Vec<Message>,
 
     pub sums: Sums,
-    /// The reservations whose changes it has made.
-    pub reserved: Vec<Ticket>,
     pub sends: Sends,
     /// What each handler has left of its actor's life, as it called or ended.
     pub lives: Vec<(ActorName, CrankLife)>,
@@ -223,7 +220,6 @@ impl RunState {
             busiest,
             outgoing,
             sums,
-            reserved,
             sends,
             lives,
             served,
@@ -247,7 +243,6 @@ impl RunState {
         callers.clear();
         outgoing.clear();
         sums.clear();
-        reserved.clear();
         sends.roll_back_to(0, 0);
         lives.clear();
         served.clear();

@@ -164,21 +164,21 @@ fn a_call_ends_though_its_kernel_is_silent_for_seconds_whenever_it_runs() {
     cluster.fate(close).bytes();
 }
 
-/// A root reserves most of such a firm's cash, and then calls a firm on its own kernel that cannot answer. A debit of all the cash must still be made.
+/// A root holds most of such a firm's cash, and then calls a firm on its own kernel that cannot answer. A debit of all the cash must still be made.
 #[track_caller]
-fn assert_frees_its_reservation(cluster: &mut Cluster, [root, firm, callee]: [&str; 3]) {
+fn assert_frees_its_hold(cluster: &mut Cluster, [root, firm, callee]: [&str; 3]) {
     let script = [Op::Near(firm.into(), vec![Op::Apply(-90)]), call(callee, &[note("second")])];
     let stuck = cluster.begin_deal(root, &script);
     cluster.run_for_ms(20);
     let debit = cluster.begin_deal(firm, &[Op::ApplyUntil(-100, cluster.time.0 + 60_000)]);
     cluster.run_for_ms(NOTICED_MS);
-    assert!(!cluster.fate(debit).is_open(), "the cash is still reserved");
+    assert!(!cluster.fate(debit).is_open(), "the cash is still held");
     assert_eq!(cluster.fate(debit).result::<Report>().lines, ["made"]);
     assert!(cluster.fate(stuck).is_open());
 }
 
 #[test]
-fn one_that_waits_for_the_lock_of_a_dead_root_lets_go_of_its_reservation() {
+fn one_that_waits_for_the_lock_of_a_dead_root_lets_go_of_its_hold() {
     for dead_for_ms in [NOTICED_MS, 10] {
         let (mut cluster, [root, locked, firm, dead]) = firms(3, [0, 0, 1, 2]);
         make_scarce(&mut cluster, &firm, &root);
@@ -186,16 +186,16 @@ fn one_that_waits_for_the_lock_of_a_dead_root_lets_go_of_its_reservation() {
         cluster.run_until(|it| *it.fate(first) != Fate::Unheard);
         cluster.stopped = Some(2);
         cluster.run_for_ms(dead_for_ms);
-        assert_frees_its_reservation(&mut cluster, [&root, &firm, &locked]);
+        assert_frees_its_hold(&mut cluster, [&root, &firm, &locked]);
     }
 }
 
 #[test]
-fn a_call_behind_a_message_that_waits_for_a_paused_actor_lets_go_of_its_reservation() {
+fn a_call_behind_a_message_that_waits_for_a_paused_actor_lets_go_of_its_hold() {
     let (mut cluster, [root, office, firm, tax]) = firms(3, [0, 0, 1, 2]);
     make_scarce(&mut cluster, &firm, &root);
     cluster.pull(&name(&tax), Command::Pause);
     cluster.deal(&root, &[Op::Send(office.clone(), vec![call(&tax, &[])])]);
     cluster.drain();
-    assert_frees_its_reservation(&mut cluster, [&root, &firm, &office]);
+    assert_frees_its_hold(&mut cluster, [&root, &firm, &office]);
 }

@@ -372,10 +372,8 @@ fn give_back(has_rejections: bool) {
     }
 }
 
-/// This is expected to fail. See `journal/bugs/lost-list-omits-reservations.md`.
 #[test]
-#[should_panic(expected = "the report does not name it")]
-fn a_lost_request_is_listed_if_another_kernel_has_reserved_for_it() {
+fn a_lost_request_is_listed_if_it_has_only_changed_a_scarce_asset() {
     let (mut cluster, [root, firm]) = firms(2, [0, 1]);
     make_scarce(&mut cluster, &firm, &root);
     let survive = cluster.members[0].log.len();

@@ -1,7 +1,7 @@
 //! A transaction's changes to escrows.
 //!
 //! A root that takes no locks makes them in place, like any write. Any other part [holds](crate::txn::holds) what they need, and makes
-//! them at the commit. A branch that lacks the rights asks its home for [a reservation](crate::txn::reservations) if it can, and otherwise makes a call with no guest.
+//! them at the commit. A branch that lacks the rights calls its home, in a call with no guest.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -390,7 +390,7 @@ impl Writer<'_, '_> {
     }
 
     /// What stands for the running actor among those that a transaction has changed at a branch.
-    pub(super) fn branch_bit(&self) -> u64 {
+    fn branch_bit(&self) -> u64 {
         let Address { actor_type, id } = self.actor;
         1 << (xxh3_64_with_seed(home_id(id).as_bytes(), xxh3_64(actor_type.as_bytes())) % 64)
     }
@@ -419,22 +419,7 @@ impl Writer<'_, '_> {
     }
 
     fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
-        if let Some(ruling) = self.rule_by_reservation(changes)? {
-            return Ok(Tried::Ruled(ruling));
-        }
         let mut part = Part::new(self).expect("its program has an escrow");
-        if let Some(number) = part.branch() {
-            let applied = Branch::load(part.store(), number).apply(changes);
-            self.crank.fuel += part.finish()?;
-            match applied {
-                Ok(()) => return Ok(Tried::Ruled(Ruling::Done)),
-                Err(AskHome { wants: Some(wants) }) => {
-                    self.wait_for_reservation(changes, &wants)?
-                }
-                Err(AskHome { wants: None }) => {}
-            }
-            part = Part::new(self).expect("its program has an escrow");
-        }
         let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
         let tried = part.attempt(action, changes, manner);
         self.crank.fuel += part.finish()?;
@@ -612,9 +597,8 @@ impl Crank<'_> {
         Ok(Some(result))
     }
 
-    /// Frees the running transaction's holds and reservations, and makes the changes of its run.
+    /// Frees the running transaction's holds, and makes the changes of its run.
     pub(super) fn settle_holds(&mut self) -> Result<(), Fault> {
-        self.end_reservations(true);
         if self.work.scope.record.holds.is_empty() {
             return Ok(());
         }
@@ -638,7 +622,7 @@ impl Crank<'_> {
         }
         let held =
             SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
-        if self.state.txns.has_doubts() {
+        if !self.state.txns.doubts.is_empty() {
             for &(actor, asset, hold) in held.iter().filter(|it| sums.of(it.2) < 0) {
                 let lock = Lock::of(actor, Item::Asset(asset));
                 self.state.txns.doubts.spend(lock, sums.of(hold).unsigned_abs());

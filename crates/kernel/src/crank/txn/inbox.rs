@@ -86,8 +86,6 @@ impl Crank<'_> {
             }
             TxnMessage::Search(search) => self.take_search(search),
             TxnMessage::Check(txn) => self.check(txn),
-            TxnMessage::Notes(written, notes) => self.take_notes(sender, (written, notes)),
-            TxnMessage::ReviewAsks => self.review_asks(),
         }
     }
 

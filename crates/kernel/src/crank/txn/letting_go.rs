@@ -41,9 +41,6 @@ impl Crank<'_> {
             deadline.iter_mut().for_each(|it| it.party = callee.0.clone());
             vat = callee.1;
         }
-        if let Wait::Reservation(wanted) = wait {
-            vat = wanted.home;
-        }
         Some(Setback::Behind(self.state.id, Barrier::Silence(vat), deadline.map(Box::new)))
     }
 
@@ -65,7 +62,6 @@ impl Crank<'_> {
         let is_due = self.work.scope.record.check_at.is_some_and(|at| at <= now);
         let record = &self.work.scope.record;
         let behind = self.behind_silence(&record.wait, record.deadline.as_deref());
-        let asked = &self.state.txns.reservations.asked;
         let why = match (self.state.deadline_of(record), &record.wait) {
             (Some(deadline), wait) if deadline.ends_at() <= now => {
                 let replies =
@@ -90,7 +86,7 @@ impl Crank<'_> {
                 let barrier = Barrier::Messages(lane, until);
                 Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
             }
-            (_, &Wait::Messages(lane)) if is_due && record.holds_up_others(asked) => {
+            (_, &Wait::Messages(lane)) if is_due && record.holds_up_others() => {
                 let barrier = Barrier::Messages(lane, record.terms.began);
                 Some(Setback::Behind(self.state.id, barrier, record.deadline.clone()))
             }
@@ -178,8 +174,7 @@ impl State {
             })
         };
         match wait {
-            Wait::Reservation(wanted) => Some(wanted.kernel).filter(is_silent),
-            _ if !record.holds_any(&self.txns.reservations.asked) && deadline.is_none() => None,
+            _ if !record.holds_any() && deadline.is_none() => None,
             Wait::Lock { lock, .. } => {
                 self.txns.locks.roots_of_others(*lock, record.age()).into_iter().find(is_silent)
             }
@@ -200,9 +195,8 @@ impl State {
             Some(_) => record.strife.is_pressed,
             None => record.told_root == Told::Due,
         };
-        let asked = &self.txns.reservations.asked;
         let waited = match record.wait {
-            Wait::Messages(_) if record.holds_up_others(asked) => Some(after(FOLLOW_MS)),
+            Wait::Messages(_) if record.holds_up_others() => Some(after(FOLLOW_MS)),
             Wait::Lane(..) => Some(after(FOLLOW_MS)),
             Wait::Rights { .. } => Some(self.next_check()),
             _ => is_awaited.then(|| self.next_check()),

@@ -60,8 +60,7 @@ impl Crank<'_> {
             Some(vat) if record.wait.vat() == Some(vat) => None,
             Some(vat) => Some(vat).zip(mail.full_vat(vat)),
             None => {
-                let home = if let Wait::Reservation(it) = wait { Some(it.home) } else { None };
-                let vats = self.work.scope.run.outgoing.iter().map(|it| it.lane.to).chain(home);
+                let vats = self.work.scope.run.outgoing.iter().map(|it| it.lane.to);
                 let mut callees = vats.filter(|it| wait.kernels().contains(&self.kernel_of(*it)));
                 callees.find_map(|vat| Some(vat).zip(mail.stuck_before(vat)))
             }

@@ -15,7 +15,6 @@ use crate::crank::parts::asks::Part;
 use crate::crank::writer::Writer;
 use crate::escrow::{Change, Lack, Refusal};
 use crate::state::State;
-use crate::txn::Transactions;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Record, Wait};
 
@@ -69,7 +68,9 @@ impl Crank<'_> {
         };
         let Some(slack) = others.checked_sub(missing) else { return };
         let record = &self.work.scope.record;
-        let is_busy = self.state.txns.is_busy(lock) || self.state.txns.locks.has_claims_on(lock, 1);
+        let locks = &self.state.txns.locks;
+        let is_busy = locks.unordered_holders(lock).nth(QUIET_HOLDERS_MAX).is_some()
+            || locks.has_claims_on(lock, 1);
         if change > 0
             || is_urgent
             || !is_busy
@@ -84,21 +85,15 @@ impl Crank<'_> {
         self.wait(Wait::Debits { lock, vat, slack, until });
     }
 
-    /// What parts and reservations have set aside of the rights that a change needs. That leaves out the record in the scope.
-    pub(super) fn set_aside_by_others(
-        &mut self,
-        home: &ActorName,
-        (asset, change): Change<'_>,
-    ) -> u64 {
+    /// What parts have set aside of the rights that a change needs. That leaves out the record in the scope.
+    fn set_aside_by_others(&mut self, home: &ActorName, (asset, change): Change<'_>) -> u64 {
         let (txns, mut sum) = (&self.state.txns, 0_u64);
         for holder in txns.locks.unordered_holders(Lock::of(home, Item::Asset(asset))) {
-            let reserved = txns.reservations.held.get(holder.txn).filter(|it| it.home == *home);
-            let reserved = reserved.map(|it| [it.changes.of(asset); 2]);
-            let held = || {
-                let mut holds = txns.get(holder.txn)?.holds.iter();
+            let held = txns.get(holder.txn).and_then(|record| {
+                let mut holds = record.holds.iter();
                 holds.find(|it| it.0 == home && it.1 == asset).map(|it| [it.2.lowest, it.2.highest])
-            };
-            let [lowest, highest] = reserved.or_else(held).unwrap_or_default();
+            });
+            let [lowest, highest] = held.unwrap_or_default();
             let amount = if change < 0 { lowest.min(0) } else { highest.max(0) };
             (sum, self.fuel) = (sum.saturating_add(amount.unsigned_abs()), self.fuel + GLANCE_FUEL);
         }
@@ -110,19 +105,6 @@ impl Record {
     /// Notes that it begins to wait for the open debits of an asset. A run must not, since its request may yet be refused.
     pub(super) fn note_doubt(&mut self, asset: Lock) {
         self.flushed.push(asset.with_note(HAS_WAITED));
-    }
-}
-
-impl Transactions {
-    /// Whether any refusal may be waiting for open debits.
-    #[inline]
-    pub fn has_doubts(&self) -> bool {
-        !self.doubts.is_empty() || self.reservations.held.next_due().is_some()
-    }
-
-    /// Whether too many are open at the asset of this lock for it to stand still at each refusal.
-    pub fn is_busy(&self, asset: Lock) -> bool {
-        self.locks.unordered_holders(asset).nth(QUIET_HOLDERS_MAX).is_some()
     }
 }
 

@@ -109,7 +109,7 @@ impl Crank<'_> {
         let scope = &self.work.scope;
         match scope.run.interrupt {
             Some(Interrupt::Wait(_)) if scope.record.terms.placing == Placing::OnTrial => false,
-            Some(Interrupt::Wait(Wait::Replies { .. } | Wait::Reservation(_)))
+            Some(Interrupt::Wait(Wait::Replies { .. }))
             | Some(Interrupt::Setback(
                 Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_),
             )) => true,
@@ -293,7 +293,6 @@ impl Crank<'_> {
 
     /// Drops the present attempt of the record in the scope, here and on the kernels that it knows of.
     pub(super) fn end_attempt(&mut self) -> Result<(), Fault> {
-        self.end_reservations(false);
         let record = &mut self.work.scope.record;
         let (id, peers) = (record.terms.id, mem::take(&mut record.peers));
         record.end_attempt();

@@ -210,7 +210,6 @@ impl Crank<'_> {
             }
             Wait::Replies { missing, .. } => missing.iter().for_each(|it| record.add_peer(*it)),
             &Wait::Debits { lock, .. } => record.note_doubt(lock),
-            Wait::Reservation(wanted) => self.ask_for_reservation(record.id(), wanted),
             // The rights may be at a branch that is down.
             Wait::Rights { .. } => self.let_others_pass(&mut record),
             _ => {}
@@ -254,7 +253,6 @@ impl Crank<'_> {
             return;
         }
         for holder in self.state.txns.locks.holders(lock) {
-            self.revoke_reservation(holder.txn);
             self.fuel += GLANCE_FUEL;
             let told = if holder > waiter.age() { Told::Wounded } else { Told::Due };
             // The waiter's own record is out of the table.

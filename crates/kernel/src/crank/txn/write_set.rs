@@ -41,7 +41,6 @@ impl Crank<'_> {
             events: effects.events.len(),
             lives: run.lives.len(),
             sums: run.sums.len(),
-            reserved: run.reserved.len(),
             served: run.served.len(),
             delivered: run.sends.delivered_count(),
         }
@@ -55,7 +54,6 @@ impl Crank<'_> {
         effects.events.truncate(savepoint.events);
         run.lives.truncate(savepoint.lives);
         run.sums.truncate(savepoint.sums);
-        run.reserved.truncate(savepoint.reserved);
         run.served.truncate(savepoint.served);
         run.sends.roll_back_to(savepoint.messages, savepoint.delivered);
     }

@@ -14,7 +14,7 @@ use super::world::{
     Amounts, Mistake, Reached, Read, Size, Step, Task, World, amounts_of, changes_of,
 };
 use crate::escrow::branch::{AskHome, Branch};
-use crate::escrow::home::{Decision, Home, Offer, Request};
+use crate::escrow::home::{Decision, Home, Request};
 use crate::escrow::message::{Action, Changes, Message, Refusal, borrow_all};
 use crate::escrow::shares::{Share, Shares};
 use crate::escrow::side::Side;
@@ -47,8 +47,6 @@ impl<const PAGE_BYTES: usize> Model for Explorer<PAGE_BYTES> {
         for part in (0..=HOME).filter(|_| world.changes < size.changes) {
             let takes = size.menu.iter().filter(|it| size.has_deadlines && part > 0 && it[0] < 0);
             steps.extend(takes.map(|&amounts| Step::BeginPatient { part, amounts }));
-            let reservable = size.menu.iter().filter(|_| size.has_reservations && part != HOME);
-            steps.extend(reservable.map(|&amounts| Step::Reserve { part, amounts }));
             for &action in actions {
                 steps.extend(size.menu.iter().map(|&amounts| Step::Begin {
                     part,
@@ -66,10 +64,6 @@ impl<const PAGE_BYTES: usize> Model for Explorer<PAGE_BYTES> {
                     Some(_) => steps.push(Step::GiveUp(task)),
                     None => steps.extend(lacks.is_none().then_some(Step::Retry(task))),
                 },
-                Task::Reserved { is_made, .. } => {
-                    steps.extend((!is_made).then_some(Step::MakeReserved(task)));
-                    steps.push(Step::EndReservation(task));
-                }
                 Task::Held { .. } => {
                     steps.extend([true, false].map(|commits| Step::EndHold { task, commits }));
                 }
@@ -115,9 +109,6 @@ impl<const PAGE_BYTES: usize> Model for Explorer<PAGE_BYTES> {
             Task::Patient { part, amounts, number, .. } => {
                 (part, amounts, 2 + number, [false; 2], None)
             }
-            Task::Reserved { part, amounts, is_made } => {
-                (part, amounts, u8::MAX - 1, [is_made; 2], None)
-            }
             Task::Held { part, amounts } => (part, amounts, u8::MAX, [false; 2], None),
         });
         (world != *before).then_some(world)
@@ -143,8 +134,6 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             ShareAbsorbed,
             PausedMerge,
             Funded,
-            ShortOfReservation,
-            EndAfterMerge,
         ]);
         Self { size, reached: paths.map(|path| (path, false.into())).collect() }
     }
@@ -187,18 +176,6 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             Step::BeginPatient { part, amounts } => {
                 world.changes += 1;
                 self.try_patient(world, part, amounts, world.changes);
-            }
-            Step::Reserve { part, amounts } => return self.reserve(world, part, amounts),
-            Step::MakeReserved(task) => self.make_reserved(world, task),
-            Step::EndReservation(task) => {
-                let Task::Reserved { amounts, is_made, .. } = world.tasks.remove(task) else {
-                    unreachable!()
-                };
-                let is_whole = world.parts[HOME].status.is_some_and(|it| it.branches == 0);
-                self.note(Reached::EndAfterMerge, is_made && is_whole);
-                let is_made = is_made && !self.makes(Mistake::EndIgnoresChange);
-                let changes = changes_of(amounts);
-                self.at_home(world, |mut it| it.end_reservation(&borrow_all(&changes), is_made));
             }
             Step::Retry(task) | Step::GiveUp(task)
                 if matches!(world.tasks[task], Task::Patient { .. }) =>
@@ -315,33 +292,6 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
             }
         }
         Ok(())
-    }
-
-    /// Notes pass other messages. Here they may also fall behind any.
-    fn reserve(&self, world: &mut World, part: usize, amounts: Amounts) -> Result<(), Broken> {
-        let changes = changes_of(amounts);
-        match self.at_home(world, |it| it.reserve(&borrow_all(&changes), (part as u32, &[0]))) {
-            Offer::Reserved => {
-                world.changes += 1;
-                world.tasks.push(Task::Reserved { part, amounts, is_made: false });
-            }
-            Offer::Short { place, .. } => {
-                self.note(Reached::ShortOfReservation, true);
-                world.check_refusal(&Refusal::Short(changes[place].0.clone()), amounts)?;
-            }
-            Offer::Unsure => {}
-        }
-        Ok(())
-    }
-
-    fn make_reserved(&self, world: &mut World, task: usize) {
-        let Task::Reserved { part, amounts, .. } = world.tasks[task] else { unreachable!() };
-        let changes = changes_of(amounts);
-        let make = |it: &mut _| Branch::load(it, part as u32).make_reserved(&borrow_all(&changes));
-        if self.crank(world, part, make).is_ok() {
-            world.tasks[task] = Task::Reserved { part, amounts, is_made: true };
-            world.accept(part, Action::Apply, amounts);
-        }
     }
 
     /// Its transaction takes the hold at once, and leaves it to the part that has asked.

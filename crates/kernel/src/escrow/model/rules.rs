@@ -54,7 +54,7 @@ impl World {
     pub fn holds(&self) -> impl Iterator<Item = Amounts> {
         let held = self.tasks.iter().filter_map(|task| match task {
             Task::Held { amounts, .. } => Some(*amounts),
-            Task::Waiting { .. } | Task::Patient { .. } | Task::Reserved { .. } => None,
+            Task::Waiting { .. } | Task::Patient { .. } => None,
         });
         held.chain(self.messages().filter_map(|message| match message {
             Message::EndHold { changes, .. } => Some(amounts_of(changes)),
@@ -163,17 +163,9 @@ impl World {
             || home.branches > 0 && self.account(HOME, asset).is_absorbed(home)
     }
 
-    /// What the actor as a whole may spend and take in, counting open holds and reservations.
-    ///
-    /// The rights that a reserved change has freed are of no use until the home hears of it. A transaction's refusal waits for that.
+    /// What the actor as a whole may spend and take in, counting open holds.
     fn free(&self, asset: usize) -> (i128, i128) {
-        let reserved = self.tasks.iter().filter_map(|task| match *task {
-            Task::Reserved { amounts, is_made, .. } => {
-                Some(amounts.map(|it| if is_made { -it } else { it }))
-            }
-            _ => None,
-        });
-        let (spend, room) = total(self.holds().chain(reserved).map(|it| needed(it[asset])));
+        let (spend, room) = total(self.holds().map(|it| needed(it[asset])));
         (self.truth[asset] - spend, MAX - self.truth[asset] - room)
     }
 

@@ -20,8 +20,6 @@ pub struct Size {
     /// How often the clock may move.
     pub ticks: u64,
     pub has_holds: bool,
-    /// Whether a branch may have the home reserve a change.
-    pub has_reservations: bool,
     pub has_read: bool,
     /// Whether a hold may wait for funds.
     pub has_deadlines: bool,
@@ -43,7 +41,6 @@ pub enum Mistake {
     HomeForgetsShares,
     ReadIgnoresMoving,
     ReadHomeFirst,
-    EndIgnoresChange,
 }
 
 /// A rare path, which a size must reach to be worth exploring.
@@ -74,10 +71,6 @@ pub enum Reached {
     PausedMerge,
     /// A change was made after it had slept in a line.
     Funded,
-    /// The home has refused a reservation.
-    ShortOfReservation,
-    /// It has heard only after a merge that a branch had made a reserved change.
-    EndAfterMerge,
 }
 
 /// A change that is not over, and is not in a message.
@@ -94,12 +87,6 @@ pub enum Task {
     Held {
         part: usize,
         amounts: Amounts,
-    },
-    /// The home has set the change aside for this branch. Once that `is_made`, the home has yet to hear of it.
-    Reserved {
-        part: usize,
-        amounts: Amounts,
-        is_made: bool,
     },
     /// The nth change is a hold with a deadline. It waits like the first kind, or `sleeps_for` an asset in its line.
     Patient {
@@ -147,9 +134,6 @@ pub struct World {
 pub enum Step {
     Begin { part: usize, action: Action, amounts: Amounts },
     BeginPatient { part: usize, amounts: Amounts },
-    Reserve { part: usize, amounts: Amounts },
-    MakeReserved(usize),
-    EndReservation(usize),
     Retry(usize),
     GiveUp(usize),
     EndHold { task: usize, commits: bool },

@@ -1,4 +1,4 @@
-//! A root changes a split firm's scarce cash by a reservation at its home, and is refused only if the firm as a whole is short.
+//! A root changes a split firm's scarce cash at its home, and is refused only if the firm as a whole is short.
 
 use crank_kernel::KernelId;
 use rand::RngExt;
@@ -38,10 +38,6 @@ impl Market {
         Self { cluster, firm, buys, sells }
     }
 
-    fn deliveries_at_home(&self) -> u64 {
-        self.cluster.members[HOME].log.iter().map(|it| it.1.deliveries).sum()
-    }
-
     fn open_at_home(cluster: &Cluster) -> usize {
         cluster.members[HOME].kernel.open_transactions()
     }
@@ -59,19 +55,16 @@ impl Market {
 }
 
 #[test]
-fn all_the_trades_of_a_batch_cost_the_home_two_deliveries() {
+fn all_the_trades_of_a_batch_settle_if_the_firm_can_pay_for_them() {
     let mut market = Market::new(1000, Calm, 0);
-    let before = market.deliveries_at_home();
     let tickets = Vec::from_iter((0..20).map(|_| market.cluster.offer(&market.buys[0], 1, 40)));
     market.cluster.drain();
     assert!(tickets.iter().all(|it| verdict(market.cluster.fate(*it)) == "settled"));
-    assert_eq!(market.deliveries_at_home() - before, 2);
     market.assert_ends_with(200);
 }
 
 #[test]
 fn a_refusal_waits_for_a_credit_that_was_confirmed_at_a_branch() {
-    // From the home's own kernel the buyer calls it, and from any other it asks for a reservation.
     for buyers_kernel in [HOME, 2] {
         let mut market = Market::new(10, Calm, 0);
         let cluster = &mut market.cluster;
@@ -90,7 +83,7 @@ fn a_refusal_waits_for_a_credit_that_was_confirmed_at_a_branch() {
 }
 
 #[test]
-fn a_trade_is_refused_for_open_reservations_only_if_those_settle() {
+fn a_trade_is_refused_for_open_debits_only_if_those_settle() {
     // With one open the asset is quiet, and with ten it is busy.
     for (open, buyers_kernel) in [(1, HOME), (1, 2), (10, HOME), (10, 2)] {
         for sellers_shares in [0, 10] {

@@ -1,4 +1,4 @@
-# A change that was made on a reservation is taken back with its caller, and then made again.
+# A change to a scarce asset is taken back with its caller, and then made again.
 kernels 3
 cell c1
 purse p0 2

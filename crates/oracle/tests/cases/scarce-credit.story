@@ -1,4 +1,4 @@
-# A credit that a branch has made on a reservation can be spent at another, though the home has not heard of it.
+# A credit that a branch has left to its home can be spent at another, though the home has no `Commit` yet.
 kernels 3
 cell c1
 cell c3

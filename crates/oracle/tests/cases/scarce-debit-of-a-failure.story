@@ -1,4 +1,4 @@
-# The reservation of a transaction that fails refuses no other.
+# The open debit of a transaction that fails refuses no other.
 kernels 3
 cell c1
 cell c3

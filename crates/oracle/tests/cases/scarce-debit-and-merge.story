@@ -1,4 +1,4 @@
-# A purse merges while a root has a reservation, and its home spends the same coin.
+# A purse merges while a root has a debit open at its home, and its home spends the same coin.
 kernels 3
 cell c1
 purse p0 2
