@@ -78,5 +78,5 @@ The first visit also found [a seed that never starts](bugs/seed-never-starts-bes
 
 **Two loads are worse,** and neither cause is isolated. Both may have come with the fixes for transactions and reads, before the work on speed.
 
-- Thin funds have a p99 of 161 to 541 ms, against 77 on a quiet host, though fewer trades are rejected. Thin firms now split, so each read of one stops every kernel. With no gain at full size either, [reservations](reservations.md) should be timed by themselves, and taken out unless they win.
+- Thin funds have a p99 of 161 to 541 ms, against 77 on a quiet host, though fewer trades are rejected. Thin firms now split, so each read of one stops every kernel. With no gain at full size either, [reservations](reservations.md) were measured by themselves, and [taken out](reservations.md#why-they-were-taken-out) together with that split.
 - The clearing example answers a fifth fewer requests, with twice the p99.

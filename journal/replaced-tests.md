@@ -888,3 +888,8 @@ This covers eee49915..08b87b90. An independent check read these changes, and ran
 
 `a_recovery_leaves_whole_books_and_keeps_or_lists_every_answer` in `sim/tests/seeds.rs` demanded that one of its 100 seeds retracts an event. Five seeds in 200 do, and after kernels began to ping their peers, none was among the first 100.
 It keeps its seeds, its judges and its other probes. `stories/retractions.rs` now forces a retraction, has the same `World::recover` judge it, and demands that probe. Nobody else has read that.
+
+## Two tests went with the reservations
+
+`surge`'s test of thin funds demanded that the busiest kernel made at most 3.5 times the median's deliveries, and `kernel/reservations` that a batch of trades cost the home two. Both measured [what was taken out](reservations.md#why-they-were-taken-out).
+The first now bounds the home's deliveries by a call and a commit for each trade. Both keep their loads and all their other checks.

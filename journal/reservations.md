@@ -1,5 +1,7 @@
 # Reservations: scarce assets with no part at the home
 
+**They were taken out again.** The code is at `ebe0c4f3`. [The last section](#why-they-were-taken-out) says why, and the others describe them as they were.
+
 **Problem.** With `--funding thin` the largest firm's kernel made fifteen times the deliveries of the median one, and took in twenty times its bytes. A third of all trades had a part there: a guest's run, locks, a record, a reply and a `Commit`.
 On 320 machines the p99 was the clients' timeout. On one crowded machine, `paced-thin --rate 70000 --seconds 10` settled 45,000 a second with 627c58c1 and 23,000 with 1b38cdb1, once each.
 
@@ -77,3 +79,23 @@ The busiest kernel with moving firms still takes 20,200 instructions for each tr
 The first second on 320 machines is not explained. There 13% of trades took 110 to 540 ms, while reads had a p99 of 57. It is also the first second in which kernels send each other much, so a run that first has uniform traffic would tell cold paths from the split.
 
 A part of a transaction, a root that takes locks and a workflow still call the home. So does a second change to one actor in the same transaction.
+
+## Why they were taken out
+
+They had come with a second change: thin firms split. One build with a switch for each ran `surge --case thin --rate 135000 --headroom 30` with 100,000 trades, of which 1,201 would be rejected in turn.
+CPU is of a quick build on a busy machine, and the other figures are counts.
+
+| For each trade of the market | Reservations | Thin firms split, and call their homes | Neither |
+|---|---|---|---|
+| Deliveries: the busiest kernel; all | 0.17; 3.7 | 0.67; 4.6 | 0.65; 4.6 |
+| Fuel: the busiest; the median; all | 4,036; 1,552; 104,500 | 7,313; 1,538; 111,700 | 8,078; 1,134; 91,400 |
+| CPU in ns: the same | 3,230; 980; 68,500 | 5,541; 901; 71,500 | 5,567; 642; 57,300 |
+| Trades of two round trips or more | 19.8% | 22.2% | 3.9% |
+| p99 of the last half | 28 ms | 44 | 36 |
+| Rejected | 1,478 | 1,751 | 1,698 |
+
+They halve the busiest kernel's work. But all kernels together do a fifth more, five times as many trades take a second round trip, and each read of a thin firm needs every kernel.
+[At full size](full-size-runs.md) that gained nothing, and on one machine the p99 was two to seven times as long. They had also brought two bugs, with 1,100 lines. That is no clear win.
+A split without them is the worst of the three, so scarce changes count against a split again.
+
+The check of a split's table by CRC, the figures for each kernel and [one fix](bugs/split-home-refuses-for-a-failed-trade.md) stay. The tests and the oracle's four cases now run on calls to the home.

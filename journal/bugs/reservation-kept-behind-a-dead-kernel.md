@@ -12,9 +12,9 @@ A root had reserved 50 of a split firm's cash, and then met a lock of a transact
 
 ## Fix
 
-`holds_any` counts open reservations. It takes their table as an argument, so no caller can leave them out.
+`holds_any` counts open reservations. It takes their table as an argument, so no caller can leave them out. Reservations have since [been taken out](../reservations.md#why-they-were-taken-out).
 
 ## Tests
 
-- `kernel/letting_go::one_that_waits_for_the_lock_of_a_dead_root_lets_go_of_its_reservation`
-- `kernel/letting_go::a_call_behind_a_message_that_waits_for_a_paused_actor_lets_go_of_its_reservation`
+- `kernel/letting_go::one_that_waits_for_the_lock_of_a_dead_root_lets_go_of_its_hold`
+- `kernel/letting_go::a_call_behind_a_message_that_waits_for_a_paused_actor_lets_go_of_its_hold`

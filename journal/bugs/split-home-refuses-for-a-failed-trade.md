@@ -17,8 +17,8 @@ An actor that has ever split adds up what the holders of the asset's lock have s
 
 ## Test
 
-`kernel/reservations`: `a_trade_is_refused_for_open_reservations_only_if_those_settle`
+`kernel/scarce_assets`: `a_trade_is_refused_for_open_debits_only_if_those_settle`
 
 ## Cost
 
-Such a refusal looks at each open part and reservation of its asset. The asks for reservations of one batch share one look.
+Such a refusal looks at each open part of its asset.

@@ -32,15 +32,13 @@ fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() 
     assert!(figure("home_deliveries") < TRADES * 5 / 12 + EVEN_DELIVERIES * 3 / 2);
 }
 
-/// With a part at the home for each of its trades, that kernel made seven times the median's deliveries.
+/// The first firm is a side of a third of all trades.
 #[test]
-fn transactions_spread_the_work_of_a_firm_with_thin_funds_and_recover_from_a_pause() {
+fn a_firm_with_thin_funds_costs_its_home_a_call_and_a_commit_for_each_trade_and_recovers_from_a_pause() {
     let thin = ["--case=thin", "--rate=50000", "--headroom=16"];
     let figures = run("tidewater", &thin);
-    let share = |kernel: &str, name: &str| figures["shares"][kernel][name].as_f64().unwrap();
-    assert!(share("busiest", "deliveries") < 3.5 * share("median", "deliveries"));
-    assert!(share("busiest", "fuel") < 2.2 * share("median", "fuel"));
     let figure = |name: &str| figures[name].as_u64().unwrap();
+    assert!(figure("home_deliveries") < TRADES * 2 / 3 + EVEN_DELIVERIES / 2);
     assert!(figure("rejected_in_turn") > 0 && figure("refused") == 0);
     assert!(figure("rejected") < figure("rejected_in_turn") + TRADES / 100);
 
