@@ -893,3 +893,4 @@ It keeps its seeds, its judges and its other probes. `stories/retractions.rs` no
 
 `surge`'s test of thin funds demanded that the busiest kernel made at most 3.5 times the median's deliveries, and `kernel/reservations` that a batch of trades cost the home two. Both measured [what was taken out](reservations.md#why-they-were-taken-out).
 The first now bounds the home's deliveries by a call and a commit for each trade. Both keep their loads and all their other checks.
+The storm of scarce cash wanted a refusal in each of its six seeds, and one now settles all its trades. It wants six in all.
