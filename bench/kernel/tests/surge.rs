@@ -34,7 +34,8 @@ fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() 
 
 /// The first firm is a side of a third of all trades.
 #[test]
-fn a_firm_with_thin_funds_costs_its_home_a_call_and_a_commit_for_each_trade_and_recovers_from_a_pause() {
+fn a_firm_with_thin_funds_costs_its_home_a_call_and_a_commit_for_each_trade_and_recovers_from_a_pause()
+ {
     let thin = ["--case=thin", "--rate=50000", "--headroom=16"];
     let figures = run("tidewater", &thin);
     let figure = |name: &str| figures[name].as_u64().unwrap();
