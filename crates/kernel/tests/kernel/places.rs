@@ -89,7 +89,6 @@ fn it_lasts_until_a_deadline_that_has_been_extended() {
 }
 
 #[test]
-#[should_panic = "too little cash"]
 fn so_it_does_in_a_transaction_that_has_read_the_time() {
     extend_a_deadline(&[BookTime, PayWhenDue(500)]);
 }
