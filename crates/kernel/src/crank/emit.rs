@@ -11,13 +11,13 @@ use crate::state::State;
 use crate::tasks::effects::Effects;
 use crate::{DeliveryId, NAME_BYTES_MAX, RETRACTED, VALUE_BYTES_MAX};
 
-/// Adds an event to a crank's effects. Each feed stores its own copy, so this returns the fuel for all but the first.
+/// Adds an event to a crank's effects.
 pub(crate) fn emit(
     effects: &mut Effects,
     (delivery, emitter): (DeliveryId, Address<'_>),
     (topic, data): (&str, &[u8]),
     recipients: &[Address<'_>],
-) -> Result<u64, Halt> {
+) -> Result<(), Halt> {
     check_size("an event's topic", topic, NAME_BYTES_MAX)?;
     check_size("an event", data, VALUE_BYTES_MAX)?;
     if topic.starts_with(RETRACTED) {
@@ -33,13 +33,13 @@ pub(crate) fn emit(
         effects.events.keep_end_last();
         *end += 1;
     }
-    Ok(BYTE_FUEL * (recipients.len().saturating_sub(1) * data.len()) as u64)
+    Ok(())
 }
 
-/// The fuel for the names in those copies. Each has the topic, the emitter and all recipients.
-pub(crate) fn names_fuel((emitter, topic): (Address<'_>, &str), recipients: &[Address<'_>]) -> u64 {
+/// Each feed stores its own copy, with the emitter and all recipients. This is the fuel for all but the first.
+pub(crate) fn copies_fuel(emitter: Address<'_>, (topic, data): (&str, &[u8]), recipients: &[Address<'_>]) -> u64 {
     let names = recipients.iter().chain([&emitter]).map(|it| it.actor_type.len() + it.id.len());
-    let bytes = recipients.len().saturating_sub(1) * (topic.len() + names.sum::<usize>());
+    let bytes = recipients.len().saturating_sub(1) * (topic.len() + data.len() + names.sum::<usize>());
     BYTE_FUEL * bytes as u64
 }
 

@@ -13,6 +13,7 @@
 //! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`circles`] | Transactions that wait for each other's lanes |
 //! | [`time`] | Keeping the time that handlers read in the serial order |
+//! | [`events`] | Publishing an event where its recipient is destroyed |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
 //! | [`letting_go`] | Holding nothing while a wait leads to what is paused or down |
@@ -24,6 +25,7 @@ pub mod amounts;
 pub mod asks;
 pub mod calls;
 pub mod circles;
+pub mod events;
 pub mod forwards;
 pub mod inbox;
 pub mod letting_go;

@@ -13,7 +13,7 @@ use crate::api::id::InVat;
 use crate::api::rules::{DESTROY_ROWS_MAX, EFFECT_FUEL, TASK_CALLS_MAX};
 use crate::apps::Program;
 use crate::collections::encoding::{append, encode};
-use crate::crank::emit::{check_app, emit, names_fuel, recipients};
+use crate::crank::emit::{check_app, copies_fuel, emit, recipients};
 use crate::crank::last_state::LastState;
 use crate::crank::lens::Lens;
 use crate::crank::old_writes::check_new_map;
@@ -539,8 +539,12 @@ impl<'a> Writer<'a, '_> {
         if self.program.manifest.actor_type(actor_type).is_none() {
             check_app(self.crank.state, self.actor.actor_type, actor_type)?;
         }
-        let data_fuel = emit(&mut self.crank.work.effects, from, event, &to)?;
-        Ok(EFFECT_FUEL + data_fuel + names_fuel((self.actor, event.0), &to))
+        if self.crank.work.scope.run.thread.events.redirected.is_empty()
+            || !self.publish_at_recipient(event, &to)?
+        {
+            emit(&mut self.crank.work.effects, from, event, &to)?;
+        }
+        Ok(EFFECT_FUEL + copies_fuel(self.actor, event, &to))
     }
 
     fn tell_location(&mut self, actor: Address<'_>, answer: &mut Vec<u8>) -> Result<u64, Halt> {

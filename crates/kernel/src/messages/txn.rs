@@ -13,6 +13,7 @@ use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
+use crate::txn::names::{EventNames, Names};
 use crate::{ActorId, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
@@ -166,6 +167,7 @@ pub(crate) struct Thread {
     pub silences: u8,
     /// The most that a method has asked for which one with no mark has forwarded to. It counts if it is more than the terms give.
     pub fuel_factor: u8,
+    pub events: EventNames,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -184,6 +186,7 @@ impl Thread {
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
+        self.events.add(other.events);
         self.is_at_branch |= other.is_at_branch;
         self.time_readers = self.time_readers.max(other.time_readers);
         self.locked_at = self.locked_at.max(other.locked_at);
@@ -363,6 +366,8 @@ pub(crate) enum Setback {
     PartFailed(Failure),
     /// It was [a check](crate::txn::extensions), and has asked for this deadline, unless it has not come to that wait.
     Checked(Option<Time>),
+    /// It destroys these actors, and other kernels have [events](crate::crank::txn::events) for them.
+    Destroys(Names),
 }
 
 impl Setback {
@@ -507,6 +512,7 @@ impl fmt::Display for Setback {
             Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",
             Self::Checked(_) => "it has checked whether its deadline was extended",
+            Self::Destroys(_) => "it destroys the recipient of one of its events",
         })
     }
 }

@@ -14,6 +14,7 @@ use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
+use crate::txn::names::Names;
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
@@ -94,6 +95,9 @@ pub(crate) struct Root {
     /// Nothing until an attempt has ended.
     #[serde(deserialize_with = "format_7::added")]
     pub extensions: Option<Box<Extensions>>,
+    /// The actors whose [events](crate::crank::txn::events) are published on their own kernels.
+    #[serde(deserialize_with = "format_7::added")]
+    pub redirected: Names,
 }
 
 /// How a root makes one lane wait for another.
@@ -352,6 +356,7 @@ impl Root {
             need_deadlines,
             behind: None,
             extensions: None,
+            redirected: Names::default(),
         }
     }
 

@@ -1,6 +1,4 @@
 //! How actors, waits and requests end. The actors are in the TypeScript project `endings`.
-//!
-//! Each test that is expected to fail shows the known issue that it names.
 
 use crank_kernel::{Command, Time};
 
@@ -42,30 +40,33 @@ fn a_split_ends_with_an_actor_that_the_same_transaction_destroys() {
     assert!(payment.contains("no such wallet"), "{payment}");
 }
 
-/// The time of the batch that has published an actor's end, or else an event. Feeds go by these to tell whose an event is.
-fn time_of(cluster: &Cluster, is_end: bool) -> Time {
-    let mut batches = cluster.members.iter().flat_map(|member| &member.log);
-    batches
-        .find(|(_, outputs)| outputs.emitted.iter().any(|it| it.is_end() == is_end))
-        .unwrap()
-        .0
-        .time
+/// Where an actor's end was published, or else an event. Feeds go by these to tell whose an event is.
+fn place_of(cluster: &Cluster, is_end: bool) -> (Time, usize) {
+    let batches = cluster.members.iter().flat_map(|member| &member.log);
+    let mut places = batches.flat_map(|(batch, outputs)| {
+        let events = outputs.emitted.iter().enumerate();
+        events.filter(|it| it.1.is_end() == is_end).map(|it| (batch.time, it.0))
+    });
+    let place = places.next().unwrap();
+    assert_eq!(places.next(), None);
+    place
 }
 
-/// `transactions-event-goes-to-the-wrong-owner`
 #[test]
-#[should_panic(expected = "the event comes after its recipient's end")]
-fn an_event_from_another_kernel_precedes_a_later_destroy_of_the_same_transaction() {
-    let [near, far] = [0, 1].map(|kernel| {
-        let mut cluster = stage(2);
-        let inbox = &format!("inbox/{}", cluster.id_on(0, "inbox", "i"));
-        cluster.call(inbox, "open", &"ada").bytes();
-        cluster.call(inbox, "close", &cluster.id_on(kernel, "clerk", "c")).bytes();
-        cluster.drain();
-        time_of(&cluster, false) <= time_of(&cluster, true)
-    });
-    assert!(near);
-    assert!(far, "the event comes after its recipient's end");
+fn an_event_and_its_recipients_destroy_in_one_transaction_keep_their_order_on_any_kernels() {
+    for (root, writer) in [(0, 0), (0, 1), (1, 0), (1, 1), (1, 2)] {
+        for writes_first in [true, false] {
+            let mut cluster = stage(3);
+            let inbox = cluster.id_on(0, "inbox", "i");
+            let [first, second] = [(root, "a"), (writer, "b")].map(|it| cluster.id_on(it.0, "clerk", it.1));
+            cluster.call(&format!("inbox/{inbox}"), "open", &"ada").bytes();
+            cluster.call(&format!("clerk/{first}"), "closeInbox", &(inbox, second, writes_first)).bytes();
+            cluster.drain();
+            let is_first = place_of(&cluster, false) < place_of(&cluster, true);
+            assert_eq!(is_first, writes_first, "the root is on {root}, and the writer on {writer}");
+            cluster.assert_replays(1);
+        }
+    }
 }
 
 #[test]

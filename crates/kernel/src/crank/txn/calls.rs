@@ -20,6 +20,7 @@ use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;
 use crate::crank::txn::amounts::HomeChange;
+use crate::crank::txn::events::is_publication;
 use crate::crank::txn::write_set::Beginning;
 use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
@@ -484,7 +485,9 @@ impl Crank<'_> {
         }
         let found = match method {
             ESCROW => {
-                let program = self.state.apps.with_escrow(to.actor_type).cloned();
+                let apps = &self.state.apps;
+                let any = || apps.any_with(to.actor_type).filter(|_| is_publication(call.envelope.argument));
+                let program = apps.with_escrow(to.actor_type).or_else(any).cloned();
                 let found = program.zip(self.state.apps.vat_of(to));
                 found
                     .map(|(it, vat)| (it, Role::Escrow, vat))
@@ -650,6 +653,7 @@ impl Crank<'_> {
     /// Notes on the tape that control leaves with what `write` encodes, and says whether that is news. Otherwise it has left just so before.
     fn leave(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<bool, Halt> {
         self.report_time();
+        self.report_events();
         let scope = &mut self.work.scope;
         encode(&mut self.work.scratch, &scope.run.thread.path);
         write(&mut self.work.scratch);

@@ -357,6 +357,7 @@ impl Crank<'_> {
             Setback::Wounded | Setback::Overloaded(_) | Setback::Checked(_) => {}
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
             Setback::AtBranch => lessons.avoids_branches = true,
+            Setback::Destroys(names) => root.redirected = root.redirected | names,
             Setback::NotALeaf => lessons.calls_in_turn = true,
             Setback::YoungerAhead(lane) => {
                 lessons.renewed_for.push(lane);
@@ -505,6 +506,9 @@ impl Crank<'_> {
             scope.interrupt(Interrupt::Setback(Setback::Late(deadline)));
         } else {
             self.check_time();
+            if end.is_ok() {
+                self.check_events();
+            }
         }
         end
     }

@@ -97,6 +97,9 @@ impl Crank<'_> {
         if let Some(pass) = record.tape.pass() {
             (run.thread, run.cursor) = (pass.thread(), 1);
         }
+        if let Some(root) = &record.root {
+            run.thread.events.redirected = root.redirected;
+        }
     }
 
     /// At a part that is called: takes the time of its caller, and forgets its tape if all of that is dropped, as it is in a new pass.

@@ -53,6 +53,7 @@ const HAS_SENT: u8 = 2;
 const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
 const HAS_LOCKED: u8 = 16;
+const HAS_EVENTS: u8 = 32;
 /// In place of the flag that says whether calls are side by side: they are from the transaction's own vat.
 const ARE_ROOTS: u8 = 2;
 
@@ -265,7 +266,7 @@ pub(crate) fn write_replies<'a>(
 pub(crate) fn first_callee(bytes: &[u8]) -> Option<Address<'_>> {
     let rest = &mut Reader(bytes.strip_prefix(&[CALLS])?);
     rest.skip(8, 2)?;
-    let [flags, _] = rest.fixed().filter(|[flags, _]| flags & HAS_RARE == 0)?;
+    let [flags, _] = rest.fixed().filter(|[flags, _]| flags & (HAS_RARE | HAS_EVENTS) == 0)?;
     rest.skip(0, 2)?;
     let visited = rest.value()?;
     rest.skip(0, visited)?;
@@ -412,6 +413,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         locked_at,
         silences,
         fuel_factor,
+        events,
     } = thread;
     let has_rare =
         !dropped.0.is_empty() || *waits > 0 || deadline.is_some() || silences | fuel_factor != 0;
@@ -419,7 +421,8 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         | flag(HAS_SENT, *has_sent)
         | flag(IS_AT_BRANCH, *is_at_branch)
         | flag(HAS_BRANCHES, *branches != 0)
-        | flag(HAS_LOCKED, *locked_at != Time::default());
+        | flag(HAS_LOCKED, *locked_at != Time::default())
+        | flag(HAS_EVENTS, *events != Default::default());
     let room = ATTEMPT_BYTES_MAX + 10 + TIME_BYTES_MAX + (3 + visited.len()) * NUMBER_BYTES_MAX;
     write_within(bytes, room, |pen| {
         let pen = write_attempt(pen, kind, id).raw(&[flags, *time_readers as u8]);
@@ -430,6 +433,9 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
     });
     if has_rare {
         append(bytes, &(dropped, waits, deadline, silences, fuel_factor));
+    }
+    if flags & HAS_EVENTS != 0 {
+        append(bytes, events);
     }
 }
 
@@ -455,6 +461,9 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
         (path.dropped, path.waits, *deadline, *silences, *fuel_factor) = rest.value()?;
         (*fuel_factor <= crank_abi::FUEL_FACTOR_MAX && *silences <= SILENCES_MAX).then_some(())?;
     }
+    if has(HAS_EVENTS) {
+        thread.events = rest.value()?;
+    }
     Some(thread)
 }
 
@@ -464,6 +473,7 @@ mod tests {
 
     use super::*;
     use crate::messages::txn::{Dropped, Path, Returned};
+    use crate::txn::names::{EventNames, Names};
 
     #[test]
     fn each_message_is_read_as_it_was_written_and_only_from_all_of_its_bytes() {
@@ -495,6 +505,7 @@ mod tests {
                 locked_at: Time(1 << 41),
                 silences: if is_rare { SILENCES_MAX } else { 0 },
                 fuel_factor: if is_rare { 64 } else { 0 },
+                events: EventNames { ended: Names::of(to), ..EventNames::default() },
             };
             let (began, now) = (LogicalTime(12), Time(if is_rare { u64::MAX } else { 1 << 40 }));
             let terms =

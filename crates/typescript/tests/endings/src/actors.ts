@@ -59,6 +59,12 @@ export class Clerk {
     await ctx.actor(Debtor, debtor).settleInTime();
   }
 
+  @method async closeInbox([inbox, writer, writesFirst]: [string, string, boolean]): Promise<void> {
+    if (writesFirst) await ctx.actor(Clerk, writer).write(inbox);
+    await ctx.actor(Inbox, inbox).close();
+    if (!writesFirst) await ctx.actor(Clerk, writer).write(inbox);
+  }
+
   @internal write(inbox: string): void {
     ctx.emitTo(Inbox, [inbox], "statement", null);
   }
@@ -72,8 +78,7 @@ export class Inbox {
     this.owner = owner;
   }
 
-  @method async close(clerk: string): Promise<void> {
-    await ctx.actor(Clerk, clerk).write(ctx.id);
+  @internal close(): void {
     ctx.destroy();
   }
 }
