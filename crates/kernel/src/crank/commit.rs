@@ -418,11 +418,13 @@ impl Crank<'_> {
                 let (handle, handover) = self.hand_over(task, (runs_on, true), &mut buffer)?;
                 let envelope =
                     if handle.is_some() { self.route_call(envelope) } else { for_home(envelope) };
-                let (lineage, premise) = match self.repeat_forward(task, (program, actor), envelope) {
+                let (lineage, premise) = match self.repeat_forward(task, (program, actor), envelope)
+                {
                     Some((lineage, premise)) => (lineage, Some(premise)),
                     None => {
                         // These draws follow from its lineage, so a callee with the same could repeat them.
-                        let has_drawn = self.work.scope.run.ends_at_workflow && self.work.effects.draws > 0;
+                        let has_drawn =
+                            self.work.scope.run.ends_at_workflow && self.work.effects.draws > 0;
                         let lineage = task.lineage.forward(task.offspring, runs_on || has_drawn);
                         (lineage, self.forward_watch(task, actor, envelope.to)?)
                     }

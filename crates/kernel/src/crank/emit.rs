@@ -37,9 +37,14 @@ pub(crate) fn emit(
 }
 
 /// Each feed stores its own copy, with the emitter and all recipients. This is the fuel for all but the first.
-pub(crate) fn copies_fuel(emitter: Address<'_>, (topic, data): (&str, &[u8]), recipients: &[Address<'_>]) -> u64 {
+pub(crate) fn copies_fuel(
+    emitter: Address<'_>,
+    (topic, data): (&str, &[u8]),
+    recipients: &[Address<'_>],
+) -> u64 {
     let names = recipients.iter().chain([&emitter]).map(|it| it.actor_type.len() + it.id.len());
-    let bytes = recipients.len().saturating_sub(1) * (topic.len() + data.len() + names.sum::<usize>());
+    let bytes =
+        recipients.len().saturating_sub(1) * (topic.len() + data.len() + names.sum::<usize>());
     BYTE_FUEL * bytes as u64
 }
 

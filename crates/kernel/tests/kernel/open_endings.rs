@@ -58,9 +58,12 @@ fn an_event_and_its_recipients_destroy_in_one_transaction_keep_their_order_on_an
         for writes_first in [true, false] {
             let mut cluster = stage(3);
             let inbox = cluster.id_on(0, "inbox", "i");
-            let [first, second] = [(root, "a"), (writer, "b")].map(|it| cluster.id_on(it.0, "clerk", it.1));
+            let [first, second] =
+                [(root, "a"), (writer, "b")].map(|it| cluster.id_on(it.0, "clerk", it.1));
             cluster.call(&format!("inbox/{inbox}"), "open", &"ada").bytes();
-            cluster.call(&format!("clerk/{first}"), "closeInbox", &(inbox, second, writes_first)).bytes();
+            cluster
+                .call(&format!("clerk/{first}"), "closeInbox", &(inbox, second, writes_first))
+                .bytes();
             cluster.drain();
             let is_first = place_of(&cluster, false) < place_of(&cluster, true);
             assert_eq!(is_first, writes_first, "the root is on {root}, and the writer on {writer}");

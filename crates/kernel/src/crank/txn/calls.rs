@@ -486,7 +486,9 @@ impl Crank<'_> {
         let found = match method {
             ESCROW => {
                 let apps = &self.state.apps;
-                let any = || apps.any_with(to.actor_type).filter(|_| is_publication(call.envelope.argument));
+                let any = || {
+                    apps.any_with(to.actor_type).filter(|_| is_publication(call.envelope.argument))
+                };
                 let program = apps.with_escrow(to.actor_type).or_else(any).cloned();
                 let found = program.zip(self.state.apps.vat_of(to));
                 found

@@ -35,17 +35,20 @@ impl Writer<'_, '_> {
         (topic, data): (&str, &[u8]),
         recipients: &[Address<'_>],
     ) -> Result<bool, Halt> {
-        let (names, state) = (self.crank.work.scope.run.thread.events.redirected, &self.crank.state);
+        let (names, state) =
+            (self.crank.work.scope.run.thread.events.redirected, &self.crank.state);
         let is_far = |it: &Address<'_>| {
             state.apps.vat_of(*it).is_some_and(|vat| state.mail.slots.owner(vat) != state.id)
         };
-        let Some(to) = recipients.iter().copied().find(|it| names.may_have(*it)).filter(is_far) else {
+        let Some(to) = recipients.iter().copied().find(|it| names.may_have(*it)).filter(is_far)
+        else {
             return Ok(false);
         };
         let recipients = recipients.iter().map(|it| ActorId::new(it.actor_type, it.id)).collect();
         let event = Publication { topic: topic.into(), data: ByteBuf::from(data), recipients };
         let asker = Asker::Publish(Box::new(event));
-        let ask = HomeChange { changes: Vec::new(), asker, lines: Lines::Passes, is_undoable: false };
+        let ask =
+            HomeChange { changes: Vec::new(), asker, lines: Lines::Passes, is_undoable: false };
         let mut argument = Vec::new();
         let call = Envelope { to, method: ESCROW, argument: encode(&mut argument, &ask) };
         self.call_all(&[call])?.remove(0).map_err(Halt::failure)?;

@@ -7,7 +7,9 @@
 
 use std::{mem, slice};
 
-use crank_abi::{Address, Ask, Caller, Envelope, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind};
+use crank_abi::{
+    Address, Ask, Caller, Envelope, FUEL_FACTOR_MAX, Failure, FailureKind, MethodKind,
+};
 
 use crate::Fault;
 use crate::apps::Program;

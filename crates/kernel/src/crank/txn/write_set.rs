@@ -203,7 +203,8 @@ impl Crank<'_> {
             for (actor, life) in lives.iter().filter(|it| Some(it.0) != own) {
                 self.state.tasks.commit_life(actor, life);
             }
-            with_same_fields.extend(lives.into_iter().filter(|it| it.1.has_kept_fields()).map(|it| it.0));
+            with_same_fields
+                .extend(lives.into_iter().filter(|it| it.1.has_kept_fields()).map(|it| it.0));
         }
         if self.state.conditions.is_empty() && !self.state.tasks.write_counters().watch_any() {
             return Ok(());

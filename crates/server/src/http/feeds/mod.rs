@@ -120,11 +120,7 @@ async fn open(
                 Some(it) if it == Cursor::starting_after(it.place()) => Beginning::Chosen,
                 Some(_) => Beginning::Resumed,
             };
-            (
-                kernel,
-                Audience::of([&actor]),
-                Feed::Own(actor, Readership::new(&pass, beginning)),
-            )
+            (kernel, Audience::of([&actor]), Feed::Own(actor, Readership::new(&pass, beginning)))
         }
         Some(_) => return Err(wide::misplaced_app()),
     };
