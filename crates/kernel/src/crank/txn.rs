@@ -9,11 +9,11 @@
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
 //! | [`refusals`] | Waiting until a refusal is certain |
-//! | [`reservations`] | Changing a split actor's scarce assets with no part at its home |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`circles`] | Transactions that wait for each other's lanes |
 //! | [`time`] | Keeping the time that handlers read in the serial order |
+//! | [`events`] | Publishing an event where its recipient is destroyed |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
 //! | [`letting_go`] | Holding nothing while a wait leads to what is paused or down |
@@ -25,6 +25,7 @@ pub mod amounts;
 pub mod asks;
 pub mod calls;
 pub mod circles;
+pub mod events;
 pub mod forwards;
 pub mod inbox;
 pub mod letting_go;
@@ -34,7 +35,6 @@ pub mod overload;
 pub mod part;
 pub mod reads;
 pub mod refusals;
-pub mod reservations;
 pub mod root;
 pub mod sends;
 pub mod time;

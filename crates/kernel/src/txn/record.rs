@@ -11,10 +11,11 @@ use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
+use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
+use crate::txn::names::Names;
 use crate::txn::prepared::Prepared;
-use crate::txn::reservations::asked::{Asked, Wanted};
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
@@ -91,6 +92,12 @@ pub(crate) struct Root {
     /// If its last attempt has let go behind messages: their lane, and the time before which they were sent.
     #[serde(deserialize_with = "format_7::added")]
     pub behind: Option<Box<(Lane, LogicalTime)>>,
+    /// Nothing until an attempt has ended.
+    #[serde(deserialize_with = "format_7::added")]
+    pub extensions: Option<Box<Extensions>>,
+    /// The actors whose [events](crate::crank::txn::events) are published on their own kernels.
+    #[serde(deserialize_with = "format_7::added")]
+    pub redirected: Names,
 }
 
 /// How a root makes one lane wait for another.
@@ -132,8 +139,6 @@ pub(crate) enum Wait {
     Lane(Lane, LogicalTime),
     /// For the open debits of an asset, without which a change would have so much to spare.
     Debits { lock: Lock, vat: VatId, slack: u64, until: Time },
-    /// At a root: for a home's answer.
-    Reservation(Box<Wanted>),
 }
 
 /// What a root has heard of its attempt's waits. An older transaction waits for a younger one, unless that is itself waiting:
@@ -241,8 +246,8 @@ impl Record {
     }
 
     /// Whether anybody could be waiting for it: for a lock, an amount or its lane.
-    pub fn holds_up_others(&self, asked: &Asked) -> bool {
-        self.holds_any(asked) || self.root.as_ref().is_some_and(|root| root.blocks_lane)
+    pub fn holds_up_others(&self) -> bool {
+        self.holds_any() || self.root.as_ref().is_some_and(|root| root.blocks_lane)
     }
 
     /// It has one if it blocks a lane, and only other messages can end its wait.
@@ -276,12 +281,9 @@ impl Record {
         if let Waiter::Client(key) = self.root.as_ref()?.handle?.waiter { Some(key) } else { None }
     }
 
-    /// Whether its attempt may have locks, holds or reservations, here or on another kernel.
-    pub fn holds_any(&self, asked: &Asked) -> bool {
-        self.tape.len() > 0
-            || !self.locks.is_empty()
-            || !self.holds.is_empty()
-            || asked.of(self.id()).iter().any(|it| it.is_open())
+    /// Whether its attempt may have locks or holds, here or on another kernel.
+    pub fn holds_any(&self) -> bool {
+        self.tape.len() > 0 || !self.locks.is_empty() || !self.holds.is_empty()
     }
 
     /// For a part: its root's kernel, and the kernel that has first called it. An abort comes by way of that.
@@ -299,11 +301,7 @@ impl Record {
     pub fn running_deadline(&self) -> Option<&Deadline> {
         let is_only_slow = matches!(
             self.wait,
-            Wait::Replies { .. }
-                | Wait::Reservation(_)
-                | Wait::Lock { .. }
-                | Wait::Flush { .. }
-                | Wait::Turn
+            Wait::Replies { .. } | Wait::Lock { .. } | Wait::Flush { .. } | Wait::Turn
         );
         self.deadline.as_deref().filter(|it| !(is_only_slow && it.last_try_ends.is_some()))
     }
@@ -357,6 +355,8 @@ impl Root {
             needs,
             need_deadlines,
             behind: None,
+            extensions: None,
+            redirected: Names::default(),
         }
     }
 
@@ -378,17 +378,13 @@ impl Root {
 impl Wait {
     /// Whether it may be waiting for another transaction, on this kernel.
     pub fn is_blocking(&self) -> bool {
-        !matches!(
-            self,
-            Self::Replies { .. } | Self::Reservation(_) | Self::Decision | Self::Time(_)
-        )
+        !matches!(self, Self::Replies { .. } | Self::Decision | Self::Time(_))
     }
 
     /// The kernels that owe it an answer.
     pub fn kernels(&self) -> &[KernelId] {
         match self {
             Self::Replies { missing: kernels, .. } | Self::Flush { kernels, .. } => kernels,
-            Self::Reservation(wanted) => std::slice::from_ref(&wanted.kernel),
             _ => &[],
         }
     }
@@ -406,7 +402,6 @@ impl Wait {
             | Self::Wake
             | Self::Turn
             | Self::Moved(_)
-            | Self::Reservation(_)
             | Self::Time(_) => None,
         }
     }

@@ -1,7 +1,7 @@
 //! A transaction's changes to escrows.
 //!
 //! A root that takes no locks makes them in place, like any write. Any other part [holds](crate::txn::holds) what they need, and makes
-//! them at the commit. A branch that lacks the rights asks its home for [a reservation](crate::txn::reservations) if it can, and otherwise makes a call with no guest.
+//! them at the commit. A branch that lacks the rights calls its home, in a call with no guest.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -24,6 +24,7 @@ use crate::crank::parts::asks::{
 };
 use crate::crank::parts::store::FOR_TRANSACTION;
 use crate::crank::transfers::asks::check_consent;
+use crate::crank::txn::events::Publication;
 use crate::crank::writer::Writer;
 use crate::escrow::{
     Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Store,
@@ -88,6 +89,8 @@ pub(in crate::crank) enum Asker {
     CancelTimer(TimerId),
     /// The same for [a workflow](crate::crank::transfers), which may name the split or recovery of the actor that it means.
     Workflow { aim: Aim, known_by: Option<u64> },
+    /// Any actor, for [an event](crate::crank::txn::events) that it addresses to the callee.
+    Publish(Box<Publication>),
 }
 
 /// Its result.
@@ -249,6 +252,9 @@ impl Writer<'_, '_> {
         if let Some(HomeChange { asker: Asker::CancelTimer(timer), .. }) = change {
             return self.cancel_for_other_part(timer);
         }
+        if let Some(HomeChange { asker: Asker::Publish(event), .. }) = &change {
+            return self.publish_for(from, event);
+        }
         let change = change.filter(|_| parse_branch_id(self.actor.id).is_none());
         let HomeChange { changes, asker, lines, is_undoable } =
             change.ok_or_else(|| Halt::violation("a change is malformed"))?;
@@ -273,7 +279,7 @@ impl Writer<'_, '_> {
             Asker::Part { wants, .. } => {
                 manner.wants = parse_branch_id(from.id).map(|it| it.1).zip(wants.as_deref());
             }
-            Asker::CancelTimer(_) => unreachable!("it was served above"),
+            Asker::CancelTimer(_) | Asker::Publish(_) => unreachable!("it was served above"),
             Asker::Transfer | Asker::Workflow { .. } => {
                 // The asker's kernel has checked this, but may run an earlier version.
                 if matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. }) {
@@ -390,7 +396,7 @@ impl Writer<'_, '_> {
     }
 
     /// What stands for the running actor among those that a transaction has changed at a branch.
-    pub(super) fn branch_bit(&self) -> u64 {
+    fn branch_bit(&self) -> u64 {
         let Address { actor_type, id } = self.actor;
         1 << (xxh3_64_with_seed(home_id(id).as_bytes(), xxh3_64(actor_type.as_bytes())) % 64)
     }
@@ -419,22 +425,7 @@ impl Writer<'_, '_> {
     }
 
     fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
-        if let Some(ruling) = self.rule_by_reservation(changes)? {
-            return Ok(Tried::Ruled(ruling));
-        }
         let mut part = Part::new(self).expect("its program has an escrow");
-        if let Some(number) = part.branch() {
-            let applied = Branch::load(part.store(), number).apply(changes);
-            self.crank.fuel += part.finish()?;
-            match applied {
-                Ok(()) => return Ok(Tried::Ruled(Ruling::Done)),
-                Err(AskHome { wants: Some(wants) }) => {
-                    self.wait_for_reservation(changes, &wants)?
-                }
-                Err(AskHome { wants: None }) => {}
-            }
-            part = Part::new(self).expect("its program has an escrow");
-        }
         let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
         let tried = part.attempt(action, changes, manner);
         self.crank.fuel += part.finish()?;
@@ -612,9 +603,8 @@ impl Crank<'_> {
         Ok(Some(result))
     }
 
-    /// Frees the running transaction's holds and reservations, and makes the changes of its run.
+    /// Frees the running transaction's holds, and makes the changes of its run.
     pub(super) fn settle_holds(&mut self) -> Result<(), Fault> {
-        self.end_reservations(true);
         if self.work.scope.record.holds.is_empty() {
             return Ok(());
         }
@@ -638,7 +628,7 @@ impl Crank<'_> {
         }
         let held =
             SmallVec::<[_; 4]>::from_iter(holds.iter().filter(|it| it.2.lowest != it.2.highest));
-        if self.state.txns.has_doubts() {
+        if !self.state.txns.doubts.is_empty() {
             for &(actor, asset, hold) in held.iter().filter(|it| sums.of(it.2) < 0) {
                 let lock = Lock::of(actor, Item::Asset(asset));
                 self.state.txns.doubts.spend(lock, sums.of(hold).unsigned_abs());

@@ -55,6 +55,16 @@ export class Clerk {
     await ctx.nearest(Wallet, wallet).credit(100);
   }
 
+  @method async collect(debtor: string): Promise<void> {
+    await ctx.actor(Debtor, debtor).settleInTime();
+  }
+
+  @method async closeInbox([inbox, writer, writesFirst]: [string, string, boolean]): Promise<void> {
+    if (writesFirst) await ctx.actor(Clerk, writer).write(inbox);
+    await ctx.actor(Inbox, inbox).close();
+    if (!writesFirst) await ctx.actor(Clerk, writer).write(inbox);
+  }
+
   @internal write(inbox: string): void {
     ctx.emitTo(Inbox, [inbox], "statement", null);
   }
@@ -68,8 +78,7 @@ export class Inbox {
     this.owner = owner;
   }
 
-  @method async close(clerk: string): Promise<void> {
-    await ctx.actor(Clerk, clerk).write(ctx.id);
+  @internal close(): void {
     ctx.destroy();
   }
 }
@@ -90,6 +99,10 @@ export class Debtor {
   @method async settle(): Promise<void> {
     this.lastTried = Date.now();
     await ctx.escrow.apply({ cash: -100 }, { until: this.due });
+  }
+
+  @internal async settleInTime(): Promise<void> {
+    await ctx.escrow.apply({ cash: -100 }, { until: Date.now() + this.due });
   }
 }
 
