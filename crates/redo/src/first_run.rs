@@ -71,15 +71,15 @@ pub struct Heard {
     pub from: KernelId,
     /// The batch that it has left from.
     pub batch: BatchIndex,
-    /// The start of that batch's hash.
-    pub hash: u64,
+    /// The start of that batch's hash, unless the batch is known to be the one that survives.
+    pub hash: Option<u64>,
 }
 
 impl Heard {
     /// That of each packet in a batch.
     pub fn all_in(batch: &Batch) -> impl Iterator<Item = Self> {
         batch.inputs.iter().filter_map(|input| match input {
-            Input::Packet(it) => Some(Self { from: it.from, batch: it.batch, hash: it.hash }),
+            Input::Packet(it) => Some(Self { from: it.from, batch: it.batch, hash: Some(it.hash) }),
             _ => None,
         })
     }
@@ -215,7 +215,7 @@ impl FirstRun {
     /// Whether a packet of this kernel's has left from a batch that survives.
     pub fn has_sent(&self, packet: &Heard) -> bool {
         packet.batch <= self.floor
-            || self.get(packet.batch).is_some_and(|it| it.hash.short() == packet.hash)
+            || self.get(packet.batch).is_some_and(|it| packet.hash.is_none_or(|hash| hash == it.hash.short()))
     }
 
     /// The time of a batch that is not before the floor.

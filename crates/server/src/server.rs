@@ -138,6 +138,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         let number = membership.map.generation().number;
         settings.archiving.store = first_store.as_ref().map(|it| crate::store_of(it, number));
         if let Some(trust) = &trust {
+            succession::note_authority(&settings.data_dir, &trust.secret);
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
         membership.take_place(&settings, port).await?;

@@ -6,15 +6,15 @@
 //! A node that comes back [waits for that news](crate::cluster::join::clearance),
 //! and seals itself. A drill does none of this.
 
-use std::mem;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, mem};
 
 use crank_control::Map;
 use crank_kernel::Hash;
 use crank_node::NodeId;
 use crank_storage::{Heeds, Liveness, ObjectStore, StoreError, Succession, Whereabouts};
-use crank_trust::{Identity, JoinSecret};
+use crank_trust::JoinSecret;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -30,6 +30,9 @@ use crate::peer::{HANDSHAKE_LIMIT, connect, within};
 use crate::timeouts::custody::ROUND;
 use crate::timeouts::succession::{ANNOUNCE_PAUSE, ANSWER_LIMIT, CALLING_PAUSE, CALLING_TIME};
 use crate::{Settings, restoring};
+
+/// In a data folder, the hash of its authority's certificate.
+const AUTHORITY_FILE: &str = "authority";
 
 /// The most successors that a restore follows from its export's cluster.
 const SUCCESSORS_MAX: usize = 64;
@@ -73,19 +76,22 @@ pub fn whereabouts(map: &Map, store: Option<String>, heeds: Option<Heeds>) -> Wh
 
 /// Whom the nodes that have a join secret believe.
 pub fn heeds_of(secret: &JoinSecret) -> Heeds {
-    heeds_authority(secret.authority())
+    Heeds::Authority(Hash::of(secret.authority()).to_string())
 }
 
-/// The same for the node of a data folder, unless its cluster is open. One that has lost its certificate believes no known authority.
-pub fn heeds_of_folder(folder: &Path, map: &Map) -> Option<Heeds> {
-    match Identity::load(&folder.join(trust::IDENTITY_FILE)) {
-        Ok(identity) => Some(heeds_authority(identity.authority().map_or(&[], |it| it))),
-        Err(_) => map.nodes().any(|(_, it)| it.profile.url.starts_with("https:")).then(|| heeds_authority(&[])),
+/// Notes that in a data folder, for a restore that has nothing else. A node must start on a full disk, so this may fail.
+pub fn note_authority(folder: &Path, secret: &JoinSecret) {
+    let (path, hash) = (folder.join(AUTHORITY_FILE), Hash::of(secret.authority()).to_string());
+    if fs::read_to_string(&path).ok().as_ref() != Some(&hash) {
+        _ = fs::write(path, hash);
     }
 }
 
-fn heeds_authority(certificate: &[u8]) -> Heeds {
-    Heeds::Authority(Hash::of(certificate).to_string())
+/// Whom the node of a data folder believes, unless its cluster is open. Without that note, it is no known authority.
+pub fn heeds_of_folder(folder: &Path, map: &Map) -> Option<Heeds> {
+    let noted = fs::read_to_string(folder.join(AUTHORITY_FILE)).ok();
+    let is_secure = map.nodes().any(|(_, it)| it.profile.url.starts_with("https:"));
+    noted.or(is_secure.then(String::new)).map(Heeds::Authority)
 }
 
 /// Those of a running node's generation.

@@ -101,11 +101,6 @@ impl NewKey {
 }
 
 impl Identity {
-    /// The certificate of the authority that has signed it.
-    pub fn authority(&self) -> Option<&CertificateDer<'static>> {
-        self.chain.get(1)
-    }
-
     fn new(key: Vec<u8>, chain: Vec<CertificateDer<'static>>) -> Result<Self, TrustError> {
         let identity = Self { key, chain };
         identity.for_tls()?;

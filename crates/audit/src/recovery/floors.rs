@@ -17,13 +17,16 @@ use crate::{Auditor, Finding, History, Live};
 /// The batches that follow a kernel's history.
 pub struct Log {
     after: BatchIndex,
+    /// The last of them that is known to be committed.
+    committed: BatchIndex,
     /// For each of them, where its packets came from.
     heard: Vec<Vec<Heard>>,
 }
 
 impl Log {
     pub fn of(after: BatchIndex, batches: &[Surviving]) -> Self {
-        Self { after, heard: batches.iter().map(Surviving::heard).collect() }
+        let committed = BatchIndex(after.0 + batches.iter().take_while(|it| it.is_committed).count() as u64);
+        Self { after, committed, heard: batches.iter().map(Surviving::heard).collect() }
     }
 }
 
@@ -74,13 +77,16 @@ fn extend(ends: &mut [Moment], logs: &[Log]) {
 pub fn heard_beyond(
     history: &Live<'_>,
     kernel: KernelId,
-    floors: &[Summary],
+    (floors, logs): (&[Summary], &[Log]),
 ) -> Result<Vec<Heard>, Finding> {
     let floor = &floors[kernel.0 as usize];
     let is_beyond = |from: KernelId, batch| floors.get(from.0 as usize).is_some_and(|it| batch > it.batch);
     let sought = floor.heard.iter().map(|(&from, &(_, batch))| (from, batch));
     let mut sought = BTreeSet::from_iter(sought.filter(|it| is_beyond(it.0, it.1)));
-    let (mut batches, mut heard, mut index) = (OldBatches::default(), Vec::new(), floor.batch);
+    // Only its hash tells a packet's batch from a deposed leader's, and that must be looked up.
+    let certain = sought.extract_if(.., |(from, batch)| *batch <= logs[from.0 as usize].committed);
+    let mut heard = Vec::from_iter(certain.map(|(from, batch)| Heard { from, batch, hash: None }));
+    let (mut batches, mut index) = (OldBatches::default(), floor.batch);
     while !sought.is_empty()
         && let Some(batch) = batches.get(history, kernel, index)?
     {

@@ -184,7 +184,7 @@ impl Remains<'_> {
         };
         let logs = ids().map(log).collect::<Result<Vec<_>, _>>()?;
         let floors = floors::of(history, Auditor::new(history, self.sandbox, self.progress), &logs)?;
-        self.heard = ids().map(|it| floors::heard_beyond(history, it, &floors)).collect::<Result<_, _>>()?;
+        self.heard = ids().map(|it| floors::heard_beyond(history, it, (&floors, &logs))).collect::<Result<_, _>>()?;
         self.floors = floors.iter().map(|it| it.batch).collect();
         self.tails = ids().map(|it| tail(it, self.floors[it.0 as usize])).collect::<Result<_, _>>()?;
         if sources.may_grow() {

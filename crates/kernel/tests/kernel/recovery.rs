@@ -408,7 +408,9 @@ fn no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back(
                 logs.3.push(ClientRecord { request, id, batch, result });
             }
         }
-        let changed = logs.recover().1.changed.len();
+        let report = logs.recover().1;
+        report.changed.iter().for_each(|it| eprintln!("{it:?}"));
+        let changed = report.changed.len();
         assert_eq!(changed, 0, "answers have changed with seed {seed}");
     }
 }

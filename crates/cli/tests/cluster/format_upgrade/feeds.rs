@@ -80,12 +80,12 @@ fn a_gap_after_the_upgrade_refuses_only_the_keys_that_were_used() {
     let prepare = |folder: &Path| drop(passes(&mut upgrade(&old, old.folder(), folder)));
     let mut new = new_setup(1, 1).flags(CALM).start_after(prepare).unwrap();
     let mut last_segments = Vec::new();
-    for firm in ["a", "b", "c"] {
+    for firm in ["x", "y", "z"] {
         body(&post(&new, 1, &format!("firm/{firm}/open"), &[], r#"{"cash": 1}"#), 200);
         new.terminate(&[1]).unwrap();
         let segments = new.node(1).data_dir.join("kernels/0/history").read_dir().unwrap();
         last_segments.extend(segments.map(|it| it.unwrap().path()).max());
-        if firm == "c" {
+        if firm == "z" {
             fs::remove_file(&last_segments[1]).unwrap();
             fs::remove_dir_all(new.node(1).data_dir.join("index")).unwrap();
         }
