@@ -1,6 +1,6 @@
 # A deploy that makes a `try_from` stricter leaves an actor unreadable
 
-**No fix exists,** so the manual lists it among the limits. It was known from [an earlier check](upgrade-narrows-string.md).
+**Open,** and the manual lists it among the limits. It was known from [an earlier check](upgrade-narrows-string.md).
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A deploy makes a `try_from` stricter, and an actor whose stored value it refuses
 
 The check is code, and no schema shows what it accepts.
 
-## Why it cannot be fixed
+## What stands in the way
 
 A stored value that the new check refuses leaves four ways, and each of the first three breaks another promise.
 
@@ -20,6 +20,9 @@ A stored value that the new check refuses leaves four ways, and each of the firs
 | Give the value to the new code | Only the check can make a value of that type, whose fields need not be what is stored |
 | Run the old code on that actor | Replaced code would run for new work, for ever |
 | Fail the delivery | This is what happens |
+
+That is no proof, since the first row argues from cost. A deploy could try every stored value outside the kernel, on a checkpoint, and refuse. Only what old tasks write later is beyond that.
+It needs an entry that only decodes a value, which no module has today, and a pass over every kernel before the deploy's first step. Neither was built.
 
 Nothing is overwritten. A rollback makes the actor readable again, and so does a migration from the laxer type.
 

@@ -1,6 +1,6 @@
 # A timer that would end a flood waits for that flood
 
-Reproduction: `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs`. [K62](k62-timer-waits-for-its-own-flood.md) has the later fix, which covers only a flood within one kernel, and what is still open.
+Reproduction: `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs`. [K62](k62-timer-waits-for-its-own-flood.md) has the later fixes, and what is still open.
 
 Found by an independent check of [messages-under-way-have-no-bound](messages-under-way-have-no-bound.md).
 

@@ -3,6 +3,7 @@
 pub mod backpressure;
 pub mod budget;
 pub mod ceilings;
+pub mod circulation;
 pub mod favour;
 pub mod floods;
 pub mod footprints;

@@ -225,9 +225,7 @@ fn senders_wait_for_a_paused_actor_at_the_end_of_a_chain_and_nobody_else_does() 
     cluster.assert_no_incidents();
 }
 
-/// This is what is left of the known issue K62, so the last assertion is expected to fail.
 #[test]
-#[should_panic(expected = "the timer still waits")]
 fn a_timer_waits_for_a_flood_between_kernels_only_while_that_stands_still() {
     let mut cluster = cluster(2);
     let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "player"));

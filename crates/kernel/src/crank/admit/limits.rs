@@ -4,9 +4,10 @@ use crank_abi::VatId;
 
 use crate::admission::backpressure::Queue;
 use crate::api::origin::{Account, Origin};
+use crate::messages::message::{Body, Message, Start};
 use crate::state::State;
 use crate::streams::parcel::Frame;
-use crate::{Code, KernelId, Problem};
+use crate::{Code, Fault, KernelId, Problem};
 
 impl State {
     /// No kernel's quota is lower than this.
@@ -21,6 +22,10 @@ impl State {
             for peer in self.peers() {
                 self.mail.streams.send(peer, Frame::Limits(Box::new(self.limits.own().clone())));
             }
+        }
+
+        if !self.limits.stop_any_messages() {
+            self.head.circulation.clear();
         }
 
         let culprits = self.mail.culprits_at_ceiling();
@@ -82,7 +87,20 @@ impl State {
         })
     }
 
-    /// The same, by the word of their kernels alone.
+    /// Counts a message that is being delivered, if it shows that stopped calls' messages [go round](crate::admission::circulation).
+    #[cold]
+    pub fn count_circulation(&mut self, message: &Message) -> Result<(), Fault> {
+        let sender = message.lane.from.kernel(self.mail.slots).filter(|it| *it != self.id);
+        if let Some(sender) = sender
+            && let Body::Start(Start { origin, .. }) = message.open()?.body
+            && self.limits.stop_messages(origin.account, sender)
+        {
+            self.head.circulation.count(origin.account, message.letter.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// Whether the kernels of these vats have told it to wait.
     pub fn is_stopped_by_peer(
         &self,
         account: Account,

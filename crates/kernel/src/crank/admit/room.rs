@@ -110,13 +110,16 @@ impl Crank<'_> {
     }
 
     /// Messages that are being delivered may go round until this very crank ends that, so it does not wait if it sends little.
-    /// A peer's word is never passed, since this kernel cannot see whether the messages there are being delivered.
-    /// Nor is a ceiling, since they may be delivered more slowly than such cranks add to them.
-    fn may_pass_flood(&self, task: &Task) -> bool {
-        self.added_message_bytes(task) <= SMALL_STEP_BYTES
-            && !self.state.ceilings.stop(task.origin.account)
-            && !self.state.is_stopped_by_peer(task.origin.account, self.receivers(task))
-            && self.state.mail.is_flowing_to(task.origin.account, self.receivers(task))
+    /// Of those on other kernels, this one knows that only when they [come back](crate::admission::circulation).
+    /// A ceiling is never passed, since they may be delivered more slowly than such cranks add to them.
+    fn may_pass_flood(&mut self, task: &Task) -> bool {
+        let account = task.origin.account;
+        if self.added_message_bytes(task) > SMALL_STEP_BYTES || self.state.ceilings.stop(account) {
+            return false;
+        }
+        let flows_here = !self.state.is_stopped_by_peer(account, self.receivers(task))
+            && self.state.mail.is_flowing_to(account, self.receivers(task));
+        flows_here || self.state.head.circulation.take_pass(account)
     }
 
     /// A crank that adds much to such messages is not kept even if it cannot wait.
