@@ -91,6 +91,20 @@ tests:
           - {value: 1, labels: '{alertname="CrankSiteDown", instance="a"}'}
           - {value: 1, labels: '{alertname="CrankSiteNeeded", instance="a"}'}
 
+  - name: a node that is cut off from the control plane's leader names a site only once that leader is gone
+    interval: 1m
+    input_series:
+      - {series: 'crank_site_nodes_up{job="crank", instance="b", site="x"}', values: 0x6}
+      - {series: 'crank_control_leads{job="crank", instance="b"}', values: 0x6}
+      - {series: 'crank_control_leads{job="crank", instance="a"}', values: 1x3 stale}
+    promql_expr_test:
+      - expr: ALERTS{alertname="CrankSiteDown"}
+        eval_time: 3m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="CrankSiteDown", alertstate="firing", site="x"})
+        eval_time: 6m
+        exp_samples: [{value: 1}]
+
   - name: a drain is stuck only if nothing leaves
     interval: 1m
     input_series:

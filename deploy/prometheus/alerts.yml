@@ -44,8 +44,9 @@ groups:
           summary: "So many nodes are down that none is healed around"
           action: "Mend the zone or the switch. If they will not return, `crank nodes remove` them."
 
+      # The word of the control plane's leader counts. While there is none, its other replicas speak.
       - alert: CrankSiteDown
-        expr: crank_site_nodes_up == 0
+        expr: crank_site_nodes_up == 0 unless on (job, instance) (crank_control_leads == 0 and on (job) crank_control_leads == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -53,12 +54,12 @@ groups:
           action: "Unless it is back within minutes, do as `crank sites list` says."
 
       - alert: CrankSiteNeeded
-        expr: crank_site_needed == 1
+        expr: crank_site_needed == 1 unless on (job, instance) (crank_control_leads == 0 and on (job) crank_control_leads == 1)
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "The cluster could not lose site {{ $labels.site }} now"
-          action: "`crank sites list` says why. Bring back the nodes that are down in the other sites, or add some there."
+          action: "`crank sites list` says why. Bring back the nodes and links of the other sites, or give them room or the same settings."
 
       - alert: CrankDiskShort
         expr: crank_node_disk_short == 1

@@ -11,12 +11,13 @@ use std::time::Duration;
 use crank_kernel::KernelId;
 use crank_node::{Instant, NodeId};
 
+use crate::role::Role;
 use crate::{Map, Survey};
 
 /// A copy that keeps getting further may last so many times as long as it may stand still.
 const LONG_FACTOR: u32 = 16;
 
-/// The replicas that are joining, and do not serve yet.
+/// The replicas of one role that are joining, and are not ready yet.
 #[derive(Default)]
 pub struct Copies {
     copies: BTreeMap<(KernelId, NodeId), Transfer>,
@@ -33,20 +34,20 @@ struct Transfer {
 
 impl Copies {
     /// Takes in a survey. The first copy of a move may stand still for as long as `patience`.
-    pub fn note(&mut self, map: &Map, survey: &Survey, now: Instant, patience: Duration) {
+    pub fn note(&mut self, (map, role): (&Map, Role), survey: &Survey, now: Instant, patience: Duration) {
         let mut before = std::mem::take(&mut self.copies);
-        self.given_up.retain(|&kernel, _| map.group(kernel).is_some_and(|it| it.is_moving()));
+        self.given_up.retain(|&kernel, _| role.group(map, kernel).is_moving());
         for (&(kernel, node), copy) in &before {
-            if copy.has_stalled && map.group(kernel).is_some_and(|it| it.leaving.contains(&node)) {
+            if copy.has_stalled && role.group(map, kernel).leaving.contains(&node) {
                 *self.given_up.entry(kernel).or_default() += 1;
             }
         }
         // Without a leader no copy gets anywhere.
-        for (kernel, group) in map.groups().filter(|&(it, _)| survey.leader(map, it).is_some()) {
+        for (kernel, group) in role.groups(map).filter(|&(it, _)| survey.leader(map, it).is_some()) {
             let doublings = self.given_up.get(&kernel).copied().unwrap_or(0);
             let patience = patience.saturating_mul(2_u32.saturating_pow(doublings));
             for &node in &group.joining {
-                if !survey.is_up(node) || survey.serves(node, kernel) {
+                if !survey.is_up(node) || survey.is_ready(node, kernel) {
                     continue;
                 }
                 let said = survey.of(node, kernel).map(|it| it.progress);

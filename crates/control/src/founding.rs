@@ -6,6 +6,7 @@ use crank_kernel::{KernelId, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
+use crate::role::Role;
 use crate::{Fact, Group, Map, Member, Policy, Profile, Sites, Standing, balance};
 
 /// What can never change, since every hash or every disk depends on it.
@@ -57,7 +58,7 @@ impl Map {
         }
         map.apply(map.propose(facts.clone()));
 
-        let mut layout = Layout::new(&map, |_| true);
+        let mut layout = Layout::new(&map, Role::Voter, |_| true);
         for (kernel, Group { size, .. }) in map.groups() {
             for _ in 0..*size {
                 let home = layout.best_home(kernel, None).expect("each replica has a node");

@@ -6,6 +6,7 @@ use crank_kernel::Generation;
 use crank_node::NodeId;
 
 use crate::layout::Layout;
+use crate::role::Role;
 use crate::{Fact, Group, Map, Member, SitePolicy, Sites, StandbyGroup, Standing, Version};
 
 /// More changes than a map has between two recoveries, so that no version of a lost node's map is used again.
@@ -64,10 +65,11 @@ impl Map {
             let wanted = wanted.iter().copied().filter(is_alive).collect();
             facts.push(Fact::Group(kernel, Group { wanted, size, pinned, ..Group::default() }));
             // The standbys are founders too, so that no request is confirmed without them.
-            let StandbyGroup { mut nodes, max_lag_ms, .. } = self.standbys(kernel);
+            let standbys = self.standbys(kernel);
+            let (mut nodes, max_lag_ms) = (standbys.wanted(), standbys.max_lag_ms);
             nodes.retain(|node| is_alive(node) && promoted.is_none());
             let max_lag_ms = max_lag_ms.filter(|_| !nodes.is_empty());
-            facts.push(StandbyGroup { nodes, joining: Vec::new(), max_lag_ms }.into_fact(kernel));
+            facts.push(StandbyGroup { nodes, max_lag_ms, ..Default::default() }.into_fact(kernel));
         }
         // Whatever nodes the other site gets from now on are to have the standbys.
         if let Some(lost) = promoted {
@@ -78,7 +80,7 @@ impl Map {
         let mut map = self.clone();
         map.apply(map.propose(facts));
 
-        let mut layout = Layout::new(&map, |_| true);
+        let mut layout = Layout::new(&map, Role::Voter, |_| true);
         for (kernel, group) in map.groups() {
             for _ in group.wanted.len()..group.size {
                 // A node that drains will do for a kernel that has no other.

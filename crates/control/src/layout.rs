@@ -1,18 +1,21 @@
-//! A draft of the placement, which knows what each node carries and where a replica would best go.
+//! A draft of the placement of all voters or of all standbys, which knows what each node carries and where a replica would best go.
 //!
 //! The control kernel is placed like any other, but weighs nothing.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 
+use crate::role::Role;
 use crate::{Fact, Group, Map, Sites, Standing, Zone};
 
 pub struct Layout<'a> {
     map: &'a Map,
+    role: Role,
     sites: Sites,
-    edited: BTreeMap<KernelId, Group>,
+    groups: BTreeMap<KernelId, Cow<'a, Group>>,
     burdens: BTreeMap<NodeId, Burden>,
     /// The nodes that may be given replicas: by zone, and there the best first.
     homes: BTreeMap<Option<&'a Zone>, BTreeSet<Home>>,
@@ -39,17 +42,24 @@ pub struct Home {
 
 impl<'a> Layout<'a> {
     /// The map as it is. Replicas go only to active nodes that are `ready`.
-    pub fn new(map: &'a Map, ready: impl Fn(NodeId) -> bool) -> Self {
-        let (edited, burdens, homes) = Default::default();
-        let mut layout = Self { map, sites: Sites::of(map), edited, burdens, homes };
-        map.groups().for_each(|(kernel, group)| layout.count(kernel, group, true));
+    pub fn new(map: &'a Map, role: Role, ready: impl Fn(NodeId) -> bool) -> Self {
+        let (groups, burdens, homes) = Default::default();
+        let mut layout = Self { map, role, sites: Sites::of(map), groups, burdens, homes };
+        for (kernel, group) in role.groups(map) {
+            layout.count(kernel, &group, true);
+            layout.groups.insert(kernel, group);
+        }
         for (node, member) in map.nodes() {
-            if member.standing == Standing::Active && ready(node) && !layout.sites.has_lost(node) {
+            if member.standing == Standing::Active && ready(node) && layout.sites.takes(role, node) {
                 let home = layout.home(node);
                 layout.homes.entry(Some(&member.profile.zone)).or_default().insert(home);
             }
         }
         layout
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
     }
 
     pub fn sites(&self) -> &Sites {
@@ -62,7 +72,7 @@ impl<'a> Layout<'a> {
     }
 
     pub fn group(&self, kernel: KernelId) -> &Group {
-        self.edited.get(&kernel).or(self.map.group(kernel)).expect("the kernel is in the map")
+        &self.groups[&kernel]
     }
 
     /// The nodes that may be given replicas.
@@ -139,13 +149,14 @@ impl<'a> Layout<'a> {
         if after != before {
             self.count(kernel, &before, false);
             self.count(kernel, &after, true);
-            self.edited.insert(kernel, after);
+            self.groups.insert(kernel, Cow::Owned(after));
         }
     }
 
     /// What would make the map like this draft.
     pub fn changes(self) -> impl Iterator<Item = Fact> {
-        self.edited.into_iter().map(|(kernel, group)| Fact::Group(kernel, group))
+        let Self { map, role, groups, .. } = self;
+        groups.into_iter().filter_map(move |(kernel, group)| role.change(map, kernel, &group))
     }
 
     /// Adds a group to its members' burdens, or takes it off them.
@@ -164,7 +175,7 @@ impl<'a> Layout<'a> {
                 true => burden.kernels.insert(kernel),
                 false => burden.kernels.remove(&kernel),
             };
-            step(&mut burden.leads, node == group.wanted[0]);
+            step(&mut burden.leads, self.role == Role::Voter && node == group.wanted[0]);
             step(&mut burden.incoming, group.joining.contains(&node));
             let (now, zone) = (self.home(node), self.zone(node));
             if let Some(homes) = self.homes.get_mut(&zone)
@@ -187,7 +198,7 @@ impl<'a> Layout<'a> {
         // A kernel that has yet to grow replaces a replica by the seats of its present size.
         let present = group.wanted.len();
         let is_kept = besides.is_some() && present < group.size && present % 2 == 1;
-        let mut free = self.sites.seats(if is_kept { present } else { group.size });
+        let mut free = self.sites.seats_of(self.role, if is_kept { present } else { group.size });
         let others = group.wanted.iter().filter(|&&node| Some(node) != besides);
         for rank in others.filter_map(|&node| self.sites.rank(node)) {
             free[rank] = free[rank].saturating_sub(1);

@@ -3,6 +3,7 @@
 //! A node is known by its disk, wherever that starts, so two nodes may be listed at one address. A machine
 //! with an empty disk takes the place of the node at its address, and any copy of the map can tell it so.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use crank_kernel::{Code, Problem};
@@ -78,15 +79,29 @@ impl Map {
         Ok(is_news.then_some(Fact::Node(node, renewed)).into_iter().collect())
     }
 
-    /// Refuses a node whose program is too old, or that would leave the cluster without its sites.
+    /// Refuses a node whose program is too old, that would leave the cluster without its sites, or whose site is mistyped.
     pub fn check_profile(&self, profile: &Profile) -> Result<(), Problem> {
         self.policy().check_rules(profile)?;
-        if profile.zone.site.is_empty() && !Sites::of(self).is_empty() {
-            let detail =
-                format!("every node of this cluster has a site; give {} its --site", profile.peer);
-            return Err(Problem::new(Code::Conflict, detail));
-        }
-        Ok(())
+        let (Profile { peer, zone: Zone { site, .. }, .. }, sites) = (profile, Sites::of(self));
+        let standby = self.site_policy().standby;
+        let names = BTreeSet::from_iter(sites.iter().map(|it| &*it.name).chain(standby.as_deref()));
+        let listed = || Vec::from_iter(names.iter().copied()).join(", ");
+        let detail = if sites.is_empty() || names.contains(&**site) {
+            return Ok(());
+        } else if site.is_empty() {
+            format!("every node of this cluster has a site; give {peer} its --site")
+        } else if names.iter().any(|name| name.eq_ignore_ascii_case(site)) {
+            format!("{peer} has --site {site}, but the sites are spelt {}", listed())
+        } else if standby.is_some() && names.len() > 1 {
+            format!(
+                "{peer} has --site {site}, but a cluster with standbys has only two sites, here {}; \
+                 to add another, first run `crank policy --standby none`",
+                listed()
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Problem::new(Code::Conflict, detail))
     }
 
     /// How many nodes take replicas.

@@ -6,6 +6,7 @@
 use crank_kernel::{Code, KernelId, Problem};
 use crank_node::NodeId;
 
+use crate::role::Role;
 use crate::{Fact, Group, Map, Member, Policy, Sites, Standing, Survey, check_replicas};
 
 /// One thing to do.
@@ -153,8 +154,14 @@ fn keep_spread(map: &Map, node: NodeId, size: usize) -> Result<(), Problem> {
 }
 
 fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
-    let (group, sites) = (group(map, kernel)?, Sites::of(map));
+    let (voters, sites) = (group(map, kernel)?, Sites::of(map));
+    let role = if sites.takes(Role::Standby, to) { Role::Standby } else { Role::Voter };
+    let mut group = role.group(map, kernel).into_owned();
+    let is_elsewhere = |other: Role| other != role && other.group(map, kernel).wanted.contains(&from);
     match (group.wanted.contains(&from), group.wanted.contains(&to)) {
+        _ if Role::BOTH.into_iter().any(is_elsewhere) => refuse(format!(
+            "nodes {from} and {to} are in different sites; `crank sites switch` moves the votes"
+        )),
         (false, true) => Ok(Vec::new()),
         (false, false) => refuse(format!("node {from} has no replica of kernel {kernel}")),
         (true, true) => refuse(format!("node {to} has a replica of kernel {kernel} already")),
@@ -164,13 +171,18 @@ fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
         _ if sites.rank(from) != sites.rank(to) => refuse(format!(
             "nodes {from} and {to} are in different sites; `crank policy --sites` moves replicas between sites"
         )),
-        _ if group.is_moving() && !group.joining.contains(&from) => {
+        _ if (group.is_moving() && !group.joining.contains(&from))
+            || (role == Role::Standby && voters.is_moving()) =>
+        {
             refuse(format!("kernel {kernel} is moving already; wait until that is done"))
         }
-        _ => regroup(map, kernel, |group| {
+        _ => {
             group.replace(from, to);
-            group.pinned = true;
-        }),
+            let of_standbys = role.change(map, kernel, &group).filter(|_| role == Role::Standby);
+            let voters = if role == Role::Voter { &group } else { voters };
+            let of_voters = regroup(map, kernel, |it| *it = Group { pinned: true, ..voters.clone() });
+            Ok(of_voters?.into_iter().chain(of_standbys).collect())
+        }
     }
 }
 

@@ -10,7 +10,8 @@ use crank_kernel::KernelId;
 use crank_node::{Instant, NodeId};
 
 use crate::copies::Copies;
-use crate::{Map, Sites, Standing, Survey, is_outage};
+use crate::role::Role;
+use crate::{Group, Map, Sites, Standing, Survey, is_outage};
 
 /// A node that has answered for less long may be about to go again, or be the first of many newcomers.
 const STEADY: Duration = Duration::from_secs(3);
@@ -23,9 +24,9 @@ pub struct Presence {
     nodes: BTreeMap<NodeId, (bool, Instant)>,
     /// When each node was last short of room, or had a copy that hung.
     short_of_room: BTreeMap<NodeId, Instant>,
-    /// The epoch of each kernel that is moving, and since when it has had that.
-    moves: BTreeMap<KernelId, (u64, Instant)>,
-    copies: Copies,
+    /// Each group that is moving, and since when it has been just so.
+    moves: BTreeMap<(KernelId, Role), (Group, Instant)>,
+    copies: BTreeMap<Role, Copies>,
     hung: BTreeSet<(KernelId, NodeId)>,
     grace: Duration,
     /// When a node was last seen in the map for the first time.
@@ -39,12 +40,13 @@ impl Presence {
         (self.now, self.is_outage) = (now, is_outage(map, |node| survey.is_up(node)));
         self.grace = Duration::from_secs(map.policy().heal_after_s.into());
         self.short_of_room.extend(survey.short_of_room.iter().map(|&node| (node, now)));
-        let timed = |(kernel, _)| {
-            let epoch = map.epoch(kernel);
-            let known = self.moves.get(&kernel).filter(|(timed, _)| *timed == epoch);
-            (kernel, known.copied().unwrap_or((epoch, now)))
-        };
-        self.moves = map.groups().filter(|(_, group)| group.is_moving()).map(timed).collect();
+        let mut before = std::mem::take(&mut self.moves);
+        for role in Role::BOTH {
+            for (kernel, group) in role.groups(map).filter(|(_, group)| group.is_moving()) {
+                let known = before.remove(&(kernel, role)).filter(|(timed, _)| *timed == *group);
+                self.moves.insert((kernel, role), known.unwrap_or((group.into_owned(), now)));
+            }
+        }
         for (node, _) in map.nodes() {
             let is_up = survey.is_up(node);
             let seen = self.nodes.entry(node).or_insert_with(|| {
@@ -56,16 +58,21 @@ impl Presence {
                 *seen = (is_up, now);
             }
         }
-        self.copies.note(map, survey, now, self.patience());
         // Only a kernel that is short of a replica, or must leave a node, is worth a new start.
-        let sites = Sites::of(map);
+        let (sites, mut all_copies) = (Sites::of(map), std::mem::take(&mut self.copies));
         let must_go = |node| {
             self.is_lost(node)
                 || sites.has_lost(node)
                 || map.node(node).is_none_or(|it| it.standing != Standing::Active)
         };
-        let is_urgent = |kernel| map.group(kernel).is_some_and(|it| it.holders().any(must_go));
-        self.hung = self.copies.stalled().filter(|&(kernel, _)| is_urgent(kernel)).collect();
+        let (patience, mut hung) = (self.patience(), BTreeSet::new());
+        for role in Role::BOTH {
+            let is_urgent = |kernel| role.group(map, kernel).holders().any(must_go);
+            let copies = all_copies.entry(role).or_default();
+            copies.note((map, role), survey, now, patience);
+            hung.extend(copies.stalled().filter(|&(kernel, _)| is_urgent(kernel)));
+        }
+        (self.copies, self.hung) = (all_copies, hung);
         self.short_of_room.extend(self.hung.iter().map(|&(_, node)| (node, now)));
     }
 
@@ -94,9 +101,9 @@ impl Presence {
         self.short_of_room.get(&node).is_none_or(|&last| self.now - last > self.grace)
     }
 
-    /// Whether a kernel's move has lasted so long that it may never end.
-    pub fn is_overdue(&self, kernel: KernelId) -> bool {
-        self.moves.get(&kernel).is_some_and(|&(_, since)| self.now - since > self.patience())
+    /// Whether a group's move has lasted so long that it may never end.
+    pub fn is_overdue(&self, kernel: KernelId, role: Role) -> bool {
+        self.moves.get(&(kernel, role)).is_some_and(|&(_, since)| self.now - since > self.patience())
     }
 
     /// Whether more newcomers may be on their way.

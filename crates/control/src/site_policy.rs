@@ -72,6 +72,11 @@ impl Map {
         }
         for name in after.lost.difference(&before.lost) {
             sites.named(name)?;
+            if self.is_switching() {
+                return Err(format!(
+                    "a switch is under way, so site {name} may have votes; `crank sites list` says what to do"
+                ));
+            }
             let is_left = |site: &Site| {
                 !after.lost.contains(&site.name) && after.standby.as_ref() != Some(&site.name)
             };

@@ -1,10 +1,11 @@
 //! Which sites may be lost right now.
 
 use crank_kernel::KernelId;
-use crank_node::{Members, NodeId};
+use crank_node::NodeId;
 use serde::Serialize;
 
-use crate::{Map, Sighting, Site, Sites, StandbyGroup, Survey};
+use crate::role::Role;
+use crate::{Lack, Map, Remainder, Site, Sites, Survey};
 
 /// How one site stands, as of one survey.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -33,27 +34,24 @@ impl Map {
     /// One for each site, in order of preference for leaders.
     pub fn site_reports(&self, survey: &Survey) -> Vec<SiteReport> {
         let sites = Sites::of(self);
-        let has_standbys = sites.iter().any(|site| site.is_standby && !site.is_lost);
+        let has_standbys = sites.have_standbys();
         let report = |(rank, site): (usize, &Site)| {
             let is_here = |node: &NodeId| sites.rank(*node) == Some(rank);
             let count = |nodes: &[NodeId]| nodes.iter().filter(|node| is_here(node)).count();
-            let standbys = |size| if site.is_standby && !site.is_lost { size } else { 0 };
+            let standbys = |size| sites.seats_of(Role::Standby, size)[rank];
             let leads = |&node: &NodeId| {
                 let replicas = survey.nodes.get(&node).into_iter().flatten();
                 replicas.filter(|(kernel, it)| it.leads && **kernel != self.control()).count()
             };
             let moves = self.groups().map(|(kernel, group)| {
-                let StandbyGroup { nodes, joining, .. } = self.standbys(kernel);
-                let under_way = count(&group.joining) + count(&group.leaving) + count(&joining);
+                let others = Role::Standby.group(self, kernel);
+                let under_way = [group, &others].map(|it| count(&it.joining) + count(&it.leaving));
                 count(&group.wanted).abs_diff(sites.seats(group.size)[rank])
-                    + count(&nodes).abs_diff(standbys(group.size))
-                    + under_way
+                    + count(&others.wanted).abs_diff(standbys(group.size))
+                    + under_way.iter().sum::<usize>()
             });
             let size = self.group(KernelId(0)).map_or(0, |group| group.size);
-            let of_kernels = match has_standbys && !site.is_standby {
-                true => self.lack_of_standbys(survey),
-                false => self.lack_of_votes(survey, is_here),
-            };
+            let of_kernels = self.need_of(survey, site, has_standbys && !site.is_standby);
             let has_all_keys = !survey.issuers.is_empty() && survey.issuers.iter().all(is_here);
             let of_keys =
                 has_all_keys.then(|| "no seed with the authority's key would be left".into());
@@ -72,31 +70,28 @@ impl Map {
         sites.iter().enumerate().map(report).collect()
     }
 
-    /// What would stop without these nodes.
-    fn lack_of_votes(&self, survey: &Survey, is_gone: impl Fn(&NodeId) -> bool) -> Option<String> {
-        let has_majority = |kernel: KernelId| {
-            let counts = |node| !is_gone(&node) && survey.votes(node, kernel);
-            survey.members.get(&kernel).is_some_and(|members| members.is_quorum(counts))
+    /// Why the kernels need a site, if they do. Only the first kind of reason is given.
+    fn need_of(&self, survey: &Survey, site: &Site, takes_promotion: bool) -> Option<String> {
+        let remainder = match takes_promotion {
+            true => Remainder::promoted(survey, &site.nodes),
+            false => Remainder::of_voters(survey, &site.nodes),
         };
-        Some(format!("{} would have no majority", self.name_kernels(|it| !has_majority(it))?))
-    }
-
-    /// What a promotion might lose more of than the policy allows.
-    fn lack_of_standbys(&self, survey: &Survey) -> Option<String> {
         let bound = self.site_policy().max_lag_ms;
-        let are_ready = |kernel: KernelId| {
-            survey.members.get(&kernel).is_some_and(|Members { standbys, voters, .. }| {
-                let has_history =
-                    |&node: &NodeId| survey.of(node, kernel).is_some_and(|it| it.has_history);
-                let voters_have_history = voters.iter().any(has_history);
-                let is_ready = |it: &Sighting| it.votes && (it.has_history || !voters_have_history);
-                let sightings = standbys.nodes.iter().filter_map(|&node| survey.of(node, kernel));
-                let ready = sightings.filter(|it| is_ready(it));
-                standbys.max_lag_ms == bound && 2 * ready.count() > voters.len()
-            })
+        let lack = |kernel| {
+            let is_control = kernel == self.control();
+            let is_bound = survey.members.get(&kernel).is_some_and(|it| it.standbys.max_lag_ms == bound);
+            // A promotion might then lose more than the policy allows.
+            let is_unbound = takes_promotion && !is_control && !is_bound;
+            is_unbound.then_some(Lack::Majority).or_else(|| remainder.lack(kernel, is_control))
         };
-        let unready = self.name_kernels(|it| it != self.control() && !are_ready(it))?;
-        Some(format!("the standbys of {unready} are not ready"))
+        let first = self.groups().find_map(|(kernel, _)| lack(kernel))?;
+        let kernels = self.name_kernels(|kernel| lack(kernel).as_ref() == Some(&first))?;
+        Some(match first {
+            Lack::Majority | Lack::History if takes_promotion => {
+                format!("the standbys of {kernels} are not ready")
+            }
+            lack => format!("{kernels} {lack}"),
+        })
     }
 
     fn name_kernels(&self, is_meant: impl Fn(KernelId) -> bool) -> Option<String> {

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use crank_node::NodeId;
 
+use crate::role::Role;
 use crate::{Map, Profile, SitePolicy, Standing};
 
 /// The sites of one map. There are none unless every node names one.
@@ -123,7 +124,7 @@ impl Sites {
     }
 
     /// The place of a node's site in that order.
-    pub(crate) fn rank(&self, node: NodeId) -> Option<usize> {
+    pub fn rank(&self, node: NodeId) -> Option<usize> {
         self.ranks.get(&node).copied()
     }
 
@@ -132,9 +133,30 @@ impl Sites {
         self.rank(node).is_some_and(|rank| self.ranked[rank].is_lost)
     }
 
+    /// Whether a node's site is one for replicas of this role.
+    pub(crate) fn takes(&self, role: Role, node: NodeId) -> bool {
+        self.rank(node).map_or(role == Role::Voter, |rank| self.ranked[rank].takes(role))
+    }
+
+    /// Whether there is a site for standbys.
+    pub(crate) fn have_standbys(&self) -> bool {
+        self.iter().any(|site| site.takes(Role::Standby))
+    }
+
+    /// How many replicas each site gets of a group that has so many.
+    pub(crate) fn seats_of(&self, role: Role, size: usize) -> Vec<usize> {
+        match role {
+            Role::Voter => self.seats(size),
+            Role::Standby => self.iter().map(|it| if it.takes(role) { size } else { 0 }).collect(),
+        }
+    }
+
     /// How many voters each site gets of a kernel that has so many. They are fewer in all if nodes are lacking.
     pub fn seats(&self, size: usize) -> Vec<usize> {
-        let room = |site: &Site| if site.has_voters() { site.room } else { 0 };
+        // A node that is shut out at once may leave too few. A seat then stays empty, and makes no majority elsewhere.
+        let is_spread = size > 1 && self.iter().filter(|site| site.has_voters()).count() > 2;
+        let most = if is_spread { size / 2 } else { size };
+        let room = |site: &Site| if site.has_voters() { site.room.min(most) } else { 0 };
         let is_given = self.iter().map(|site| site.given).sum::<usize>() == size;
         let given = |site: &Site| if is_given { site.given.min(room(site)) } else { 0 };
         let mut seats = Vec::from_iter(self.iter().map(given));
@@ -160,7 +182,7 @@ impl Sites {
     /// Fails if three sites or more have too few nodes to keep each from a majority of so many replicas, or if
     /// one of two sites that may switch could not hold them all.
     pub(crate) fn check_spread(&self, size: usize) -> Result<(), String> {
-        if self.iter().any(|site| site.is_standby && !site.is_lost) {
+        if self.have_standbys() {
             return match self.iter().find(|site| site.room < size) {
                 _ if size == 1 => Err("standbys need three replicas or five".to_owned()),
                 Some(Site { name, room, .. }) => Err(format!(
@@ -197,7 +219,11 @@ impl Sites {
 
 impl Site {
     fn has_voters(&self) -> bool {
-        !self.is_lost && !self.is_standby
+        self.takes(Role::Voter)
+    }
+
+    fn takes(&self, role: Role) -> bool {
+        !self.is_lost && self.is_standby == (role == Role::Standby)
     }
 
     /// How many of its nodes take replicas.

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crank_kernel::KernelId;
-use crank_node::{Members, NodeId, ReplicaState};
+use crank_kernel::{BatchIndex, KernelId};
+use crank_node::{Members, NodeId, ReplicaState, ReplicaStatus};
+use serde::{Deserialize, Serialize};
 
 use crate::{Group, Map, Sites};
 
@@ -18,6 +19,19 @@ pub struct Survey {
     pub issuers: BTreeSet<NodeId>,
     /// Each kernel's members, by its leader's word.
     pub members: BTreeMap<KernelId, Members>,
+    /// Pairs of nodes that share a kernel, of which the first has had no answer from the second. It is empty without sites.
+    pub unreached: BTreeSet<(NodeId, NodeId)>,
+    /// What each node was started with, of what only a kernel's leader uses.
+    pub settings: BTreeMap<NodeId, BTreeSet<Setting>>,
+}
+
+/// One thing that a node was started with.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Setting {
+    /// Such as `--allow-outbound`.
+    pub flag: String,
+    /// One entry of its value. It is never a secret.
+    pub entry: String,
 }
 
 /// What one replica said.
@@ -37,7 +51,42 @@ pub struct Sighting {
     pub progress: u64,
 }
 
+impl Sighting {
+    fn of(node: NodeId, replica: &ReplicaStatus, fetched: u64) -> Self {
+        Self {
+            state: replica.state,
+            votes: replica.answers && replica.leader.is_some(),
+            leads: replica.leader == Some(node) && replica.committed > BatchIndex(0),
+            settled: replica.members.is_settled().then_some(replica.members.epoch),
+            has_history: replica.answers && replica.history >= replica.checkpoint,
+            // Once it answers, its batch rises with the kernel's, however its history stands.
+            progress: fetched + if replica.answers { 0 } else { replica.batch.0 },
+        }
+    }
+}
+
 impl Survey {
+    /// One that has only the replicas of the nodes that answered. `fetched` counts the files that each has had from its peers.
+    pub fn of_replicas<'a>(
+        answers: impl Iterator<Item = (NodeId, &'a [ReplicaStatus])>,
+        fetched: impl Fn(NodeId, KernelId) -> u64,
+    ) -> Self {
+        let (mut survey, mut leaders) = (Self::default(), Vec::new());
+        for (node, replicas) in answers {
+            let sight = |it: &ReplicaStatus| (it.kernel, Sighting::of(node, it, fetched(node, it.kernel)));
+            survey.nodes.insert(node, replicas.iter().map(sight).collect());
+            leaders.extend(replicas.iter().filter(|it| it.leader == Some(node)));
+        }
+        // A leader that was deposed may not know it yet.
+        leaders.sort_by_key(|leader| leader.term);
+        survey.members = leaders.into_iter().map(|it| (it.kernel, it.members.clone())).collect();
+        survey
+    }
+
+    pub(crate) fn are_linked(&self, one: NodeId, other: NodeId) -> bool {
+        !self.unreached.contains(&(one, other)) && !self.unreached.contains(&(other, one))
+    }
+
     pub(crate) fn is_up(&self, node: NodeId) -> bool {
         self.nodes.contains_key(&node)
     }
@@ -56,6 +105,19 @@ impl Survey {
         self.of(node, kernel).is_some_and(|it| it.state == ReplicaState::Serving)
     }
 
+    /// Whether a replica lacks nothing of its own. None says that it serves while its kernel is unavailable, as one is that
+    /// waits for its standbys. It is then enough to follow the leader, and to have as much history.
+    pub(crate) fn is_ready(&self, node: NodeId, kernel: KernelId) -> bool {
+        let members = self.members.get(&kernel).into_iter().flat_map(Members::all);
+        let mut leaders = members.filter_map(|it| self.of(it, kernel)).filter(|it| it.leads);
+        self.of(node, kernel).is_some_and(|it| {
+            let is_level = |leader: &Sighting| {
+                leader.state != ReplicaState::Serving && it.has_history >= leader.has_history
+            };
+            it.state == ReplicaState::Serving || (it.votes && leaders.any(is_level))
+        })
+    }
+
     pub(crate) fn votes(&self, node: NodeId, kernel: KernelId) -> bool {
         self.of(node, kernel).is_some_and(|it| it.votes)
     }
@@ -66,10 +128,9 @@ impl Survey {
         group.wanted.iter().filter(whole).count() > group.wanted.len() / 2
     }
 
-    /// How many of a kernel's wanted replicas do not serve.
-    pub(crate) fn missing(&self, map: &Map, kernel: KernelId) -> usize {
-        let wanted = map.group(kernel).into_iter().flat_map(|group| &group.wanted);
-        wanted.filter(|&&node| !self.serves(node, kernel)).count()
+    /// How many of a group's wanted replicas are not ready.
+    pub(crate) fn missing(&self, kernel: KernelId, group: &Group) -> usize {
+        group.wanted.iter().filter(|&&node| !self.is_ready(node, kernel)).count()
     }
 }
 

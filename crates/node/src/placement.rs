@@ -24,6 +24,8 @@ pub struct Wanted {
     pub leaving: Vec<NodeId>,
     /// Others that are to follow without a vote.
     pub standbys: Standbys,
+    /// A number for the site of each member, if there are sites.
+    pub sites: BTreeMap<NodeId, usize>,
 }
 
 /// Those of a kernel's wanted members that keep its index. The first are spared, as far as every majority has another.
@@ -97,6 +99,11 @@ impl Placement {
     /// The nodes that are to hold a kernel, its preferred leader first.
     pub fn group(&self, kernel: KernelId) -> &[NodeId] {
         self.wanted(kernel).map_or(&[], |wanted| &wanted.members)
+    }
+
+    /// Whether two of a kernel's members are in one site, as all are if there are no sites.
+    pub(crate) fn are_in_one_site(&self, kernel: KernelId, one: NodeId, other: NodeId) -> bool {
+        self.wanted(kernel).is_none_or(|it| it.sites.get(&one) == it.sites.get(&other))
     }
 
     /// Whether a node is the preferred leader of a kernel that runs actors.

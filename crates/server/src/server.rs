@@ -282,6 +282,7 @@ fn start(
         indexer: Arc::clone(&indexer),
         me,
         allow_faults: settings.allow_faults,
+        settings: settings.of_leaders(),
         inbox: inbox.clone(),
         compiler: Compiler::new(sandbox.clone()),
         control: Arc::clone(&control),

@@ -1,10 +1,11 @@
 //! What a server is told when it starts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crank_control::Setting;
 use crank_node::{Limits, Timing};
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +117,16 @@ impl Settings {
             replicas: self.replicas,
             kernel: self.kernel.clone(),
         }
+    }
+
+    /// What only a kernel's leader uses, so that a node may lack it unnoticed until it leads. Only sites compare it.
+    pub(crate) fn of_leaders(&self) -> BTreeSet<Setting> {
+        let servers = self.outbound.entries().map(|it| ("--allow-outbound", it));
+        let secrets = self.secrets.entries().map(|it| ("--outbound-secrets", it));
+        // One store may have another name in each site.
+        let store = self.archiving.store.iter().map(|_| ("--archive", String::new()));
+        let all = servers.chain(secrets).chain(store).filter(|_| !self.zone.site.is_empty());
+        all.map(|(flag, entry)| Setting { flag: flag.to_owned(), entry }).collect()
     }
 
     /// What to dial, to reach an address.

@@ -109,13 +109,15 @@ impl Move {
         };
         let version = orders.give(&format!("/v1/kernels/{kernel}/{route}"), body).await?;
         let is_pending = |it: &Kernel| match self {
-            Self::Replica { .. } => it.is_moving(),
+            Self::Replica { from, .. } => it.is_moving() || it.standbys.contains(from),
             Self::Leader { .. } => it.leader.as_ref() != it.wanted.first(),
             Self::Auto(_) => false,
         };
         let remaining = |_: &Cluster, it: &Kernel| usize::from(it.id == *kernel && is_pending(it));
         let is_wanted = |it: &Kernel| match &self {
-            Self::Replica { from, to, .. } => it.wanted.contains(to) && !it.wanted.contains(from),
+            Self::Replica { from, to, .. } => {
+                (it.wanted.contains(to) && !it.wanted.contains(from)) || it.standbys.contains(to)
+            }
             Self::Leader { to, .. } => it.wanted.first() == Some(to),
             Self::Auto(_) => true,
         };

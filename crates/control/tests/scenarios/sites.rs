@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crank_control::{Order, Profile, SitePolicy, Sites, Steward, Zone};
+use crank_control::{Order, Policy, Profile, Setting, SitePolicy, Sites, Steward, Survey, Zone};
 use crank_kernel::KernelId;
 use crank_node::NodeId;
 
@@ -48,7 +48,12 @@ impl World {
     }
 
     fn may_lose(&mut self) -> String {
-        let survey = self.survey();
+        self.may_lose_if(|_| {})
+    }
+
+    fn may_lose_if(&mut self, change: impl Fn(&mut Survey)) -> String {
+        let mut survey = self.survey();
+        change(&mut survey);
         let reports = self.map.site_reports(&survey).into_iter();
         reports.filter(|it| it.needed.is_none()).map(|it| it.name).collect()
     }
@@ -282,49 +287,161 @@ fn a_drain_replaces_one_standby_at_a_time_and_leaves_each_site_enough_nodes() {
     assert_eq!(world.standbys(), "bbb");
 }
 
-/// These are expected to fail. See `journal/bugs/open-bugs-of-sites.md`.
-mod open_bugs {
-    use crank_control::Policy;
+#[test]
+fn a_site_is_needed_while_a_disk_in_another_is_full() {
+    let mut world = World::in_sites(1, "abc", 2, 3);
+    world.full.insert(NodeId(2));
+    assert_eq!(world.may_lose(), "b", "only one replica with room would be left");
 
-    use super::*;
+    let mut world = World::with_standbys("ababab");
+    world.full.extend([NodeId(2), NodeId(4)]);
+    assert_eq!(world.may_lose(), "b");
+    assert!(world.switch("b").unwrap_err().contains("room"));
+}
 
-    #[test]
-    #[should_panic(expected = "only one replica with room would be left")]
-    fn a_site_is_needed_while_a_disk_in_another_is_full() {
-        let mut world = World::in_sites(1, "abc", 2, 3);
-        world.full.insert(NodeId(2));
-        assert_eq!(world.may_lose(), "b", "only one replica with room would be left");
-    }
+#[test]
+fn a_site_is_needed_while_the_link_between_the_others_is_cut() {
+    let cut = |one, other| move |it: &mut Survey| _ = it.unreached.insert((NodeId(one), NodeId(other)));
+    assert_eq!(World::in_sites(1, "abc", 2, 3).may_lose_if(cut(3, 2)), "bc");
+    assert_eq!(World::in_sites(1, "abcab", 2, 5).may_lose_if(cut(3, 2)), "abc", "node 5 reaches both");
+}
 
-    #[test]
-    #[should_panic(expected = "a sound standby was given up")]
-    fn a_drain_keeps_a_sound_standby_while_another_is_down() {
-        let mut world = World::with_standbys("aaabbbbb");
-        let before = world.map.standbys(KernelId(0)).nodes;
-        world.down.insert(before[0]);
-        world.order(Order::Drain(before[1]));
-        for _ in 0..GRACE_S {
-            world.step();
-            let now = world.map.standbys(KernelId(0));
-            let is_sound = |it: &&NodeId| !now.joining.contains(it) && !world.down.contains(it);
-            assert!(now.nodes.iter().filter(is_sound).count() >= 2, "a sound standby was given up");
+#[test]
+fn a_site_is_needed_while_it_alone_has_the_history() {
+    let forget = |survey: &mut Survey| {
+        for node in [2, 3] {
+            let replicas = survey.nodes.get_mut(&NodeId(node)).unwrap();
+            replicas.get_mut(&KernelId(0)).unwrap().has_history = false;
         }
-    }
+    };
+    assert_eq!(World::in_sites(1, "abc", 2, 3).may_lose_if(forget), "bc");
+}
 
-    #[test]
-    #[should_panic(expected = "it stays halted")]
-    fn a_halted_standby_is_repaired() {
-        let mut world = World::with_standbys("ababab");
-        world.order(Order::Set(Policy { repair_halted: true, ..*world.map.policy() }));
-        world.halted.insert((NodeId(2), KernelId(0)));
+#[test]
+fn the_leaders_site_is_needed_while_another_lacks_their_settings() {
+    let allow = |nodes: &'static [u64]| {
+        let setting = Setting { flag: "--allow-outbound".into(), entry: "=http://pay".into() };
+        move |survey: &mut Survey| {
+            survey.settings.extend(nodes.iter().map(|&it| (NodeId(it), [setting.clone()].into())));
+        }
+    };
+    assert_eq!(World::in_sites(1, "abc", 2, 3).may_lose_if(allow(&[1, 2])), "bc");
+    let mut world = World::with_standbys("aaabbb");
+    assert_eq!(world.may_lose_if(allow(&[1, 2, 3, 4, 5, 6])), "ab");
+    assert_eq!(world.may_lose_if(allow(&[1, 2, 3, 4, 5])), "b");
+    let mut survey = world.survey();
+    allow(&[1, 2, 3])(&mut survey);
+    assert!(world.map.switch_to("b", &survey).unwrap_err().detail.contains("--allow-outbound"));
+}
+
+#[test]
+fn a_drain_keeps_a_sound_standby_while_another_is_down() {
+    let mut world = World::with_standbys("aaabbbbb");
+    let before = world.map.standbys(KernelId(0)).nodes;
+    world.down.insert(before[0]);
+    world.order(Order::Drain(before[1]));
+    for _ in 0..GRACE_S {
+        world.step();
+        let now = world.map.standbys(KernelId(0));
+        let is_sound = |it: &&NodeId| !now.joining.contains(it) && !world.down.contains(it);
+        assert!(now.nodes.iter().filter(is_sound).count() >= 2, "a sound standby was given up");
+    }
+    world.rest();
+    assert_eq!((world.standbys(), world.map.held_by(before[1]).count()), ("bbb".into(), 0));
+}
+
+#[test]
+fn standbys_are_rebuilt_though_all_have_died_and_their_kernels_wait() {
+    let mut world = World::with_standbys("aaabbb");
+    world.fail_site("b");
+    (7..=9).for_each(|it| world.amend(world.map.admit(&in_site(it, 'b')).unwrap()));
+    world.rest();
+    assert!((4..=6).all(|node| world.map.held_by(NodeId(node)).count() == 0));
+    assert_eq!((world.standbys(), world.may_lose()), ("bbb".into(), "ab".into()));
+}
+
+#[test]
+fn a_standby_whose_copy_hangs_is_begun_again_elsewhere() {
+    let mut world = World::with_standbys("aaabbb");
+    world.hung.insert(NodeId(7));
+    (7..=8).for_each(|it| world.amend(world.map.admit(&in_site(it, 'b')).unwrap()));
+    world.order(Order::Set(Policy { balance: false, ..*world.map.policy() }));
+    world.order(Order::Drain(NodeId(4)));
+    (0..GRACE_S * 40).for_each(|_| _ = world.step());
+    assert_eq!(world.map.held_by(NodeId(4)).count(), 0);
+}
+
+#[test]
+fn an_operator_moves_a_standby_within_its_site() {
+    let mut world = World::with_standbys("aaabbbb");
+    let (kernel, before) = (KernelId(0), world.map.standbys(KernelId(0)).nodes);
+    let spare = (4..=7).map(NodeId).find(|node| !before.contains(node)).unwrap();
+    for order in [Order::Move(kernel, NodeId(1), spare), Order::Move(kernel, spare, NodeId(1))] {
+        assert!(order.facts(&world.map).unwrap_or_default().is_empty());
+    }
+    world.order(Order::Move(kernel, before[0], spare));
+    assert_eq!(world.map.standbys(kernel).leaving, [before[0]]);
+    world.rest();
+    assert_eq!(world.map.standbys(kernel).nodes, [spare, before[1], before[2]]);
+}
+
+#[test]
+fn standbys_follow_the_number_of_replicas() {
+    let mut world = World::with_standbys("aaaaabbbbb");
+    for (size, standbys) in [(5, "bbbbb"), (3, "bbb")] {
+        world.order(Order::Resize(None, size));
         world.rest();
-        assert!(world.halted.is_empty(), "it stays halted");
+        assert_eq!((world.standbys(), world.may_lose()), (standbys.into(), "ab".into()));
     }
+}
 
-    #[test]
-    #[should_panic(expected = "a third site is let in")]
-    fn a_cluster_with_standbys_takes_no_third_site() {
-        let world = World::with_standbys("ababab");
-        assert!(world.map.check_profile(&in_site(7, 'x')).is_err(), "a third site is let in");
+#[test]
+fn a_halted_standby_is_repaired() {
+    let mut world = World::with_standbys("ababab");
+    world.order(Order::Set(Policy { repair_halted: true, ..*world.map.policy() }));
+    world.halted.insert((NodeId(2), KernelId(0)));
+    world.rest();
+    assert!(world.halted.is_empty(), "it stays halted");
+}
+
+#[test]
+fn a_mistyped_site_is_refused() {
+    let world = World::with_standbys("ababab");
+    assert!(world.map.check_profile(&in_site(7, 'x')).is_err(), "a third site is let in");
+    let three = World::in_sites(1, "abc", 2, 3).map;
+    assert_eq!(['B', 'b', 'd'].map(|it| three.admit(&in_site(4, it)).is_ok()), [false, true, true]);
+
+    let generation = crank_kernel::Generation { number: 1, id: 1 };
+    let promoted = world.map.succeeded_by(generation, &[1, 3, 5].map(NodeId).into(), Vec::new());
+    assert_eq!(['a', 'x'].map(|it| promoted.admit(&in_site(7, it)).is_ok()), [true, false]);
+}
+
+#[test]
+fn a_node_that_is_shut_out_at_once_gives_no_site_a_majority() {
+    let mut world = World::in_sites(1, "aaaabbc", 2, 5);
+    let survey = world.survey();
+    assert!(world.expel(5, &survey));
+    world.rest();
+    assert_eq!(world.patterns()[0].matches('a').count(), 2);
+}
+
+#[test]
+fn a_switch_that_stands_half_way_can_be_taken_back_and_no_site_is_given_up_meanwhile() {
+    let mut world = World::with_standbys("ababab");
+    world.switch("b").unwrap();
+    while !world.patterns().contains(&"bbb".into()) {
+        world.step();
     }
+    world.down.insert(NodeId(6));
+    world.rest();
+    assert_eq!(world.patterns(), ["aaa", "bbb"]);
+    for site in ["a", "b"] {
+        let refusal = world.change(|it| _ = it.lost.insert(site.into())).unwrap_err();
+        assert!(refusal.contains("a switch is under way"), "{refusal}");
+    }
+    world.switch("a").unwrap();
+    world.rest();
+    assert_eq!((world.patterns(), world.standbys()), (vec!["aaa".into()], "bbb".into()));
+    assert!(!world.map.is_switching());
+    assert_eq!(world.map.standbys(KernelId(0)).max_lag_ms, Some(0));
 }

@@ -136,14 +136,17 @@ impl World {
             let (epoch, voters) = &self.voters[&kernel];
             let leader =
                 voters.iter().find(|node| is_led && survey.nodes.contains_key(node)).copied();
-            let StandbyGroup { nodes, joining, max_lag_ms } = self.map.standbys(kernel);
+            let StandbyGroup { nodes, joining, max_lag_ms, .. } = self.map.standbys(kernel);
             let follows = |node| {
-                nodes.contains(&node) && (!joining.contains(&node) || self.second.is_multiple_of(3))
+                let has_copied = self.second.is_multiple_of(3) && !self.hung.contains(&node);
+                nodes.contains(&node) && (!joining.contains(&node) || has_copied)
             };
             let standbys = Standbys { nodes: nodes.clone(), max_lag_ms };
-            survey.members.extend(
-                leader.map(|_| (kernel, Members { standbys, ..Members::founders(voters) })),
-            );
+            let members =
+                Members { standbys, epoch: self.map.epoch(kernel), ..Members::founders(voters) };
+            let following = nodes.iter().filter(|&&it| follows(it) && !self.down.contains(&it));
+            let is_waiting = max_lag_ms.is_some() && following.count() < members.standbys_needed();
+            survey.members.extend(leader.map(|_| (kernel, members)));
             let left = self.leftovers.iter().filter(|it| it.1 == kernel).map(|it| it.0);
             for node in group.holders().chain(left).chain(nodes.clone()) {
                 let state = match (voters.contains(&node) || follows(node)) && is_led {
@@ -153,7 +156,8 @@ impl World {
                 };
                 let progress = self.copied.get(&(kernel, node)).filter(|_| !self.is_silent);
                 let sighting = Sighting {
-                    state,
+                    // No replica says that it serves while its kernel waits for its standbys.
+                    state: if is_waiting && state == ReplicaState::Serving { ReplicaState::CatchingUp } else { state },
                     votes: state == ReplicaState::Serving,
                     leads: leader == Some(node),
                     settled: Some(*epoch),

@@ -113,11 +113,21 @@ impl Members {
         self.wanted.iter().copied().filter(|&it| !self.is_voter(it) && self.demoted != Some(it))
     }
 
+    /// Whether a switch has yet to take its joint step, so that those which are to become standbys still have the votes.
+    pub fn is_switching(&self) -> bool {
+        self.voters.iter().any(|voter| self.standbys.nodes.contains(voter))
+    }
+
+    /// How many of the [bounded standbys](Self::bounded_standbys) must have saved a batch. Any will do, since a promotion
+    /// hears all that are left. So one that is still catching up beside the one it replaces does not raise the number.
+    pub fn standbys_needed(&self) -> usize {
+        let standbys = self.bounded_standbys().map_or(0, |(nodes, _)| nodes.len());
+        standbys.min(self.wanted.len()) / 2 + 1
+    }
+
     /// The members in the site that has no votes, and the bound on their lag, if there is one.
     pub fn bounded_standbys(&self) -> Option<(&[NodeId], u32)> {
-        // Until the joint step of a switch, those that are to become standbys still have all the votes.
-        let is_switching = self.voters.iter().all(|voter| self.standbys.nodes.contains(voter));
-        let nodes = if is_switching { &self.wanted } else { &self.standbys.nodes };
+        let nodes = if self.is_switching() { &self.wanted } else { &self.standbys.nodes };
         Some((&**nodes, self.standbys.max_lag_ms?)).filter(|_| !nodes.is_empty())
     }
 

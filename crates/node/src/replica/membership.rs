@@ -216,7 +216,8 @@ impl Replica {
             false => is_sound(lead.quorum.follower(node)),
         };
         let wanted = &self.members.wanted;
-        self.members.learners().all(|node| is_ready(&node))
+        // The learners of a switch have been members all along, and no others may be at hand to replace a dead one.
+        (self.members.is_switching() || self.members.learners().all(|node| is_ready(&node)))
             && wanted.iter().copied().filter(is_ready).count() > wanted.len() / 2
     }
 }

@@ -1,11 +1,12 @@
 //! Where a node answers questions about itself, whether they come through its own door or a peer's.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use crank_control::{Delta, Version};
+use crank_control::{Delta, Setting, Version};
 use crank_kernel::KernelId;
 use crank_node::{Event, Intervention, NodeId, ReplicaState};
 use futures_util::future::BoxFuture;
@@ -99,6 +100,8 @@ pub trait NodeRoutes: Send + Sync {
 pub struct Desk {
     pub me: NodeId,
     pub allow_faults: bool,
+    /// Those that this node would use as a leader.
+    pub settings: BTreeSet<Setting>,
     pub inbox: Inbox,
     pub compiler: Compiler,
     pub control: Arc<Control>,
@@ -186,6 +189,8 @@ impl Desk {
             is_issuer,
             is_short_of_room,
             fetched,
+            unreached: self.surveyor.links.unreached(),
+            settings: self.settings.clone(),
         }
     }
 

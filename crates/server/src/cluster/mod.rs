@@ -4,5 +4,6 @@ pub mod control;
 pub mod desk;
 pub mod inquiry;
 pub mod join;
+pub mod links;
 pub mod survey;
 pub mod trust;

@@ -7,12 +7,12 @@
 //!
 //! Question and answer both carry the version of their sender's map. Whoever is behind fetches the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use crank_control::{Sites, Version};
+use crank_control::{Setting, Sites, Version};
 use crank_kernel::KernelId;
 use crank_node::{NodeId, ReplicaStatus};
 use futures_util::future::join_all;
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::control::Control;
 use crate::cluster::desk::{Question, Response};
+use crate::cluster::links::Links;
 use crate::peer::Peers;
 use crate::pulse::Reading;
 use crate::timeouts::survey::{FETCH_PATIENCE, SHELF_LIFE};
@@ -50,10 +51,15 @@ pub struct NodeStatus {
     pub is_short_of_room: bool,
     /// How many files each archive has fetched from its peers, if any.
     pub fetched: BTreeMap<KernelId, u64>,
+    /// By its [`Links`].
+    pub unreached: BTreeSet<NodeId>,
+    /// Those that it would use as a leader.
+    pub settings: BTreeSet<Setting>,
 }
 
 /// Asks, and asks for others.
 pub struct Surveyor {
+    pub links: Links,
     control: Arc<Control>,
     /// The squad that was last asked for another, when that ended, and what it said.
     shelf: tokio::sync::Mutex<Option<(Vec<NodeId>, Instant, Survey)>>,
@@ -64,8 +70,8 @@ pub struct Surveyor {
 
 impl Surveyor {
     pub fn new(control: Arc<Control>) -> Self {
-        let (shelf, fetching, was_asked, round_trip_ms) = Default::default();
-        Self { control, shelf, fetching, was_asked, round_trip_ms }
+        let (links, shelf, fetching, was_asked, round_trip_ms) = Default::default();
+        Self { links, control, shelf, fetching, was_asked, round_trip_ms }
     }
 
     /// Asks every node. A site that is silent is asked again through a third, since only the link to it may be cut.
@@ -218,6 +224,15 @@ impl Survey {
 
     pub fn issuers(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().filter(|(_, status)| status.is_issuer).map(|(&node, _)| node)
+    }
+
+    /// Each node with each that it cannot reach.
+    pub fn unreached(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.0.iter().flat_map(|(&node, status)| status.unreached.iter().map(move |&it| (node, it)))
+    }
+
+    pub fn settings(&self) -> impl Iterator<Item = (NodeId, BTreeSet<Setting>)> {
+        self.0.iter().map(|(&node, status)| (node, status.settings.clone()))
     }
 
     pub fn fetched(&self, node: NodeId, kernel: KernelId) -> u64 {

@@ -93,23 +93,26 @@ impl<'a> JudgedKernel<'a> {
         // Midway through a move, either the old group or the new may be the one that counts.
         let groups = [joining, leaving]
             .map(|apart| Vec::from_iter(voters().filter(|it| !apart.contains(it))));
-        let most_answer = |nodes: &[NodeId]| {
-            2 * nodes.iter().filter(|&&it| self.status(it).is_some_and(|it| it.answers)).count()
-                > nodes.len()
+        let answering = |nodes: &[NodeId]| {
+            nodes.iter().filter(|&&it| self.status(it).is_some_and(|it| it.answers)).count()
         };
+        let most_answer = |nodes: &[NodeId]| 2 * answering(nodes) > nodes.len();
         let serves =
             |&node: &NodeId| self.status(node).is_some_and(|it| it.state == ReplicaState::Serving);
         let meets = |obstacle| {
             self.leader.is_none() && self.statuses().any(|it| it.obstacle() == Some(obstacle))
         };
-        let awaited = self.leader.and_then(|it| self.status(it)?.members.bounded_standbys());
+        let is_waiting = self.leader.and_then(|it| self.status(it)).is_some_and(|leader| {
+            let awaited = leader.members.bounded_standbys();
+            awaited.is_some_and(|(nodes, _)| answering(nodes) < leader.members.standbys_needed())
+        });
         if meets(Obstacle::Sealed) {
             Condition::Sealed
         } else if meets(Obstacle::Shut) {
             Condition::Shut
         } else if !groups.iter().any(|it| most_answer(it)) {
             Condition::Lost
-        } else if awaited.is_some_and(|(nodes, _)| !most_answer(nodes)) {
+        } else if is_waiting {
             Condition::Waiting
         } else if self.statuses().any(|it| it.state == ReplicaState::Halted) {
             Condition::Halted
@@ -170,6 +173,9 @@ impl<'a> Health<'a> {
                 format!("it is LOST, but answers; take it back with: crank sites back {name}")
             }
             _ if *lost => "it is LOST".to_owned(),
+            _ if *up == 0 && self.map.is_switching() => {
+                format!("it does not answer, in the midst of a switch; {}", self.way_out_of_switch())
+            }
             _ if *up == 0 && needs_promotion => {
                 format!(
                     "it is DOWN, or cut off; if it is gone for good: crank recover --dead site:{name}"
@@ -193,6 +199,21 @@ impl<'a> Health<'a> {
         }
     }
 
+    /// Only the site that leads every kernel is told to go on alone. Otherwise both are told the same.
+    fn way_out_of_switch(&self) -> String {
+        let origin = self.map.site_policy().standby;
+        let target = self.sites.iter().find(|it| !it.standby);
+        let can_go_back = |name: &String| self.map.switch_to(name, &sightings(self.survey)).is_ok();
+        match origin.filter(can_go_back).zip(target) {
+            Some((origin, SiteReport { name, .. })) => format!(
+                "take the switch back with `crank sites switch {origin} --no-wait`, and to go on without site {name}: crank sites lost {name}"
+            ),
+            None => "neither site can go on alone, so mend the link, or bring the other back. Only if \
+                     all machines of one site are gone for good, name that site to `crank recover --dead`"
+                .to_owned(),
+        }
+    }
+
     /// The gravest first. All is well if there are none.
     pub fn concerns(&self) -> Vec<Concern> {
         let (mut concerns, Self { survey, map, kernels, sites }) = (Concerns::default(), self);
@@ -213,8 +234,9 @@ impl<'a> Health<'a> {
             (having(Condition::Lost) - usize::from(is_control_lost), "kernel", "stopped"),
             [],
         );
-        let words = standby.iter().map(|site| {
-            format!("requests wait for the standbys in site {site}; bring them back, or go on without them: crank sites lost {site}")
+        let words = standby.iter().map(|site| match map.is_switching() {
+            true => format!("requests wait in the midst of a switch; {}", self.way_out_of_switch()),
+            false => format!("requests wait for the standbys in site {site}; bring them back, or go on without them: crank sites lost {site}"),
         });
         concerns.count(true, (having(Condition::Waiting), "kernel", "waiting for standbys"), words);
         if is_control_lost {

@@ -55,7 +55,7 @@ pub struct Metrics {
     pub files_fetched: Mutex<BTreeMap<KernelId, u64>>,
     pub peer_messages_dropped: Counter,
     pub peer_connections_refused: Counter,
-    /// What this node last saw as the steward, for as long as it is that.
+    /// What this node last saw as the steward, or in place of one while a cluster in sites has none.
     pub census: Mutex<Option<Census>>,
     calls: Timer,
     reads: Timer,

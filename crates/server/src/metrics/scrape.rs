@@ -262,13 +262,13 @@ impl Scrape<'_> {
         ] {
             page.single(name, help, sample);
         }
-        if let Some(census) = &*self.metrics.census.lock()
-            && leads
-        {
-            let help = "Nodes that did not answer the control plane's last survey.";
-            page.single("crank_control_nodes_down", help, census.nodes_down);
-            let help = "1 if so many are down that none is healed around.";
-            page.single("crank_control_outage", help, u8::from(census.is_outage));
+        if let Some(census) = &*self.metrics.census.lock() {
+            if leads {
+                let help = "Nodes that did not answer the control plane's last survey.";
+                page.single("crank_control_nodes_down", help, census.nodes_down);
+                let help = "1 if so many are down that none is healed around.";
+                page.single("crank_control_outage", help, u8::from(census.is_outage));
+            }
             // A cluster in one site is known not to outlast it.
             if census.sites.len() > 1 {
                 let sites = census.sites.iter();

@@ -37,6 +37,11 @@ impl Allowed {
         self.0.iter().any(|it| it.origin == url.origin().ascii_serialization())
     }
 
+    /// Each as `APP=ORIGIN`, with no name for every app.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = String> {
+        self.0.iter().map(|it| format!("{}={}", it.app.as_deref().unwrap_or_default(), it.origin))
+    }
+
     pub(super) fn len(&self) -> usize {
         self.0.len()
     }

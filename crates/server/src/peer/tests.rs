@@ -186,6 +186,7 @@ impl Member {
                 crate::indexer::Indexer::new(&settings, me, inbox.clone(), Default::default());
             let desk = Desk {
                 proofs: Default::default(),
+                settings: Default::default(),
                 me,
                 indexer,
                 allow_faults,

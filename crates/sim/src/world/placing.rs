@@ -33,11 +33,10 @@ impl World {
         let groups = self.groups.get_mut(&kernel).expect("there is such a kernel");
         let epoch = groups.len() as u64;
         groups.push(members.clone());
-        assert!(
-            self.shape
-                .placement
-                .place(kernel, Wanted { epoch, members, joining, leaving, standbys })
-        );
+        let site = |node| (node, self.shape.site_of(node) as usize);
+        let sites = self.shape.node_ids().filter(|_| self.shape.sites > 1).map(site).collect();
+        let wanted = Wanted { epoch, members, joining, leaving, standbys, sites };
+        assert!(self.shape.placement.place(kernel, wanted));
     }
 
     /// Tells a node, up or not, where every kernel is wanted.

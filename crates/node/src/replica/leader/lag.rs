@@ -73,7 +73,8 @@ impl Replica {
         saved.sort_unstable();
         let (own, bound) =
             ((lead.first, self.consensus.last().index), Duration::from_millis(bound_ms.into()));
-        lead.lag.measure(own, saved[(saved.len() - 1) / 2], bound, cx.now.steady);
+        let saved = saved[saved.len() - self.members.standbys_needed()];
+        lead.lag.measure(own, saved, bound, cx.now.steady);
         lead.lag.limit
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | The leader | Its successor |
 //! |---|---|
-//! | cannot lead: its node drains, or its disk is full or stuck, or it has no kernel or no quorum that works | any voter that is ready |
+//! | cannot lead: its node drains, or its disk is full or stuck, or it has no kernel or no quorum that works | any voter that is ready, in its own site if there is one |
 //! | is being removed | the first voter that stays |
 //! | was elected with many batches still to run | the first voter that has run them |
 //! | runs on a machine that is [much slower](crate::speed) than a follower's | that follower |
@@ -163,12 +163,16 @@ impl Replica {
             && !quorum.followers().any(|it| is_ready(&it) && is_warm(&it));
         let mut ready = quorum.followers().filter(|it| is_ready(it) && (takes_any || is_warm(it)));
         if !can_lead {
+            // The other kernels' leaders are in this site. But what hems a leader in would hem its neighbour in too.
+            let is_neighbour = |node| cx.config.placement.are_in_one_site(self.id, me, node);
+            let stays = !is_hemmed_in && ready.clone().any(|(node, _)| is_neighbour(node));
+            let ready = Vec::from_iter(ready.filter(|&(node, _)| !stays || is_neighbour(node)));
             // Any of them, so that one node does not inherit them all.
-            let pick = (cx.random.next_u32() as usize).checked_rem(ready.clone().count())?;
+            let pick = (cx.random.next_u32() as usize).checked_rem(ready.len())?;
             if has_kernel && is_hemmed_in {
                 self.reluctance.begin(cx);
             }
-            return ready.nth(pick).map(|(node, _)| node);
+            return Some(ready[pick].0);
         }
         if !members.voters.contains(&me) {
             return most_preferred(members, ready);

@@ -17,9 +17,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crank_control::{Delta, Fact, Group, Map, StandbyGroup, Version};
+use crank_control::{Delta, Fact, Group, Map, Sites, StandbyGroup, Version};
 use crank_kernel::{Answer, Code, Command, Era, KernelId, Problem, Query, Revision, Standbys};
-use crank_node::{Event, Freshness, Operation, Placement, Reply, Wanted};
+use crank_node::{Event, Freshness, NodeId, Operation, Placement, Reply, Wanted};
 use crank_storage::Memo;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -167,8 +167,9 @@ impl Control {
                 if map.policy().rules != rules {
                     self.inbox.announce(|| Event::Rules(map.policy().rules));
                 }
+                let sites = Sites::of(map);
                 for (kernel, _) in map.groups().filter(|(kernel, _)| map.epoch(*kernel) > known.0) {
-                    self.inbox.announce(|| Event::Place(kernel, wanted(map, kernel)));
+                    self.inbox.announce(|| Event::Place(kernel, wanted(map, &sites, kernel)));
                 }
             }
             is_news
@@ -389,15 +390,18 @@ impl Control {
 
 /// What the node needs of a map.
 pub fn placement(map: &Map) -> Placement {
-    Placement::new(map.groups().map(|(kernel, _)| wanted(map, kernel)).collect())
+    let sites = Sites::of(map);
+    Placement::new(map.groups().map(|(kernel, _)| wanted(map, &sites, kernel)).collect())
         .with_control(map.control())
 }
 
-fn wanted(map: &Map, kernel: KernelId) -> Wanted {
+fn wanted(map: &Map, sites: &Sites, kernel: KernelId) -> Wanted {
     let Group { wanted, joining, leaving, .. } = map.group(kernel).cloned().unwrap_or_default();
     let StandbyGroup { nodes, max_lag_ms, .. } = map.standbys(kernel);
     let standbys = Standbys { nodes, max_lag_ms };
-    Wanted { epoch: map.epoch(kernel), members: wanted, joining, leaving, standbys }
+    let site = |&node: &NodeId| Some((node, sites.rank(node)?));
+    let sites = wanted.iter().chain(&leaving).filter_map(site).collect();
+    Wanted { epoch: map.epoch(kernel), members: wanted, joining, leaving, standbys, sites }
 }
 
 fn unavailable(why: impl std::fmt::Display) -> Problem {
@@ -413,7 +417,7 @@ async fn readers_of_the_latest_map_share_one_read_and_hold_up_no_amendment() {
     let profile = crank_control::Profile { peer, url, zone, release, rules: 1 };
     let kernel = crank_kernel::Settings::new(1);
     let charter = crank_control::Charter { name: "test".into(), id: 7, kernel };
-    let incarnations = Incarnations::new(crank_node::NodeId(1), own, latest, inbox.clone());
+    let incarnations = Incarnations::new(NodeId(1), own, latest, inbox.clone());
     let map = Map::found(charter, vec![profile], 1);
     let control = Control::new(map, incarnations, inbox, Duration::from_secs(600));
 

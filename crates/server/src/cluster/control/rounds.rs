@@ -5,9 +5,8 @@
 
 use std::sync::Arc;
 
-use crank_control::{Decisions, Fact, Map, Profile, Sighting, Steward, is_outage};
-use crank_kernel::BatchIndex;
-use crank_node::{Intervention, NodeId, ReplicaStatus};
+use crank_control::{Decisions, Fact, Map, Profile, Sites, Steward, is_outage};
+use crank_node::{Intervention, NodeId};
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
@@ -47,6 +46,7 @@ impl Rounds {
             never = self.keep_informed(&was_away) => never,
             never = self.keep_comparing(&was_away) => never,
             never = self.keep_house() => never,
+            never = self.surveyor.links.keep_trying(&self.control, &self.peers) => never,
         }
     }
 
@@ -96,7 +96,8 @@ impl Rounds {
         loop {
             let map = Arc::clone(&maps.borrow_and_update());
             let kernel = map.control();
-            if !map.group(kernel).is_some_and(|group| group.holds(self.me)) {
+            if !map.held_by(self.me).any(|it| it == kernel) {
+                *self.metrics.census.lock() = None;
                 let _ = maps.changed().await;
                 continue;
             }
@@ -106,9 +107,12 @@ impl Rounds {
                 self.steer(&mut steward, started).await;
             } else {
                 steward = Steward::default();
-                *self.metrics.census.lock() = None;
+                let census = self.census_without_steward(&map).await;
+                *self.metrics.census.lock() = census;
             }
-            let is_changing = map.groups().any(|(_, group)| group.is_moving() || !group.has_run);
+            let is_changing = map.groups().any(|(kernel, group)| {
+                group.is_moving() || !group.has_run || !map.standbys(kernel).joining.is_empty()
+            });
             if map.nodes().count() > SQUAD {
                 sleep(ROUND).await;
             } else {
@@ -116,6 +120,14 @@ impl Rounds {
                     timeout(if is_changing { BRISK_ROUND } else { ROUND }, maps.changed()).await;
             }
         }
+    }
+
+    /// The steward may have gone with its site, which is just when an alert must name that site.
+    async fn census_without_steward(&self, map: &Map) -> Option<Census> {
+        Sites::of(map).iter().nth(1)?;
+        let replicas = self.control.inbox.status().await;
+        replicas.iter().find(|it| it.kernel == map.control() && it.leader.is_none())?;
+        Some(census(map, &self.surveyor.ask_all(&self.peers, SURVEY_PATIENCE).await))
     }
 
     /// Whatever fails here is simply decided again in the next round.
@@ -170,27 +182,11 @@ fn census(map: &Map, survey: &Survey) -> Census {
 
 /// What the decisions need of a survey.
 pub fn sightings(survey: &Survey) -> crank_control::Survey {
-    let sighting = |node, replica: &ReplicaStatus| Sighting {
-        state: replica.state,
-        votes: replica.answers && replica.leader.is_some(),
-        leads: replica.leader == Some(node) && replica.committed > BatchIndex(0),
-        settled: replica.members.is_settled().then_some(replica.members.epoch),
-        has_history: replica.answers && replica.history >= replica.checkpoint,
-        // Once it answers, its batch rises with the kernel's, however its history stands.
-        progress: survey.fetched(node, replica.kernel)
-            + if replica.answers { 0 } else { replica.batch.0 },
-    };
-    let nodes = survey.nodes().map(|(node, replicas)| {
-        (node, replicas.iter().map(|replica| (replica.kernel, sighting(node, replica))).collect())
-    });
-    // A leader that was deposed may not know it yet.
-    let replicas = survey.nodes().flat_map(|(node, all)| all.iter().map(move |it| (node, it)));
-    let mut leaders = Vec::from_iter(replicas.filter(|(node, it)| it.leader == Some(*node)));
-    leaders.sort_by_key(|(_, leader)| leader.term);
     crank_control::Survey {
-        members: leaders.into_iter().map(|(_, it)| (it.kernel, it.members.clone())).collect(),
         issuers: survey.issuers().collect(),
-        nodes: nodes.collect(),
         short_of_room: survey.short_of_room().collect(),
+        unreached: survey.unreached().collect(),
+        settings: survey.settings().collect(),
+        ..crank_control::Survey::of_replicas(survey.nodes(), |node, it| survey.fetched(node, it))
     }
 }
