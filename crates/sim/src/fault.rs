@@ -96,6 +96,10 @@ pub enum Fault {
     OldMajority,
     /// A whole site loses power or is cut off, or the link between two is cut. Only a cluster in sites has this.
     Site,
+    /// Every kernel has standbys in a second site. They are replaced, and change places with the voters, at any moment.
+    Switch,
+    /// In the end an operator stops each site that the list calls safe, while other faults last. Standbys are then promoted.
+    Drill,
 }
 
 /// A set of kinds of fault.
@@ -123,8 +127,9 @@ impl Fault {
             _ => share,
         };
         // Another draw would change what every seed means, so the simulator adds these itself.
-        let drawn =
-            Self::all().into_iter().filter(|it| !matches!(it, Self::OldMajority | Self::Site));
+        let is_added =
+            |it: &Self| matches!(it, Self::OldMajority | Self::Site | Self::Switch | Self::Drill);
+        let drawn = Self::all().into_iter().filter(|it| !is_added(it));
         drawn.filter(|&fault| chance.odds(odds(fault))).collect()
     }
 }

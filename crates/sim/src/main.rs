@@ -168,6 +168,9 @@ impl Arguments {
             if let Some(only) = &self.only {
                 again += &format!(" --only {}", list(only));
             }
+            if !self.with.is_empty() {
+                again += &format!(" --with {}", list(&self.with));
+            }
             if !self.without.is_empty() {
                 again += &format!(" --without {}", list(&self.without));
             }

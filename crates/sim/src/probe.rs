@@ -17,6 +17,15 @@ const NOT_SIMULATED: [&str; 2] = ["stuck", "out_of_memory"];
 /// Only the workloads that cancel reach these.
 const OF_CANCELS: [&str; 2] = ["simulator.request_cancelled", "simulator.cancel_too_late"];
 
+/// Only seeds that are given the faults `switch` and `drill` reach these.
+const OF_SITES: [&str; 5] = [
+    "simulator.switch_taken_back",
+    "simulator.standby_replaced",
+    "simulator.site_was_needed",
+    "simulator.worked_without_site",
+    "simulator.standbys_promoted",
+];
+
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
 #[derive(Debug, Clone, Copy, IntoStaticStr, VariantNames)]
 #[strum(serialize_all = "snake_case")]
@@ -88,6 +97,11 @@ pub(crate) enum Probe {
     ReadCarried,
     RequestCancelled,
     CancelTooLate,
+    SwitchTakenBack,
+    StandbyReplaced,
+    SiteWasNeeded,
+    WorkedWithoutSite,
+    StandbysPromoted,
 }
 
 /// Where a probe is.
@@ -124,7 +138,7 @@ impl Probes {
     /// The probes that were never reached.
     pub fn unreached(&self) -> Vec<String> {
         let unreached = self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name);
-        unreached.filter(|name| !OF_CANCELS.contains(&&**name)).collect()
+        unreached.filter(|name| !OF_CANCELS.contains(&&**name) && !OF_SITES.contains(&&**name)).collect()
     }
 
     /// Counts one more for each probe that a seed reached, however often it did.

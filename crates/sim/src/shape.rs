@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use crank_kernel::{Quotas, Settings};
-use crank_node::{Limits, NodeId, Placement, Timing};
+use crank_node::{Limits, NodeId, Placement, Timing, Wanted};
 use crank_storage::Tuning;
 
 use crate::Chance;
@@ -157,6 +157,26 @@ impl Shape {
     /// The same in several sites. If each has as many nodes, every kernel's replicas are spread evenly over them.
     pub fn in_sites(self, sites: u64, site_round_trip: Duration) -> Self {
         Self { sites, site_round_trip, ..self }
+    }
+
+    /// The same with other nodes: either voters in one site and room for standbys in another, or three sites of which none has a majority.
+    pub(crate) fn draw_sites(self, has_standbys: bool, chance: &mut Chance) -> Self {
+        let replicas = chance.pick(&[3, 3, 5]);
+        let (sites, each) = if has_standbys { (2, replicas + 1) } else { (3, 2) };
+        let round_trip = chance.time(ms(1), self.timing.election / 8);
+        let mut shape = Self { nodes: sites * each, ..self }.in_sites(sites, round_trip);
+        let group = |_| {
+            let mut members = Vec::from_iter(shape.node_ids());
+            if has_standbys {
+                members = chance.shuffled(shape.site(0));
+            } else {
+                members.rotate_left(chance.index(shape.nodes as usize));
+            }
+            members.truncate(replicas as usize);
+            Wanted { members, ..Wanted::default() }
+        };
+        shape.placement = Placement::new(shape.placement.kernels().map(group).collect());
+        shape
     }
 
     /// The nodes of one site. The sites are numbered from 0.

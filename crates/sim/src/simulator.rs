@@ -1,7 +1,10 @@
 //! The course of one seed: set up, storm, heal, siege, rest, surge, audit.
 
+mod drill;
+
 use std::time::Duration;
 
+use bytes::Bytes;
 use crank_kernel::Hash;
 use crank_node::Reply;
 
@@ -99,7 +102,13 @@ impl Simulator {
     /// Runs one seed on this thread.
     pub fn run(&self, seed: u64) -> Report {
         let mut chance = Chance::new(seed);
-        let drawn = Shape::draw(&mut chance.fork());
+        let mut shaper = chance.fork();
+        let mut drawn = Shape::draw(&mut shaper);
+        let has_standbys = self.forced.contains(&Fault::Switch);
+        let is_in_sites = has_standbys || self.forced.contains(&Fault::Drill);
+        if is_in_sites {
+            drawn = drawn.draw_sites(has_standbys, &mut shaper);
+        }
         let mut shape = self.shape.clone().unwrap_or(drawn);
         if self.keeps_keys {
             shape.keep_keys();
@@ -110,6 +119,8 @@ impl Simulator {
             mix.insert(Fault::OldMajority);
         }
         mix.extend((shape.sites > 1).then_some(Fault::Site));
+        // These heed no sites.
+        mix.retain(|it| !is_in_sites || ![Fault::Move, Fault::MajorityWipe, Fault::OldMajority].contains(it));
         let faults = &(&mix & &self.allowed) | &self.forced;
         let app = if chance.one_in(50) { self.app.clone() } else { self.app.abridged() };
         let (of_world, of_nemesis) = (chance.fork(), chance.fork());
@@ -155,7 +166,7 @@ impl Run {
         self.weather(storm);
         if !self.nemesis.shut.is_empty() {
             self.stay_shut();
-            self.recover(storm);
+            self.recover(storm, |_| {});
         }
         self.clients.operator.restore(&self.world);
         self.clients.plan(&self.world, 4, ms(500));
@@ -189,6 +200,9 @@ impl Run {
         if self.chance.one_in(4) {
             self.surge();
         }
+        if self.nemesis.has(Fault::Drill) {
+            self.drill(storm);
+        }
     }
 
     /// The clients and the operator work through a storm.
@@ -209,12 +223,13 @@ impl Run {
 
     /// The operator recovers the cluster, and clients send again what is lost. Another storm follows, and the whole new history is
     /// then judged like any other.
-    fn recover(&mut self, storm: Duration) {
+    fn recover(&mut self, storm: Duration, check: impl FnOnce(&[Vec<Bytes>])) {
         self.world.judge.adjourned = true;
         self.clients.abandon();
         self.world.audit();
         let (histories, at_rest) = self.world.recover();
         at_rest.iter().for_each(|it| self.clients.check_recovered(it));
+        check(&histories);
         self.world.install(histories);
         self.nemesis = self.nemesis.successor(&self.world);
         let inherited = self.world.audit();

@@ -31,6 +31,19 @@ fn three_distant_sites_keep_every_promise() {
 }
 
 #[test]
+fn service_goes_on_without_each_of_three_sites_that_the_list_calls_safe() {
+    let simulator = Simulator { forced: [Fault::Drill].into(), ..SIMULATOR.clone() };
+    assert_pass_and_reach(&simulator, 0..30, &["site_was_needed", "worked_without_site"]);
+}
+
+#[test]
+fn standbys_are_replaced_switched_to_and_promoted_whatever_fails() {
+    let simulator = Simulator { forced: [Fault::Switch, Fault::Drill].into(), ..SIMULATOR.clone() };
+    let probes = ["switch_taken_back", "standby_replaced", "worked_without_site", "standbys_promoted"];
+    assert_pass_and_reach(&simulator, 0..40, &probes);
+}
+
+#[test]
 fn sagas_leave_nothing_when_they_fail_whichever_version_runs() {
     let simulator = Simulator::new(sagas::app(Optimize::None), sagas::workloads);
     let sweep = simulator.sweep(0..60, 2, 1, |_| {});

@@ -109,7 +109,7 @@ impl Move {
         };
         let version = orders.give(&format!("/v1/kernels/{kernel}/{route}"), body).await?;
         let is_pending = |it: &Kernel| match self {
-            Self::Replica { from, .. } => it.is_moving() || it.standbys.contains(from),
+            Self::Replica { from, .. } => it.is_moving() || it.standbys.contains(&from),
             Self::Leader { .. } => it.leader.as_ref() != it.wanted.first(),
             Self::Auto(_) => false,
         };

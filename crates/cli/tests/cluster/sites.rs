@@ -196,3 +196,56 @@ fn standbys_take_over_by_a_switch_and_by_a_promotion_and_lose_nothing() {
     trading.goes_on(&mut cluster);
     trading.finish();
 }
+
+fn start_with_standbys(flags: &[&str]) -> Cluster {
+    let mut cluster = start_in_sites(6, 3, &[&["--sites", "2"], flags].concat());
+    crank(&cluster, &["policy", "--standby", "b"]);
+    wait_for_sites(&mut cluster, 1, "a3:2 b3:0");
+    cluster.wait_until_serving().unwrap();
+    cluster
+}
+
+#[test]
+fn the_leaders_site_is_needed_while_the_link_between_the_others_is_cut() {
+    let mut cluster = start_in_sites(3, 3, &["--sites", "3"]);
+    wait_for_sites(&mut cluster, 1, "a1:2 b1:0 c1:0");
+    cut(&cluster, "b c");
+    (1..=3).for_each(|node| wait_for_sites(&mut cluster, node, "a1:2! b1:0 c1:0"));
+    cut(&cluster, "");
+    wait_for_sites(&mut cluster, 1, "a1:2 b1:0 c1:0");
+}
+
+#[test]
+fn the_voters_site_is_needed_while_the_standbys_lack_a_setting_and_their_metrics_name_its_loss() {
+    let mut cluster = start_with_standbys(&["--allow-outbound", "http://127.0.0.1:9"]);
+    cluster.kill(&[2]).unwrap();
+    cluster.remove_flag(2, "--allow-outbound").unwrap();
+    cluster.restart(&[2]).unwrap();
+    cluster.wait_until_serving().unwrap();
+    wait_for_sites(&mut cluster, 1, "a3:2! b3:0");
+    assert_refused(&cluster, "sites switch b", "lacks the leader's --allow-outbound");
+
+    cluster.kill(&[1, 3, 5]).unwrap();
+    let names_it = |it: &Cluster| {
+        let page = String::from_utf8_lossy(&it.get(4, "/metrics").ok()?.body).into_owned();
+        page.contains("crank_site_nodes_up{site=\"a\"} 0").then_some(())
+    };
+    cluster.wait_for("the metrics to name the voters' site", names_it).unwrap();
+}
+
+#[test]
+fn sites_that_are_cut_apart_in_a_switch_do_not_each_advise_giving_up_the_other() {
+    let mut cluster = start_with_standbys(&[]);
+    crank(&cluster, &["sites", "switch", "b", "--no-wait"]);
+    cut(&cluster, "a b");
+    let advice = |it: &Cluster, node| {
+        Some(described_by(it, node)?.sites.into_iter().find(|site| site.up == 0)?.verdict)
+    };
+    let both = |it: &Cluster| Some([advice(it, 1)?, advice(it, 2)?]);
+    let both = cluster.wait_for("each site to miss the other", both).unwrap();
+    for order in ["--dead site:", "sites lost"] {
+        assert!(!both.iter().all(|it| it.contains(order)), "{both:?}");
+    }
+    cut(&cluster, "");
+    wait_for_sites(&mut cluster, 1, "b3:2 a3:0");
+}

@@ -9,6 +9,7 @@ mod old_majority;
 mod plan;
 mod reopening;
 mod siege;
+mod sites;
 mod traces;
 mod wounds;
 
@@ -36,7 +37,7 @@ const WEATHER: [Fault; 5] =
     [Fault::Loss, Fault::Duplication, Fault::Reordering, Fault::Garbling, Fault::MissedAlarm];
 
 /// The faults that clients and the operator bring about.
-const HUMAN: [Fault; 4] = [Fault::PausedVat, Fault::LowQuota, Fault::Remedy, Fault::Oversized];
+const HUMAN: [Fault; 5] = [Fault::PausedVat, Fault::LowQuota, Fault::Remedy, Fault::Oversized, Fault::Drill];
 
 /// The author of a storm.
 pub(crate) struct Nemesis {
@@ -99,6 +100,10 @@ impl Nemesis {
     pub fn successor(&mut self, world: &World) -> Self {
         let faults = &self.faults - &Faults::from([Fault::MajorityWipe, Fault::OldMajority]);
         Self::new(self.chance.fork(), faults, world)
+    }
+
+    pub fn has(&self, fault: Fault) -> bool {
+        self.faults.contains(&fault)
     }
 
     /// Begins the storm, unless it has begun.
@@ -238,7 +243,11 @@ impl Nemesis {
 
     fn strike(&mut self, world: &mut World, fault: Fault) {
         let kernel = KernelId(self.chance.index(world.shape.placement.kernels().len()) as u32);
-        let group = self.chance.shuffled(world.shape.placement.group(kernel).iter().copied());
+        let mut group = self.chance.shuffled(world.shape.placement.group(kernel).iter().copied());
+        let standbys = world.standbys(kernel).nodes;
+        if !standbys.is_empty() && self.chance.one_in(3) {
+            group = self.chance.shuffled(standbys);
+        }
         let anyone = NodeId(self.chance.between(1..=world.shape.nodes));
         // Leaders are where the harm is.
         let leader = world.leader(kernel).unwrap_or(group[0]);
@@ -252,7 +261,7 @@ impl Nemesis {
             | Fault::MissedAlarm => {
                 unreachable!("weather does not strike")
             }
-            Fault::PausedVat | Fault::LowQuota | Fault::Remedy | Fault::Oversized => {
+            Fault::PausedVat | Fault::LowQuota | Fault::Remedy | Fault::Oversized | Fault::Drill => {
                 unreachable!("people bring these about")
             }
             Fault::Echo => (0..self.chance.scale(1..=40)).for_each(|_| world.echo()),
@@ -375,6 +384,7 @@ impl Nemesis {
                 world.set_room(node, self.chance.pick(&[Room::Short, Room::None]));
                 self.agenda.add(end, Move::MakeRoom(node));
             }
+            Fault::Switch => self.switch(world, kernel),
             Fault::Move => self.move_kernel(world, kernel),
             Fault::ClockJump if world.least_replicas() >= 3 => {
                 let error_ms = self.chance.scale(20..=3_000) as i64 * 60_000;

@@ -35,6 +35,11 @@ impl Nemesis {
         {
             return;
         }
+        self.spread_placement(world);
+    }
+
+    /// The nodes hear of it late, and some not at all.
+    pub(super) fn spread_placement(&mut self, world: &World) {
         let lag = self.chance.pick(&[1, 1, 10, 100]) * world.shape.timing.heartbeat;
         for node in world.shape.node_ids() {
             if !self.chance.one_in(5) {

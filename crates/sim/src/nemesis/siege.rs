@@ -100,12 +100,13 @@ impl Nemesis {
     /// Whether each of a node's groups keeps a majority without it, the other victims, and the
     /// replicas that are yet to diverge.
     fn can_spare(&self, world: &World, victims: &[NodeId], node: NodeId) -> bool {
-        world.shape.placement.hosted_by(node).all(|kernel| {
+        world.shape.placement.kernels().all(|kernel| {
             let is_left = |&&peer: &&NodeId| {
                 peer != node && !victims.contains(&peer) && !self.wounds.is_diverging(kernel, peer)
             };
-            let group = world.shape.placement.group(kernel);
-            group.iter().filter(is_left).count() > group.len() / 2
+            let groups = [world.shape.placement.group(kernel), &world.standbys(kernel).nodes];
+            let mut own = groups.into_iter().filter(|group| group.contains(&node));
+            own.all(|group| group.iter().filter(is_left).count() > group.len() / 2)
         })
     }
 }

@@ -150,9 +150,13 @@ const STANDBYS: [NodeId; 3] = [NodeId(2), NodeId(4), NodeId(6)];
 
 impl Stage {
     fn with_standbys(app: &App, max_lag_ms: Option<u32>, seed: u64) -> Self {
+        Self::with_standbys_among(6, app, max_lag_ms, seed)
+    }
+
+    fn with_standbys_among(nodes: u64, app: &App, max_lag_ms: Option<u32>, seed: u64) -> Self {
         let world = world(app, Shape::new(1, 1, 1));
         let mut stage = Self { app: app.clone(), world, backups: BTreeMap::new(), keys: 0 };
-        stage.found_with_seed(Shape::new(6, 1, 3).in_sites(2, ms(70)), seed);
+        stage.found_with_seed(Shape::new(nodes, 1, 3).in_sites(2, ms(70)), seed);
         stage.seat(VOTERS, STANDBYS, max_lag_ms);
         stage.wait(ms(6_000));
         assert!(stage.world.is_placed(KERNEL), "{}", stage.status());
@@ -228,5 +232,52 @@ fn without_its_standbys_a_kernel_serves_for_as_long_as_the_bound_and_again_once_
         stage.world.inform(NodeId(1));
         stage.wait(ms(500));
         assert_eq!(stage.open_firm(NodeId(1), "a"), "firm/a open: done");
+    }
+}
+
+#[test]
+fn a_switch_ends_though_a_standby_dies_at_any_moment_of_it() {
+    let app = tidewater();
+    for step in 0..6 {
+        let mut stage = Stage::with_standbys(&app, Some(0), step);
+        stage.world.stop(STANDBYS[step as usize % 3], Death::PowerLoss);
+        stage.wait(ms(400) * step as u32);
+        stage.seat(STANDBYS, VOTERS, Some(0));
+        stage.wait(ms(5_000));
+        let members = stage.world.judge.members(KERNEL);
+        assert!(members.is_settled() && members.seats() == STANDBYS, "{}", stage.status());
+        assert_eq!(stage.open_firm(NodeId(1), "a"), "firm/a open: done");
+        stage.world.audit();
+    }
+}
+
+#[test]
+fn a_standby_that_is_still_catching_up_is_not_waited_for() {
+    let mut stage = Stage::with_standbys_among(8, &tidewater(), Some(0), 0);
+    let (dead, newcomer) = (STANDBYS[0], NodeId(8));
+    [dead, newcomer].into_iter().for_each(|node| stage.world.stop(node, Death::PowerLoss));
+    let nodes = [&STANDBYS[..], &[newcomer]].concat();
+    let standbys = crank_kernel::Standbys { nodes, max_lag_ms: Some(0) };
+    stage.world.place_with_standbys(KERNEL, VOTERS.to_vec(), standbys);
+    stage.world.inform(VOTERS[0]);
+    stage.wait(ms(1_000));
+    assert_eq!(stage.open_firm(NodeId(1), "a"), "firm/a open: done");
+
+    stage.world.stop(STANDBYS[1], Death::PowerLoss);
+    assert_ne!(stage.open_firm(NodeId(1), "b"), "firm/b open: done", "one copy is too few");
+}
+
+/// The sites are so close that round trips do not tell them apart.
+#[test]
+fn a_leader_that_drains_hands_over_within_its_site() {
+    let app = tidewater();
+    for seed in 0..8 {
+        let mut stage = Stage::in_sites(&app, 1, seed);
+        stage.world.place(KERNEL, [1, 4, 2, 5, 3].map(NodeId).to_vec());
+        stage.world.shape.node_ids().for_each(|node| stage.world.inform(node));
+        stage.wait(ms(2_000));
+        stage.world.post(NodeId(1), Event::Drain);
+        stage.wait(ms(1_000));
+        assert_eq!(stage.world.leader(KERNEL), Some(NodeId(4)), "seed {seed}");
     }
 }

@@ -144,6 +144,10 @@ impl Network {
         });
     }
 
+    pub fn cut_links(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.cuts.keys().copied()
+    }
+
     pub fn clog(&mut self, node: NodeId, until: Duration) {
         self.clogs.insert(node, until);
     }

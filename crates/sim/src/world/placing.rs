@@ -33,10 +33,21 @@ impl World {
         let groups = self.groups.get_mut(&kernel).expect("there is such a kernel");
         let epoch = groups.len() as u64;
         groups.push(members.clone());
+        groups.extend(Some(standbys.nodes.clone()).filter(|nodes| !nodes.is_empty()));
         let site = |node| (node, self.shape.site_of(node) as usize);
         let sites = self.shape.node_ids().filter(|_| self.shape.sites > 1).map(site).collect();
         let wanted = Wanted { epoch, members, joining, leaving, standbys, sites };
         assert!(self.shape.placement.place(kernel, wanted));
+    }
+
+    /// The standbys that are wanted for a kernel.
+    pub(crate) fn standbys(&self, kernel: KernelId) -> Standbys {
+        self.shape.placement.wanted(kernel).expect("there is such a kernel").standbys.clone()
+    }
+
+    /// The nodes that are to have a replica of a kernel, with a vote or without.
+    pub(crate) fn holders(&self, kernel: KernelId) -> Vec<NodeId> {
+        [self.shape.placement.group(kernel), &self.standbys(kernel).nodes].concat()
     }
 
     /// Tells a node, up or not, where every kernel is wanted.
@@ -68,7 +79,7 @@ impl World {
     /// Whether every wanted replica serves, and knows that its group is as wanted.
     pub(crate) fn is_placed(&self, kernel: KernelId) -> bool {
         let wanted = self.shape.placement.wanted(kernel).expect("there is such a kernel");
-        wanted.members.iter().all(|&node| {
+        wanted.members.iter().chain(&wanted.standbys.nodes).all(|&node| {
             self.status(node, kernel).is_some_and(|status| {
                 let is_done = status.members.epoch == wanted.epoch && status.members.is_settled();
                 is_done && status.state == ReplicaState::Serving
@@ -78,7 +89,7 @@ impl World {
 
     /// Whether every other node is rid of a kernel's replica and history.
     pub(crate) fn is_cleared(&self, kernel: KernelId) -> bool {
-        let group = self.shape.placement.group(kernel);
+        let group = self.holders(kernel);
         self.machines.values().filter(|machine| !group.contains(&machine.id)).all(|machine| {
             let history = machine.stores[&kernel].list(segment::FOLDER);
             self.status(machine.id, kernel).is_none() && history.is_ok_and(|it| it.is_empty())

@@ -1,12 +1,13 @@
 //! How the cluster stands as a whole, once the faults are over.
 
+use crank_control::Survey;
 use crank_kernel::KernelId;
 use crank_node::archive::Recorded;
 use crank_node::{NodeId, ReplicaStatus};
 use crank_storage::Store;
 use crank_storage::segment::{self, Segment};
 
-use super::World;
+use super::{Room, World};
 use crate::judge::Replay;
 
 impl World {
@@ -57,7 +58,7 @@ impl World {
     /// Panics unless every replica can produce the whole of the true log.
     pub(crate) fn assert_histories(&self, replays: &[Replay]) {
         for (kernel, replay) in self.shape.placement.kernels().zip(replays) {
-            for node in self.shape.placement.group(kernel) {
+            for node in &self.holders(kernel) {
                 let history = self.history(*node, kernel);
                 let pairs = history.iter().zip(replay.history());
                 let same = pairs.take_while(|(held, true_batch)| held == true_batch).count();
@@ -97,8 +98,19 @@ impl World {
     }
 
     pub(crate) fn statuses(&self, kernel: KernelId) -> Vec<(NodeId, ReplicaStatus)> {
-        let group = self.shape.placement.group(kernel).iter();
-        group.filter_map(|&node| Some((node, self.status(node, kernel)?))).collect()
+        let group = self.holders(kernel).into_iter();
+        group.filter_map(|node| Some((node, self.status(node, kernel)?))).collect()
+    }
+
+    /// What the control plane would be told, by a node that reaches all that are up.
+    pub(crate) fn survey(&self) -> Survey {
+        let up = Vec::from_iter(self.shape.node_ids().filter(|&node| self.is_up(node)));
+        let answers = Vec::from_iter(up.iter().map(|&node| (node, self.machines[&node].statuses())));
+        Survey {
+            short_of_room: up.into_iter().filter(|it| self.machines[it].room != Room::Plenty).collect(),
+            unreached: self.network.cut_links().collect(),
+            ..Survey::of_replicas(answers.iter().map(|(node, all)| (*node, &**all)), |_, _| 0)
+        }
     }
 
     /// Every replica's status, a line each.
