@@ -34,7 +34,13 @@ struct Transfer {
 
 impl Copies {
     /// Takes in a survey. The first copy of a move may stand still for as long as `patience`.
-    pub fn note(&mut self, (map, role): (&Map, Role), survey: &Survey, now: Instant, patience: Duration) {
+    pub fn note(
+        &mut self,
+        (map, role): (&Map, Role),
+        survey: &Survey,
+        now: Instant,
+        patience: Duration,
+    ) {
         let mut before = std::mem::take(&mut self.copies);
         self.given_up.retain(|&kernel, _| role.group(map, kernel).is_moving());
         for (&(kernel, node), copy) in &before {
@@ -43,7 +49,8 @@ impl Copies {
             }
         }
         // Without a leader no copy gets anywhere.
-        for (kernel, group) in role.groups(map).filter(|&(it, _)| survey.leader(map, it).is_some()) {
+        for (kernel, group) in role.groups(map).filter(|&(it, _)| survey.leader(map, it).is_some())
+        {
             let doublings = self.given_up.get(&kernel).copied().unwrap_or(0);
             let patience = patience.saturating_mul(2_u32.saturating_pow(doublings));
             for &node in &group.joining {

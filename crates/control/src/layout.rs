@@ -50,7 +50,8 @@ impl<'a> Layout<'a> {
             layout.groups.insert(kernel, group);
         }
         for (node, member) in map.nodes() {
-            if member.standing == Standing::Active && ready(node) && layout.sites.takes(role, node) {
+            if member.standing == Standing::Active && ready(node) && layout.sites.takes(role, node)
+            {
                 let home = layout.home(node);
                 layout.homes.entry(Some(&member.profile.zone)).or_default().insert(home);
             }

@@ -157,7 +157,8 @@ fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
     let (voters, sites) = (group(map, kernel)?, Sites::of(map));
     let role = if sites.takes(Role::Standby, to) { Role::Standby } else { Role::Voter };
     let mut group = role.group(map, kernel).into_owned();
-    let is_elsewhere = |other: Role| other != role && other.group(map, kernel).wanted.contains(&from);
+    let is_elsewhere =
+        |other: Role| other != role && other.group(map, kernel).wanted.contains(&from);
     match (group.wanted.contains(&from), group.wanted.contains(&to)) {
         _ if Role::BOTH.into_iter().any(is_elsewhere) => refuse(format!(
             "nodes {from} and {to} are in different sites; `crank sites switch` moves the votes"
@@ -180,7 +181,8 @@ fn shift(map: &Map, kernel: KernelId, from: NodeId, to: NodeId) -> Facts {
             group.replace(from, to);
             let of_standbys = role.change(map, kernel, &group).filter(|_| role == Role::Standby);
             let voters = if role == Role::Voter { &group } else { voters };
-            let of_voters = regroup(map, kernel, |it| *it = Group { pinned: true, ..voters.clone() });
+            let of_voters =
+                regroup(map, kernel, |it| *it = Group { pinned: true, ..voters.clone() });
             Ok(of_voters?.into_iter().chain(of_standbys).collect())
         }
     }

@@ -103,7 +103,9 @@ impl Presence {
 
     /// Whether a group's move has lasted so long that it may never end.
     pub fn is_overdue(&self, kernel: KernelId, role: Role) -> bool {
-        self.moves.get(&(kernel, role)).is_some_and(|&(_, since)| self.now - since > self.patience())
+        self.moves
+            .get(&(kernel, role))
+            .is_some_and(|&(_, since)| self.now - since > self.patience())
     }
 
     /// Whether more newcomers may be on their way.

@@ -95,7 +95,9 @@ impl fmt::Display for Lack {
             Self::Majority => write!(out, "would have no majority"),
             Self::History => write!(out, "would have too few replicas with all history"),
             Self::Room => write!(out, "would have no majority with room on disk and in memory"),
-            Self::Link => write!(out, "would have no majority, since a link between the others is cut"),
+            Self::Link => {
+                write!(out, "would have no majority, since a link between the others is cut")
+            }
             Self::Setting(node, flag) => {
                 write!(out, "could be led by node {node}, which lacks the leader's {flag}")
             }

@@ -79,7 +79,8 @@ impl Map {
         let bound = self.site_policy().max_lag_ms;
         let lack = |kernel| {
             let is_control = kernel == self.control();
-            let is_bound = survey.members.get(&kernel).is_some_and(|it| it.standbys.max_lag_ms == bound);
+            let is_bound =
+                survey.members.get(&kernel).is_some_and(|it| it.standbys.max_lag_ms == bound);
             // A promotion might then lose more than the policy allows.
             let is_unbound = takes_promotion && !is_control && !is_bound;
             is_unbound.then_some(Lack::Majority).or_else(|| remainder.lack(kernel, is_control))

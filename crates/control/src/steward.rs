@@ -92,12 +92,20 @@ impl Steward {
     }
 
     /// Ends the moves that are over, and counts those that go on.
-    fn settle(&self, map: &Map, survey: &Survey, layout: &mut Layout, kernels: &[KernelId]) -> usize {
+    fn settle(
+        &self,
+        map: &Map,
+        survey: &Survey,
+        layout: &mut Layout,
+        kernels: &[KernelId],
+    ) -> usize {
         let mut moves = 0;
         for &kernel in kernels {
             let (group, epoch) = (layout.group(kernel), map.epoch(kernel));
             let is_over = match layout.role() {
-                Role::Voter => survey.leader(map, kernel).is_some_and(|it| it.settled == Some(epoch)),
+                Role::Voter => {
+                    survey.leader(map, kernel).is_some_and(|it| it.settled == Some(epoch))
+                }
                 // No step in the kernel's log says that a standby has caught up.
                 Role::Standby => {
                     survey.members.get(&kernel).is_some_and(|it| it.epoch == epoch)

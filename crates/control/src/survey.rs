@@ -73,7 +73,8 @@ impl Survey {
     ) -> Self {
         let (mut survey, mut leaders) = (Self::default(), Vec::new());
         for (node, replicas) in answers {
-            let sight = |it: &ReplicaStatus| (it.kernel, Sighting::of(node, it, fetched(node, it.kernel)));
+            let sight =
+                |it: &ReplicaStatus| (it.kernel, Sighting::of(node, it, fetched(node, it.kernel)));
             survey.nodes.insert(node, replicas.iter().map(sight).collect());
             leaders.extend(replicas.iter().filter(|it| it.leader == Some(node)));
         }

@@ -138,7 +138,9 @@ impl Probes {
     /// The probes that were never reached.
     pub fn unreached(&self) -> Vec<String> {
         let unreached = self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name);
-        unreached.filter(|name| !OF_CANCELS.contains(&&**name) && !OF_SITES.contains(&&**name)).collect()
+        unreached
+            .filter(|name| !OF_CANCELS.contains(&&**name) && !OF_SITES.contains(&&**name))
+            .collect()
     }
 
     /// Counts one more for each probe that a seed reached, however often it did.

@@ -120,7 +120,9 @@ impl Simulator {
         }
         mix.extend((shape.sites > 1).then_some(Fault::Site));
         // These heed no sites.
-        mix.retain(|it| !is_in_sites || ![Fault::Move, Fault::MajorityWipe, Fault::OldMajority].contains(it));
+        mix.retain(|it| {
+            !is_in_sites || ![Fault::Move, Fault::MajorityWipe, Fault::OldMajority].contains(it)
+        });
         let faults = &(&mix & &self.allowed) | &self.forced;
         let app = if chance.one_in(50) { self.app.clone() } else { self.app.abridged() };
         let (of_world, of_nemesis) = (chance.fork(), chance.fork());

@@ -39,7 +39,8 @@ fn service_goes_on_without_each_of_three_sites_that_the_list_calls_safe() {
 #[test]
 fn standbys_are_replaced_switched_to_and_promoted_whatever_fails() {
     let simulator = Simulator { forced: [Fault::Switch, Fault::Drill].into(), ..SIMULATOR.clone() };
-    let probes = ["switch_taken_back", "standby_replaced", "worked_without_site", "standbys_promoted"];
+    let probes =
+        ["switch_taken_back", "standby_replaced", "worked_without_site", "standbys_promoted"];
     assert_pass_and_reach(&simulator, 0..40, &probes);
 }
 

@@ -301,9 +301,14 @@ fn a_site_is_needed_while_a_disk_in_another_is_full() {
 
 #[test]
 fn a_site_is_needed_while_the_link_between_the_others_is_cut() {
-    let cut = |one, other| move |it: &mut Survey| _ = it.unreached.insert((NodeId(one), NodeId(other)));
+    let cut =
+        |one, other| move |it: &mut Survey| _ = it.unreached.insert((NodeId(one), NodeId(other)));
     assert_eq!(World::in_sites(1, "abc", 2, 3).may_lose_if(cut(3, 2)), "bc");
-    assert_eq!(World::in_sites(1, "abcab", 2, 5).may_lose_if(cut(3, 2)), "abc", "node 5 reaches both");
+    assert_eq!(
+        World::in_sites(1, "abcab", 2, 5).may_lose_if(cut(3, 2)),
+        "abc",
+        "node 5 reaches both"
+    );
 }
 
 #[test]

@@ -157,7 +157,11 @@ impl World {
                 let progress = self.copied.get(&(kernel, node)).filter(|_| !self.is_silent);
                 let sighting = Sighting {
                     // No replica says that it serves while its kernel waits for its standbys.
-                    state: if is_waiting && state == ReplicaState::Serving { ReplicaState::CatchingUp } else { state },
+                    state: if is_waiting && state == ReplicaState::Serving {
+                        ReplicaState::CatchingUp
+                    } else {
+                        state
+                    },
                     votes: state == ReplicaState::Serving,
                     leads: leader == Some(node),
                     settled: Some(*epoch),

@@ -42,7 +42,8 @@ impl Replica {
     pub fn consider_dismissal(&mut self, cx: &mut Context, asker: NodeId, boot: u64) {
         let (Some(lead), members) = (self.role.lead(), self.consensus.members()) else { return };
         let is_coming = |wanted: &crate::Wanted| {
-            let is_named = wanted.members.contains(&asker) || wanted.standbys.nodes.contains(&asker);
+            let is_named =
+                wanted.members.contains(&asker) || wanted.standbys.nodes.contains(&asker);
             wanted.epoch > members.epoch && is_named
         };
         let is_needed =

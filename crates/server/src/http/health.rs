@@ -174,7 +174,10 @@ impl<'a> Health<'a> {
             }
             _ if *lost => "it is LOST".to_owned(),
             _ if *up == 0 && self.map.is_switching() => {
-                format!("it does not answer, in the midst of a switch; {}", self.way_out_of_switch())
+                format!(
+                    "it does not answer, in the midst of a switch; {}",
+                    self.way_out_of_switch()
+                )
             }
             _ if *up == 0 && needs_promotion => {
                 format!(

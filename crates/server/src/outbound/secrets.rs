@@ -74,7 +74,9 @@ impl Secrets {
 
     /// Each name with each server that it is for, and no value.
     pub(crate) fn entries(&self) -> impl Iterator<Item = String> {
-        self.0.iter().flat_map(|(name, it)| it.allowed.entries().map(move |it| format!("{name} {it}")))
+        self.0
+            .iter()
+            .flat_map(|(name, it)| it.allowed.entries().map(move |it| format!("{name} {it}")))
     }
 
     /// Those that may have been sent to a server, by any app.

@@ -37,7 +37,8 @@ const WEATHER: [Fault; 5] =
     [Fault::Loss, Fault::Duplication, Fault::Reordering, Fault::Garbling, Fault::MissedAlarm];
 
 /// The faults that clients and the operator bring about.
-const HUMAN: [Fault; 5] = [Fault::PausedVat, Fault::LowQuota, Fault::Remedy, Fault::Oversized, Fault::Drill];
+const HUMAN: [Fault; 5] =
+    [Fault::PausedVat, Fault::LowQuota, Fault::Remedy, Fault::Oversized, Fault::Drill];
 
 /// The author of a storm.
 pub(crate) struct Nemesis {
@@ -261,7 +262,11 @@ impl Nemesis {
             | Fault::MissedAlarm => {
                 unreachable!("weather does not strike")
             }
-            Fault::PausedVat | Fault::LowQuota | Fault::Remedy | Fault::Oversized | Fault::Drill => {
+            Fault::PausedVat
+            | Fault::LowQuota
+            | Fault::Remedy
+            | Fault::Oversized
+            | Fault::Drill => {
                 unreachable!("people bring these about")
             }
             Fault::Echo => (0..self.chance.scale(1..=40)).for_each(|_| world.echo()),

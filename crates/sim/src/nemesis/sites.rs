@@ -21,7 +21,8 @@ impl Nemesis {
             let max_lag_ms = self.chance.pick(&[Some(0), Some(0), Some(0), Some(200), None]);
             for kernel in kernels {
                 let voters = world.shape.placement.group(kernel).to_vec();
-                let mut nodes = self.chance.shuffled(world.shape.site(1 - world.shape.site_of(voters[0])));
+                let mut nodes =
+                    self.chance.shuffled(world.shape.site(1 - world.shape.site_of(voters[0])));
                 nodes.truncate(voters.len());
                 world.place_with_standbys(kernel, voters, Standbys { nodes, max_lag_ms });
             }
@@ -29,7 +30,9 @@ impl Nemesis {
             self.replace_standby(world, kernel);
         } else if kernels.iter().all(|&it| self.wounds.can_bear(it, &successors(world, it), None)) {
             for kernel in kernels {
-                world.probes.reach_if(!world.judge.members(kernel).is_settled(), Probe::SwitchTakenBack);
+                world
+                    .probes
+                    .reach_if(!world.judge.members(kernel).is_settled(), Probe::SwitchTakenBack);
                 let nodes = world.shape.placement.group(kernel).to_vec();
                 let standbys = Standbys { nodes, ..world.standbys(kernel) };
                 world.place_with_standbys(kernel, successors(world, kernel), standbys);
@@ -66,7 +69,9 @@ impl Nemesis {
                     let (shape, site) = (&world.shape, world.shape.site_of(node));
                     let (here, there) = (shape.site(site), shape.site((site + 1) % shape.sites));
                     let pairs = here.iter().flat_map(|&one| there.iter().map(move |&it| (one, it)));
-                    world.cut(&BTreeSet::from_iter(pairs.flat_map(|(one, it)| [(one, it), (it, one)])));
+                    world.cut(&BTreeSet::from_iter(
+                        pairs.flat_map(|(one, it)| [(one, it), (it, one)]),
+                    ));
                 }
             }
         }

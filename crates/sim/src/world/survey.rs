@@ -105,9 +105,13 @@ impl World {
     /// What the control plane would be told, by a node that reaches all that are up.
     pub(crate) fn survey(&self) -> Survey {
         let up = Vec::from_iter(self.shape.node_ids().filter(|&node| self.is_up(node)));
-        let answers = Vec::from_iter(up.iter().map(|&node| (node, self.machines[&node].statuses())));
+        let answers =
+            Vec::from_iter(up.iter().map(|&node| (node, self.machines[&node].statuses())));
         Survey {
-            short_of_room: up.into_iter().filter(|it| self.machines[it].room != Room::Plenty).collect(),
+            short_of_room: up
+                .into_iter()
+                .filter(|it| self.machines[it].room != Room::Plenty)
+                .collect(),
             unreached: self.network.cut_links().collect(),
             ..Survey::of_replicas(answers.iter().map(|(node, all)| (*node, &**all)), |_, _| 0)
         }

@@ -60,7 +60,9 @@ pub fn give_up(
     for (kernel, group) in map.groups().filter(|it| nodes.iter().any(|&node| it.1.holds(node))) {
         let loses_most = |nodes: &[NodeId]| 2 * nodes.iter().filter(is_lost).count() > nodes.len();
         // In the midst of a switch, those that leave may still have the votes.
-        if loses_most(&group.wanted) || (map.is_kernel_switching(kernel) && loses_most(&group.leaving)) {
+        if loses_most(&group.wanted)
+            || (map.is_kernel_switching(kernel) && loses_most(&group.leaving))
+        {
             return Err(conflict(format!(
                 "that would give up most disks of kernel {kernel}, which may alone hold confirmed \
                  requests; bring one of them back, or run `crank recover`"
