@@ -505,7 +505,10 @@ mod tests {
                 locked_at: Time(1 << 41),
                 silences: if is_rare { SILENCES_MAX } else { 0 },
                 fuel_factor: if is_rare { 64 } else { 0 },
-                events: EventNames { ended: Names::of(to), ..EventNames::default() },
+                events: EventNames {
+                    ended: if is_rare { Names::of(to) } else { Names::default() },
+                    ..EventNames::default()
+                },
             };
             let (began, now) = (LogicalTime(12), Time(if is_rare { u64::MAX } else { 1 << 40 }));
             let terms =
