@@ -14,6 +14,9 @@ use serde_json::Value;
 
 use crate::market::{Action, Actor, Round};
 
+/// The kind of the fault that is written while the cluster is sealed for a recovery.
+pub const FORCED_RECOVERY: &str = "forced_recovery";
+
 /// Microseconds since the Unix epoch, by a clock that never jumps.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub i64);

@@ -6,7 +6,7 @@ use crank_harness::Cluster;
 use serde_json::Value;
 
 use crate::clients::Session;
-use crate::record::Entry;
+use crate::record::{Entry, FORCED_RECOVERY};
 
 /// Wipes one node, so that it must get the old history from the others, and recovers the cluster.
 pub fn force_recovery(cluster: &mut Cluster, session: &Session, seed: u64) -> Result<()> {
@@ -14,9 +14,7 @@ pub fn force_recovery(cluster: &mut Cluster, session: &Session, seed: u64) -> Re
     session.runtime.block_on(wire.mend())?;
     let all = cluster.all();
     let wiped = all[seed as usize % all.len()];
-    eprintln!("          forced_recovery [{wiped}]");
-    let (at, kind) = (wire.record.now(), "forced_recovery".into());
-    wire.record.write(&Entry::Fault { at, kind, nodes: vec![wiped] });
+    eprintln!("          {FORCED_RECOVERY} [{wiped}]");
     cluster.kill(&[wiped]).and_then(|()| cluster.wipe(wiped))?;
     cluster.restart(&[wiped])?;
     cluster.wait_for("the wiped node to join", |it| it.get(wiped, "/v1/node/recovery").ok().filter(|it| it.status == 200))?;
@@ -26,6 +24,8 @@ pub fn force_recovery(cluster: &mut Cluster, session: &Session, seed: u64) -> Re
     let sealed = cluster.http(wiped, (Method::POST, path), &[], "")?;
     ensure!(sealed.status == 200, "node {wiped} is not sealed: {sealed:?}");
     let report = recover(cluster, &[])?;
+    let (at, kind) = (wire.record.now(), FORCED_RECOVERY.into());
+    wire.record.write(&Entry::Fault { at, kind, nodes: vec![wiped] });
     for list in ["changed", "differing", "lost"] {
         ensure!(report[list] == Value::Array(Vec::new()), "a recovery that has lost nothing reports {report}");
     }

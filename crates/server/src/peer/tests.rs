@@ -188,6 +188,7 @@ impl Member {
                 proofs: Default::default(),
                 stand_ins: Arc::default(),
                 has_store: false,
+                settings: Default::default(),
                 me,
                 indexer,
                 allow_faults,
