@@ -26,6 +26,19 @@ With all leaders and the client in one site, the floor is R, 3R or 5R.
 
 The bound does not apply to the control kernel. If it did, the order that lifts it could not commit.
 
+## Standbys as a second group
+
+Standbys first had a planner of their own, and it lacked most of what the voters' had learnt: keeping the old replica until the new one is ready, giving up a copy that hangs, repairs, `crank move`. It is deleted.
+The steward now takes every step once for each `Role`, under one ration. Two things differ. No step of the log says that a standby has caught up, so its own word counts. And a kernel that lacks most of its standbys is mended outside the ration.
+
+| While a standby is replaced, the bound counts | |
+|---|---|
+| Most of all four | With one down, the kernel waits for the newcomer's copy. That was the bug in another form |
+| Most of the old three, by a list of learners in the log | Exact, but it changes what batches hold |
+| **Any two** | Chosen. A promotion hears every node that is left, so no quorums need overlap, and only the number of copies matters |
+
+A kernel that grows from three replicas to five while a standby is down still waits for a copy, since it then needs three.
+
 ## Times
 
 A leader takes the youngest echo of its clock in two seconds as the round trip to a follower, so queues do not count. It needed no new message, and one byte in the release notice.
@@ -65,6 +78,5 @@ Firms split by load, and distance does not count. Splitting the busier firms soo
 Sending packets ahead of the gate would make every trade about one R, but an ordinary failover would then roll other kernels back.
 
 - The Go and Java clients do not know sites. The Python and TypeScript ones do not return to their own site until the other's node fails.
-- A leader that drains hands over to any follower, also in another site, until its preferred node is back.
 - Carriers measure their own round trips (`replica/carriers.rs`), and should use the group's.
 - "Standby" also names the followers that a busy leader lets run late. Those should get another name.

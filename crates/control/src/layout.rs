@@ -200,9 +200,17 @@ impl<'a> Layout<'a> {
         let present = group.wanted.len();
         let is_kept = besides.is_some() && present < group.size && present % 2 == 1;
         let mut free = self.sites.seats_of(self.role, if is_kept { present } else { group.size });
+        let is_short = free.iter().sum::<usize>() < present && present <= group.size;
         let others = group.wanted.iter().filter(|&&node| Some(node) != besides);
         for rank in others.filter_map(|&node| self.sites.rank(node)) {
             free[rank] = free[rank].saturating_sub(1);
+        }
+        // A replica that has no seat to go to keeps its place, and is healed within its site.
+        let is_stranded = |&node: &NodeId| {
+            is_short && free.iter().all(|&it| it == 0) && self.sites.takes(self.role, node)
+        };
+        if let Some(rank) = besides.filter(is_stranded).and_then(|node| self.sites.rank(node)) {
+            free[rank] = 1;
         }
         move |node| self.sites.rank(node).is_none_or(|rank| free[rank] > 0)
     }

@@ -467,6 +467,9 @@ impl Node {
                 self.door.returned(&mut self.cx, kernel, slip, response);
             }
             Body::WhoLeads { since, pass_on, asked_ms } => {
+                if self.replicas.get(kernel).is_some_and(|it| it.misses_standby(&self.cx, from)) {
+                    self.with(kernel, |replica, cx| replica.hear_of_standby(cx, from));
+                }
                 let Some(replica) = self.replicas.get(kernel) else { return };
                 replica.refer(&mut self.cx, (from, back), since);
                 if let Some(span) = replica.leaderless_for(&self.cx) {

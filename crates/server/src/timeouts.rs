@@ -504,6 +504,8 @@ pub mod http_sites {
 
     /// For a node of another site to answer, over a new connection if need be, before it counts as down.
     pub const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
+    /// Before a node that has yet to save an order is asked again.
+    pub const KEEP_PAUSE: Duration = Duration::from_millis(50);
 }
 
 /// For `http/stream.rs`.

@@ -249,3 +249,29 @@ fn sites_that_are_cut_apart_in_a_switch_do_not_each_advise_giving_up_the_other()
     cut(&cluster, "");
     wait_for_sites(&mut cluster, 1, "b3:2 a3:0");
 }
+
+#[test]
+fn a_revocation_is_confirmed_only_once_a_promotion_would_keep_it() {
+    let mut cluster = start_with_standbys(&["--secure"]);
+    let revoke = |cluster: &Cluster, principal: &str| {
+        let body = serde_json::json!({"principal": principal}).to_string();
+        cluster.http(1, (Method::POST, "/v1/revocations"), &[], body).unwrap()
+    };
+    let is_confirmed = |it: &Cluster| (revoke(it, "early").status == 200).then_some(());
+    cluster.wait_for("a revocation", is_confirmed).unwrap();
+    cut(&cluster, "a b");
+    let is_cut = |it: &Cluster| described_by(it, 1)?.sites.iter().any(|it| it.up == 0).then_some(());
+    cluster.wait_for("the cut", is_cut).unwrap();
+    let says_why = |it: &Cluster| {
+        let answer = revoke(it, "late");
+        assert_ne!(answer.status, 200);
+        String::from_utf8_lossy(&answer.body).contains("site b has not saved it").then_some(())
+    };
+    cluster.wait_for("the reason", says_why).unwrap();
+
+    cluster.kill(&[1, 3, 5]).unwrap();
+    cut(&cluster, "");
+    crate::lost_disks::recover(&mut cluster, &["--dead", "site:a"]);
+    let listed = cluster.get(2, "/v1/revocations").unwrap();
+    assert!(String::from_utf8_lossy(&listed.body).contains("early"));
+}

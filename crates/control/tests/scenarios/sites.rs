@@ -431,6 +431,17 @@ fn a_node_that_is_shut_out_at_once_gives_no_site_a_majority() {
 }
 
 #[test]
+fn a_site_that_has_a_majority_for_want_of_nodes_elsewhere_is_still_healed() {
+    let mut world = World::in_sites(1, "aaaaab", 2, 5);
+    world.amend(world.map.admit(&in_site(7, 'c')).unwrap());
+    world.rest();
+    let dead = world.map.group(KernelId(0)).unwrap().wanted[0];
+    world.down.insert(dead);
+    world.rest();
+    assert_eq!((world.patterns(), world.map.held_by(dead).count()), (vec!["aaabc".into()], 0));
+}
+
+#[test]
 fn a_switch_that_stands_half_way_can_be_taken_back_and_no_site_is_given_up_meanwhile() {
     let mut world = World::with_standbys("ababab");
     world.switch("b").unwrap();

@@ -50,6 +50,8 @@ pub enum Question {
     SquadReach(KernelId, Vec<NodeId>, Duration),
     /// Give this request's deliveries spans, below that one.
     Follow(crank_kernel::RequestTag, Context),
+    /// Fetch this version of the map, and say once it is on your disk.
+    Keep(Version),
 }
 
 /// What a door knew when it let an operator's order pass.
@@ -130,6 +132,12 @@ impl Desk {
                     self.surveyor.note_asked();
                     self.surveyor.catch_up(peers, asker, theirs).await;
                     Response::Squad(self.surveyor.relay(peers, squad, patience).await)
+                }
+                Question::Keep(theirs) => {
+                    self.surveyor.catch_up(peers, asker, theirs).await;
+                    self.control.until_kept().await;
+                    let is_kept = self.control.watch_kept().borrow().version() >= theirs;
+                    if is_kept { Response::Done } else { Response::TooLate }
                 }
                 Question::News(theirs) => Response::News(self.control.map().since(theirs)),
                 Question::Compile(module) => {

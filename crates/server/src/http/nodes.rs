@@ -19,6 +19,7 @@ use serde_json::{Value, json};
 use super::directives::{Answered, InKernel};
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
+use super::sites::until_standbys_have;
 use super::{ApiState, Author, Shared};
 use crate::cluster::control::issuers::{seeds, spare_last_issuer};
 use crate::cluster::control::{Unamended, sightings, vacancies};
@@ -214,6 +215,7 @@ async fn expel(State(api): Shared, by: Author, node: Node) -> Answered {
     let decide =
         |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| map.expel(node, &survey));
     let map = api.control.amend_for(Some((&by, &format!("Expel({node:?})"))), decide).await?;
+    until_standbys_have(&api, &map).await?;
     Ok(Json(json!({"version": map.version()})))
 }
 
@@ -325,6 +327,9 @@ async fn obey(api: &ApiState, by: &Author, order: Order) -> Answered {
     let decide =
         |map: &Map| spare_last_issuer(map, leaver, &seeds).and_then(|()| facts_of(order, map));
     let map = api.control.amend_for(Some((by, &format!("{order:?}"))), decide).await?;
+    if let Order::Remove(_) = order {
+        until_standbys_have(api, &map).await?;
+    }
     Ok(Json(json!({"version": map.version()})))
 }
 

@@ -7,16 +7,20 @@ use crank_control::{Map, SitePolicy, Sites};
 use crank_kernel::{Code, Problem};
 use crank_node::NodeId;
 use crank_trust::Need;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use super::directives::Answered;
+use super::error::ApiError;
 use super::health::sees_most;
 use super::nodes::give_up_disks;
 use super::route::{Route, number, object, text};
 use super::{ApiState, Author, Shared};
 use crate::cluster::control::sightings;
+use crate::cluster::desk::{Question, Response};
 use crate::cluster::survey::Survey;
-use crate::timeouts::http_sites::SURVEY_PATIENCE;
+use crate::timeouts::http_sites::{KEEP_PAUSE, SURVEY_PATIENCE};
 
 type Name = Result<Path<String>, PathRejection>;
 
@@ -97,6 +101,34 @@ async fn switch(State(api): Shared, by: Author, name: Name) -> Answered {
     let (words, decide) = (format!("SwitchTo({name})"), |map: &Map| map.switch_to(&name, &survey));
     let map = api.control.amend_for(Some((&by, &words)), decide).await?;
     Ok(Json(json!({"version": map.version()})))
+}
+
+/// Confirms an order that shuts somebody out only once a promotion would keep it. The control kernel's standbys may lag without
+/// bound, but a promotion takes every revocation and removal from the maps of the nodes that are left.
+pub async fn until_standbys_have(api: &ApiState, map: &Map) -> Result<(), ApiError> {
+    let (sites, standbys) = (Sites::of(map), map.standbys(map.control()).nodes.len());
+    let is_bounded = standbys > 0 && map.site_policy().max_lag_ms.is_some();
+    let Some(site) = sites.iter().find(|it| is_bounded && it.is_standby && !it.is_lost) else {
+        return Ok(());
+    };
+    let size = map.group(map.control()).map_or(0, |group| group.size);
+    let needed = standbys.min(size).min(site.nodes.len()) / 2 + 1;
+    let keep = async |node| {
+        let ask = || api.peers.ask(node, Question::Keep(map.version()), SURVEY_PATIENCE);
+        while !matches!(ask().await, Some(Response::Done)) {
+            sleep(KEEP_PAUSE).await;
+        }
+    };
+    let kept = FuturesUnordered::from_iter(site.nodes.iter().copied().map(keep));
+    let kept = timeout(api.settings.request_timeout / 2, kept.take(needed).count()).await;
+    kept.map(drop).map_err(|_| {
+        let detail = format!(
+            "the order holds, but site {0} has not saved it, so a promotion could undo it; give it \
+             again once that site answers, or after `crank sites lost {0}`",
+            site.name
+        );
+        ApiError::unknown(Problem::new(Code::Unavailable, detail))
+    })
 }
 
 async fn amend(

@@ -106,6 +106,7 @@ async fn revoke(State(api): Shared, by: Author, body: Body) -> Result<Json<Value
         );
         return Err(ApiError::unknown(Problem::new(Code::Unavailable, detail)));
     }
+    super::sites::until_standbys_have(&api, &map).await?;
     Ok(Json(answer))
 }
 

@@ -24,6 +24,8 @@ impl Nemesis {
                 let mut nodes =
                     self.chance.shuffled(world.shape.site(1 - world.shape.site_of(voters[0])));
                 nodes.truncate(voters.len());
+                // Until it has caught up, a newcomer is a member with an empty disk.
+                nodes.iter().for_each(|&node| self.wounds.wound(world, kernel, node));
                 world.place_with_standbys(kernel, voters, Standbys { nodes, max_lag_ms });
             }
         } else if self.chance.one_in(3) {
@@ -48,6 +50,7 @@ impl Nemesis {
         if standbys.nodes.len() == voters.len() {
             let site = world.shape.site(world.shape.site_of(standbys.nodes[0]));
             let spare = site.into_iter().find(|node| !standbys.nodes.contains(node));
+            spare.inspect(|&node| self.wounds.wound(world, kernel, node));
             standbys.nodes.extend(spare);
         } else if world.is_placed(kernel) {
             standbys.nodes.remove(self.chance.index(voters.len()));

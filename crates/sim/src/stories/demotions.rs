@@ -189,3 +189,23 @@ fn with_both_voters_wiped_it_stays_shut_until_it_is_recovered() {
     stage.wait(ms(10_000));
     stage.assert_has_the_call();
 }
+
+/// See `journal/bugs/k116-kernel-waits-for-a-dead-node.md`.
+#[test]
+#[should_panic(expected = "three of five are up")]
+fn three_of_five_go_on_once_two_that_died_beside_a_demoted_member_are_given_up() {
+    let app = tidewater();
+    let world = world(&app, Shape::new(1, 1, 1));
+    let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
+    stage.found(Shape::new(5, 1, 5));
+    stage.world.pause(AWAY, false);
+    stage.wait(ms(3_500));
+    assert!(stage.is_demoted());
+    for lost in [4, 5].map(NodeId) {
+        stage.world.stop(lost, Death::PowerLoss);
+        NODES.into_iter().for_each(|node| stage.world.post(node, Event::DiskLost(lost)));
+    }
+    stage.world.resume(AWAY);
+    stage.wait(ms(30_000));
+    assert!(stage.world.leader(KERNEL).is_some(), "three of five are up");
+}

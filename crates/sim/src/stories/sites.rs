@@ -281,3 +281,14 @@ fn a_leader_that_drains_hands_over_within_its_site() {
         assert_eq!(stage.world.leader(KERNEL), Some(NodeId(4)), "seed {seed}");
     }
 }
+
+#[test]
+fn a_leader_that_alone_is_cut_off_from_its_standbys_hands_over() {
+    let mut stage = Stage::with_standbys(&tidewater(), Some(0), 0);
+    let leader = stage.world.leader(KERNEL).unwrap();
+    stage.world.cut(&STANDBYS.into_iter().flat_map(|it| [(leader, it), (it, leader)]).collect());
+    stage.open_firm(VOTERS[1], "a");
+    stage.wait(ms(5_000));
+    assert_eq!(stage.open_firm(VOTERS[1], "b"), "firm/b open: done", "{}", stage.status());
+    stage.world.audit();
+}

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use crank_kernel::BatchIndex;
 
-use crate::Instant;
 use crate::context::Context;
 use crate::replica::Replica;
+use crate::{Instant, NodeId};
 
 /// Batches that are closer together than this part of the bound are timed as one, which limits the memory that they take.
 const GRAINS: u32 = 64;
@@ -57,6 +57,18 @@ impl Lag {
 }
 
 impl Replica {
+    /// Whether this is a leader, and has had no report from one of its standbys for long.
+    pub fn misses_standby(&self, cx: &Context, node: NodeId) -> bool {
+        let members = &self.members;
+        let is_standby = members.standbys.nodes.contains(&node) && !members.is_switching();
+        is_standby && self.role.lead().is_some_and(|lead| !lead.has(cx, node, |_| true))
+    }
+
+    /// That standby asks who leads, by way of another node. So it is there, and another voter may reach it.
+    pub fn hear_of_standby(&mut self, cx: &Context, node: NodeId) {
+        self.attendance.hear_of(cx, &[node]);
+    }
+
     /// The last batch that this leader's standbys let it release, if their lag is bounded.
     pub(in crate::replica) fn lag_limit(&mut self, cx: &Context) -> Option<BatchIndex> {
         let lead = self.role.lead_mut()?;

@@ -18,6 +18,7 @@ use rand_core::Rng;
 use super::lead::Lead;
 use super::quorum::Follower;
 use crate::context::Context;
+use crate::message::Obstacle;
 use crate::replica::Replica;
 use crate::speed::Speed;
 use crate::{Instant, Members, NodeId, Remark};
@@ -246,10 +247,19 @@ impl Replica {
     /// stays leader on the word of replicas that are halted or full, so no election would help.
     fn is_hemmed_in(&self, cx: &Context) -> bool {
         self.role.lead().is_some_and(|lead| {
+            let misses_voter = || {
+                self.members.halves().flatten().any(|&voter| !lead.has(cx, voter, |_| true))
+                    && self.obstacle(cx, true).is_some()
+                    && !self.awaits_followers(cx, lead)
+            };
+            let is_behind_a_cut =
+                |&node: &NodeId| self.misses_standby(cx, node) && self.attendance.is_present(cx, node);
+            let misses_standby = || {
+                self.members.standbys.nodes.iter().any(is_behind_a_cut)
+                    && matches!(self.obstacle(cx, true), Some(Obstacle::StandbysBehind))
+            };
             cx.since(lead.elected) > cx.config.timing.blocked_after()
-                && self.members.halves().flatten().any(|&voter| !lead.has(cx, voter, |_| true))
-                && self.obstacle(cx, true).is_some()
-                && !self.awaits_followers(cx, lead)
+                && (misses_voter() || misses_standby())
         })
     }
 
