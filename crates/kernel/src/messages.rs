@@ -4,5 +4,6 @@ pub mod cancel;
 pub mod letter;
 pub mod lineage;
 pub mod message;
+pub mod names;
 pub mod needs;
 pub mod txn;

@@ -22,7 +22,6 @@ pub mod followers;
 mod holders;
 pub mod holds;
 pub mod locks;
-pub mod names;
 pub mod prepared;
 pub mod record;
 pub mod restarts;

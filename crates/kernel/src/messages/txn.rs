@@ -13,7 +13,7 @@ use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
-use crate::txn::names::{EventNames, Names};
+use crate::messages::names::{EventNames, Names};
 use crate::{ActorId, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.

@@ -14,7 +14,7 @@ use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
-use crate::txn::names::Names;
+use crate::messages::names::Names;
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};

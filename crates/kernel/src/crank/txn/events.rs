@@ -16,7 +16,7 @@ use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::messages::txn::Setback;
 use crate::parts::ESCROW;
-use crate::txn::names::{EventNames, Names};
+use crate::messages::names::{EventNames, Names};
 use crate::{ActorId, EventLog};
 
 /// What such a call asks for.

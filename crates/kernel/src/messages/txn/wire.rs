@@ -473,7 +473,7 @@ mod tests {
 
     use super::*;
     use crate::messages::txn::{Dropped, Path, Returned};
-    use crate::txn::names::{EventNames, Names};
+    use crate::messages::names::{EventNames, Names};
 
     #[test]
     fn each_message_is_read_as_it_was_written_and_only_from_all_of_its_bytes() {
