@@ -14,9 +14,9 @@ use crate::crank::emit::emit;
 use crate::crank::txn::amounts::{Asker, HomeChange, Lines, Ruling};
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
+use crate::messages::names::{EventNames, Names};
 use crate::messages::txn::Setback;
 use crate::parts::ESCROW;
-use crate::messages::names::{EventNames, Names};
 use crate::{ActorId, EventLog};
 
 /// What such a call asks for.

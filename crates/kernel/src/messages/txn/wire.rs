@@ -472,8 +472,8 @@ mod tests {
     use crank_abi::{Failure, FailureKind};
 
     use super::*;
-    use crate::messages::txn::{Dropped, Path, Returned};
     use crate::messages::names::{EventNames, Names};
+    use crate::messages::txn::{Dropped, Path, Returned};
 
     #[test]
     fn each_message_is_read_as_it_was_written_and_only_from_all_of_its_bytes() {
