@@ -260,7 +260,8 @@ fn a_revocation_is_confirmed_only_once_a_promotion_would_keep_it() {
     let is_confirmed = |it: &Cluster| (revoke(it, "early").status == 200).then_some(());
     cluster.wait_for("a revocation", is_confirmed).unwrap();
     cut(&cluster, "a b");
-    let is_cut = |it: &Cluster| described_by(it, 1)?.sites.iter().any(|it| it.up == 0).then_some(());
+    let is_cut =
+        |it: &Cluster| described_by(it, 1)?.sites.iter().any(|it| it.up == 0).then_some(());
     cluster.wait_for("the cut", is_cut).unwrap();
     let says_why = |it: &Cluster| {
         let answer = revoke(it, "late");

@@ -252,8 +252,9 @@ impl Replica {
                     && self.obstacle(cx, true).is_some()
                     && !self.awaits_followers(cx, lead)
             };
-            let is_behind_a_cut =
-                |&node: &NodeId| self.misses_standby(cx, node) && self.attendance.is_present(cx, node);
+            let is_behind_a_cut = |&node: &NodeId| {
+                self.misses_standby(cx, node) && self.attendance.is_present(cx, node)
+            };
             let misses_standby = || {
                 self.members.standbys.nodes.iter().any(is_behind_a_cut)
                     && matches!(self.obstacle(cx, true), Some(Obstacle::StandbysBehind))
