@@ -55,7 +55,9 @@ impl Options {
     pub fn run(self, report: Report) -> Result<()> {
         let runtime = Runtime::new()?;
         let (origin, shortfall, place): (Box<dyn Origin>, _, _) = match &self.from {
-            Some(from) => StoredHistory::at(from).map(|it| (it.origin, it.shortfall, Some(it.place)))?,
+            Some(from) => {
+                StoredHistory::at(from).map(|it| (it.origin, it.shortfall, Some(it.place)))?
+            }
             None => (Box::new(Nodes::of(&self.remote, &runtime)?), None, None),
         };
         let find = |id: &String| match &place {

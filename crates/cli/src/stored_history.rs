@@ -27,7 +27,13 @@ impl StoredHistory {
         let first = Arc::new(ObjectStore::open(location)?);
         match Export::open(first.clone()) {
             Err(IndexError::Absent) => {}
-            export => return Ok(Self { place: location.into(), origin: Box::new(export?), shortfall: None }),
+            export => {
+                return Ok(Self {
+                    place: location.into(),
+                    origin: Box::new(export?),
+                    shortfall: None,
+                });
+            }
         }
         let open = |number| {
             let place = crank_server::store_of(location, number);
@@ -38,7 +44,8 @@ impl StoredHistory {
         let mut generations = generations_in(&first)?;
         let (mut best, mut shortfall) = (open(generations.pop().unwrap_or_default())?, None);
         while let Some(earlier) = generations.pop().map(open) {
-            let further = earlier.and_then(|it| Ok(shortfall_of(&best.1, &it.1)?.map(|why| (it, why))));
+            let further =
+                earlier.and_then(|it| Ok(shortfall_of(&best.1, &it.1)?.map(|why| (it, why))));
             match further {
                 Ok(Some((earlier, why))) => (best, shortfall) = (earlier, Some(why)),
                 Err(error) if !was_filled(&best.1)? => return Err(error),

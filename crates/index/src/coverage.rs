@@ -86,8 +86,10 @@ impl Coverage {
 
     /// Whether these batches lie inside a gap that has a span after it, and touch neither of its ends.
     pub fn has_room_apart(&self, span: &Span) -> bool {
-        let is_apart = |it: &Span| it.until.batch < span.after.batch || span.until.batch < it.after.batch;
-        self.spans.iter().all(is_apart) && self.last_span().is_some_and(|it| span.until.batch < it.after.batch)
+        let is_apart =
+            |it: &Span| it.until.batch < span.after.batch || span.until.batch < it.after.batch;
+        self.spans.iter().all(is_apart)
+            && self.last_span().is_some_and(|it| span.until.batch < it.after.batch)
     }
 
     pub fn holding(&self, batch: BatchIndex) -> Option<&Span> {

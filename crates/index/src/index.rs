@@ -77,7 +77,12 @@ impl Index {
     }
 
     /// Whether a key was used up to a batch. This needs none of the later batches.
-    pub fn was_used_by(&self, kernel: KernelId, batch: BatchIndex, key: KeyDigest) -> Result<bool, Unanswered> {
+    pub fn was_used_by(
+        &self,
+        kernel: KernelId,
+        batch: BatchIndex,
+        key: KeyDigest,
+    ) -> Result<bool, Unanswered> {
         self.read((kernel, batch), Place::START, |view| view.was_used_by(batch, key))
     }
 
@@ -289,7 +294,11 @@ impl Index {
     }
 
     /// The last batch that is missing, up to this one.
-    pub fn last_missing(&self, kernel: KernelId, by: BatchIndex) -> Result<Option<BatchIndex>, StoreError> {
+    pub fn last_missing(
+        &self,
+        kernel: KernelId,
+        by: BatchIndex,
+    ) -> Result<Option<BatchIndex>, StoreError> {
         let gap = self.gaps(kernel)?.into_iter().find(|it| it.after < by);
         Ok(gap.map(|it| it.until.min(by)))
     }

@@ -133,7 +133,12 @@ impl Store {
     }
 
     /// Writes those of a stretch's runs that fit into a gap. Says whether there were any.
-    pub fn adopt(&self, kernel: KernelId, stretch: Stretch, place: Placing) -> Result<bool, StoreError> {
+    pub fn adopt(
+        &self,
+        kernel: KernelId,
+        stretch: Stretch,
+        place: Placing,
+    ) -> Result<bool, StoreError> {
         self.change(kernel, |snapshot, batch| {
             let mut has_any = false;
             for run in stretch.runs {

@@ -100,7 +100,9 @@ impl View {
 
     pub fn was_used_by(&self, batch: BatchIndex, key: KeyDigest) -> Answered<bool> {
         let has_all = |disk: &&Snapshot| {
-            disk.coverage().holding(batch).is_some_and(|it| it.after.batch <= disk.coverage().origin())
+            disk.coverage()
+                .holding(batch)
+                .is_some_and(|it| it.after.batch <= disk.coverage().origin())
         };
         let Some(disk) = self.disk.as_ref().filter(has_all) else {
             return Ok(Err(Unanswered::Gap(self.start.time)));

@@ -59,7 +59,8 @@ impl Cut {
         }
         let mut cut = Self { runs, ends };
         cut.make_consistent();
-        let is_too_late = |run: &&FirstRun| run.heard_by_floor.iter().any(|it| cut.is_from_beyond(it));
+        let is_too_late =
+            |run: &&FirstRun| run.heard_by_floor.iter().any(|it| cut.is_from_beyond(it));
         match cut.runs.iter().find(is_too_late) {
             Some(run) => Err(Error::BeforeFloor(run.id)),
             None => Ok(cut),

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, Kernel, KernelId, LogEntries, Mark, Moment,
-    Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time, Version,
+    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, Kernel, KernelId, LogEntries, Mark,
+    Moment, Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time, Version,
 };
 
 use crate::footprints::Observed;
@@ -87,7 +87,11 @@ impl Heard {
 
 impl FirstRun {
     /// It also gives the kernel after the last of them.
-    pub fn of(survivors: &dyn Survivors, id: KernelId, progress: &Progress) -> Result<(Self, Kernel), Error> {
+    pub fn of(
+        survivors: &dyn Survivors,
+        id: KernelId,
+        progress: &Progress,
+    ) -> Result<(Self, Kernel), Error> {
         let mut kernel = survivors.at_floor(id)?;
         let (start, mut batches) = (kernel.mark(), Vec::new());
         let (floor_moment, mut is_amid_recovery) = (kernel.moment(Time::default()), false);
@@ -215,7 +219,9 @@ impl FirstRun {
     /// Whether a packet of this kernel's has left from a batch that survives.
     pub fn has_sent(&self, packet: &Heard) -> bool {
         packet.batch <= self.floor
-            || self.get(packet.batch).is_some_and(|it| packet.hash.is_none_or(|hash| hash == it.hash.short()))
+            || self
+                .get(packet.batch)
+                .is_some_and(|it| packet.hash.is_none_or(|hash| hash == it.hash.short()))
     }
 
     /// The time of a batch that is not before the floor.

@@ -150,7 +150,8 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     let (runs, kernels): (Vec<_>, Vec<_>) = runs.collect::<Result<_, _>>()?;
     let mut cut = Cut::latest(runs, |it| survivors.cut_by(it))?;
     // One that does not go back need not be run from its checkpoint again for the first pass.
-    let unless_cut = |(kernel, run): (Kernel, &FirstRun)| cut.beyond(run.id).is_empty().then_some(kernel);
+    let unless_cut =
+        |(kernel, run): (Kernel, &FirstRun)| cut.beyond(run.id).is_empty().then_some(kernel);
     let mut at_cut: Vec<_> = kernels.into_par_iter().zip(cut.runs()).map(unless_cut).collect();
     survivors.records().iter().try_for_each(|record| cut.hear_of(record))?;
     let script = Script::of(survivors, &cut)?;

@@ -101,7 +101,9 @@ impl Custody {
     /// The same, but without the shared store unless a new cluster's map names it and it is ready to be written.
     pub fn for_restore(&self, settings: &Settings, map: &Map) -> Self {
         let is_ready = |it: &SharedStore| {
-            map.generation().number == 0 && it.id().is_some() && prepare_store(settings, map, it).is_ok()
+            map.generation().number == 0
+                && it.id().is_some()
+                && prepare_store(settings, map, it).is_ok()
         };
         Self { shared: self.shared.clone().filter(is_ready), ..self.clone() }
     }
@@ -138,7 +140,8 @@ fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
 pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
-    let store = ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
+    let store =
+        ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
     let store = store.map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));
@@ -182,7 +185,8 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
         }
         store_id(&api.control.map()).into_iter().for_each(|id| shared.expect(id));
         let (held, place) = (Arc::clone(&api), shared.clone());
-        let found = spawn_blocking(move || prepare_store(&held.settings, &held.control.map(), &place));
+        let found =
+            spawn_blocking(move || prepare_store(&held.settings, &held.control.map(), &place));
         let found = found.await.expect("a panic ends the process");
         prepared.send_replace(Some(found.clone().map(drop)));
         match found {
@@ -203,7 +207,11 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
 
 /// Makes the store ready for this node to write to, and returns its id. Only a node that knows of no store may
 /// claim the place: to any other, an empty place means that its store is away.
-fn prepare_store(settings: &Settings, map: &Map, shared: &SharedStore) -> Result<String, StoreError> {
+fn prepare_store(
+    settings: &Settings,
+    map: &Map,
+    shared: &SharedStore,
+) -> Result<String, StoreError> {
     let location = settings.archiving.store.as_ref().expect("it has a store");
     let id = match shared.id() {
         Some(id) => id.to_owned(),

@@ -31,9 +31,13 @@ impl Inherited {
     /// What notes it in the successor of a map, whose nodes have a shared store or not.
     pub fn fact(old: &Map, kernels: Vec<Kept>, has_store: bool) -> Fact {
         let through = kernels.iter().map(|it| it.checkpoint).collect();
-        let store = Self::of(old).store.passed_on((old.generation().number, store_id(old)), through);
+        let store =
+            Self::of(old).store.passed_on((old.generation().number, store_id(old)), through);
         let next = Self { kernels, store: if has_store { store } else { Inheritance::default() } };
-        Fact::Note(NOTE.into(), Some(postcard::to_allocvec(&next).expect("it is plain data").into()))
+        Fact::Note(
+            NOTE.into(),
+            Some(postcard::to_allocvec(&next).expect("it is plain data").into()),
+        )
     }
 
     /// What its shared store has from the earlier ones.

@@ -63,12 +63,12 @@ mod upgrading;
 
 pub use cluster::join::readdress;
 pub use cluster::trust::Security;
-pub use custody::Archiving;
 pub use crank_storage::store_of;
+pub use custody::Archiving;
 pub use generations::{FIRST_MAP, Holding, NodeState, REPORT};
-pub use inherited::Inherited;
 pub use given_up::fact_of_dead;
 pub use http::{Offline, describe_command, describe_outcome};
+pub use inherited::Inherited;
 pub use outbound::{Allowed, Secrets};
 pub use past_reads::{PAST_READS_SUBCOMMAND, serve_past_reads};
 #[doc(hidden)]

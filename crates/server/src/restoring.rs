@@ -78,7 +78,11 @@ async fn end_predecessors(
     };
     let secret = settings.security.join_secret.as_deref().map(JoinSecret::load).transpose();
     let secret = secret.map_err(|it| StartError::Settings(it.to_string()))?;
-    let own = succession::whereabouts(map, settings.archiving.store.clone(), secret.as_ref().map(succession::heeds_of));
+    let own = succession::whereabouts(
+        map,
+        settings.archiving.store.clone(),
+        secret.as_ref().map(succession::heeds_of),
+    );
     succession::take_over(settings, old, &own).await.map_err(|why| {
         StartError::Settings(format!(
             "cannot restore {location}: {why}. Stop that cluster for good, or add --rehearsal for a drill"

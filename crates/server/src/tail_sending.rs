@@ -65,7 +65,10 @@ pub async fn keep_sending(api: Arc<ApiState>, kernel: KernelId, mut sender: Tail
                 Handle::current().block_on(batches)
             };
             let through = sender.send(after).ok().flatten();
-            own.metrics.archived.lock().extend(through.map(|through| (kernel, Archived { through, at })));
+            own.metrics
+                .archived
+                .lock()
+                .extend(through.map(|through| (kernel, Archived { through, at })));
             (sender, through.is_some())
         });
         sender = loop {
@@ -90,7 +93,8 @@ pub async fn keep_sending(api: Arc<ApiState>, kernel: KernelId, mut sender: Tail
 /// The store may be out of this node's reach alone.
 fn ask_followers(api: &ApiState, kernel: KernelId) {
     let map = api.control.map();
-    for node in map.group(kernel).into_iter().flat_map(|it| it.holders()).filter(|&it| it != api.me) {
+    for node in map.group(kernel).into_iter().flat_map(|it| it.holders()).filter(|&it| it != api.me)
+    {
         let peers = Arc::clone(&api.peers);
         tokio::spawn(async move { peers.ask(node, Question::StandIn(kernel), TAIL_PERIOD).await });
     }

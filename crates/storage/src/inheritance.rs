@@ -56,14 +56,19 @@ pub fn with_inherited(own: Arc<dyn Store>, place: &str) -> Result<Arc<dyn Store>
 /// Nothing if this is the first generation's place itself.
 fn first_store(place: &str) -> Result<Option<Arc<dyn Store>>, StoreError> {
     let parts = place.trim_end_matches('/').rsplit_once('/');
-    let is_later = |name: &str| name.strip_prefix(GENERATION).is_some_and(|it| it.parse::<u32>().is_ok());
+    let is_later =
+        |name: &str| name.strip_prefix(GENERATION).is_some_and(|it| it.parse::<u32>().is_ok());
     let first = parts.filter(|(_, name)| is_later(name));
     first.map(|(first, _)| ObjectStore::on_demand(format!("{first}/"))).transpose()
 }
 
 impl Inheritance {
     /// That of the next generation, which keeps each kernel's history up to a batch. This one is a generation's with such a store.
-    pub fn passed_on(mut self, (generation, id): (u32, Option<&str>), through: Vec<BatchIndex>) -> Self {
+    pub fn passed_on(
+        mut self,
+        (generation, id): (u32, Option<&str>),
+        through: Vec<BatchIndex>,
+    ) -> Self {
         for (own, last) in self.0.iter_mut().flat_map(|it| it.through.iter_mut().zip(&through)) {
             *own = *last.min(own);
         }
@@ -170,7 +175,9 @@ impl Store for Heir {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        self.with_ancestors((folder, self.own.list(folder)?), |it| self.first.list(&it.path(folder)))
+        self.with_ancestors((folder, self.own.list(folder)?), |it| {
+            self.first.list(&it.path(folder))
+        })
     }
 
     fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {

@@ -44,7 +44,8 @@ impl<'a, 'o> Continued<'a, 'o> {
         let continuation = |place: usize| {
             let (kernel, floor) = (KernelId(place as u32), remains.floors[place]);
             let (outline, cut) = (history.outline(kernel)?, report.kernels[place].cut);
-            let mut spans = Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
+            let mut spans =
+                Vec::from_iter(outline.spans.into_iter().filter(|span| span.last <= cut));
             let (mut summary, mut start) = (Summary::default(), BatchIndex(0));
             if let Some(&span) = spans.last() {
                 let damaged = |damage| Finding::in_file(kernel, span.last, &span.name(), damage);
@@ -60,14 +61,15 @@ impl<'a, 'o> Continued<'a, 'o> {
             let mut checkpoints = outline.checkpoints;
             checkpoints.retain(|&it| it <= start);
             let newest = checkpoints.last().filter(|&&it| it >= outline.seam);
-            let left_out = keepers.zip(newest).map_or_else(LeftOut::default, |(keepers, &newest)| {
-                let mut old = &spans[..spans.partition_point(|it| it.last <= newest)];
-                // A replay can begin at a checkpoint only with the segment that it ends.
-                if old.last().is_some_and(|&it| history.segment(kernel, it).is_ok()) {
-                    old.split_off_last();
-                }
-                keepers.leave_out(remains.sources, kernel, old)
-            });
+            let left_out =
+                keepers.zip(newest).map_or_else(LeftOut::default, |(keepers, &newest)| {
+                    let mut old = &spans[..spans.partition_point(|it| it.last <= newest)];
+                    // A replay can begin at a checkpoint only with the segment that it ends.
+                    if old.last().is_some_and(|&it| history.segment(kernel, it).is_ok()) {
+                        old.split_off_last();
+                    }
+                    keepers.leave_out(remains.sources, kernel, old)
+                });
             spans.retain(|it| it.last > left_out.through);
             // The one at which it was left out is needed only if there is no later one.
             let first = left_out.through.next().min(newest.copied().unwrap_or_default());

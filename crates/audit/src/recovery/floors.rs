@@ -25,7 +25,8 @@ pub struct Log {
 
 impl Log {
     pub fn of(after: BatchIndex, batches: &[Surviving]) -> Self {
-        let committed = BatchIndex(after.0 + batches.iter().take_while(|it| it.is_committed).count() as u64);
+        let committed =
+            BatchIndex(after.0 + batches.iter().take_while(|it| it.is_committed).count() as u64);
         Self { after, committed, heard: batches.iter().map(Surviving::heard).collect() }
     }
 }
@@ -45,8 +46,9 @@ pub fn of(
                 return Err(RecoveryError::BeforeUpgrade(kernel, seam));
             }
         }
-        let outside =
-            |(id, floor): (_, &Summary)| outside_recoveries(history, KernelId(id as u32), floor.batch);
+        let outside = |(id, floor): (_, &Summary)| {
+            outside_recoveries(history, KernelId(id as u32), floor.batch)
+        };
         ends = floors.par_iter().enumerate().map(outside).collect::<Result<_, _>>()?;
         if floors.iter().map(|it| &it.batch).eq(&ends) {
             return Ok(floors);
@@ -60,12 +62,14 @@ fn extend(ends: &mut [Moment], logs: &[Log]) {
         end.0 += log.heard.len() as u64;
     }
     let first_from_beyond = |ends: &[Moment], (kernel, log): (usize, &Log)| {
-        let is_beyond = |it: &Heard| ends.get(it.from.0 as usize).is_some_and(|end| it.batch > end.1);
+        let is_beyond =
+            |it: &Heard| ends.get(it.from.0 as usize).is_some_and(|end| it.batch > end.1);
         let mut kept = (log.after.0..ends[kernel].1.0).zip(&log.heard);
         kept.find(|it| it.1.iter().any(is_beyond)).map(|(before, _)| (kernel, BatchIndex(before)))
     };
     loop {
-        let earlier = Vec::from_iter(logs.iter().enumerate().filter_map(|it| first_from_beyond(ends, it)));
+        let earlier =
+            Vec::from_iter(logs.iter().enumerate().filter_map(|it| first_from_beyond(ends, it)));
         if earlier.is_empty() {
             return;
         }
@@ -80,7 +84,8 @@ pub fn heard_beyond(
     (floors, logs): (&[Summary], &[Log]),
 ) -> Result<Vec<Heard>, Finding> {
     let floor = &floors[kernel.0 as usize];
-    let is_beyond = |from: KernelId, batch| floors.get(from.0 as usize).is_some_and(|it| batch > it.batch);
+    let is_beyond =
+        |from: KernelId, batch| floors.get(from.0 as usize).is_some_and(|it| batch > it.batch);
     let sought = floor.heard.iter().map(|(&from, &(_, batch))| (from, batch));
     let mut sought = BTreeSet::from_iter(sought.filter(|it| is_beyond(it.0, it.1)));
     // Only its hash tells a packet's batch from a deposed leader's, and that must be looked up.

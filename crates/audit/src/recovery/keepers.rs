@@ -54,7 +54,8 @@ struct Holder<'a> {
 impl Keepers {
     /// Leaves out these segments, up to the first that only another source has.
     pub(super) fn leave_out(&self, sources: &Sources, kernel: KernelId, spans: &[Span]) -> LeftOut {
-        let holders = Vec::from_iter(sources.copies(kernel).filter_map(|it| self.holder(kernel, it)));
+        let holders =
+            Vec::from_iter(sources.copies(kernel).filter_map(|it| self.holder(kernel, it)));
         let is_store_silent = self.stores == 0 && holders.iter().any(|it| it.has_silent_store);
         let mut left = LeftOut::default();
         let (mut budget, mut gaps) = (CHECKED_BYTES / self.nodes.len().max(1), Vec::<Span>::new());
@@ -93,12 +94,14 @@ impl Keepers {
     }
 
     fn holder<'a>(&self, kernel: KernelId, copy: &'a Copy) -> Option<Holder<'a>> {
-        let Inventory { spans, spares, store_error, .. } = Inventory::decode(&copy.inventory).ok()?;
+        let Inventory { spans, spares, store_error, .. } =
+            Inventory::decode(&copy.inventory).ok()?;
         let is_keeper = match copy.origin {
             0 => self.nodes[kernel.0 as usize].contains(&copy.node),
             later => later <= self.stores,
         };
-        let (spans, has_silent_store) = (spans.into_iter().chain(spares).collect(), store_error.is_some());
+        let (spans, has_silent_store) =
+            (spans.into_iter().chain(spares).collect(), store_error.is_some());
         Some(Holder { copy, spans, is_keeper, has_silent_store })
     }
 }

@@ -93,8 +93,17 @@ impl<'a> Recovery<'a> {
         let history = Live::open(sources)?;
         sources.check_against(&history)?;
         let (floors, tails, heard, old_batches) = Default::default();
-        let mut remains =
-            Remains { sources, history, sandbox, progress, floors, tails, heard, records, old_batches };
+        let mut remains = Remains {
+            sources,
+            history,
+            sandbox,
+            progress,
+            floors,
+            tails,
+            heard,
+            records,
+            old_batches,
+        };
         let mut run = |trusts_logs| {
             remains.choose_floors(trusts_logs)?;
             Ok(crank_redo::recover(&remains, redo)?)
@@ -183,10 +192,14 @@ impl Remains<'_> {
             Ok::<_, Finding>(floors::Log::of(end, &batches))
         };
         let logs = ids().map(log).collect::<Result<Vec<_>, _>>()?;
-        let floors = floors::of(history, Auditor::new(history, self.sandbox, self.progress), &logs)?;
-        self.heard = ids().map(|it| floors::heard_beyond(history, it, (&floors, &logs))).collect::<Result<_, _>>()?;
+        let floors =
+            floors::of(history, Auditor::new(history, self.sandbox, self.progress), &logs)?;
+        self.heard = ids()
+            .map(|it| floors::heard_beyond(history, it, (&floors, &logs)))
+            .collect::<Result<_, _>>()?;
         self.floors = floors.iter().map(|it| it.batch).collect();
-        self.tails = ids().map(|it| tail(it, self.floors[it.0 as usize])).collect::<Result<_, _>>()?;
+        self.tails =
+            ids().map(|it| tail(it, self.floors[it.0 as usize])).collect::<Result<_, _>>()?;
         if sources.may_grow() {
             instant::trim(&mut self.tails, &self.floors);
         }

@@ -115,7 +115,12 @@ impl Sources {
     }
 
     /// A file of one copy, unless that says that it has none.
-    pub(super) fn read(&self, copy: &Copy, kernel: KernelId, name: &str) -> io::Result<Option<Bytes>> {
+    pub(super) fn read(
+        &self,
+        copy: &Copy,
+        kernel: KernelId,
+        name: &str,
+    ) -> io::Result<Option<Bytes>> {
         match self.origins[copy.origin].1.file(copy.node, kernel, name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             file => file.map(Some),

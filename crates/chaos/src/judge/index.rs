@@ -24,7 +24,8 @@ pub fn check(record: &[Entry], stories: &[Story], verdict: &mut Verdict) {
                 verdict.demand(Check::Feeds, followed == reread, || {
                     format!("one feed, read twice: {followed:?} and {reread:?}")
                 });
-                let is_whole = story(round).is_some_and(|it| is_whole(it, (*firm, followed), recovery));
+                let is_whole =
+                    story(round).is_some_and(|it| is_whole(it, (*firm, followed), recovery));
                 verdict.demand(Check::Feeds, is_whole, || {
                     format!("these are not the trades of firm {firm} in {round}: {followed:?}")
                 });
@@ -65,7 +66,8 @@ fn is_whole(story: &Story, (firm, events): (usize, &[Heard]), recovery: Option<M
             return false;
         };
         // A recovery ends the calls that were open, and publishes their events after its last step.
-        let is_redone = recovery.is_some_and(|at| call.attempts[0].sent <= at && !call.has_ended_before(at));
+        let is_redone =
+            recovery.is_some_and(|at| call.attempts[0].sent <= at && !call.has_ended_before(at));
         let is_as_told = call.ending().is_none_or(|(_, told)| {
             (Some(&told.request), told.kernel) == (event.request.as_ref(), event.kernel)
                 && (told.batch == event.batch || told.batch < event.batch && is_redone)

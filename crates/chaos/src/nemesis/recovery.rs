@@ -17,7 +17,9 @@ pub fn force_recovery(cluster: &mut Cluster, session: &Session, seed: u64) -> Re
     eprintln!("          {FORCED_RECOVERY} [{wiped}]");
     cluster.kill(&[wiped]).and_then(|()| cluster.wipe(wiped))?;
     cluster.restart(&[wiped])?;
-    cluster.wait_for("the wiped node to join", |it| it.get(wiped, "/v1/node/recovery").ok().filter(|it| it.status == 200))?;
+    cluster.wait_for("the wiped node to join", |it| {
+        it.get(wiped, "/v1/node/recovery").ok().filter(|it| it.status == 200)
+    })?;
 
     // The command would not seal a cluster whose kernels all serve, but it goes on from one seal.
     let path = "/v1/node/generations/1-0000000000000000/seal";
@@ -27,13 +29,25 @@ pub fn force_recovery(cluster: &mut Cluster, session: &Session, seed: u64) -> Re
     let (at, kind) = (wire.record.now(), FORCED_RECOVERY.into());
     wire.record.write(&Entry::Fault { at, kind, nodes: vec![wiped] });
     for list in ["changed", "differing", "lost"] {
-        ensure!(report[list] == Value::Array(Vec::new()), "a recovery that has lost nothing reports {report}");
+        ensure!(
+            report[list] == Value::Array(Vec::new()),
+            "a recovery that has lost nothing reports {report}"
+        );
     }
-    recover(cluster, &["--accept", report["hash"].as_str().context("a report has a hash")?]).map(drop)
+    recover(cluster, &["--accept", report["hash"].as_str().context("a report has a hash")?])
+        .map(drop)
 }
 
 fn recover(cluster: &Cluster, flags: &[&str]) -> Result<Value> {
-    let ran = cluster.crank().args(["recover", "--json", "--timeout-ms", "180000"]).args(flags).output()?;
-    ensure!(ran.status.success(), "`crank recover` fails: {}", String::from_utf8_lossy(&ran.stderr));
+    let ran = cluster
+        .crank()
+        .args(["recover", "--json", "--timeout-ms", "180000"])
+        .args(flags)
+        .output()?;
+    ensure!(
+        ran.status.success(),
+        "`crank recover` fails: {}",
+        String::from_utf8_lossy(&ran.stderr)
+    );
     Ok(serde_json::from_slice(&ran.stdout)?)
 }

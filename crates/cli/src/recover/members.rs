@@ -269,7 +269,8 @@ impl<'a> Members<'a> {
                 .map(|&node| self.order(node, generation, &path, file.clone()));
             try_join_all(orders).await.map(|_| _ = sent.fetch_add(1, Relaxed))
         };
-        let describe = || format!("sending {count} files to {nodes} nodes: {} are done", sent.load(Relaxed));
+        let describe =
+            || format!("sending {count} files to {nodes} nodes: {} are done", sent.load(Relaxed));
         let uploads = stream::iter(files).map(Ok).try_for_each_concurrent(UPLOADS, &upload);
         showing(describe, || self.runtime.block_on(uploads))?;
         let (file, path) = (Bytes::from(postcard::to_allocvec(map)?), format!("files/{FIRST_MAP}"));

@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use crank_audit::{
-    Keepers, Kept, ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore, SnapshotCut, Sources,
+    Keepers, Kept, ObjectStore, OfflineFolder, Origin, Progress, Recovery, SharedStore,
+    SnapshotCut, Sources,
 };
 use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
@@ -248,7 +249,10 @@ impl Options {
         let accepted: serde_json::Value =
             serde_json::from_slice(&sent.context("a node has lost its files; run this again")?)?;
         members.install(generation)?;
-        let describe = || "installed; waiting for the nodes to load it, and to fetch the history that they lack".into();
+        let describe = || {
+            "installed; waiting for the nodes to load it, and to fetch the history that they lack"
+                .into()
+        };
         showing(describe, || members.until_serving(generation))?;
         report.result(&accepted, format!("The cluster serves again, in generation {generation}."));
         Ok(())
@@ -322,11 +326,22 @@ impl Options {
         found: Found,
         then: impl FnOnce(Planned<'_>) -> Result<()>,
     ) -> Result<()> {
-        let Found { origins, maps, snapshots, records, mut warnings, keepers, promotion, phase, .. } = found;
+        let Found {
+            origins,
+            maps,
+            snapshots,
+            records,
+            mut warnings,
+            keepers,
+            promotion,
+            phase,
+            ..
+        } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let (redo, began) = (crank_redo::Progress::default(), Instant::now());
-        let sources = showing(|| format!("{phase}reading what survives"), || Sources::gather(origins))?;
+        let sources =
+            showing(|| format!("{phase}reading what survives"), || Sources::gather(origins))?;
         warnings.extend(sources.damage());
         let describe = || format!("{phase}{redo}{}", from_checkpoints(&progress));
         let recovery = &showing(describe, || {
@@ -335,7 +350,11 @@ impl Options {
         let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
         let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
         let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));
-        let proposal = &Proposal::of(recovery, (&self.dead_nodes, promotion.as_ref()), (&snapshots.1, &warnings));
+        let proposal = &Proposal::of(
+            recovery,
+            (&self.dead_nodes, promotion.as_ref()),
+            (&snapshots.1, &warnings),
+        );
         ensure!(
             self.accept.is_none_or(|it| it == proposal.hash()),
             "that is not the hash of this recovery's report; run it without --accept, and read the report"
@@ -371,7 +390,8 @@ impl Found {
     fn add_snapshots(&mut self, store: &dyn Store) -> Result<()> {
         let listed = self.maps.iter().flat_map(crank_server::snapshots_in).map(|it| it.id).max();
         let is_new = |id: &&String| {
-            Some(*id) > listed.as_ref() && !self.maps.iter().any(|it| crank_server::was_dropped(it, id))
+            Some(*id) > listed.as_ref()
+                && !self.maps.iter().any(|it| crank_server::was_dropped(it, id))
         };
         for id in SnapshotCut::ids_in(store)?.iter().filter(is_new) {
             match SnapshotCut::load(store, id) {
@@ -384,8 +404,9 @@ impl Found {
 
     /// Where the latest generation among the sources ran. A data folder does not say where its store is.
     fn whereabouts(&self) -> Result<Option<Whereabouts>> {
-        let mut known =
-            Vec::from_iter(self.maps.iter().map(|it| crank_server::whereabouts(it, None, self.heeds.clone())));
+        let mut known = Vec::from_iter(
+            self.maps.iter().map(|it| crank_server::whereabouts(it, None, self.heeds.clone())),
+        );
         for (_, origin) in &self.origins {
             known.extend(origin.whereabouts()?);
         }
@@ -406,7 +427,8 @@ impl Found {
                 own.or(self.maps.first()).is_none_or(is_ours),
                 "it is of another cluster or generation"
             );
-            self.heeds = crank_server::heeds_of_folder(Path::new(place), &map).or(self.heeds.take());
+            self.heeds =
+                crank_server::heeds_of_folder(Path::new(place), &map).or(self.heeds.take());
             self.maps.push(map);
         }
         Ok(Box::new(folder))

@@ -18,7 +18,9 @@ pub fn showing<T>(describe: impl Fn() -> String + Sync, work: impl FnOnce() -> T
             let (mut said_at, mut goes_on) = (began, true);
             while goes_on {
                 goes_on = ended.recv_timeout(PAUSE) == Err(RecvTimeoutError::Timeout);
-                if std::mem::replace(&mut said, describe()) != said || said_at.elapsed() >= SILENCE_MAX {
+                if std::mem::replace(&mut said, describe()) != said
+                    || said_at.elapsed() >= SILENCE_MAX
+                {
                     eprintln!("{said} ({} s)", began.elapsed().as_secs());
                     said_at = Instant::now();
                 }

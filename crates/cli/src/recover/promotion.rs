@@ -34,9 +34,15 @@ impl Promotion {
         let Self { site, unbounded } = self;
         let kernels = Vec::from_iter(unbounded.iter().map(u32::to_string)).join(", ");
         let cause = match kernels.is_empty() {
-            true => format!("Standbys cannot know whether `crank sites lost` has given them up, so compare those times with when site {site} stopped"),
-            false => format!("It did not wait for the standbys of kernels {kernels}, which were given up, new, or had no bound"),
+            true => format!(
+                "Standbys cannot know whether `crank sites lost` has given them up, so compare those times with when site {site} stopped"
+            ),
+            false => format!(
+                "It did not wait for the standbys of kernels {kernels}, which were given up, new, or had no bound"
+            ),
         };
-        format!("All that site {site} confirmed after the times above is LOST, whatever the bound. {cause}.")
+        format!(
+            "All that site {site} confirmed after the times above is LOST, whatever the bound. {cause}."
+        )
     }
 }

@@ -84,8 +84,9 @@ impl Proposal {
         });
         warnings.iter().for_each(|warning| lines.add(&format!("Warning: {warning}")));
 
-        let hash =
-            Hash::of(json!([report.hash.to_string(), dead, lost, closes, promotion]).to_string().as_bytes());
+        let hash = Hash::of(
+            json!([report.hash.to_string(), dead, lost, closes, promotion]).to_string().as_bytes(),
+        );
         let json = json!({
             "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "added": report.added, "changed": changed,
             "differing": differing, "in_doubt": in_doubt, "lost": lost, "calls": calls, "unanswered": unanswered, "commands": commands, "closes": closes, "dead": dead,

@@ -105,7 +105,8 @@ fn an_index_with_a_gap_lets_no_key_run_again_and_says_when_the_gap_is_for_good()
     cluster.restart(&[1]).unwrap();
     cluster.wait_until_serving().unwrap();
     let repeat = call(&cluster);
-    let (status, code) = if repeat.status == 503 { (503, "unavailable") } else { (409, "key_expired") };
+    let (status, code) =
+        if repeat.status == 503 { (503, "unavailable") } else { (409, "key_expired") };
     assert_eq!(problem(&repeat, status, Refused).code, code);
     let again = submit(&cluster);
     assert_eq!((&again["batch"], again.get("hash")), (&saved["batch"], None));

@@ -140,7 +140,8 @@ fn a_node_needs_no_room_for_a_copy_of_the_old_history() {
     let mut cluster = setup(3, 1).start().unwrap();
     make_history(&cluster);
     lose_all_disks_but_the_third(&mut cluster);
-    let inode = |it: &Cluster| first_segment(&it.node(3).data_dir)?.metadata().ok().map(|it| it.ino());
+    let inode =
+        |it: &Cluster| first_segment(&it.node(3).data_dir)?.metadata().ok().map(|it| it.ino());
     let before = inode(&cluster).unwrap();
     recover(&mut cluster, &[]);
     let first = first_segment(Path::new(&sent_to(&cluster, 3)[0]));
@@ -191,7 +192,9 @@ fn a_recovery_needs_no_store_and_claims_no_empty_place() {
     let key = [("idempotency-key", "an-old-key")];
     assert_eq!(post(&cluster, 1, "firm/old/open", &key, r#"{"cash": 1}"#).status, 200);
     make_history(&cluster);
-    let is_pruned = |it: &Cluster| (1..=3).all(|node| first_segment(&it.node(node).data_dir).is_none()).then_some(());
+    let is_pruned = |it: &Cluster| {
+        (1..=3).all(|node| first_segment(&it.node(node).data_dir).is_none()).then_some(())
+    };
     cluster.wait_for("the nodes to prune", is_pruned).unwrap();
     let has_index = |node: &u64| cluster.node(*node).data_dir.join("index").exists();
     let leader = cluster.describe().unwrap().kernels[0].leader.unwrap();
@@ -202,13 +205,21 @@ fn a_recovery_needs_no_store_and_claims_no_empty_place() {
 
     let report = recover(&mut cluster, &["--dead", &format!("{},{}", others[0], others[1])]);
     assert!(report["warnings"].to_string().contains("unless the shared store"), "{report}");
-    let is_found = |it: &Cluster| it.get(survivor, "/v1/keys/firm/old/an-old-key").ok().filter(|it| it.status == 200);
+    let is_found = |it: &Cluster| {
+        it.get(survivor, "/v1/keys/firm/old/an-old-key").ok().filter(|it| it.status == 200)
+    };
     cluster.wait_for("the old key's answer", is_found).unwrap();
     assert!(!store.exists(), "an empty place has become the store");
 
     fs::rename(&away, &store).unwrap();
     let export = path(&cluster, "export");
-    let is_whole = |it: &Cluster| it.crank().args(["history", "export", &export]).output().ok().filter(|it| it.status.success());
+    let is_whole = |it: &Cluster| {
+        it.crank()
+            .args(["history", "export", &export])
+            .output()
+            .ok()
+            .filter(|it| it.status.success())
+    };
     cluster.wait_for("the store to be read again", is_whole).unwrap();
     passes(&cluster, &["replay", &export]);
 }

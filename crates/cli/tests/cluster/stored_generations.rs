@@ -89,11 +89,22 @@ fn followers_send_what_their_leader_cannot() {
     let (mut cluster, store) = start();
     store_a_firm(&mut cluster, store.path(), "a");
     let (leader, nowhere) = (cluster.leader(0).unwrap(), cluster.folder().join("nowhere"));
-    cluster.terminate(&[leader]).and_then(|()| cluster.set_flag(leader, "--archive", text(&nowhere))).unwrap();
+    cluster
+        .terminate(&[leader])
+        .and_then(|()| cluster.set_flag(leader, "--archive", text(&nowhere)))
+        .unwrap();
     cluster.restart(&[leader]).unwrap();
-    cluster.wait_for("it to lead again", |it| it.describe().ok()?.kernels[0].leader.filter(|it| *it == leader)).unwrap();
+    cluster
+        .wait_for("it to lead again", |it| {
+            it.describe().ok()?.kernels[0].leader.filter(|it| *it == leader)
+        })
+        .unwrap();
     store_a_firm(&mut cluster, store.path(), "b");
-    let says_so = |it: &Cluster| it.all().into_iter().any(|node| it.log(node).is_ok_and(|it| it.contains("in its leader's place")));
+    let says_so = |it: &Cluster| {
+        it.all()
+            .into_iter()
+            .any(|node| it.log(node).is_ok_and(|it| it.contains("in its leader's place")))
+    };
     cluster.wait_for("a follower to say so", |it| says_so(it).then_some(())).unwrap();
 }
 

@@ -208,10 +208,15 @@ fn a_restore_is_refused_if_nothing_could_tell_the_old_nodes() {
     let refusal = || begin_restore(&export, true).log(1).unwrap();
     assert!(refusal().contains("believe only their own authority"));
 
-    let (folder, from_folder) = (old.node(1).data_dir.display().to_string(), path(&old, "from-folder"));
+    let (folder, from_folder) =
+        (old.node(1).data_dir.display().to_string(), path(&old, "from-folder"));
     let flags = ["--from", &folder, "--to", &from_folder];
     let report = crate::lost_disks::try_to_recover(&old, &flags).unwrap();
-    crate::lost_disks::try_to_recover(&old, &[&flags[..], &["--accept", report["hash"].as_str().unwrap()]].concat()).unwrap();
+    crate::lost_disks::try_to_recover(
+        &old,
+        &[&flags[..], &["--accept", report["hash"].as_str().unwrap()]].concat(),
+    )
+    .unwrap();
     let heeds = |it| Whereabouts::read(&ObjectStore::open(it).unwrap()).unwrap().unwrap().heeds;
     assert_eq!(heeds(&from_folder), heeds(&export));
 

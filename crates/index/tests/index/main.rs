@@ -106,7 +106,10 @@ fn an_index_that_is_rewound_keeps_all_before_and_goes_on_in_another_past() {
     new.run(79, 10);
     let index = index_in(&folder, 1);
     feed(&index, KERNEL, &new.excerpts[120..]);
-    assert_eq!(index.gaps(KERNEL).unwrap(), [Gap { after: BatchIndex(90), until: BatchIndex(120) }]);
+    assert_eq!(
+        index.gaps(KERNEL).unwrap(),
+        [Gap { after: BatchIndex(90), until: BatchIndex(120) }]
+    );
     index.fill(KERNEL, new.excerpts[90..120].iter().cloned()).unwrap();
     assert_whole(&index, &new);
 }

@@ -35,7 +35,11 @@ pub struct Kernels {
 
 impl Kernels {
     /// Every kernel just after the cut, and told of the recovery.
-    pub fn at_cut((survivors, ready): (&dyn Survivors, &mut [Option<Kernel>]), cut: &Cut, refusals: &[Debit]) -> Result<Self, Error> {
+    pub fn at_cut(
+        (survivors, ready): (&dyn Survivors, &mut [Option<Kernel>]),
+        cut: &Cut,
+        refusals: &[Debit],
+    ) -> Result<Self, Error> {
         let runs = cut.runs();
         let salt = Hash::of(&Vec::from_iter(runs.iter().flat_map(|run| run.hash.0)));
         let era = Era(runs.iter().map(|run| run.era.0 + 1).max().unwrap_or_default());
@@ -43,10 +47,16 @@ impl Kernels {
             [Command::Restored { mark: salt.short() as u32 }, Command::Recovered { era }];
         let era_end = events::era_end(cut);
         let member = |(run, ready): (&FirstRun, &mut Option<Kernel>)| {
-            let kernel = ready.take().map_or_else(|| run.kernel_at(survivors, cut.ends(run.id).cut), Ok)?;
+            let kernel =
+                ready.take().map_or_else(|| run.kernel_at(survivors, cut.ends(run.id).cut), Ok)?;
             Member::at_cut(cut, (run.id, kernel), (&era_end, &commands), refusals)
         };
-        let members = runs.par_iter().zip(ready).with_max_len(1).map(member).collect::<Result<Vec<_>, _>>()?;
+        let members = runs
+            .par_iter()
+            .zip(ready)
+            .with_max_len(1)
+            .map(member)
+            .collect::<Result<Vec<_>, _>>()?;
         let time = members.iter().map(|it| it.pressure.time).min().unwrap_or_default();
         Ok(Self { members, time, salt, heed_cancels: false })
     }

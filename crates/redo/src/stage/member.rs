@@ -44,7 +44,8 @@ impl Member {
         refusals: &[Debit],
     ) -> Result<Self, Error> {
         let (ends, run) = (cut.ends(id), &cut.runs()[id.0 as usize]);
-        let batches = run.through(ends.cut).iter().map(|ran| (ran.bytes.clone(), ran.hash)).collect();
+        let batches =
+            run.through(ends.cut).iter().map(|ran| (ran.bytes.clone(), ran.hash)).collect();
         let (inbox, turns, results) = Default::default();
         let (pressure, may_have_lost) = (kernel.pressure(), cut.may_have_lost(id));
         let mut member =

@@ -109,7 +109,9 @@ impl EarlierUse {
         let found = match found.await.transpose() {
             Some(found) => found,
             // A gap may take long to fill, and only a key that the kernel seems to know need wait for that.
-            None if self.use_by(api, (key, latest), deadline).await? == PastUse::No => return Ok(false),
+            None if self.use_by(api, (key, latest), deadline).await? == PastUse::No => {
+                return Ok(false);
+            }
             None => find(api, (kernel, latest), (call.principal(), key), deadline).await,
         };
         match found {
@@ -144,7 +146,8 @@ impl EarlierUse {
         deadline: Instant,
     ) -> Result<bool, Problem> {
         let question = Question::UsedBeforeUpgrade(self.kernel, call.digest());
-        let read = |it| if let indexer::Answer::UsedBeforeUpgrade(it) = it { Some(it) } else { None };
+        let read =
+            |it| if let indexer::Answer::UsedBeforeUpgrade(it) = it { Some(it) } else { None };
         match ask_indexes(api, (self.kernel, call.principal()), question, read, deadline).await {
             Ok(false) => Ok(false),
             Ok(true) => Err(expired_with_its_answer_lost()),
@@ -158,7 +161,8 @@ impl EarlierUse {
     }
 
     fn unavailable(&self, why: &str) -> Problem {
-        let detail = format!("no index of kernel {} says whether this key was used: {why}", self.kernel);
+        let detail =
+            format!("no index of kernel {} says whether this key was used: {why}", self.kernel);
         Problem::new(Code::Unavailable, detail)
     }
 

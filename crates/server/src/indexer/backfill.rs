@@ -120,7 +120,8 @@ impl Backfill {
             _ => BatchIndex(0),
         };
         // Readers are told that batches are lost, and text keys then go unchecked. So it must not be said while they are being fetched.
-        let is_for_good = lost > BatchIndex(0) && missing.is_some_and(|it| self.do_all_lack(kernel, it));
+        let is_for_good =
+            lost > BatchIndex(0) && missing.is_some_and(|it| self.do_all_lack(kernel, it));
         self.indexer.index.set_lost(kernel, if is_for_good { lost } else { BatchIndex(0) });
         if lost == gap.until {
             // Keys that had expired by an upgrade have left no trace in the kernel, so only the index of that time knows them.
@@ -181,7 +182,11 @@ impl Backfill {
             let stretch = Stretch::decode(&runs.map_err(|it| finding(it.0))?).unwrap_or_default();
             let Some(start) = stretch.start() else {
                 // A later gap that is lost stays so.
-                if self.attempt(|index| index.gaps(kernel)).first().is_some_and(|it| it.until == until) {
+                if self
+                    .attempt(|index| index.gaps(kernel))
+                    .first()
+                    .is_some_and(|it| it.until == until)
+                {
                     self.indexer.index.set_lost(kernel, until);
                 }
                 return Err(finding("the index had a gap at the upgrade".into()));
@@ -217,7 +222,9 @@ impl Backfill {
 
     /// Whether no other replica can read a batch either.
     fn do_all_lack(&self, kernel: KernelId, batch: BatchIndex) -> bool {
-        let lacks = |node| matches!(self.ask(node, Question::Lacks(kernel, batch)), Some(Answer::Lacks(true)));
+        let lacks = |node| {
+            matches!(self.ask(node, Question::Lacks(kernel, batch)), Some(Answer::Lacks(true)))
+        };
         self.other_holders(kernel).into_iter().all(lacks)
     }
 

@@ -120,7 +120,9 @@ impl Indexer {
                 let history = self.histories.get(kernel);
                 let read = move |index: &Index| {
                     let summary = history.and_then(|it| it.summary()).ok_or(Unanswered::Behind);
-                    Answer::UsedBeforeUpgrade(summary.and_then(|it| index.was_used_by(kernel, it.seam, key)))
+                    Answer::UsedBeforeUpgrade(
+                        summary.and_then(|it| index.was_used_by(kernel, it.seam, key)),
+                    )
                 };
                 self.read(read).await
             }

@@ -73,7 +73,8 @@ fn a_key_that_was_forgotten_before_the_upgrade_is_found_and_never_runs_again() {
 #[test]
 fn a_gap_after_the_upgrade_refuses_only_the_keys_that_were_used() {
     let mut old = old_setup("tidewater", 1, 1).flags(["--key-window-ms", "4000"]).start().unwrap();
-    let nap = |it: &Cluster, key| post(it, 1, "drill/d/nap", &[("idempotency-key", key)], r#"{"ms": 1}"#);
+    let nap =
+        |it: &Cluster, key| post(it, 1, "drill/d/nap", &[("idempotency-key", key)], r#"{"ms": 1}"#);
     let first = body(&nap(&old, "old"), 200);
     crate::absences::wait_until_forgotten(&mut old, &first);
     old.close().unwrap();

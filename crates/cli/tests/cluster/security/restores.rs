@@ -57,7 +57,8 @@ fn a_revocation_must_reach_the_store_unless_no_node_has_one_and_gets_there_once_
     crank(&cluster, &["token", "revoke", &second.id]);
     cluster.terminate(&[1]).and_then(|()| cluster.set_flag(1, "--archive", place)).unwrap();
     cluster.restart(&[1]).unwrap();
-    let has_both = |_: &_| (store.path().join("revocations").read_dir().ok()?.count() == 2).then_some(());
+    let has_both =
+        |_: &_| (store.path().join("revocations").read_dir().ok()?.count() == 2).then_some(());
     cluster.wait_for("the store to have both", has_both).unwrap();
 }
 
