@@ -21,6 +21,7 @@ mod reader;
 mod recorder;
 mod recovery;
 mod refusals;
+mod relays;
 mod request;
 mod saga;
 mod search;

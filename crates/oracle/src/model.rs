@@ -292,7 +292,8 @@ impl<'a> Run<'a> {
                 is_good = refusal.is_none();
                 notes.note(path, refusal.map_or("done".into(), |(why, id)| format!("{why}:{id}")));
             }
-            Op::Stage(..) => unreachable!("only a workflow has stages"),
+            Op::Stage(..) | Op::Sleep(_) | Op::Draw | Op::Relay(_) | Op::Pass(_) => {
+ unreachable!("only workflows and their forwarders can `{}`", step.op) }
         }
         if is_good || step.is_caught { Ok(()) } else { Err(Stop::Fail) }
     }

@@ -30,6 +30,8 @@ pub enum Kind {
     Flow,
     /// A workflow that moves amounts, and may fail.
     Saga,
+    /// A workflow that may forward. The judge of serial orders does not know it.
+    Relay,
     /// Splits a purse.
     Split,
     /// Merges a purse.

@@ -6,21 +6,26 @@ use rayon::prelude::*;
 /// How many failures are shrunk and traced.
 const SHOWN_MAX: usize = 5;
 
-/// `RECOVERY_SEEDS=FIRST..END` tries others.
 fn check_seeds(loss: Loss, seeds: u64) {
+    check_changed_seeds(loss, seeds, |story| story);
+}
+
+/// `RECOVERY_SEEDS=FIRST..END` tries others.
+fn check_changed_seeds(loss: Loss, seeds: u64, change: fn(Story) -> Story) {
+    let draw = |seed| change(Story::draw(seed, &Feature::all(), None));
     let given = std::env::var("RECOVERY_SEEDS").ok();
     let given = given.as_ref().and_then(|it| it.split_once(".."));
     let seeds = given.map_or(0..seeds, |it| it.0.parse().unwrap()..it.1.parse().unwrap());
     let app = App::build();
     let run = |seed| {
-        (seed, recover(&app, &Story::draw(seed, &Feature::all(), None), (loss, seed), false))
+        (seed, recover(&app, &draw(seed), (loss, seed), false))
     };
     let results: Vec<_> = seeds.clone().into_par_iter().map(run).collect();
     let failures =
         Vec::from_iter(results.iter().filter_map(|(seed, it)| Some((*seed, it.as_ref().err()?))));
     for &(seed, violation) in failures.iter().take(SHOWN_MAX) {
         let check = |it: &Story, is_traced| recover(&app, it, (loss, seed), is_traced).map(drop);
-        let story = Story::draw(seed, &Feature::all(), None);
+        let story = draw(seed);
         let (story, violation) = shrink((story, violation.clone()), |it| check(it, false));
         println!("# Seed {seed}, shrunk.\n{}\n{story}", story.placement());
         _ = check(&story, true);
@@ -54,6 +59,13 @@ fn nor_does_it_in_a_second_recovery() {
 #[test]
 fn every_answer_stands_or_is_listed_if_batches_are_lost() {
     check_seeds(Loss::Batches, 200);
+}
+
+#[test]
+fn chains_of_forwards_are_redone_just_as_they_ran() {
+    check_changed_seeds(Loss::Nothing, 300, Story::with_relays);
+    check_changed_seeds(Loss::NothingTwice, 100, Story::with_relays);
+    check_changed_seeds(Loss::Batches, 100, Story::with_relays);
 }
 
 /// This is expected to fail. See `journal/bugs/redo-revokes-one-in-a-thousand.md`.

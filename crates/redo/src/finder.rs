@@ -37,17 +37,17 @@ impl<'a> Finder<'a> {
         None
     }
 
-    /// What admits a request again, if it is the one that this attempt has brought in.
+    /// What admits a request again, if it is the one that this attempt has brought in. It has the outcome that an earlier redo gave it unrun.
     pub fn redo(&mut self, attempt: Attempt, id: RequestId) -> Result<Option<Redo>, Error> {
         let batch = self.batch(attempt.batch)?;
-        let (outcome, is_on_trial) = (None, false);
+        let is_on_trial = false;
         Ok(match batch.inputs.get(attempt.position as usize) {
             Some(Input::Request(request)) => {
                 let (request, first) = (request.clone(), (attempt, batch.seed));
-                Some(Redo { request, admitted: id.batch, first, outcome, is_on_trial })
+                Some(Redo { request, admitted: id.batch, first, outcome: None, is_on_trial })
             }
             Some(Input::Redo(earlier)) => {
-                Some(Redo { outcome, is_on_trial, ..Redo::clone(earlier) })
+                Some(Redo { is_on_trial, ..Redo::clone(earlier) })
             }
             _ => None,
         })

@@ -138,7 +138,7 @@ impl Script {
         for (place, mut retry) in rest {
             let decision = decisions.get(&retry.redo.request.tag());
             let decision = decision.filter(|it| it.0 > place && cut.may_have_lost(retry.id.kernel));
-            retry.redo.outcome.clone_from(&retry.first);
+            retry.redo.outcome = retry.outcome_without_run();
             match (&retry.first, decision) {
                 (Some(_), _) => placed.push(retry.at(place, None)),
                 (None, Some((place, it))) => placed.push(retry.at(*place, Some(it.values))),
@@ -209,6 +209,7 @@ fn steps_beyond(cut: &Cut, requests: &mut FxHashMap<u64, (Place, Retry)>) -> Vec
         let is_request = head.kind == StepKind::Request;
         let mut retry = is_request.then(|| requests.remove(&head.name)).flatten().map(|it| it.1);
         if let Some(Retry { redo, first, .. }) = &mut retry {
+            redo.outcome = None;
             match turn.ending {
                 // Its client may have paid in another way since, so it must not take effect now.
                 StepEnd::LeavesNothing(_) => redo.outcome.clone_from(first),
@@ -329,6 +330,13 @@ impl Retry {
         let (turn, chain) = (Turn { step, time, seed, ending: StepEnd::Open }, Unit::UNCHAINED);
         let step = Scripted { request, turn, chain, is_from_clock: false, retry: Some(self) };
         (place.moment, Entry { kernel, time: place.time, action: Action::Step(Box::new(step)) })
+    }
+
+    /// What it answers if no step of it survives. An answer that tells of effects would be untrue without them, so it is revoked then.
+    fn outcome_without_run(&self) -> Option<Outcome> {
+        let first = self.first.as_ref()?;
+        let had_no_effect = matches!(first, Outcome::Failed(_)) || self.redo.outcome.is_some();
+        Some(if had_no_effect { first.clone() } else { self.revocation() })
     }
 
     /// Whether that is its first answer.

@@ -49,6 +49,7 @@ impl State {
         }
         let nth = *incident.attempts.entry(name).and_modify(|count| *count += 1).or_insert(1);
         let lineage = incident.lineage_of(name, nth);
+        start.alias = Some(lineage.alias(incident.repairs.len()));
         let mut origin = incident.origin.undoing();
         if may_repeat {
             origin.mark = self.restores.consent();

@@ -435,6 +435,7 @@ impl Crank<'_> {
                     envelope,
                     manner: handle.map_or(Manner::OneWay, Manner::Call),
                     lineage,
+                    alias: (lineage == task.lineage).then(|| task.alias().alias(0)),
                     origin: task.origin,
                     handover,
                     written_for: self.state.apps.written_for(program, envelope.to),

@@ -102,7 +102,7 @@ impl Crank<'_> {
         // A task that goes on can have several, and a reply that nobody has waited for has none.
         let failed = task.filter(|it| it.phase.has_failed());
         let words = if failed.is_some() { "" } else { &failure.message };
-        let whose = task.map_or(self.vat.0.to_le_bytes(), |it| it.lineage.to_bytes());
+        let whose = task.map_or(self.vat.0.to_le_bytes(), |it| it.alias().to_bytes());
         let name = xxh3_64_with_seed(&whose, xxh3_64(words.as_bytes()));
         let number = match self.state.turns.take_recalled(name) {
             Some(Recalled::Number(number)) => number,
@@ -411,7 +411,7 @@ fn add(sum: &mut u64, hash: u64) {
 /// A task has made more calls at each of its runs, or has fewer open.
 fn name_of_run(task: &Task, actor: Address<'_>) -> u64 {
     let progress = u64::from(task.next_call) << 32 | task.calls.len() as u64;
-    let bytes = [task.lineage.to_bytes(), progress.to_le_bytes()];
+    let bytes = [task.alias().to_bytes(), progress.to_le_bytes()];
     xxh3_64_with_seed(bytes.as_flattened(), hash_of(actor))
 }
 

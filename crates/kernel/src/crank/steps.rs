@@ -128,7 +128,7 @@ impl State {
             _ => StepKind::Message,
         };
         let head = StepHead {
-            name: name_of_start(start.lineage, start.envelope.to),
+            name: name_of_start(start.alias.unwrap_or(start.lineage), start.envelope.to),
             request: start.origin.account.tag(),
             kind,
             is_escrows: start.is_escrows() && start.transfer_aim().is_none(),
@@ -157,7 +157,7 @@ impl State {
         let (is_escrows, is_reply) = (purpose.is_escrows(), verdict.is_some());
         let which = u64::from(call.0) << 2 | u64::from(is_escrows) << 1 | u64::from(is_reply);
         let head = StepHead {
-            name: xxh3_64([task.lineage.to_bytes(), which.to_le_bytes()].as_flattened()),
+            name: xxh3_64([task.alias().to_bytes(), which.to_le_bytes()].as_flattened()),
             request: task.origin.account.tag(),
             kind: StepKind::Resumption,
             is_escrows,
@@ -339,7 +339,7 @@ impl Crank<'_> {
     #[cold]
     pub fn log_cancel(&mut self, task: &Task) -> Result<(), Fault> {
         let name =
-            name_of_cancel(name_of_start(task.lineage, open_start(&task.start)?.envelope.to));
+            name_of_cancel(name_of_start(task.alias(), open_start(&task.start)?.envelope.to));
         let (request, vat, kind) = (task.origin.account.tag(), task.name().1, StepKind::Resumption);
         let (moment, (time, seed)) = (self.state.moment(), self.values_of_run());
         let log = &mut self.state.handler_log.as_mut().expect("a log is kept").entries;

@@ -16,7 +16,7 @@ use crate::checkpoint::chain::Link;
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::crank::cancel::is_withdrawal;
-use crate::messages::lineage::Lineage;
+use crate::messages::lineage::{Lineage, Offspring};
 use crate::messages::message::{
     Body, CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
 };
@@ -94,7 +94,8 @@ impl Crank<'_> {
             return Ok(());
         }
         if let Some(undo) = unwinding.next(&task.undos)? {
-            return self.send_undo(task, &undo);
+            let joined = unwinding.under_way();
+            return self.send_undo(task, &undo, joined);
         }
         if unwinding.leaves_effects() {
             task.undos.mark();
@@ -103,7 +104,8 @@ impl Crank<'_> {
         self.report(task, failure)
     }
 
-    fn send_undo(&mut self, task: &mut Task, undo: &Undo) -> Result<(), Fault> {
+    /// Sends one that stands for so many. If that is refused it may be sent again, for more.
+    fn send_undo(&mut self, task: &mut Task, undo: &Undo, joined: usize) -> Result<(), Fault> {
         let name = CallName { id: next_call(task), stamp: Stamp::of_batch(self.work.seed) };
         task.calls.push(OpenCall::plain(name, Wait::LateReply));
         let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
@@ -115,6 +117,7 @@ impl Crank<'_> {
         let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
         let (written_for, lineage) = (undo.written_for, undo.lineage);
+        start.alias = (joined > 1).then(|| lineage.alias(joined));
         let origin = task.origin.undoing();
         let premise = undo.premise()?;
         let message = self.address(Start { lineage, written_for, origin, premise, ..start });
@@ -150,7 +153,8 @@ impl Crank<'_> {
             return self.reply(task.handle, Verdict::Compensated(failure));
         }
         let is_repair = matches!(task.handle, Some(Handle { waiter: Waiter::Repair(..), .. }));
-        if is_repair && task.offspring == Default::default() && task.undos.list().is_empty() {
+        let has_made_nothing = task.offspring == Offspring::at_start(task.start.alias());
+        if is_repair && has_made_nothing && task.undos.list().is_empty() {
             return self.reply(task.handle, Verdict::FailedAtOnce(failure, task.lineage));
         }
         // A retry would not repeat what a forwarder has done.

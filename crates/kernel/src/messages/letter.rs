@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! letter = kind (1), source: kernel (4), batch (8), position (4); then by its kind
-//! start  = lineage (8), written for (8), account (12), mark (4), flags (1); [trail]; [premise]; manner; caller; envelope; undos
+//! start  = lineage (8), written for (8), account (12), mark (4), flags (1); [alias (8)]; [trail]; [premise]; manner; caller; envelope; undos
 //! return = task (8), call (4), stamp (4), account (12), flags (1); result; undos
 //! other  = any body, as postcard
 //!
@@ -42,6 +42,8 @@ const TXN: u8 = 4;
 const HAS_TIME: u8 = 0x80;
 /// In a start's kind: its manner is a request. That has its attempt (12), digest (16), fingerprint (8), time of making (8), owner (8) and arrival (8).
 const IS_REQUEST: u8 = 0x40;
+/// In the kind of any other start.
+const HAS_ALIAS: u8 = 0x20;
 
 /// In place of a kernel's number: the source is an input of the log.
 const NO_KERNEL: u32 = u32::MAX;
@@ -127,7 +129,13 @@ impl<'a> Start<'a> {
 impl<'a> Letter<'a> {
     #[inline(always)]
     pub fn is_start(letter: &[u8]) -> bool {
-        letter.first().is_some_and(|kind| kind & !(HAS_TIME | IS_REQUEST) == START)
+        letter.first().is_some_and(|kind| kind & !(HAS_TIME | IS_REQUEST | HAS_ALIAS) == START)
+    }
+
+    /// Reads only that of a start.
+    pub fn alias_of(letter: &[u8]) -> Option<Lineage> {
+        let alias = letter.get(17 + 33..)?.first_chunk().filter(|_| letter[0] & HAS_ALIAS != 0);
+        alias.copied().map(Lineage::from_bytes)
     }
 
     /// Whether it goes between the parts of a transaction.
@@ -231,7 +239,7 @@ impl<'a> Letter<'a> {
         let head = Head::read(&mut rest)?;
         let source = head.source();
         let body = match head.kind & !HAS_TIME {
-            START | IS_REQUEST => {
+            START | IS_REQUEST | HAS_ALIAS => {
                 return Some(Self { source, body: Body::Start(Start::read(bytes)?) });
             }
             RETURN => {
@@ -263,10 +271,10 @@ fn without_time(letter: &[u8]) -> Option<&[u8]> {
 
 #[inline(always)]
 fn write_start(mut head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
-    let Start { caller, envelope, manner, lineage, handover, written_for, origin, premise } = start;
+    let Start { caller, envelope, manner, lineage, alias, handover, written_for, origin, premise } = start;
     let Origin { account, is_undo, trail, mark } = origin;
     let is_tasks_call = matches!(manner, Manner::Call(Handle { waiter: Waiter::Task(..), .. }));
-    head.kind |= flag(IS_REQUEST, matches!(manner, Manner::Request(..)));
+    head.kind |= flag(IS_REQUEST, matches!(manner, Manner::Request(..))) | flag(HAS_ALIAS, alias.is_some());
     let flags = flags_of(handover)
         | flag(IS_UNDO, *is_undo)
         | flag(HAS_TRAIL, trail.is_some())
@@ -278,6 +286,7 @@ fn write_start(mut head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
         FIXED_BYTES_MAX,
         |pen| put!(head.write(pen), 33: lineage.to_bytes(), written_for.0, account_bytes(*account), mark.to_le_bytes(), [flags]),
     );
+    alias.inspect(|alias| bytes.extend(alias.to_bytes()));
     trail.inspect(|trail| append(bytes, trail));
     premise.inspect(|premise| append(bytes, premise));
     if let Manner::Request(attempt, claim, arrived) = manner {
@@ -317,6 +326,7 @@ fn read_start<'a>(kind: u8, rest: &mut Reader<'a>) -> Option<Start<'a>> {
     let (lineage, written_for) = (Lineage::from_bytes(head.fixed()?), ModuleTag(head.fixed()?));
     let (account, mark) = (read_account(&mut head)?, u32::from_le_bytes(head.fixed()?));
     let [flags] = head.fixed()?;
+    let alias = if kind & HAS_ALIAS == 0 { None } else { Some(Lineage::from_bytes(rest.fixed()?)) };
     let trail = if flags & HAS_TRAIL == 0 { None } else { Some(rest.value()?) };
     let premise = if flags & HAS_PREMISE == 0 { None } else { Some(rest.value()?) };
     let manner = match flags & IS_TASKS_CALL {
@@ -340,7 +350,7 @@ fn read_start<'a>(kind: u8, rest: &mut Reader<'a>) -> Option<Start<'a>> {
     let origin = Origin { account, is_undo: flags & IS_UNDO != 0, trail, mark };
     let handover = read_handover(flags, rest)?;
     rest.0.is_empty().then_some(())?;
-    Some(Start { caller, envelope, manner, lineage, handover, written_for, origin, premise })
+    Some(Start { caller, envelope, manner, lineage, alias, handover, written_for, origin, premise })
 }
 
 #[inline(always)]
@@ -421,7 +431,8 @@ mod tests {
                 let origin = Origin { account, is_undo: true, trail: None, mark: 6 };
                 let (lineage, written_for) = (Lineage::from_bytes([255; _]), ModuleTag([2; 8]));
                 let start = Start::new(Caller::Actor(actor), envelope, manner);
-                bodies.push(Body::Start(Start { origin, lineage, written_for, handover, ..start }));
+                let alias = (!matches!(manner, Manner::Request(..))).then(|| lineage.alias(0));
+                bodies.push(Body::Start(Start { origin, lineage, alias, written_for, handover, ..start }));
                 let start = Start::new(Caller::Client("ada"), envelope, manner);
                 bodies.push(Body::Start(Start { handover: Handover::MARKED, ..start }));
             }

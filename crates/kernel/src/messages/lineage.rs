@@ -3,6 +3,9 @@
 //! A restore or a reopening takes a kernel back, and what was saved by then runs again, in other batches and in another
 //! order. A server outside may have seen the first run. So the key of a call to it must come out the same: a request
 //! gets its lineage as it is logged, and each message gets one from its sender's and from its place among the sender's.
+//!
+//! Some messages keep an earlier one's lineage, and so its keys: a forward, a repair that is tried again, and an undo of amounts that
+//! is sent again with older ones. A redo must still tell them apart, so each has an *alias* too, which no other message has.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -11,7 +14,8 @@ use crate::admission::keys::Claim;
 use crate::parts::ESCROW;
 use crate::{Attempt, FetchKey};
 
-/// No two of the apps' messages in one history have the same, unless a reopening has had one sent twice. The default is none.
+/// No two of the apps' messages in one history have the same, unless one has an alias, or a reopening has had one sent twice.
+/// The default is none.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lineage(#[serde(with = "crank_abi::words")] u64);
 
@@ -28,6 +32,7 @@ enum Kind {
     Undo,
     Forward,
     Repair,
+    Alias,
 }
 
 impl Lineage {
@@ -91,6 +96,11 @@ impl Lineage {
         if is_passed_on { self } else { self.child(Kind::Forward, 0) }
     }
 
+    /// For a message that may have the lineage of the one with this name, and is the nth to follow from that.
+    pub fn alias(self, nth: usize) -> Self {
+        self.child(Kind::Alias, nth as u64)
+    }
+
     fn child(self, kind: Kind, nth: u64) -> Self {
         Self::hash(&[kind as u64, nth, 0, 0], self.0)
     }
@@ -101,6 +111,13 @@ impl Lineage {
 }
 
 impl Offspring {
+    /// What a task begins with. Its forwarder may have had dealings with escrows under the same lineage, so its own count from elsewhere.
+    pub fn at_start(alias: Option<Lineage>) -> Self {
+        let mut none = Self::default();
+        none.0[Kind::Escrow as usize] = alias.map_or(0, |it| it.0 >> 1);
+        none
+    }
+
     /// Whether an app has sent a message, made a call or set a timer.
     pub fn has_messages(self) -> bool {
         self.0[Kind::Message as usize] > 0

@@ -78,6 +78,11 @@ impl Message {
         Letter::time_of(self.letter.unchecked())
     }
 
+    /// The [alias](Start::alias) of a start.
+    pub fn alias(&self) -> Option<Lineage> {
+        Letter::alias_of(self.letter.unchecked())
+    }
+
     pub fn open(&self) -> Result<Letter<'_>, Fault> {
         Letter::read(self.letter.read()?).ok_or_else(not_a_letter)
     }
@@ -122,6 +127,9 @@ pub(crate) struct Start<'a> {
     pub envelope: Envelope<'a>,
     pub manner: Manner,
     pub lineage: Lineage,
+    /// Names it in a redo, if an earlier message may have had its lineage. Only [a letter's own layout](crate::messages::letter) has room for it.
+    #[serde(skip)]
+    pub alias: Option<Lineage>,
     /// What the handler that forwarded it has left.
     #[serde(borrow)]
     pub handover: Handover<'a>,
@@ -161,7 +169,8 @@ impl<'a> Start<'a> {
 
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
         let (lineage, handover, written_for, origin) = Default::default();
-        Self { caller, envelope, manner, handover, lineage, written_for, origin, premise: None }
+        let (alias, premise) = (None, None);
+        Self { caller, envelope, manner, handover, lineage, alias, written_for, origin, premise }
     }
 
     /// A call of a transaction's, as it is routed. It has no handle, but only a module whose result its caller can read may take it.

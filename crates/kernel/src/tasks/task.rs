@@ -197,7 +197,7 @@ impl Task {
             calls: Calls::default(),
             next_call: 0,
             lineage: Lineage::default(),
-            offspring: Offspring::default(),
+            offspring: Offspring::at_start(start.alias),
             early: Vec::new(),
             undos,
             claims: Claims::default(),
@@ -206,6 +206,11 @@ impl Task {
 
     pub fn name(&self) -> InVat<TaskId> {
         InVat(self.id, self.start.lane.to)
+    }
+
+    /// What names its steps and its runs in a redo.
+    pub fn alias(&self) -> Lineage {
+        self.start.alias().unwrap_or(self.lineage)
     }
 
     /// Whether it has a further crank to come, and so belongs in the table.

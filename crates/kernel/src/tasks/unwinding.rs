@@ -87,6 +87,11 @@ impl Unwinding {
         Ok(Some(undo))
     }
 
+    /// How many undos that call makes.
+    pub fn under_way(&self) -> usize {
+        self.under_way.len()
+    }
+
     /// Hears how that call has ended.
     pub fn hear(&mut self, verdict: &Verdict<'_>, undos: &Undos) -> Result<(), Fault> {
         let ended = std::mem::take(&mut self.under_way);

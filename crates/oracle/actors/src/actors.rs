@@ -84,6 +84,13 @@ impl Cell {
         endings
     }
 
+    /// A workflow that may sleep, and may end in a forward.
+    #[public]
+    #[overlapping]
+    async fn relay(ctx: Context<Self>, job: Job) -> Result<Answer<String>> {
+        Interpreter::new(ctx, &job).run(&job).await
+    }
+
     /// A workflow that moves amounts, and whose failure takes all of that back. It publishes each step's notes as it hears them.
     #[public]
     #[overlapping]

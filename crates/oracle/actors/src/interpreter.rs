@@ -1,5 +1,7 @@
 //! Runs a program with the SDK, as an app's author would write each of its steps.
 
+use std::time::Duration;
+
 use crankworks::{
     Actor, Answer, Call, Context, Error, FailureKind, PartyRefusal, Refusal, Result,
     TransferRefusal, join_all,
@@ -129,6 +131,10 @@ impl<A: Host> Interpreter<A> {
                 }
                 result.is_ok()
             }
+            Op::Sleep(ms) => {
+                ctx.sleep(Duration::from_millis(*ms)).await;
+                true
+            }
             _ => return self.step_at_once(path, step),
         };
         if is_good || step.is_caught { Ok(()) } else { Err(Stop::Fail) }
@@ -142,10 +148,16 @@ impl<A: Host> Interpreter<A> {
             Op::Fail => return Err(Stop::Fail),
             Op::Panic => panic!("{}", self.notes.as_failure()),
             Op::RollBack => return Err(Stop::RollBack),
-            Op::Forward(id) => {
+            Op::Draw => self.notes.note(path, self.ctx.random()),
+            Op::Forward(id) | Op::Relay(id) | Op::Pass(id) => {
                 let notes = self.notes.text().to_owned();
                 let job = Job { notes, ..self.notes.job(path, &step.body) };
-                return Err(Stop::Forward(self.ctx.actor::<Cell>(id).run(job)));
+                let cell = self.ctx.actor::<Cell>(id);
+                return Err(Stop::Forward(match step.op {
+                    Op::Relay(_) => cell.relay(job),
+                    Op::Pass(_) => cell.plain(job),
+                    _ => cell.run(job),
+                }));
             }
             _ => return A::step(self.ctx, &mut self.notes, path, step),
         }

@@ -80,6 +80,14 @@ pub enum Op {
     Transfer(Vec<Leg>, Option<u64>),
     /// In a workflow: calls a transaction of a cell, perhaps with a timeout in milliseconds.
     Stage(String, Option<u64>),
+    /// In a relay: sleeps for so many milliseconds.
+    Sleep(u64),
+    /// In a relay: draws a random number.
+    Draw,
+    /// Forwards the body to a cell's relay, which is a workflow.
+    Relay(String),
+    /// Forwards it to a cell's method that never waits, and may forward again.
+    Pass(String),
 }
 
 /// The ways to have an actor run a program.
@@ -206,6 +214,10 @@ impl Op {
                 Self::Transfer(legs, wait(words)?)
             }
             "stage" => Self::Stage(value(words)?, wait(words)?),
+            "sleep" => Self::Sleep(value(words)?),
+            "draw" => Self::Draw,
+            "relay" => Self::Relay(value(words)?),
+            "pass" => Self::Pass(value(words)?),
             other => return Err(format!("`{other}` is no step")),
         })
     }
@@ -283,6 +295,10 @@ impl fmt::Display for Op {
                     .try_for_each(|it| write!(out, " leg {} {} {}", it.from, it.to, it.amount))
             }
             Self::Stage(id, _) => write!(out, "stage {id}"),
+            Self::Sleep(ms) => write!(out, "sleep {ms}"),
+            Self::Draw => write!(out, "draw"),
+            Self::Relay(id) => write!(out, "relay {id}"),
+            Self::Pass(id) => write!(out, "pass {id}"),
         }?;
         match self {
             Self::Add(_, Some(ms))
