@@ -179,6 +179,11 @@ impl Kernel {
         self.state.txns.unordered().count()
     }
 
+    /// Whether a recovery's redo is under way.
+    pub fn is_redoing(&self) -> bool {
+        self.state.restores.is_redoing
+    }
+
     /// Whether it has a part in a transaction that another kernel may have committed.
     pub fn awaits_decisions(&self) -> bool {
         self.state.txns.unordered().any(|it| it.root.is_none())

@@ -73,7 +73,7 @@ pub(crate) fn populate(app: &App, kernels: usize, population: &Population) -> Ve
 }
 
 /// They deploy the app on one kernel, and open its actors.
-fn first_batches(index: usize, kernels: usize, population: &Population) -> [Batch; 2] {
+pub(crate) fn first_batches(index: usize, kernels: usize, population: &Population) -> [Batch; 2] {
     let own = population.openings().filter(|(actor, _)| home(actor, kernels) == index);
     let openings = own.map(|(actor, argument)| input("open", actor, "open", &argument));
     let commands = [Command::AdoptRules { rules: RULES }].into_iter().chain(App::deploy(0));

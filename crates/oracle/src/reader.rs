@@ -36,14 +36,26 @@ pub fn dead_letters(kernel: &Kernel, mut after: u64) -> Vec<Incident> {
 
 /// The work that a kernel lists as open, in words, if there is any.
 pub(crate) fn open_work(kernel: &Kernel) -> Option<String> {
-    let filter = TaskFilter { principal: None, from: (Time(0), 0), most: 10 };
-    [Query::Tasks(filter), Query::Stalled { after: 0 }].iter().find_map(|query| {
-        match kernel.query(query) {
-            Ok(Answer::Tasks(tasks)) if tasks.is_empty() => None,
-            Ok(Answer::Stalled(all)) if all.iter().all(|it| is_refused_undo(&it.failure)) => None,
-            open => Some(format!("{open:?}")),
-        }
+    running_work(kernel).or_else(|| {
+        let all = stalled(kernel);
+        all.iter().any(|it| !is_refused_undo(&it.failure)).then(|| format!("{all:?}"))
     })
+}
+
+/// The same without its stalled tasks.
+pub(crate) fn running_work(kernel: &Kernel) -> Option<String> {
+    match kernel.query(&Query::Tasks(TaskFilter { principal: None, from: (Time(0), 0), most: 10 })) {
+        Ok(Answer::Tasks(tasks)) if tasks.is_empty() => None,
+        open => Some(format!("{open:?}")),
+    }
+}
+
+/// The first page of those.
+pub(crate) fn stalled(kernel: &Kernel) -> Vec<Incident> {
+    match kernel.query(&Query::Stalled { after: 0 }) {
+        Ok(Answer::Stalled(all)) => all,
+        other => panic!("a kernel lists its stalled tasks, and has given {other:?}"),
+    }
 }
 
 /// Reads all kernels at one moment, as a node's fences make it seem. Nothing if the read must wait.

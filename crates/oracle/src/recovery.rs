@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Batch, BatchIndex, Input, Kernel, KernelId, Notice, Outcome, RecoveryInput, RequestId,
+    Batch, BatchIndex, Incident, Input, Kernel, KernelId, Notice, Outcome, RecoveryInput, RequestId,
 };
 use crank_redo::{Error, Progress, Recovered, Report, Surviving, Survivors};
 use fastrand::Rng;
 
-use crate::cluster::{Cluster, START, populate, run_traced};
-use crate::reader::{dead_letters, open_work, read};
+use crate::cluster::{Cluster, START, first_batches, populate, run_traced};
+use crate::reader::{dead_letters, read, running_work, stalled};
 use crate::{App, Story, Violation};
 
 /// What befalls a history before it is recovered.
@@ -49,36 +49,13 @@ pub fn recover(
     (loss, seed): (Loss, u64),
     is_traced: bool,
 ) -> Result<(Report, usize), Violation> {
-    let (mut random, logs) =
-        (Rng::with_seed(seed), Cluster::new(app, story, is_traced).logs(story)?);
-    let surviving = |batch| Surviving { batch, hash: None, is_committed: true };
-    let tails = Vec::from_iter(
-        logs.iter().map(|log| Vec::from_iter(log.iter().map(Batch::encode).map(surviving))),
-    );
-    let floors =
-        populate(app, story.kernels, &story.population).iter().map(Kernel::batch).collect();
-    let mut logs = Logs { app, story, floors, tails, loser: None, kept: Vec::new() };
-    let mut times = 1 + usize::from(loss == Loss::NothingTwice);
+    let (mut logs, mut random) = (Logs::of(app, story, is_traced)?, Rng::with_seed(seed));
+    let mut times = loss.recoveries();
     loop {
-        // Most of a log's batches are idle ones at its end.
-        let kernel = random.usize(..story.kernels);
-        let batch = random.usize(..=logs.tails[kernel].len()) >> random.u8(..3);
-        logs.kept = vec![usize::MAX; story.kernels];
-        match loss {
-            Loss::Batches => {
-                logs.tails[kernel].truncate(batch);
-                logs.loser = Some(KernelId(kernel as u32));
-            }
-            _ => logs.kept[kernel] = batch,
-        }
-        let (first, progress) = (logs.replay(false, false)?, Progress::default());
-        let Recovered { batches, report, .. } = crank_redo::recover(&logs, &progress)
-            .map_err(|error| violation("there is no recovery", error.to_string()))?;
-        let recorded = |(batch, hash)| Surviving { batch, hash: Some(hash), is_committed: true };
-        let before = std::mem::replace(
-            &mut logs.tails,
-            batches.into_iter().map(|it| it.into_iter().map(recorded).collect()).collect(),
-        );
+        logs.suffer(loss, &mut random);
+        let (first, before, progress) =
+            (logs.replay(false, false)?, Vec::from_iter(logs.tails.iter().map(Vec::len)), Progress::default());
+        let report = logs.recover(&progress)?;
         let now = logs.replay(story.has(crate::Feature::Restores), is_traced)?;
         first.check_answers(&now, &report)?;
         if loss != Loss::Batches {
@@ -87,12 +64,34 @@ pub fn recover(
             before
                 .iter()
                 .zip(&logs.tails)
-                .try_for_each(|(old, new)| check_no_corrections(&new[old.len()..]))?;
+                .try_for_each(|(&old, new)| check_no_corrections(&new[old..]))?;
         }
         times -= 1;
         if times == 0 {
             return Ok((report, progress.passes()));
         }
+    }
+}
+
+impl Story {
+    /// Runs it, has its history suffer a loss likewise, and gives each kernel's batches after the recovery.
+    pub fn record_recovered(&self, app: &App, (loss, seed): (Loss, u64)) -> Result<Vec<Vec<Batch>>, Violation> {
+        let (mut logs, mut random) = (Logs::of(app, self, false)?, Rng::with_seed(seed));
+        for _ in 0..loss.recoveries() {
+            logs.suffer(loss, &mut random);
+            logs.recover(&Progress::default())?;
+        }
+        let whole = |(index, tail): (_, &Vec<Surviving>)| {
+            let first = first_batches(index, self.kernels, &self.population);
+            first.into_iter().chain(tail.iter().flat_map(|it| Batch::decode(&it.batch))).collect()
+        };
+        Ok(logs.tails.iter().enumerate().map(whole).collect())
+    }
+}
+
+impl Loss {
+    fn recoveries(self) -> usize {
+        1 + usize::from(self == Self::NothingTwice)
     }
 }
 
@@ -126,7 +125,41 @@ fn check_no_corrections(redo: &[Surviving]) -> Result<(), Violation> {
         .map_or(Ok(()), |it| Err(violation("a recovery changes events", format!("{it:?}"))))
 }
 
-impl Logs<'_> {
+impl<'a> Logs<'a> {
+    fn of(app: &'a App, story: &'a Story, is_traced: bool) -> Result<Self, Violation> {
+        let logs = Cluster::new(app, story, is_traced).logs(story)?;
+        let surviving = |batch| Surviving { batch, hash: None, is_committed: true };
+        let tails = Vec::from_iter(
+            logs.iter().map(|log| Vec::from_iter(log.iter().map(Batch::encode).map(surviving))),
+        );
+        let floors =
+            populate(app, story.kernels, &story.population).iter().map(Kernel::batch).collect();
+        Ok(Self { app, story, floors, tails, loser: None, kept: Vec::new() })
+    }
+
+    fn suffer(&mut self, loss: Loss, random: &mut Rng) {
+        // Most of a log's batches are idle ones at its end.
+        let kernel = random.usize(..self.story.kernels);
+        let batch = random.usize(..=self.tails[kernel].len()) >> random.u8(..3);
+        self.kept = vec![usize::MAX; self.story.kernels];
+        match loss {
+            Loss::Batches => {
+                self.tails[kernel].truncate(batch);
+                self.loser = Some(KernelId(kernel as u32));
+            }
+            _ => self.kept[kernel] = batch,
+        }
+    }
+
+    /// Puts the recovered batches in the place of its own.
+    fn recover(&mut self, progress: &Progress) -> Result<Report, Violation> {
+        let Recovered { batches, report, .. } = crank_redo::recover(self, progress)
+            .map_err(|error| violation("there is no recovery", error.to_string()))?;
+        let recorded = |(batch, hash)| Surviving { batch, hash: Some(hash), is_committed: true };
+        self.tails = batches.into_iter().map(|it| it.into_iter().map(recorded).collect()).collect();
+        Ok(report)
+    }
+
     /// Runs them as replicas would. Those that `are_restored` go on from their records now and then.
     fn replay(&self, are_restored: bool, is_traced: bool) -> Result<Replayed, Violation> {
         let (mut kernels, mut answers) =
@@ -193,16 +226,16 @@ impl Replayed {
         })
     }
 
-    /// Every actor, and each kernel's dead letters and open work.
+    /// Every actor, and each kernel's incidents and open work.
     fn state(&self, story: &Story) -> Vec<String> {
         let kernels = Vec::from_iter(&self.kernels);
         let reads = story.population.final_reads();
         let actors = reads.into_iter().map(|it| format!("{}: {:?}", it.actor, read(&kernels, &it)));
         let rest = kernels.iter().map(|kernel| {
-            let letters = dead_letters(kernel, 0)
-                .into_iter()
-                .map(|it| (it.number, it.invocation, it.failure.kind));
-            format!("{:?}, {:?}", Vec::from_iter(letters), open_work(kernel))
+            let brief = |it: Incident| (it.number, it.invocation, it.failure.kind, it.undos.len());
+            let [letters, stalled] = [dead_letters(kernel, 0), stalled(kernel)]
+                .map(|all| Vec::from_iter(all.into_iter().map(brief)));
+            format!("{letters:?}, {stalled:?}, {:?}", running_work(kernel))
         });
         actors.chain(rest).collect()
     }

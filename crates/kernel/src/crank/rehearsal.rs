@@ -158,7 +158,12 @@ impl Crank<'_> {
         })
     }
 
-    /// The same for any run of a root. One that is only to fail runs no code, and what has caused that was tried where it ran.
+    /// Whether there is a candidate that does more than see its own tasks to their end.
+    pub(super) fn tries_new_work(&self) -> bool {
+        self.state.candidate.as_ref().is_some_and(|it| !it.is_retiring())
+    }
+
+    /// Lets the candidate make any run of a root. One that is only to fail runs no code, and what has caused that was tried where it ran.
     #[cold]
     pub(super) fn rehearse_root(
         &mut self,
@@ -186,7 +191,7 @@ impl Crank<'_> {
     /// The same for the part of a transaction that is about to run.
     #[cold]
     pub(super) fn rehearse_part(&mut self) -> Result<Option<Box<Rehearsal>>, Fault> {
-        if self.state.candidate.as_ref().is_none_or(|it| it.is_retiring()) {
+        if !self.tries_new_work() {
             return Ok(None);
         }
         self.taking_back(|crank| {

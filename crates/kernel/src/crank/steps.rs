@@ -242,6 +242,7 @@ impl Crank<'_> {
         let scope = &mut self.work.scope;
         let txn = scope.record.id();
         let Some(root) = &mut scope.record.root else {
+            self.observe(|trace| trace.is_held_back = true);
             let number = self.state.head.next_number();
             return self.state.hold(head, number, turns::Waiter::Message(message.clone()));
         };

@@ -168,7 +168,7 @@ pub struct Delivery {
     pub fuel: u64,
     /// Why the crank was rolled back, if it failed.
     pub failure: Option<Failure>,
-    /// Whether a migration failed or a cancel is undecided, so that its message stays to be delivered again.
+    /// Whether a migration failed, a cancel is undecided or its turn in a redo has not come, so that its message stays to be delivered again.
     pub is_held_back: bool,
     /// The message that was delivered in this one's stead, if any.
     pub repeats: Option<Repeated>,
