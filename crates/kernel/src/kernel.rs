@@ -154,6 +154,16 @@ impl Kernel {
         self.state.fetches.keys()
     }
 
+    /// The calls to the outside that have no answer, each with its request.
+    pub fn unanswered_calls(&self) -> Result<Vec<(crate::RequestTag, crate::Fetch)>, Fault> {
+        self.state.unanswered_calls()
+    }
+
+    /// The requests that have a task here, wherever they were admitted.
+    pub fn requests_of_tasks(&self) -> std::collections::BTreeSet<crate::RequestTag> {
+        self.state.tasks.values().map(|it| it.origin.account.tag()).collect()
+    }
+
     /// The requests that it has admitted and that have not ended, oldest first.
     pub fn open_requests(&self) -> Vec<crate::RequestId> {
         let running = self.state.keys.running();

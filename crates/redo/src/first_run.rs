@@ -29,6 +29,8 @@ pub struct FirstRun {
     pub is_whole: bool,
     /// The requests that have not ended after the last of them.
     pub open: Vec<RequestId>,
+    /// Those that have a task on it then, wherever they were admitted.
+    pub visitors: BTreeSet<RequestTag>,
     /// The modules that it has then, and the numbers that it has given out.
     pub versions: Vec<Version>,
     pub last_numbers: [u64; 2],
@@ -160,6 +162,7 @@ impl FirstRun {
             hash,
             is_whole,
             open,
+            visitors: kernel.requests_of_tasks(),
             versions,
             last_numbers,
             heard_by_floor: survivors.heard_by_floor(id).to_vec(),

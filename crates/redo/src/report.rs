@@ -143,6 +143,7 @@ impl Report {
         let made = BTreeSet::from_iter(pass.fetches().map(|it| it.1.key));
         let calls = calls.filter(|it| !pass.has_called(&it.1.key) && !made.contains(&it.1.key));
         let unanswered = pass.fetches().filter(|it| !script.answers.contains_key(&it.1.key));
+        let unanswered = pass.unanswered().filter(|it| !made.contains(&it.1.key)).chain(unanswered);
         let kernels = cut.runs().iter().map(|run| {
             let (kernel, ends) = (run.id, cut.ends(run.id));
             let first = cut.beyond(kernel).iter().map(|ran| ran.log.effects.len()).sum();
@@ -320,11 +321,14 @@ fn in_doubt(
 ) -> Vec<Changed> {
     let scripted: BTreeMap<_, _> =
         script.requests().filter(|it| it.first.is_none()).map(|it| (it.id, it)).collect();
+    let lossy = cut.runs().iter().filter(|run| cut.may_have_lost(run.id));
+    let visitors = FxHashSet::from_iter(lossy.flat_map(|run| &run.visitors).map(|it| it.digest_start()));
     let of_kernel = |run: &FirstRun| {
         let mut finder = Finder::new(survivors, run);
-        let old =
-            run.open.partition_point(|it| it.batch <= run.floor).saturating_sub(OLD_CALLS_MAX);
-        Vec::from_iter(run.open.iter().enumerate().map(|(nth, &request)| {
+        let is_touched = |it: &RequestId| cut.may_have_lost(run.id) || visitors.contains(&it.key.start());
+        let open = Vec::from_iter(run.open.iter().copied().filter(is_touched));
+        let old = open.partition_point(|it| it.batch <= run.floor).saturating_sub(OLD_CALLS_MAX);
+        Vec::from_iter(open.iter().enumerate().map(|(nth, &request)| {
             match scripted.get(&request) {
                 Some(retry) => Changed::of(retry, pass),
                 None => {
@@ -338,7 +342,7 @@ fn in_doubt(
             }
         }))
     };
-    cut.runs().par_iter().filter(|run| cut.may_have_lost(run.id)).flat_map_iter(of_kernel).collect()
+    cut.runs().par_iter().flat_map_iter(of_kernel).collect()
 }
 
 /// The requests that do not survive, for which something ran beyond the cut and nothing has run again.

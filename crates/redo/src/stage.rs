@@ -114,6 +114,9 @@ impl<'a> Stage<'a> {
         self.revoke(&failed)?;
         self.run_what_is_left()?;
 
+        for member in &mut self.kernels.members {
+            member.results.unanswered = member.kernel.unanswered_calls().map_err(|it| member.fault(it))?;
+        }
         let results = self.kernels.members.iter_mut().map(|it| std::mem::take(&mut it.results));
         let lossy =
             self.cut.runs().iter().map(|run| run.id).filter(|it| self.cut.may_have_lost(*it));

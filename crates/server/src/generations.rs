@@ -50,6 +50,8 @@ pub struct NodeState {
     pub is_moving_on: bool,
     /// Where its generation's shared store is, if it has one.
     pub store: Option<String>,
+    /// The time by its clock.
+    pub now_ms: u64,
 }
 
 /// All that a node has of one kernel.

@@ -43,6 +43,8 @@ pub struct Members<'a> {
     cluster: Cluster,
     endpoints: BTreeMap<NodeId, Endpoint>,
     states: Vec<NodeState>,
+    /// When those were asked for.
+    asked: Instant,
 }
 
 /// The same, as a source. Any node may hold something of any kernel, even one that it has left.
@@ -105,7 +107,7 @@ impl<'a> Members<'a> {
             );
             anyhow::Ok(postcard::from_bytes::<NodeState>(&answer.await??)?)
         };
-        let (mut states, mut silent) = (Vec::new(), Vec::new());
+        let (mut states, mut silent, asked) = (Vec::new(), Vec::new(), Instant::now());
         for (node, answer) in
             endpoints.keys().zip(runtime.block_on(join_all(endpoints.values().map(state))))
         {
@@ -120,7 +122,7 @@ impl<'a> Members<'a> {
             silent.concat()
         );
         ensure!(!states.is_empty(), "every node is named as dead; to restore, see --to");
-        let members = Self { remote, runtime, cluster, endpoints, states };
+        let members = Self { remote, runtime, cluster, endpoints, states, asked };
         let (map, is_known) =
             (members.map(), |node| dead.contains(&node) || members.endpoints.contains_key(&node));
         if let Some((node, _)) = map.nodes().find(|(node, _)| !is_known(*node)) {
@@ -162,6 +164,13 @@ impl<'a> Members<'a> {
 
     pub fn maps(&self) -> impl Iterator<Item = &Map> {
         self.states.iter().map(|state| &state.map)
+    }
+
+    /// The time by most of their clocks. The operator's own may be wrong.
+    pub fn now_ms(&self) -> u64 {
+        let mut clocks = Vec::from_iter(self.states.iter().map(|it| it.now_ms));
+        clocks.sort_unstable();
+        clocks[clocks.len() / 2] + self.asked.elapsed().as_millis() as u64
     }
 
     pub fn stores(&self) -> BTreeSet<&str> {

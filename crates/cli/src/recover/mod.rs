@@ -230,8 +230,8 @@ impl Options {
                 let mut facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
                 facts.extend(planned.snapshots.0.iter().map(|it| crank_server::snapshot_note(it)));
                 let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
-                facts.extend(tokens.facts(times.fold(crank_trust::now_ms(), u64::max)));
-                facts.push(crank_server::fact_of_dead(&old, dead, crank_trust::now_ms()));
+                facts.extend(tokens.facts(times.fold(members.now_ms(), u64::max)));
+                facts.push(crank_server::fact_of_dead(&old, dead, members.now_ms()));
                 let has_store = !members.stores().is_empty();
                 facts.push(crank_server::Inherited::fact(&old, written.kept, has_store));
                 let map = old.succeeded_by(generation_of(hash), dead, facts);

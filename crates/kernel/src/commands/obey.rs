@@ -139,9 +139,14 @@ impl State {
             }
             Command::Restored { mark } => {
                 self.feed.shift_eras(*mark);
-                self.end_redo();
                 (self.restores.mark, self.restores.restored_by) = (*mark, crate::Time(u64::MAX));
                 self.begin_withholding();
+                // A redo gives the open calls the answers that survive, and another of these follows it.
+                if self.restores.recovered_in != attempt.batch {
+                    self.end_redo();
+                    self.withhold_open_calls()?;
+                    self.fetches.open_waiting(attempt.batch, &mut work.fetches)?;
+                }
                 return Ok(());
             }
             Command::Revise(revision) if note.is_empty() => {

@@ -8,7 +8,7 @@
 
 use std::mem;
 
-use crank_abi::{CallId, Caller, Failure};
+use crank_abi::{CallId, Caller, Failure, VatId};
 
 use crate::admin::incident::Kind;
 use crate::api::rules::EFFECT_FUEL;
@@ -21,11 +21,12 @@ use crate::messages::message::{
     Body, CallName, Handle, Manner, Message, Premise, Stamp, Start, Verdict, Waiter,
 };
 use crate::parts::ESCROW;
+use crate::state::State;
 use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
 use crate::tasks::undo::{Status, Undo};
 use crate::tasks::unwinding::Unwinding;
-use crate::{ActorId, Attempt, Fault, Incident, Invocation};
+use crate::{ActorId, Attempt, DeliveryId, Fault, Incident, Invocation};
 
 const UNDOS_UNSENT: &str =
     "; its undos were not sent, since its module is from before `crank upgrade`";
@@ -184,6 +185,23 @@ impl Crank<'_> {
     }
 
     pub fn incident(&mut self, task: Option<&Task>, failure: Failure) -> Result<Incident, Fault> {
+        let number = self.number_incident(task, &failure);
+        self.observe(|trace| trace.incidents.push(number));
+        let incident = self.state.incident(task, failure, number, (self.id, self.vat, self.work.seed))?;
+        // Every delivery costs fuel.
+        Ok(Incident { has_delivery: self.fuel > 0, ..incident })
+    }
+}
+
+impl State {
+    /// The record of a failure in a delivery to a vat, in a batch with a seed.
+    pub fn incident(
+        &self,
+        task: Option<&Task>,
+        failure: Failure,
+        number: u64,
+        (delivery, vat, seed): (DeliveryId, VatId, u64),
+    ) -> Result<Incident, Fault> {
         let start = task.map(|task| open_start(&task.start)).transpose()?;
         let undos = task.iter().flat_map(|task| task.undos.list());
         let undos = undos.map(|undo| Ok(undo.envelope()?.into()));
@@ -193,23 +211,20 @@ impl Crank<'_> {
             failed.iter().filter_map(|it| undos.get(*it as usize)).cloned().collect();
         let told = match task.and_then(|task| task.handle) {
             Some(Handle { waiter: Waiter::Client(key), .. }) => {
-                let known = self.state.keys.find(key, self.state.head.time)?;
-                known.map(|known| (self.state.request_id(key, known.admitted), known.owner))
+                let known = self.keys.find(key, self.head.time)?;
+                known.map(|known| (self.request_id(key, known.admitted), known.owner))
             }
             _ => None,
         };
-        let number = self.number_incident(task, &failure);
-        self.observe(|trace| trace.incidents.push(number));
-        let at = Attempt { batch: self.id.batch, position: u32::MAX };
-        let fresh = || Lineage::fresh(self.work.seed, at, number);
+        let at = Attempt { batch: delivery.batch, position: u32::MAX };
+        let fresh = || Lineage::fresh(seed, at, number);
         Ok(Incident {
             number,
-            delivery: self.id,
-            // Every delivery costs fuel.
-            has_delivery: self.fuel > 0,
+            delivery,
+            has_delivery: true,
             has_changed_escrow: task.is_some_and(|task| task.undos.has_changed_escrow()),
             is_timer: start.is_some_and(|start| start.manner.is_timer()),
-            time: self.state.head.time,
+            time: self.head.time,
             invocation: start.map(|start| start.envelope.into()),
             failure,
             undos,
@@ -223,11 +238,11 @@ impl Crank<'_> {
             repairs: Vec::new(),
             attempts: Default::default(),
             lineage: task.map(|task| task.lineage).unwrap_or_default().or(fresh),
-            holds: task.map(|task| self.state.holds_left_by(task)).transpose()?.unwrap_or_default(),
+            holds: task.map(|task| self.holds_left_by(task)).transpose()?.unwrap_or_default(),
             dropped: 0,
             origin: task.map(|task| task.origin).unwrap_or_default(),
             owner: told.map(|(_, owner)| owner).unwrap_or_default(),
-            vat: self.vat,
+            vat,
             written_for: start.map(|start| start.written_for).unwrap_or_default(),
             old_undos: (0..)
                 .zip(task.iter().flat_map(|task| task.undos.list()))

@@ -7,21 +7,26 @@
 //! A timer can keep a request going for ever, and only an operator knows how far the lost batches got. So one further incident, the
 //! *notice*, lets the operator end the withholding on its kernel.
 
-use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest};
+use std::sync::Arc;
+
+use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest, VatId};
 
 use crate::admin::incident::Kind;
 use crate::admission::keys::Claim;
 use crate::api::objection::{Objection, require};
 use crate::api::origin::Origin;
 use crate::checkpoint::stored::Stored;
+use crate::collections::encoding::encode;
+use crate::api::id::InVat;
 use crate::crank::Crank;
 use crate::crank::work::Work;
-use crate::messages::message::Handover;
+use crate::messages::message::{Handover, Waiter};
+use crate::outside::fetch::Open;
 use crate::outside::restores::Withholding;
 use crate::parts::to_cbor;
 use crate::state::State;
 use crate::tasks::task::Task;
-use crate::{Code, Fault, Fetch, Incident, Outcome, Problem, Remedy};
+use crate::{Code, Fault, Fetch, Incident, Outcome, Problem, Remedy, RequestTag};
 
 /// How much of a URL or a body an incident shows.
 const SHOWN_CHARACTERS_MAX: usize = 400;
@@ -40,28 +45,13 @@ impl Incident {
 }
 
 impl Crank<'_> {
-    /// The request of a call, if that must be withheld. One that only reads, or that has a key of its own, is safe to repeat.
+    /// The request of a call, if that must be withheld.
     pub fn request_to_withhold(&self, fetch: &Fetch, task: &Task) -> Option<HttpRequest> {
-        if !fetch.may_be_repeat
-            || self.state.restores.withholding == Withholding::Off
-            || task.origin.mark == self.state.restores.consent()
-        {
-            return None;
-        }
-        // No node sends one that is malformed.
-        let request: HttpRequest = serde_cbor_2::from_slice(&fetch.request).ok()?;
-        let only_reads = ["GET", "HEAD"].iter().any(|it| it.eq_ignore_ascii_case(&request.method));
-        let has_key = request.headers.iter().any(|it| it.0.eq_ignore_ascii_case("idempotency-key"));
-        (!only_reads && !has_key).then_some(request)
-    }
-
-    /// An incident about a task that goes on, and so keeps its request, holds and undos.
-    fn incident_for_attention(&mut self, task: &Task, words: String) -> Result<Incident, Fault> {
-        let incident = self.incident(Some(task), Failure::new(FailureKind::Stalled, words))?;
-        let (request, holds, undos, failed_undos, undos_written_for) = Default::default();
-        let bare = Incident { request, holds, undos, failed_undos, undos_written_for, ..incident };
-        // It must not take the room that the request has for its tasks.
-        Ok(Incident { origin: task.origin.account.apart().into(), ..bare })
+        let restores = &self.state.restores;
+        let is_in_doubt = fetch.may_be_repeat
+            && restores.withholding != Withholding::Off
+            && task.origin.mark != restores.consent();
+        is_in_doubt.then(|| unsafe_to_repeat(fetch)).flatten()
     }
 
     #[cold]
@@ -69,37 +59,75 @@ impl Crank<'_> {
         &mut self,
         task: &Task,
         (fetch, call): (Fetch, Stored),
-        HttpRequest { method, url, body, .. }: &HttpRequest,
+        request: &HttpRequest,
     ) -> Result<(), Fault> {
-        let has_notice = matches!(self.state.restores.withholding, Withholding::Noticed(number)
-            if self.state.incidents.find(number).is_some());
-        if !has_notice {
-            let words = format!(
-                "{NOTICE} that the cluster may have made in batches that are \
-                 lost; once you know that no further call can repeat one of those, retry this with \
-                 --accept-repeat, which sends all that are withheld and withholds no more"
-            );
-            let notice = self.incident_for_attention(task, words)?;
-            self.state.restores.withholding = Withholding::Noticed(notice.number);
-            let (invocation, sender, origin) = (None, None, Origin::default());
-            self.state.incidents.add_stalled(Incident { invocation, sender, origin, ..notice });
+        if let Some(failure) = self.state.notice_that_is_due() {
+            let notice = self.incident(Some(task), failure)?;
+            self.state.add_notice(notice);
         }
-        let (key, line) = (fetch.key, format!("{method} {url}"));
-        let words = format!(
-            "{CALL}, since the cluster may have made it under \
-             another key than {key}; if the server has not had it, retry this with --accept-repeat, and \
-             otherwise have this succeed with the server's response: \
-             {line:.SHOWN_CHARACTERS_MAX$} {body:.SHOWN_CHARACTERS_MAX$}"
-        );
-        let incident = self.incident_for_attention(task, words)?;
-        self.state.fetches.withhold((task.origin, call), incident.number);
-        self.state.incidents.add_stalled(incident);
+        let incident = self.incident(Some(task), failure_of(&fetch, request))?;
+        self.state.add_withheld(incident, call);
         self.observe(|trace| trace.fetches.push(fetch));
         Ok(())
     }
 }
 
 impl State {
+    /// Withholds the calls that are open or wait for room. Lost batches may have had their answers, and undone them since.
+    pub fn withhold_open_calls(&mut self) -> Result<(), Fault> {
+        for call in self.fetches.take_if(|fetch| unsafe_to_repeat(fetch).is_some())? {
+            let (fetch, vat, waiter) = call;
+            let (fetch, task) = (Fetch { may_be_repeat: true, ..fetch }, self.task_at((vat, waiter)).cloned());
+            let incident = |state: &mut Self, failure| {
+                let number = state.head.next_number();
+                state.incident(task.as_deref(), failure, number, (fetch.delivery, vat, 0))
+            };
+            if let Some(failure) = self.notice_that_is_due() {
+                let notice = incident(self, failure)?;
+                self.add_notice(notice);
+            }
+            let request = unsafe_to_repeat(&fetch).expect("it was taken for that");
+            let incident = incident(self, failure_of(&fetch, &request))?;
+            self.add_withheld(incident, Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter))));
+        }
+        Ok(())
+    }
+
+    /// The calls to the outside that have no answer, each with its request.
+    pub fn unanswered_calls(&self) -> Result<Vec<(RequestTag, Fetch)>, Fault> {
+        let with_request = |(fetch, vat, waiter): Open| {
+            (self.task_at((vat, waiter)).map(|it| it.origin.account.tag()).unwrap_or_default(), fetch)
+        };
+        Ok(self.fetches.calls()?.into_iter().map(with_request).collect())
+    }
+
+    fn task_at(&self, (vat, waiter): (VatId, Waiter)) -> Option<&Arc<Task>> {
+        let Waiter::Task(task, _) = waiter else { return None };
+        self.tasks.get(&InVat(task, vat))
+    }
+
+    fn notice_that_is_due(&self) -> Option<Failure> {
+        let has_notice = matches!(self.restores.withholding, Withholding::Noticed(number)
+            if self.incidents.find(number).is_some());
+        let words = format!(
+            "{NOTICE} that the cluster may have made in batches that are \
+             lost; once you know that no further call can repeat one of those, retry this with \
+             --accept-repeat, which sends all that are withheld and withholds no more"
+        );
+        (!has_notice).then(|| Failure::new(FailureKind::Stalled, words))
+    }
+
+    fn add_notice(&mut self, notice: Incident) {
+        self.restores.withholding = Withholding::Noticed(notice.number);
+        let (invocation, sender, origin) = (None, None, Origin::default());
+        self.incidents.add_stalled(Incident { invocation, sender, origin, ..for_attention(notice) });
+    }
+
+    fn add_withheld(&mut self, incident: Incident, call: Stored) {
+        self.fetches.withhold((incident.origin, call), incident.number);
+        self.incidents.add_stalled(for_attention(incident));
+    }
+
     /// Batches may have been lost.
     pub fn begin_withholding(&mut self) {
         if self.restores.withholding == Withholding::Off {
@@ -161,6 +189,35 @@ impl State {
         self.incidents.set(Kind::Stalled, number, None);
         Ok(())
     }
+}
+
+/// A call's request, unless it only reads or has a key of its own.
+fn unsafe_to_repeat(fetch: &Fetch) -> Option<HttpRequest> {
+    // No node sends one that is malformed.
+    let request: HttpRequest = serde_cbor_2::from_slice(&fetch.request).ok()?;
+    let only_reads = ["GET", "HEAD"].iter().any(|it| it.eq_ignore_ascii_case(&request.method));
+    let has_key = request.headers.iter().any(|it| it.0.eq_ignore_ascii_case("idempotency-key"));
+    (!only_reads && !has_key).then_some(request)
+}
+
+/// What the incident of a withheld call says.
+fn failure_of(Fetch { key, .. }: &Fetch, HttpRequest { method, url, body, .. }: &HttpRequest) -> Failure {
+    let line = format!("{method} {url}");
+    let words = format!(
+        "{CALL}, since the cluster may have made it in batches that are lost, under \
+         {key} or another key; if the server has not had it, retry this with --accept-repeat, and \
+         otherwise have this succeed with the server's response: \
+         {line:.SHOWN_CHARACTERS_MAX$} {body:.SHOWN_CHARACTERS_MAX$}"
+    );
+    Failure::new(FailureKind::Stalled, words)
+}
+
+/// An incident about a task that goes on, and so keeps its request, holds and undos.
+fn for_attention(incident: Incident) -> Incident {
+    let (request, holds, undos, failed_undos, undos_written_for) = Default::default();
+    // It must not take the room that the request has for its tasks.
+    let origin = incident.origin.account.apart().into();
+    Incident { request, holds, undos, failed_undos, undos_written_for, origin, ..incident }
 }
 
 /// What a task hears of a call that is never sent.

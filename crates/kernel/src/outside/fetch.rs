@@ -74,10 +74,31 @@ impl Fetches {
 
     /// Who waits for each.
     pub fn handles(&self) -> Result<Vec<Handle>, Fault> {
-        let handle = |(_, vat, waiter): Open| Handle { vat, waiter };
+        Ok(self.calls()?.into_iter().map(|(_, vat, waiter)| Handle { vat, waiter }).collect())
+    }
+
+    /// Those that are open, wait or are withheld.
+    pub fn calls(&self) -> Result<Vec<Open>, Fault> {
         let waiting = self.waiting.range(..).map(|(_, (_, call))| call);
         let calls = self.open.range(..).map(|(_, call)| call).chain(waiting);
-        calls.map(|call| decode_own(call.read()?).map(handle)).collect()
+        calls.map(|call| decode_own(call.read()?)).collect()
+    }
+
+    /// Takes out some of those that are open or wait for room.
+    pub fn take_if(&mut self, is_wanted: impl Fn(&Fetch) -> bool) -> Result<Vec<Open>, Fault> {
+        let mut taken = Vec::new();
+        for fetch in self.all()?.into_iter().filter(&is_wanted) {
+            taken.extend(self.close(fetch.key)?);
+        }
+        let in_line = self.waiting.range(..Turn::withheld(0));
+        let in_line = in_line.map(|(turn, (_, call))| Ok((*turn, decode_own::<Open>(call.read()?)?)));
+        for (turn, call) in in_line.collect::<Result<Vec<_>, Fault>>()? {
+            if is_wanted(&call.0) {
+                self.leave_line(turn);
+                taken.push(call);
+            }
+        }
+        Ok(taken)
     }
 
     pub fn all(&self) -> Result<Vec<Fetch>, Fault> {

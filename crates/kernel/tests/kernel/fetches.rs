@@ -133,6 +133,34 @@ fn a_call_may_be_a_repeat_if_its_request_is_older_than_the_last_restore() {
 }
 
 #[test]
+fn a_call_that_is_open_at_a_restore_is_withheld_unless_it_only_reads() {
+    let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
+    let ticket = cluster.begin("a", &[post()]);
+    cluster.begin("b", &[Step::Fetch("GET".into(), "http://outside/".into(), 1000)]);
+    cluster.run_until(|cluster| open(cluster).len() == 2);
+    cluster.command(&Command::Restored { mark: 7 }).unwrap();
+    let [read] = &open(&cluster)[..] else { panic!("the payment is sent again") };
+    answer(&mut cluster, read, "");
+    cluster.send_withheld();
+    let payment = open(&cluster).remove(0);
+    answer(&mut cluster, &payment, "paid");
+    assert_eq!(cluster.wait(ticket).result::<Vec<String>>(), ["200 paid"]);
+}
+
+#[test]
+fn a_report_names_a_request_whose_callee_had_a_call_open_on_a_kernel_that_has_lost_batches() {
+    let mut cluster = Cluster::new(2, &["probe"], Weather::Calm, 1);
+    let [near, far] = [0, 1].map(|kernel| cluster.id_on(kernel, "puppet", "p"));
+    cluster.begin(&far, &[Step::Call(near, vec![post()])]);
+    cluster.run_until(|cluster| !open(cluster).is_empty());
+    cluster.drain();
+    let survive = cluster.members[0].log.len();
+    cluster.command(&Command::Tick).unwrap();
+    let report = crate::recovery::Logs::losing(&cluster, survive).recover().1;
+    assert_eq!((report.unanswered.len(), report.in_doubt.len()), (1, 1), "{report:?}");
+}
+
+#[test]
 fn a_call_may_be_a_repeat_if_its_key_was_made_between_the_cut_and_the_restore() {
     let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 1);
     cluster.command(&Command::Restored { mark: 7 }).unwrap();

@@ -44,7 +44,7 @@ impl Kernels {
         let salt = Hash::of(&Vec::from_iter(runs.iter().flat_map(|run| run.hash.0)));
         let era = Era(runs.iter().map(|run| run.era.0 + 1).max().unwrap_or_default());
         let commands =
-            [Command::Restored { mark: salt.short() as u32 }, Command::Recovered { era }];
+            [Command::Recovered { era }, Command::Restored { mark: salt.short() as u32 }];
         let era_end = events::era_end(cut);
         let member = |(run, ready): (&FirstRun, &mut Option<Kernel>)| {
             let kernel =

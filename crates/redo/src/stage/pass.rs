@@ -87,6 +87,10 @@ impl Pass {
         self.results.iter().flat_map(|it| &it.fetches)
     }
 
+    pub fn unanswered(&self) -> impl Iterator<Item = &(RequestTag, Fetch)> {
+        self.results.iter().flat_map(|it| &it.unanswered)
+    }
+
     pub fn dropped_commands(&self) -> impl Iterator<Item = &DroppedCommand> {
         self.results.iter().flat_map(|it| &it.dropped_commands)
     }

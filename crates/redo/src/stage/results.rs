@@ -24,6 +24,8 @@ pub struct Results {
     /// The calls to the outside that were made, and those that have been looked up among the recorded answers.
     pub fetches: Vec<(RequestTag, Fetch)>,
     pub calls: BTreeSet<FetchKey>,
+    /// Those that have no answer at the end, whenever they were made.
+    pub unanswered: Vec<(RequestTag, Fetch)>,
     pub dropped_commands: Vec<DroppedCommand>,
     pub incidents: Vec<(RequestTag, u64)>,
     /// The debits that were granted, and that may have been refused in a lost batch, by their names.

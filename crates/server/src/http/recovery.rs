@@ -57,6 +57,7 @@ async fn state(State(api): Shared) -> Bytes {
         is_sealed: api.control.generations().is_sealed(),
         is_moving_on: api.control.generations().is_moving_on(),
         store: api.settings.archiving.store.clone(),
+        now_ms: crank_trust::now_ms(),
     })
 }
 

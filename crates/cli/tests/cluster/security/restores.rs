@@ -4,6 +4,7 @@ use std::fs;
 
 use super::{Token, open_market, refusal, start};
 use crate::lost_disks::{recover, wait_until_shut};
+use crate::mishaps::{Mishap, Mishaps};
 use crate::stage::{crank, setup};
 
 #[test]
@@ -82,4 +83,24 @@ fn a_recovery_revives_no_token_that_was_revoked_while_its_survivor_was_away() {
         assert_eq!(other.get(&cluster, 3, "/v1/token").status, others_status);
         assert_eq!(report["warnings"].to_string().contains("revoked"), others_status == 401);
     }
+}
+
+#[test]
+fn a_recovery_dates_its_revocation_by_the_nodes_clocks() {
+    let mut cluster = start(3, &[]);
+    let mishaps = Mishaps::of(&mut cluster, 1);
+    crate::recovered_history::lose_all_disks_but_the_third(&mut cluster);
+    mishaps.set(Mishap::ClockAheadSeconds, 600);
+    let [library, switches] = ["mishaps.so", "mishaps-1"].map(|it| cluster.folder().join(it));
+    let recover = |flags: &[&str]| {
+        let mut command = cluster.crank();
+        command.env("LD_PRELOAD", &library).env("MISHAPS", &switches);
+        let ran = command.args(["recover", "--json"]).args(flags).output().unwrap();
+        assert!(ran.status.success(), "{ran:?}");
+        serde_json::from_slice::<serde_json::Value>(&ran.stdout).unwrap()
+    };
+    recover(&["--accept", recover(&[])["hash"].as_str().unwrap()]);
+    let keys = cluster.folder().join("authority").display().to_string();
+    let new = Token::of_firm(&cluster, "a", &format!("--authority {keys}"));
+    assert_eq!(new.get(&cluster, 3, "/v1/token").status, 200);
 }
