@@ -7,7 +7,7 @@ A `ctx.fetch` times out, its undo is sent, and the first request is carried out 
 ## What was built
 
 The ordinary case is a server that is slower than the timeout. The node hung up and sent the undo at once, so the refund came before the charge was done.
-Now an attempt that has timed out stays open for as long again, from 5 to 30 s. The actor hears `timeout` on time, but its request's next calls to that server wait until the attempt has ended (`outbound/overdue.rs`).
+Now a call that has timed out counts as under way for as long again, from 5 to 30 s. The actor hears `timeout` on time, but its request's next calls to that server wait until then (`outbound/overdue.rs`).
 The test is `an_undo_does_not_overtake_a_request_on_which_its_server_is_still_working`. [The kernel has undos wait](undo-by-another-actor-overtakes.md) for all of that time, also across a change of leader. A refund that a handler sends itself is held back only by the node that has the late call.
 
 ## Why no fix reaches the rest

@@ -11,4 +11,4 @@ A payment server took 4 s against a timeout of 2 s, for 300 calls. All answered 
 **The fix.** Every late call is kept, and gives up its turn as before. While a server has half as many late calls as turns, new work for it waits, or fails as `unsent`, which is safe. Undos and reads go ahead.
 A second check showed that an undo could still give up behind charges with longer timeouts, and that a refund in a `catch` counted as new work. An undo now waits for its turn without limit, and a request's next call takes its late one's place. Nobody else has checked these two.
 
-**The test** is `an_undo_waits_for_its_own_late_call_and_new_work_for_room`. Its first form failed before.
+[Since then](undo-by-another-actor-overtakes.md) no late call is kept, and the wait goes by time alone, so there is no bound. **The test** is `only_its_own_requests_calls_to_the_same_server_wait_for_a_late_call`.

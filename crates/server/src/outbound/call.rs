@@ -2,18 +2,16 @@
 
 use std::error::Error;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use crank_abi::{FETCH_BYTES_MAX, HttpAnswer, HttpRequest, HttpResponse};
 use crank_kernel::Fetch;
-use futures_util::future::BoxFuture;
 use opentelemetry::trace::SpanKind;
-use parking_lot::Mutex;
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Client, Method, Url};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::departure::Departure;
 use super::{Allowed, Secrets};
@@ -49,13 +47,9 @@ pub struct Call {
     headers: HeaderMap,
     body: Bytes,
     /// Those that its response may repeat.
-    secrets: Arc<Secrets>,
+    secrets: Secrets,
     pub patience: Duration,
-    /// The attempts whose time ran out.
-    open: Mutex<Vec<Exchange>>,
 }
-
-type Exchange = BoxFuture<'static, reqwest::Result<Ending>>;
 
 /// How one attempt ended.
 pub enum Ending {
@@ -97,12 +91,11 @@ impl Call {
         Ok(Self {
             origin,
             method,
-            secrets: Arc::new(secrets.known_to(&url)),
+            secrets: secrets.known_to(&url),
             url,
             headers,
             body: request.body.into(),
             patience,
-            open: Mutex::default(),
         })
     }
 
@@ -135,11 +128,6 @@ impl Call {
         self.method.is_safe()
     }
 
-    /// Those that may yet change something.
-    pub fn into_open_attempts(self) -> Vec<Exchange> {
-        if self.only_reads() { Vec::new() } else { self.open.into_inner() }
-    }
-
     pub async fn attempt(&self, client: &Client, deadline: Instant) -> Ending {
         let request = client.request(self.method.clone(), self.url.clone());
         let mut request = request.headers(self.headers.clone());
@@ -150,14 +138,8 @@ impl Call {
             // Some servers refuse a POST that does not say so even when it is empty.
             request = request.header("content-length", self.body.len());
         }
-        let secrets = Arc::clone(&self.secrets);
-        let mut exchange: Exchange =
-            Box::pin(async move { read(request.send().await?, &secrets).await });
-        let ended = tokio::select! {
-            biased;
-            ended = &mut exchange => Ok(ended),
-            () = sleep_until(deadline) => Err(()),
-        };
+        let exchange = async { read(request.send().await?, &self.secrets).await };
+        let ended = timeout_at(deadline, exchange).await;
         match ended {
             Ok(Ok(ending)) => ending,
             Ok(Err(error)) if error.is_connect() || error.is_builder() => {
@@ -165,14 +147,9 @@ impl Call {
             }
             Ok(Err(error)) => Ending::Unanswered(root_cause(&error)),
             Err(_) => {
-                if left.load(Ordering::SeqCst) {
-                    self.open.lock().push(exchange);
-                } else {
-                    drop(exchange);
-                    // A connection may just have taken it. Only a body that is gone unseen can never leave.
-                    if Arc::into_inner(left).is_some_and(|left| !left.into_inner()) {
-                        return Ending::Unsent("there was no connection in time".to_owned());
-                    }
+                // A connection may just have taken it. Only a body that is gone unseen can never leave.
+                if Arc::into_inner(left).is_some_and(|left| !left.into_inner()) {
+                    return Ending::Unsent("there was no connection in time".to_owned());
                 }
                 Ending::Unanswered("the server did not answer in time".to_owned())
             }
@@ -281,33 +258,4 @@ async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
     assert_eq!(server.join().unwrap(), "sk_live_4eC39");
     assert_eq!(response.body, "bad {{secret:pay}}");
     assert!(response.headers.contains(&("x-bad".into(), "{{secret:pay}}".into())));
-}
-
-#[tokio::test]
-async fn an_undo_waits_for_its_own_late_call_and_new_work_for_room() {
-    use crank_kernel::Requester;
-    use futures_util::FutureExt;
-
-    let post = |open| Call {
-        origin: 0,
-        method: Method::POST,
-        url: "http://127.0.0.1/".parse().unwrap(),
-        headers: HeaderMap::new(),
-        body: Bytes::new(),
-        secrets: Arc::default(),
-        patience: PATIENCE,
-        open: Mutex::new(open),
-    };
-    let of = |number: u32, is_undo| Requester { request: Some(number.to_le_bytes()), is_undo };
-    let (overdue, next) = (super::Overdue::new(1, 128), post(Vec::new()));
-    // Nothing here yields, so no wait can run out.
-    let waits = |requester| {
-        tokio::task::unconstrained(overdue.make_way(requester, &next)).now_or_never().is_none()
-    };
-    assert!(!waits(of(300, false)));
-    for number in 0..300 {
-        overdue.keep(of(number, false), post(vec![std::future::pending().boxed()]));
-    }
-    assert_eq!((0..300).filter(|number| waits(of(*number, true))).count(), 300);
-    assert!(waits(of(300, false)) && !waits(of(300, true)));
 }

@@ -60,7 +60,7 @@ impl Calls {
     pub fn new(allowed: Allowed, secrets: Secrets, inbox: Inbox) -> Self {
         let share = (open_files_max() / 8 / allowed.len().max(1)).clamp(TURNS_MIN, TURNS_MAX);
         let turns = (0..allowed.len()).map(|_| Semaphore::new(share)).collect();
-        let (client, overdue) = (OnceLock::new(), Overdue::new(allowed.len(), share / 2));
+        let (client, overdue) = (OnceLock::new(), Overdue::default());
         let caller = Arc::new(Caller { allowed, secrets, turns, client, overdue, inbox });
         Self { runtime: Handle::current(), caller, running: Mutex::default() }
     }
@@ -86,17 +86,18 @@ impl Caller {
             Ok(mut call) => {
                 let span = Tracer::get().and_then(|tracer| tracer.span_of(&fetch));
                 span.iter().for_each(|span| call.carry(span.context()));
-                let way = self.overdue.make_way(fetch.requester, &call).await;
-                let answer = match (way, self.client.get_or_init(connect)) {
-                    (Ok(()), Ok(client)) => {
-                        attempts.make(&call, client, &self.turns[call.origin]).await
-                    }
-                    (Err(why), _) => attempts.fail(why),
-                    (_, Err(why)) => attempts.fail(why),
+                if !call.only_reads() {
+                    self.overdue.make_way(fetch.requester, call.origin).await;
+                }
+                let answer = match self.client.get_or_init(connect) {
+                    Ok(client) => attempts.make(&call, client, &self.turns[call.origin]).await,
+                    Err(why) => attempts.fail(why),
                 };
                 span.into_iter().for_each(|span| call.end_span(span, &answer));
                 let effects = attempts.may_have_acted() && !call.only_reads();
-                self.overdue.keep(fetch.requester, call);
+                if effects && matches!(&answer, HttpAnswer::Failure(it) if it.kind == FailureKind::Timeout) {
+                    self.overdue.note(fetch.requester, call.origin, call.patience);
+                }
                 (answer, effects)
             }
             // Another node's list may have let it through.
