@@ -253,6 +253,12 @@ impl Apps {
         self.has_migrations | self.may_lack_fields
     }
 
+    /// A number that changes with every release.
+    pub fn releases(&self) -> u64 {
+        let active = self.kept.iter().filter(|kept| kept.role == Role::Active);
+        active.map(|kept| kept.career.release).fold(0, u64::wrapping_add)
+    }
+
     /// In the order of their names.
     pub fn active(&self) -> Vec<App> {
         let active = self.kept.iter().filter(|kept| kept.role == Role::Active);

@@ -3,7 +3,7 @@
 pub mod wire;
 
 use crank_abi::{Ask, Entry, Failure, FailureKind};
-use crank_sandbox::{End, Host, Module, Paused, Run, Stop, Usage};
+use crank_sandbox::{End, Host, Module, Paused, Resumable, Run, Stop, Usage};
 
 use crate::api::rules::{ASK_FUEL, BYTE_FUEL, FAILURE_BYTES_MAX};
 use crate::collections::encoding::encode;
@@ -112,6 +112,11 @@ pub(crate) trait Answers {
     fn counts_misses(&self) -> bool {
         false
     }
+
+    /// Whether the ask that has just failed is to be put again later.
+    fn is_pausing(&self) -> bool {
+        false
+    }
 }
 
 /// How a guest's run went: its fuel, and what it waits in, if it does.
@@ -132,12 +137,18 @@ pub(crate) fn run_guest(
     if let Ok(Run { fuel_used, end: End::Done }) = run {
         return Ok((fuel_used + host.converted, Ok(None)));
     }
-    let run = run?;
-    let end = match run.end {
-        End::Waiting(image) => Ok(Some(image)),
-        failed => Err(failure_of(failed, host.halt.take())?),
-    };
-    Ok((run.fuel_used + host.converted, end))
+    host.finish(run?)
+}
+
+/// The same for a guest that can pause, and is then given back. Its fuel counts from its start.
+pub(crate) fn resume_guest(
+    module: &Module,
+    guest: Resumable,
+    answers: &mut (impl Answers + Send),
+) -> Result<(Ran, Option<Resumable>), Fault> {
+    let mut host = Decoder { answers, halt: None, converted: 0 };
+    let (run, paused) = guest.run(module, &mut host)?;
+    Ok((host.finish(run)?, paused))
 }
 
 #[cold]
@@ -156,7 +167,23 @@ struct Decoder<'a, A> {
     converted: u64,
 }
 
+impl<A> Decoder<'_, A> {
+    #[inline(always)]
+    fn finish(self, run: Run<Paused>) -> Result<Ran, Fault> {
+        let end = match run.end {
+            End::Done => Ok(None),
+            End::Waiting(image) => Ok(Some(image)),
+            failed => Err(failure_of(failed, self.halt)?),
+        };
+        Ok((run.fuel_used + self.converted, end))
+    }
+}
+
 impl<A: Answers> Host for Decoder<'_, A> {
+    fn is_pausing(&self) -> bool {
+        self.answers.is_pausing()
+    }
+
     fn counts_misses(&self) -> bool {
         self.answers.counts_misses()
     }

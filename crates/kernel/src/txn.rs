@@ -21,7 +21,9 @@ pub mod followers;
 mod holders;
 pub mod holds;
 pub mod locks;
+pub mod outcome;
 pub mod prepared;
+pub mod progress;
 pub mod record;
 pub mod restarts;
 pub mod run_size;
@@ -30,6 +32,7 @@ pub mod sends;
 pub mod spare;
 pub mod tape;
 pub mod time;
+pub mod underlay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;

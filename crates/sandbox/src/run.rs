@@ -21,6 +21,11 @@ pub trait Host {
     fn counts_misses(&self) -> bool {
         false
     }
+
+    /// Whether the ask at which it has just stopped a [`Resumable`](crate::Resumable) is to be put again later.
+    fn is_pausing(&self) -> bool {
+        false
+    }
 }
 
 /// Where a guest stands as it asks. It is the same on every machine.

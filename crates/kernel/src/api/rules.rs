@@ -81,6 +81,10 @@ pub(crate) const GLANCE_FUEL: u64 = 200;
 /// What a call inside a transaction costs besides its callee's code, and what a lock costs to take.
 pub(crate) const CALL_FUEL: u64 = 2_000;
 pub(crate) const LOCK_FUEL: u64 = 300;
+/// A root or a part becomes [long](crate::crank::txn::long) once its tape has more entries than this, of which a call makes two.
+pub(crate) const LONG_TAPE_ENTRIES: usize = 32;
+/// A long one gives up its turn at its first step after it has spent so much.
+pub(crate) const SLICE_FUEL: u64 = CRANK_FUEL / 4;
 /// How many handlers of a transaction may wait around one call.
 pub(crate) const CALL_DEPTH_MAX: u8 = 64;
 /// How much memory those on one kernel may have together.

@@ -470,10 +470,26 @@ impl Writer<'_, '_> {
         cause: &Cause<'_>,
         memory: Option<Paused>,
     ) -> Result<Result<Option<Paused>, Failure>, Fault> {
+        let (program, entry) = match self.begin_run(cause)? {
+            Ok(entry) => (self.program, entry),
+            Err(failure) => return Ok(Err(failure)),
+        };
+        let (fuel, end) = match program.is_old {
+            _ if self.crank.state.minds_steps() => self.run_logged((&entry, cause), memory)?,
+            true => adapter::run_method(&entry, memory, &mut self)?,
+            false => run_guest(&program.module, &entry, memory, &mut self)?,
+        };
+        self.crank.work.entries.push(entry);
+        self.end_run(fuel, end)
+    }
+
+    /// Takes the handler's first locks, and gives what its guest is told.
+    #[inline(always)]
+    pub fn begin_run(&mut self, cause: &Cause<'_>) -> Result<Result<Vec<u8>, Failure>, Fault> {
         if let Err(halt) = self.enter() {
             return halt.into_failure().map(Err);
         }
-        let Self { program, actor, name, .. } = self;
+        let Self { program, actor, name, .. } = *self;
         let now = self.crank.handlers_time(name);
         let lens = Lens { state: self.crank.state, program, actor, name };
         let mut entry = self.crank.work.entries.pop().unwrap_or_default();
@@ -484,15 +500,16 @@ impl Writer<'_, '_> {
             (now, None),
             &mut self.crank.fuel,
         )?;
-        if let Err(failure) = told {
-            return Ok(Err(failure));
-        }
-        let (fuel, end) = match program.is_old {
-            _ if self.crank.state.minds_steps() => self.run_logged((&entry, cause), memory)?,
-            true => adapter::run_method(&entry, memory, &mut self)?,
-            false => run_guest(&program.module, &entry, memory, &mut self)?,
-        };
-        self.crank.work.entries.push(entry);
+        Ok(told.map(|()| entry))
+    }
+
+    /// Charges for a guest's run, and fails it if it has left what it must not.
+    #[inline(always)]
+    pub fn end_run(
+        &mut self,
+        fuel: u64,
+        end: Result<Option<Paused>, Failure>,
+    ) -> Result<Result<Option<Paused>, Failure>, Fault> {
         self.crank.fuel += fuel;
         if self.crank.work.scope.run.is_atomic {
             self.crank.count_fuel(fuel);

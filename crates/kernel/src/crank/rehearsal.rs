@@ -203,18 +203,28 @@ impl Crank<'_> {
         &mut self,
         run: impl FnOnce(&mut Self) -> Result<Rehearsal, Fault>,
     ) -> Result<Option<Box<Rehearsal>>, Fault> {
+        self.without_trace(|crank| {
+            let rehearsal = run(crank)?;
+            Ok(crank.work.scope.run.has_tried_candidate.then(|| rehearsal.into()))
+        })
+    }
+
+    /// Makes a run that leaves no mark on the kernel.
+    pub(super) fn without_trace<T>(
+        &mut self,
+        run: impl FnOnce(&mut Self) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
         // With the same next number, its timers and timeouts get the names that the real ones will.
         let before = (self.trace.take(), self.fuel, self.vat, self.state.head.clone());
         let (clock, scope) = (self.state.txns.clock(), &mut self.work.scope);
         let saved = (scope.record.clone(), scope.run.clone());
         scope.run.is_rehearsal = true;
-        let rehearsal = run(self)?;
-        let has_played = self.work.scope.run.has_tried_candidate;
+        let result = run(self)?;
         self.roll_back();
         (self.trace, self.fuel, self.vat, *self.state.head) = before;
         (self.work.scope.record, self.work.scope.run) = saved;
         self.state.txns.set_clock(clock);
-        Ok(has_played.then(|| rehearsal.into()))
+        Ok(result)
     }
 
     /// Sets the real run, whose effects are still provisional, beside the rehearsal.
@@ -406,10 +416,12 @@ impl Crank<'_> {
         for message in &effects.messages {
             conduct.sends.push(Sent::of(message, self.state.mail.slots)?);
         }
-        for (InVat(due, _), message) in &effects.alarms {
+        for (InVat((time, number), _), message) in &effects.alarms {
+            // A long transaction has numbered its timers in earlier cranks.
+            let due = (*time, if scope.record.is_long { 0 } else { *number });
             match message {
-                Some(message) => conduct.alarms.push(Alarm::of(*due, message)?),
-                None => conduct.cancelled.push(*due),
+                Some(message) => conduct.alarms.push(Alarm::of(due, message)?),
+                None => conduct.cancelled.push(due),
             }
         }
         conduct.cancelled.sort_unstable();

@@ -285,7 +285,7 @@ impl Crank<'_> {
         let anew = (self.state.head.time.max(self.work.scope.record.terms.now), self.work.seed);
         let values = self.turn().map_or(anew, |it| (it.time, it.seed));
         let record = &mut *self.work.scope.record;
-        if record.tape.len() == 0 {
+        if record.tape.len() == 0 && !record.tape.has_progress() {
             (record.terms.now, record.terms.seed) = values;
         }
     }

@@ -6,6 +6,7 @@
 //! | [`part`] | The same on any other kernel |
 //! | [`inbox`] | What each message between parts does |
 //! | [`calls`] | A call: nested on this kernel, or by way of the tape |
+//! | [`long`], [`long_handlers`] | Going on where a long transaction has stopped, and letting others have turns |
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
 //! | [`refusals`] | Waiting until a refusal is certain |
@@ -27,6 +28,8 @@ pub mod circles;
 pub mod forwards;
 pub mod inbox;
 pub mod letting_go;
+pub mod long;
+pub mod long_handlers;
 pub mod moves;
 pub mod order;
 pub mod overload;

@@ -181,6 +181,15 @@ impl<'a> Letter<'a> {
         LogicalTime(time.copied().map_or(0, u64::from_le_bytes))
     }
 
+    /// The same letter, with another time if it has one.
+    pub fn with_time(letter: &Stored, time: LogicalTime) -> Result<Stored, Fault> {
+        let mut bytes = letter.read()?.to_vec();
+        if bytes[0] & HAS_TIME != 0 {
+            *bytes.last_chunk_mut().ok_or_else(not_a_letter)? = time.0.to_le_bytes();
+        }
+        Ok(Stored::new(bytes))
+    }
+
     /// The same letter, as sent by another crank.
     pub fn with_source(letter: &Stored, crank: DeliveryId) -> Result<Stored, Fault> {
         let (letter, mut bytes) = (letter.read()?, Vec::new());

@@ -131,7 +131,7 @@ impl Deadline {
 }
 
 /// What travels with the one thread of control.
-#[derive(Debug, Clone, Default, PartialEq)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Thread {
     pub path: Path,
     /// The kernels that have a part, apart from the root.

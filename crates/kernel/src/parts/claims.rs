@@ -40,7 +40,7 @@ pub(crate) enum Stage {
 }
 
 /// What the crank under way has done with its task's claims.
-#[derive(Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct CrankClaims {
     /// All of them, if it has changed any.
     edited: Option<Claims>,

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use crank_abi::CallId;
+use serde::{Deserialize, Serialize};
 
 use crate::actors::{Actors, Written};
 use crate::tasks::step::StepWrites;
 use crate::tasks::undo::{Status, Undo};
 
 /// The undos and the mark of the crank under way.
-#[derive(Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct CrankUndos {
     pub(super) list: Vec<Undo>,
     pub(super) heard: Vec<CallId>,
@@ -86,6 +87,16 @@ impl CrankUndos {
 
     pub fn forget_step(&mut self) {
         self.step_writes.clear();
+    }
+
+    /// A copy for a journal that begins with this write. With none, the step's writes are forgotten.
+    pub fn rebased(&self, first: Option<usize>) -> Self {
+        let mut copy = self.clone();
+        match first {
+            Some(first) => copy.step_writes.skip(first),
+            None => copy.forget_step(),
+        }
+        copy
     }
 
     /// Notes an effect that no step's undo covers.

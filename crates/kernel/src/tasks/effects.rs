@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crank_abi::VatId;
+use serde::{Deserialize, Serialize};
 
 use crate::api::id::{Due, InVat};
 use crate::messages::lineage::Offspring;
@@ -54,7 +55,54 @@ pub(crate) struct Effects {
     pub conditions: Option<Box<CrankConditions>>,
 }
 
+/// What of that is the running handler's own, if it is part of a transaction.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct OwnEffects {
+    offspring: Offspring,
+    undos: CrankUndos,
+    claims: CrankClaims,
+    answer: Vec<u8>,
+    forwarded_to: Option<VatId>,
+    sent_before_answer: usize,
+    draws: u64,
+    access: Access,
+    life: CrankLife,
+    own_end: Option<usize>,
+}
+
 impl Effects {
+    /// Copies that, for a journal that [begins with this write](CrankUndos::rebased).
+    pub fn copy_own(&self, first_write: Option<usize>) -> OwnEffects {
+        let Self { offspring, forwarded_to, sent_before_answer, draws, own_end, .. } = *self;
+        OwnEffects {
+            offspring,
+            undos: self.undos.rebased(first_write),
+            claims: self.claims.clone(),
+            answer: self.answer.clone(),
+            forwarded_to,
+            sent_before_answer,
+            draws,
+            access: self.access.clone(),
+            life: self.life.clone(),
+            own_end,
+        }
+    }
+
+    pub fn restore_own(&mut self, own: OwnEffects) {
+        OwnEffects {
+            offspring: self.offspring,
+            undos: self.undos,
+            claims: self.claims,
+            answer: self.answer,
+            forwarded_to: self.forwarded_to,
+            sent_before_answer: self.sent_before_answer,
+            draws: self.draws,
+            access: self.access,
+            life: self.life,
+            own_end: self.own_end,
+        } = own;
+    }
+
     /// About how much memory it keeps for later cranks.
     pub fn room_bytes(&self) -> usize {
         let Self { messages, alarms, events, fetches, calls, located, answer, .. } = self;

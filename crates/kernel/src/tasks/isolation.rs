@@ -41,7 +41,7 @@ pub(crate) enum Isolation {
 }
 
 /// What the crank under way has done with its actor's state, as far as this rule needs to know.
-#[derive(Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Access {
     /// Its task has begun to watch the actor.
     begins_watch: bool,

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::actors::{Actors, Place, Written};
 use crate::parts::rows::is_escrows;
 
 /// The writes of the step under way: their places in the crank's journal, each with the number of waivers around it.
-#[derive(Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct StepWrites(SmallVec<[(Range<usize>, u32); 2]>);
 
 impl StepWrites {
@@ -25,6 +26,11 @@ impl StepWrites {
 
     pub fn clear(&mut self) {
         self.0.clear();
+    }
+
+    /// Numbers them for a journal that lacks so many earlier writes.
+    pub fn skip(&mut self, count: usize) {
+        self.0.iter_mut().for_each(|(it, _)| *it = it.start - count..it.end - count);
     }
 
     /// Whether any of them needs an undo.

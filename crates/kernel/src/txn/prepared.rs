@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Fault;
-use crate::actors::{ActorName, Place};
+use crate::actors::{ActorName, Actors, Place};
 use crate::api::id::{Due, InVat};
+use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
 use crate::checkpoint::stored::Stored;
 use crate::collections::format_7;
 use crate::messages::message::Message;
@@ -18,7 +19,7 @@ use crate::txn::locks::Lock;
 /// Each list is in the order in which its entries were made.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Prepared {
-    pub writes: Vec<(ActorName, Place, Option<Stored>)>,
+    pub writes: Vec<SavedWrite>,
     pub messages: Vec<Message>,
     pub alarms: Vec<(InVat<Due>, Option<Message>)>,
     /// Each as it is encoded, and whether it names recipients.
@@ -38,6 +39,8 @@ pub(crate) struct Prepared {
     pub delivered: Vec<usize>,
 }
 
+pub(crate) type SavedWrite = (ActorName, Place, Option<Stored>);
+
 pub(crate) type Vats = SmallVec<[VatId; 2]>;
 
 pub(crate) type Served = SmallVec<[(u32, Savepoint); 1]>;
@@ -54,6 +57,15 @@ pub(crate) struct Savepoint {
     pub served: usize,
     #[serde(deserialize_with = "format_7::added")]
     pub delivered: usize,
+}
+
+/// Makes a write again, and gives the fuel for that.
+#[inline(always)]
+pub(crate) fn make_write(actors: &mut Actors, write: &SavedWrite) -> Result<u64, Fault> {
+    let (actor, place, value) = write;
+    let value = value.as_ref().map(Stored::read).transpose()?;
+    actors.write(actor, place.clone(), value.map(|it| &it[..]));
+    Ok(ASK_FUEL + BYTE_FUEL * value.map_or(0, |it| it.len()) as u64)
 }
 
 /// Where the changes of the dropped calls begin. A handler that fails takes with it all that came after its start, so they are a tail.

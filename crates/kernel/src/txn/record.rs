@@ -34,13 +34,16 @@ pub(crate) struct Record {
     /// How many of its attempts have let go of a kernel that was silent.
     #[serde(deserialize_with = "format_7::added")]
     pub silences: u8,
+    /// Whether it [goes on where it has stopped](crate::crank::txn::long).
+    #[serde(deserialize_with = "format_7::added")]
+    pub is_long: bool,
 
     // The rest is of the present attempt.
     pub tape: Tape,
     /// One that was first shared and then exclusive is here twice.
     pub locks: Vec<(Lock, Mode)>,
     pub holds: Holds,
-    /// Empty at the root, which commits by running.
+    /// A root commits by running, and has any only while it is long.
     pub prepared: Prepared,
     /// The kernels that must hear of an abort from here.
     pub peers: Kernels,
@@ -160,7 +163,7 @@ impl Record {
         self.end_attempt();
         self.locks.clear();
         self.holds.clear();
-        (self.terms, self.root, self.wait, self.silences) = Default::default();
+        (self.terms, self.root, self.wait, self.silences, self.is_long) = Default::default();
         (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
     }
 
@@ -179,6 +182,7 @@ impl Record {
             last_crank: _,
             takes_locks: _,
             silences: _,
+            is_long: _,
             locks: _,
             holds: _,
             tape,
@@ -252,6 +256,12 @@ impl Record {
             _ => return None,
         };
         Some(Link { blocked: root.message.lane, sent: root.message.sent(), awaited, until })
+    }
+
+    /// Whether its next run would show that something which it has read has changed. A long one does not look again, and undos that
+    /// have left with a reply are not on the tape.
+    pub fn can_run_anew(&self) -> bool {
+        !(self.is_long || self.terms.keeps_undos && self.has_served)
     }
 
     /// Whether it waits for a lock that it will keep.

@@ -10,7 +10,7 @@ use crate::api::rules::{CALLERS_BYTES_MAX, PART_BYTES_MAX, VALUE_ENTRY_BYTES};
 #[derive(Clone, Default)]
 pub(crate) struct RunSize {
     /// What its handlers have asked to store, send and emit, whether or not a savepoint has dropped that since.
-    changed_bytes: u64,
+    pub changed_bytes: u64,
     /// The memory and the frames of the handlers that wait for a callee.
     callers_bytes: u64,
 }

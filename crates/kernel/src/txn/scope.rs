@@ -1,6 +1,7 @@
 //! The transaction of the crank under way.
 
 use crank_abi::TimerId;
+use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::actors::ActorName;
@@ -12,6 +13,7 @@ use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
 use crate::txn::locks::Lock;
 use crate::txn::prepared::{Served, Vats};
+use crate::txn::progress::LongRun;
 use crate::txn::record::{Kernels, Record, Wait};
 use crate::txn::run_size::RunSize;
 use crate::txn::sends::Sends;
@@ -23,6 +25,8 @@ pub(crate) struct Scope {
     /// A crank that begins a transaction has a blank one, whose number is 0. It is kept only if the crank is interrupted.
     pub record: Box<Record>,
     pub run: RunState,
+    /// Only during a run of a long transaction.
+    pub long: Option<Box<LongRun>>,
     pub spare: Spare,
 }
 
@@ -46,6 +50,13 @@ pub(crate) struct RunState {
     pub is_rehearsal: bool,
     /// Whether any handler of that rehearsal has been the candidate's.
     pub has_tried_candidate: bool,
+
+    /// Whether it is on its way back to where an earlier run has been, whose calls have waited for all that they must.
+    pub is_repeat: bool,
+    /// How many writes of earlier runs come before those in the journal.
+    pub saved_writes: usize,
+    /// What handlers have spent in it, on this kernel.
+    pub spent: u64,
 
     pub frame: Frame,
     pub size: RunSize,
@@ -103,7 +114,7 @@ pub(crate) enum Interrupt {
 }
 
 /// One handler of a transaction.
-#[derive(Clone, Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Frame {
     pub role: Role,
     pub depth: u8,
@@ -120,7 +131,7 @@ pub(crate) struct Frame {
 }
 
 /// What a handler may ask.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
     /// The crank is all its own. It may wait, and cannot call within the crank.
     #[default]
@@ -144,6 +155,15 @@ impl Scope {
     #[inline(always)]
     pub fn is_interrupted(&self) -> bool {
         self.run.interrupt.is_some()
+    }
+
+    /// Whether it is interrupted, and its attempt is to go on later.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.run.interrupt, Some(Interrupt::Wait(_)))
+    }
+
+    pub fn long_run(&mut self) -> &mut LongRun {
+        self.long.as_mut().expect("the run is long")
     }
 
     /// Whether changes to amounts are held until the commit. Otherwise they are made in place.
@@ -206,6 +226,9 @@ impl RunState {
             has_rolled_back,
             is_rehearsal,
             has_tried_candidate,
+            is_repeat: _,
+            saved_writes: _,
+            spent,
             frame,
             size,
             callers,
@@ -233,7 +256,7 @@ impl RunState {
         (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
         (*cursor, *new_locks, *asks, *busiest, *timer, *decided) = Default::default();
-        *ends_at_workflow = false;
+        (*ends_at_workflow, *spent) = (false, 0);
         *interrupt = None;
         *awaited = None;
         *passed_lock = None;

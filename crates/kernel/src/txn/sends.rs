@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 
 use crank_abi::{Address, home_id};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Names a sender and a receiver, whichever their parts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Pair(u64);
 
 /// Each message goes by its place in the write set.
 ///
 /// Invariant: `waiting` is `sent` without `delivered`.
-#[derive(Clone, Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sends {
     sent: Vec<(Pair, usize)>,
     /// In the order of their delivery.

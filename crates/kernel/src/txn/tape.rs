@@ -1,17 +1,20 @@
 //! What has come into a part and gone out of it, so that it can be run again from its beginning.
 //!
-//! A handler cannot be suspended in the middle of a call. So when control leaves a kernel, all that the part has done is rolled back.
+//! When control leaves a kernel, all that the part has done is rolled back.
 //! When control returns it runs again, and takes the earlier replies from here. The store thus holds only what is committed.
+//! A long transaction also notes here how far it has got, and goes on from there.
 
 use crank_abi::{Location, TimerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 use crate::checkpoint::stored::Stored;
+use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::escrow::Refusal;
 use crate::messages::message::{Letter, Message};
 use crate::messages::txn::Calls;
+use crate::txn::progress::Progress;
 use crate::txn::time::Pass;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -20,6 +23,8 @@ pub(crate) struct Tape {
     /// By the number of the ask, with a hash of what was asked.
     pins: Vec<(u32, u64, Pin)>,
     bytes: u64,
+    #[serde(deserialize_with = "format_7::added")]
+    progress: Option<Box<Progress>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -54,7 +59,8 @@ impl Tape {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> u64 {
-        self.bytes + (size_of::<(u32, u64, Pin)>() * self.pins.len()) as u64
+        let progress = self.progress.as_ref().map_or(0, |it| it.bytes());
+        self.bytes + progress + (size_of::<(u32, u64, Pin)>() * self.pins.len()) as u64
     }
 
     pub fn get(&self, place: usize) -> Option<&Entry> {
@@ -106,7 +112,19 @@ impl Tape {
     pub fn clear(&mut self) {
         self.entries.clear();
         self.pins.clear();
-        self.bytes = 0;
+        (self.bytes, self.progress) = (0, None);
+    }
+
+    pub fn has_progress(&self) -> bool {
+        self.progress.is_some()
+    }
+
+    pub fn keep_progress(&mut self, progress: Progress) {
+        self.progress = Some(progress.into());
+    }
+
+    pub fn take_progress(&mut self) -> Option<Progress> {
+        self.progress.take().map(|it| *it)
     }
 
     pub fn prefetch(&self) {

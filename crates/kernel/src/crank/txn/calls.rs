@@ -6,6 +6,7 @@ use std::{mem, slice};
 use crank_abi::{
     Address, Ask, Caller, Cause, Envelope, Failure, FailureKind, MethodKind, OwnState, VatId,
 };
+use crank_sandbox::Paused;
 use smallvec::SmallVec;
 
 use crate::actors::ActorName;
@@ -32,39 +33,17 @@ use crate::messages::txn::{
 };
 use crate::parts::ESCROW;
 use crate::tasks::undo::Status;
+use crate::txn::outcome::{Outcome, Outcomes, Success};
 use crate::txn::prepared::start_of_dropped;
+use crate::txn::progress::LoopKind;
 use crate::txn::record::{Kernels, Wait};
 use crate::txn::scope::{Frame, Interrupt, Role, Scope};
 use crate::txn::tape::Entry;
+use crate::txn::underlay::Extent;
 use crate::{ActorId, Fault, KernelId, Source};
-
-/// What a callee that has succeeded gives its caller.
-pub(super) struct Success {
-    pub result: SmallVec<[u8; 32]>,
-    /// Nothing unless a workflow has begun the transaction. Its undos are apart.
-    handover: Option<Box<(Handover<'static>, Vec<u8>)>>,
-}
 
 /// The code that a call runs, in which role, and in which vat.
 type Callee = (Arc<Program>, Role, VatId);
-
-pub(super) type Outcome = Result<Success, Failure>;
-pub(super) type Outcomes = SmallVec<[Outcome; 1]>;
-
-impl Success {
-    #[inline(always)]
-    fn new(result: &[u8], handover: Handover<'_>) -> Self {
-        let Handover { has_effects, is_marked, has_changed_escrow, undos } = handover;
-        let is_blank = !(has_effects | is_marked | has_changed_escrow) && undos.is_empty();
-        let own = || Box::new((Handover { undos: &[], ..handover }, undos.to_vec()));
-        Self { result: SmallVec::from_slice(result), handover: (!is_blank).then(own) }
-    }
-
-    fn handover(&self) -> Handover<'_> {
-        let lend = self.handover.as_deref().map(|(flags, undos)| Handover { undos, ..*flags });
-        lend.unwrap_or_default()
-    }
-}
 
 impl<'a> Writer<'a, '_> {
     /// Answers a handler's call.
@@ -192,7 +171,10 @@ impl<'a> Writer<'a, '_> {
 
     /// Lets callees have the crank.
     #[inline(always)]
-    fn with_handler_aside<T>(&mut self, call: impl FnOnce(&mut Crank<'_>) -> T) -> T {
+    fn with_handler_aside<T>(
+        &mut self,
+        call: impl FnOnce(&mut Crank<'_>) -> Result<T, Halt>,
+    ) -> Result<T, Halt> {
         let frame = &self.crank.work.scope.run.frame;
         self.crank.count_fuel(frame.fuel_given - frame.fuel_left);
         let Work { effects, scope, .. } = self.crank.work;
@@ -205,6 +187,7 @@ impl<'a> Writer<'a, '_> {
         scope.spare.keep_effects(aside);
         scope.run.size.remove_caller(frame.bytes);
         (scope.run.frame, self.crank.vat) = (frame, self.name.vat());
+        self.crank.lay(self.name, Extent::Core)?;
         outcome
     }
 
@@ -219,12 +202,14 @@ impl<'a> Writer<'a, '_> {
         if self.crank.state.apps.has_old_writes() {
             self.check_old_writes()?;
         }
-        let mut fuel = 0;
-        self.excuse_idle_step(&mut fuel)?;
-        self.crank.fuel += fuel;
         self.leave_life();
         if self.crank.work.scope.record.terms.keeps_undos {
+            let mut fuel = 0;
+            self.excuse_idle_step(&mut fuel)?;
+            self.crank.fuel += fuel;
             self.crank.collect_undos();
+        } else {
+            self.crank.work.effects.undos.forget_step();
         }
         Ok(())
     }
@@ -251,20 +236,30 @@ impl<'a> Writer<'a, '_> {
         let frame = &mut self.crank.work.scope.run.frame;
         (frame.fuel_given, frame.fuel_left) = (given, given);
         let Self { task, program, actor, name, .. } = self;
-        let end =
-            Writer { crank: &mut *self.crank, task, program, actor, name }.run(cause, None)?;
-        let end = match end {
-            _ if self.crank.work.scope.is_interrupted() => return Ok(end.map(drop)),
-            Ok(None) if read_result(&self.crank.work.effects.answer).is_some() => Ok(()),
-            Ok(None) => self.pass_on_forward(),
-            Ok(Some(_)) => Err(Halt::violation("a transaction cannot wait")),
-            Err(failure) => Err(Halt::failure(failure)),
+        let end = if self.crank.work.scope.long.is_some() {
+            self.run_in_steps(cause)
+        } else {
+            let end =
+                Writer { crank: &mut *self.crank, task, program, actor, name }.run(cause, None)?;
+            self.end_whole(end)
         };
         match end {
             Ok(()) => self.leave_life(),
             Err(halt) => return Ok(self.crank.take_back(beginning, halt.into_failure()?)),
         }
         Ok(Ok(()))
+    }
+
+    /// Follows the end of its guest.
+    #[inline(always)]
+    pub(super) fn end_whole(&mut self, end: Result<Option<Paused>, Failure>) -> Result<(), Halt> {
+        self.crank.pass_on_interrupt()?;
+        match end {
+            Ok(None) if read_result(&self.crank.work.effects.answer).is_some() => Ok(()),
+            Ok(None) => self.pass_on_forward(),
+            Ok(Some(_)) => Err(Halt::violation("a transaction cannot wait")),
+            Err(failure) => Err(Halt::failure(failure)),
+        }
     }
 }
 
@@ -312,15 +307,26 @@ impl Crank<'_> {
         let more = used.saturating_sub(run.frame.fuel_counted);
         (run.thread.fuel, run.frame.fuel_counted) =
             (run.thread.fuel.saturating_add(more), run.frame.fuel_counted + more);
+        run.spent += more;
     }
 
     /// Has the result of making the calls one after another.
     pub(super) fn call_all(&mut self, calls: &[Call<'_>]) -> Result<Outcomes, Halt> {
         let vats = SmallVec::<[_; 2]>::from_iter(calls.iter().map(|it| self.vat_of_callee(it)));
         self.consider_move(&vats)?;
-        if let Some(failure) = self.deliver_sends(calls)? {
-            return Ok(calls.iter().map(|_| Err(failure.clone())).collect());
+        if self.has_sends_before(calls) {
+            return self.call_after_sends(calls, &vats);
         }
+        self.call_all_in(calls, &vats)
+    }
+
+    /// The same for calls that follow no message.
+    #[inline(always)]
+    pub(super) fn call_all_in(
+        &mut self,
+        calls: &[Call<'_>],
+        vats: &[VatId],
+    ) -> Result<Outcomes, Halt> {
         let is_far = |vat: &&VatId| self.kernel_of(**vat) != self.state.id;
         let far = vats.iter().filter(is_far).count();
         let bytes =
@@ -331,13 +337,9 @@ impl Crank<'_> {
         }
         if far > 1 && !scope.record.terms.lessons.calls_in_turn && bytes() <= SIDE_BY_SIDE_BYTES_MAX
         {
-            return self.call_side_by_side(calls, &vats);
+            return self.call_side_by_side(calls, vats);
         }
-        let mut outcomes = Outcomes::with_capacity(calls.len());
-        for (call, &vat) in calls.iter().zip(&vats) {
-            outcomes.push(self.call_in(call, vat)?);
-        }
-        Ok(outcomes)
+        self.call_each(calls.len(), |crank, nth| crank.call_in(&calls[nth], vats[nth]).map(Some))
     }
 
     /// A call to an unknown type fails where it is made.
@@ -348,8 +350,8 @@ impl Crank<'_> {
 
     #[inline(always)]
     fn call_in(&mut self, call: &Call<'_>, vat: VatId) -> Result<Outcome, Halt> {
-        if let Some(failure) = self.deliver_sends(slice::from_ref(call))? {
-            return Ok(Err(failure));
+        if self.has_sends_before(slice::from_ref(call)) {
+            return Ok(self.call_after_sends(slice::from_ref(call), &[vat])?.remove(0));
         }
         match self.kernel_of(vat) == self.state.id {
             true => self.call_here(call, None),
@@ -360,20 +362,25 @@ impl Crank<'_> {
 
     /// Kernels share no state. So as long as no callee calls another kernel, only the order within each matters.
     fn call_side_by_side(&mut self, calls: &[Call<'_>], vats: &[VatId]) -> Result<Outcomes, Halt> {
-        let (mut near, mut far) = (Vec::new(), Vec::new());
-        self.work.scope.run.is_leaf = true;
-        for (call, &vat) in calls.iter().zip(vats) {
+        let far = calls.iter().copied().zip(vats.iter().copied());
+        let far = Vec::from_iter(far.filter(|it| self.kernel_of(it.1) != self.state.id));
+        let mut replies = Outcomes::new();
+        // The last step makes the far calls.
+        let near = self.call_each(calls.len() + 1, |crank, nth| {
+            crank.work.scope.run.is_leaf = nth < calls.len();
+            let Some(call) = calls.get(nth) else {
+                replies = crank.call_away(&far, true)?;
+                return Ok(None);
+            };
             // An earlier callee has called back, and a message which was sent there must come between the two.
-            if self.has_sends_before(slice::from_ref(call)) {
-                return Err(self.set_back(Setback::NotALeaf));
+            if crank.has_sends_before(slice::from_ref(call)) {
+                return Err(crank.set_back(Setback::NotALeaf));
             }
-            match self.kernel_of(vat) == self.state.id {
-                true => near.push(self.call_here(call, None)?),
-                false => far.push((*call, vat)),
-            }
-        }
-        self.work.scope.run.is_leaf = false;
-        let (mut near, mut far) = (near.into_iter(), self.call_away(&far, true)?.into_iter());
+            (crank.kernel_of(vats[nth]) == crank.state.id)
+                .then(|| crank.call_here(call, None))
+                .transpose()
+        })?;
+        let (mut near, mut far) = (near.into_iter(), replies.into_iter());
         let next = |vat: &VatId| {
             if self.kernel_of(*vat) == self.state.id { near.next() } else { far.next() }
         };
@@ -392,6 +399,7 @@ impl Crank<'_> {
             let words = format!("is called inside calls that have over {CALLERS_BYTES_MAX} bytes");
             return Err(self.fail_whole(FailureKind::Violation, named(&words)));
         }
+        self.check_length()?;
         let (program, role, vat) = match self.find_callee(call, left.is_some())? {
             // A deploy has changed the method since its request moved, so its own kernel must run it.
             found if call.depth == 0 && !matches!(found, Ok((_, Role::Atomic, _))) => {
@@ -406,7 +414,7 @@ impl Crank<'_> {
         if record.takes_locks && run.vats.last() != Some(&vat) {
             run.vats.push(vat);
         }
-        let is_suspended = self.state.mail.is_suspended(vat);
+        let is_suspended = self.state.mail.is_suspended(vat) && !run.is_repeat;
         if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
@@ -522,6 +530,7 @@ impl Crank<'_> {
         }
         (run.frame, self.vat) = (Frame { role, depth: call.depth, ..Frame::default() }, name.vat());
         self.work.scope.restore_life(name, &mut self.work.effects.life);
+        self.lay(name, Extent::Core)?;
         self.note_callee(call, name)?;
         if self.state.handler_log.is_some()
             && let (Role::Escrow, Caller::Actor(asker)) = (role, call.caller)
@@ -553,7 +562,8 @@ impl Crank<'_> {
     }
 
     pub(super) fn is_past_tape(&self) -> bool {
-        self.work.scope.run.cursor == self.work.scope.record.tape.len()
+        let Scope { record, run, .. } = &self.work.scope;
+        run.cursor == record.tape.len() && !run.is_repeat
     }
 
     /// Lets go of everything, since a callee cannot run for now.
@@ -617,7 +627,7 @@ impl Crank<'_> {
             }
             return Err(self.await_control());
         }
-        let mut replies = self.take_replies(kernels.len())?;
+        let mut replies = self.in_loop(LoopKind::Arrivals, |it| it.take_replies(kernels.len()))?;
         self.work.scope.run.awaited = around;
         if let [(_, only)] = &mut replies[..]
             && only.len() == 1
@@ -723,16 +733,16 @@ impl Crank<'_> {
         }
         let is_root = record.root.is_some();
         self.take_control(thread);
+        self.note_step(1);
         let first_run = self.next_logged();
         let (savepoint, run) = (self.savepoint(), &mut self.work.scope.run);
         if !is_root && !run.thread.visited.contains(&self.state.id) {
             run.thread.visited.push(self.state.id);
         }
         run.is_leaf = are_side_by_side;
-        let mut outcomes = Outcomes::with_capacity(calls.len());
-        for call in &calls {
-            outcomes.push(self.call_here(call, Some(message.sent()))?);
-        }
+        let left = Some(message.sent());
+        let outcomes =
+            self.call_each(calls.len(), |it, nth| it.call_here(&calls[nth], left).map(Some))?;
         let runs = first_run..self.next_logged();
         self.change_draft(|draft| draft.served.push((number, runs)));
         let may_wake = self.may_wake_waiters();
@@ -759,6 +769,7 @@ impl Crank<'_> {
         if !self.leave(results)? {
             return Ok(None);
         }
+        self.note_step(0);
         self.work.scope.record.has_served = true;
         let returned = |it| {
             let success = Outcome::as_ref(it).map_err(Failure::clone)?;

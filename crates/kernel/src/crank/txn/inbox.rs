@@ -40,6 +40,9 @@ impl Crank<'_> {
             return Ok(());
         }
         if self.state.handler_log.is_some() {
+            if self.work.scope.record.tape.has_progress() {
+                self.retrace_part()?;
+            }
             self.change_draft(|draft| draft.drop_calls(|it| commit.dropped.contains(it)));
             self.log_decision(Some(message.sent()))?;
         }

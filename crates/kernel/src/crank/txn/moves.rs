@@ -31,6 +31,7 @@ impl Crank<'_> {
         if crowds.is_empty()
             || terms.placing != Placing::Free
             || scope.run.is_rehearsal
+            || scope.run.is_repeat
             || scope.run.cursor < scope.record.tape.len()
             || self.state.mail.slots.owner(terms.id.txn.vat) != self.state.id
         {
@@ -155,10 +156,11 @@ impl Crank<'_> {
     /// Makes such a root's only call.
     fn call_moved(&mut self, call: Call<'_>) -> Result<Result<Option<Paused>, Failure>, Fault> {
         let vat = self.vat;
-        let end = match self.call_all(&[call]) {
-            Ok(mut outcomes) => outcomes.remove(0).map(|_| None),
-            Err(halt) => Err(halt.into_failure()?),
+        let run = |crank: &mut Self| match crank.call_all(&[call]) {
+            Ok(mut outcomes) => Ok(outcomes.remove(0).map(|_| None)),
+            Err(halt) => halt.into_failure().map(Err),
         };
+        let end = if self.will_run_long() { self.run_long_root(run)? } else { run(self)? };
         self.vat = vat;
         Ok(self.end_as_root(end))
     }

@@ -1,15 +1,18 @@
 //! A part of a transaction on another kernel than its root: its runs, and its commit.
 
+use std::convert::Infallible;
+
 use crank_abi::{Failure, FailureKind, VatId};
 
-use crate::Fault;
 use crate::api::rules::PART_BYTES_MAX;
 use crate::crank::Crank;
 use crate::guest::Halt;
 use crate::messages::txn::{Commit, Setback, TxnMessage};
 use crate::state::State;
+use crate::txn::progress::LoopKind;
 use crate::txn::record::{Record, Wait};
-use crate::txn::scope::Interrupt;
+use crate::txn::scope::{Interrupt, RunState, Scope};
+use crate::{Fault, Memory};
 
 impl State {
     /// Has the attempts start again whose parts have voted at a vat, unless they have been decided.
@@ -30,16 +33,20 @@ impl Crank<'_> {
         loop {
             self.work.scope.run.is_atomic = true;
             let rehearsal = if self.trace.is_some() { self.rehearse_part()? } else { None };
-            let failure = self.serve_all().into_failure()?;
-            rehearsal.map_or(Ok(()), |it| self.compare_part(*it, &failure))?;
-            let interrupt = self.work.scope.run.interrupt.take();
-            let interrupt = match interrupt.unwrap_or(Interrupt::Setback(Setback::Failed(failure)))
-            {
-                Interrupt::Wait(wait @ (Wait::Decision | Wait::Replies { .. })) => {
-                    match self.save_changes()? {
-                        Ok(()) => Interrupt::Wait(wait),
-                        Err(failure) => Interrupt::Setback(Setback::Failed(failure)),
-                    }
+            let (is_long, run) =
+                (self.will_run_long(), |it: &mut Self| it.serve_all().into_failure());
+            let failure = if is_long { self.run_long(run)? } else { run(self)? };
+            if let Some(rehearsal) = rehearsal {
+                self.with_all_writes(is_long, |it| it.compare_part(*rehearsal, &failure))??;
+            }
+            let Scope { record, run, .. } = &mut self.work.scope;
+            let interrupt =
+                run.interrupt.take().unwrap_or(Interrupt::Setback(Setback::Failed(failure)));
+            let is_kept = record.tape.has_progress()
+                || matches!(interrupt, Interrupt::Wait(Wait::Decision | Wait::Replies { .. }));
+            let interrupt = match interrupt {
+                _ if is_kept && let Err(failure) = self.save_changes(is_long)? => {
+                    Interrupt::Setback(Setback::Failed(failure))
                 }
                 Interrupt::Wait(wait) => {
                     self.avoid_crowd(&wait).map_or(Interrupt::Wait(wait), Interrupt::Setback)
@@ -63,28 +70,48 @@ impl Crank<'_> {
 
     /// It ends only by leaving, or by being interrupted otherwise.
     pub fn serve_all(&mut self) -> Halt {
-        loop {
-            match self
-                .next_arrival()
-                .and_then(|message| self.serve(&message).map(|it| it.is_none()))
-            {
-                Ok(true) => {}
-                Ok(false) => return self.set_back(Setback::Diverged),
-                Err(halt) => return halt,
+        let Err(halt) = self.in_loop::<Infallible>(LoopKind::Arrivals, |crank| {
+            loop {
+                let message = crank.next_arrival()?;
+                if crank.serve(&message)?.is_some() {
+                    return Err(crank.set_back(Setback::Diverged));
+                }
             }
-        }
+        });
+        halt
     }
 
-    /// Saves what the run has done, unless there is no room for it. This is the last moment at which the part can refuse.
-    fn save_changes(&mut self) -> Result<Result<(), Failure>, Fault> {
-        if self.may_lack_room() {
+    /// Looks at the run that has just ended. If that was long, its writes are put into the store for this.
+    fn with_all_writes<T>(
+        &mut self,
+        is_long: bool,
+        look: impl FnOnce(&mut Self) -> T,
+    ) -> Result<T, Fault> {
+        if !is_long {
+            return Ok(look(self));
+        }
+        self.make_saved_writes()?;
+        let seen = look(self);
+        self.state.actors.roll_back();
+        Ok(seen)
+    }
+
+    /// Saves what the run has done, unless there is no room for it. This is the last moment at which a part can refuse.
+    pub(super) fn save_changes(&mut self, is_long: bool) -> Result<Result<(), Failure>, Fault> {
+        if self.may_lack_room() && self.work.scope.record.root.is_none() {
             let task =
                 self.callee_task(self.vat, self.work.scope.record.terms.origin, Default::default());
-            if let Some(shortage) = self.shortage(&task, None) {
+            let do_writes_count = self.work.memory == Memory::Full || self.is_restrained();
+            let shortage = |crank: &mut Self| crank.shortage(&task, None);
+            if let Some(shortage) = self.with_all_writes(is_long && do_writes_count, shortage)? {
                 return Ok(Err(shortage.failure));
             }
         }
-        self.work.scope.record.prepared = self.prepare()?;
+        let writes = match is_long {
+            true => std::mem::take(&mut self.work.scope.record.prepared.writes),
+            false => self.copy_writes()?,
+        };
+        self.work.scope.record.prepared = self.prepare(writes)?;
         if self.work.scope.record.bytes() > PART_BYTES_MAX {
             let words = crate::txn::run_size::too_many_changes();
             return Ok(Err(Failure::new(FailureKind::Violation, words)));
@@ -100,6 +127,17 @@ impl Crank<'_> {
         let why =
             if let Setback::Failed(failure) = why { Setback::PartFailed(failure) } else { why };
         self.signal(id.txn.vat, &TxnMessage::Report(id, why))
+    }
+
+    /// Has the handler log see the long part in the scope whole. That has voted when it last ran.
+    #[cold]
+    pub(super) fn retrace_part(&mut self) -> Result<(), Fault> {
+        let mut voted = Default::default();
+        self.change_draft(|draft| voted = draft.moment);
+        let start = RunState { is_atomic: true, ..RunState::default() };
+        self.retrace(start, |crank| crank.serve_all().into_failure().map(drop))?;
+        self.change_draft(|draft| draft.moment = voted);
+        Ok(())
     }
 
     /// Applies what the part in the scope has saved.

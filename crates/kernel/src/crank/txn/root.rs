@@ -109,7 +109,7 @@ impl Crank<'_> {
         let scope = &self.work.scope;
         match scope.run.interrupt {
             Some(Interrupt::Wait(_)) if scope.record.terms.placing == Placing::OnTrial => false,
-            Some(Interrupt::Wait(Wait::Replies { .. }))
+            Some(Interrupt::Wait(Wait::Replies { .. } | Wait::Turn))
             | Some(Interrupt::Setback(
                 Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_),
             )) => true,
@@ -462,7 +462,10 @@ impl Writer<'_, '_> {
         }
         if crank.work.scope.run.is_atomic {
             crank.begin_pass();
-            let end = Writer { crank, task, program, actor, name }.run_whole(cause)?;
+            let run = |crank: &mut Crank<'_>| {
+                Writer { crank, task, program, actor, name }.run_whole(cause)
+            };
+            let end = if crank.will_run_long() { crank.run_long_root(run)? } else { run(crank)? };
             return Ok(crank.end_as_root(end).map(|()| None));
         }
         let end = Writer { crank, task, program, actor, name }.run(cause, memory)?;

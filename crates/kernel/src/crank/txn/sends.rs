@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use crank_abi::{Caller, Envelope, Failure, FailureKind};
+use crank_abi::{Caller, Envelope, Failure, FailureKind, VatId};
 
 use crate::api::rules::{CALL_BYTES, SIDE_BY_SIDE_BYTES_MAX};
 use crate::crank::Crank;
@@ -17,6 +17,8 @@ use crate::messages::message::{Lane, Message, Sender, Start};
 use crate::messages::txn::{Call, Setback};
 use crate::parts::ESCROW;
 use crate::tasks::task::open_start;
+use crate::txn::outcome::Outcomes;
+use crate::txn::progress::LoopKind;
 use crate::txn::record::Wait;
 use crate::txn::sends::Pair;
 
@@ -41,10 +43,21 @@ impl Call<'_> {
 }
 
 impl Crank<'_> {
-    /// Precedes calls of one handler. Gives the failure that they all end with, if they cannot be made.
-    #[inline(always)]
-    pub(super) fn deliver_sends(&mut self, calls: &[Call<'_>]) -> Result<Option<Failure>, Halt> {
-        if self.has_sends_before(calls) { self.deliver_waiting_sends(calls) } else { Ok(None) }
+    /// Makes calls of one handler that must follow messages. If those cannot be delivered, the calls all end with that failure.
+    #[inline(never)]
+    pub(super) fn call_after_sends(
+        &mut self,
+        calls: &[Call<'_>],
+        vats: &[VatId],
+    ) -> Result<Outcomes, Halt> {
+        let beginning = self.beginning();
+        self.in_loop(LoopKind::Sends, |crank| match crank.deliver_sends(calls)? {
+            None => crank.call_all_in(calls, vats),
+            Some(failure) => {
+                crank.drop_since(beginning);
+                Ok(calls.iter().map(|_| Err(failure.clone())).collect())
+            }
+        })
     }
 
     #[inline(always)]
@@ -54,12 +67,12 @@ impl Crank<'_> {
             && calls.iter().filter_map(Call::pair).any(|it| sends.next(it).is_some())
     }
 
-    #[inline(never)]
-    fn deliver_waiting_sends(&mut self, calls: &[Call<'_>]) -> Result<Option<Failure>, Halt> {
-        let (beginning, mut seen, first) = (self.beginning(), BTreeSet::new(), calls[0]);
+    fn deliver_sends(&mut self, calls: &[Call<'_>]) -> Result<Option<Failure>, Halt> {
+        let (mut seen, first) = (BTreeSet::new(), calls[0]);
         let mut pairs =
             Vec::from_iter(calls.iter().filter_map(Call::pair).filter(|it| seen.insert(*it)));
         loop {
+            self.note_step(0);
             let messages = self.take_next_sends(&mut pairs);
             if messages.is_empty() {
                 return Ok(None);
@@ -94,7 +107,6 @@ impl Crank<'_> {
             if let Some((call, why)) =
                 calls.iter().zip(outcomes).find_map(|it| Some((it.0, it.1.err()?)))
             {
-                self.drop_since(beginning);
                 return Ok(Some(cannot_follow(call.envelope, why)));
             }
         }

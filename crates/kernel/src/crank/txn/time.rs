@@ -144,9 +144,7 @@ impl Crank<'_> {
     #[cold]
     pub(super) fn catch_up(&mut self, least: Time, tried: &mut Catching) {
         let (Scope { record, run, .. }, now) = (&mut self.work.scope, self.state.head.time);
-        // Undos that have left with a reply are not on the tape, so a rerun could not tell that they differ.
-        let may_shift = run.thread.time_readers < TimeReaders::Parts
-            && !(record.terms.keeps_undos && record.has_served);
+        let may_shift = run.thread.time_readers < TimeReaders::Parts && record.can_run_anew();
         if may_shift && !matches!(tried, Catching::Stuck) {
             if let Catching::Nothing = tried {
                 *tried = Catching::Shifted(record.terms.now);

@@ -31,6 +31,9 @@ impl Crank<'_> {
         if !self.minds_locks() {
             return Ok(());
         }
+        if self.work.scope.run.saved_writes > 0 {
+            self.lay_item(actor, &item, mode)?;
+        }
         self.take_lock(Lock::of(actor, item), mode, actor.vat())
     }
 
@@ -158,7 +161,7 @@ impl Crank<'_> {
     /// Precedes the refusal of a change, or an event. Another part that shares this lock may have been decided at its root
     /// already, and its client may be the one who asks now. So those roots are asked first.
     pub fn flush_holders(&mut self, actor: &ActorName, item: Item<'_>) {
-        if self.state.txns.locks.is_empty() {
+        if self.state.txns.locks.is_empty() || self.work.scope.run.is_repeat {
             return;
         }
         let (lock, record) = (Lock::of(actor, item), &self.work.scope.record);
@@ -210,6 +213,11 @@ impl Crank<'_> {
             }
             Wait::Replies { missing, .. } => missing.iter().for_each(|it| record.add_peer(*it)),
             &Wait::Debits { lock, .. } => record.note_doubt(lock),
+            Wait::Turn => {
+                let any = self.state.mail.slots.vat_on(self.state.id);
+                let vat = if record.root.is_some() { record.id().vat } else { any };
+                self.signal(vat, &TxnMessage::Retry(record.id()))?
+            }
             // The rights may be at a branch that is down.
             Wait::Rights { .. } => self.let_others_pass(&mut record),
             _ => {}
@@ -232,10 +240,9 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Has a root that may wait long release its fields and rows. It runs again on the present state, so it does not rest on them,
-    /// unless it has replied to a call with undos that it computed from them.
+    /// Has a root that may wait long release its fields and rows, if it will run again on the present state.
     fn let_others_pass(&mut self, record: &mut Record) {
-        if record.root.is_some() && !(record.terms.keeps_undos && record.has_served) {
+        if record.root.is_some() && record.can_run_anew() {
             self.state.txns.release_data_locks(record, 0);
         }
     }

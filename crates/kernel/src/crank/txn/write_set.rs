@@ -8,7 +8,7 @@ use crank_abi::{Address, Caller, Envelope, VatId};
 use crate::actors::{ActorName, Written};
 use crate::api::id::{InVat, TaskId};
 use crate::api::origin::Origin;
-use crate::api::rules::{ASK_FUEL, BYTE_FUEL};
+use crate::api::rules::ASK_FUEL;
 use crate::checkpoint::stored::Stored;
 use crate::crank::Crank;
 use crate::crank::work::Work;
@@ -18,7 +18,7 @@ use crate::messages::txn::Deadline;
 use crate::tasks::conditions::Topic;
 use crate::tasks::task::Task;
 use crate::tasks::undo;
-use crate::txn::prepared::{Prepared, Savepoint};
+use crate::txn::prepared::{Prepared, SavedWrite, Savepoint, make_write};
 use crate::{Attempt, Fault, Source};
 
 /// Where a handler or one of its transfers began: in its kernel's write set, in its undos, and in the whole transaction.
@@ -35,7 +35,7 @@ impl Crank<'_> {
     pub(super) fn savepoint(&self) -> Savepoint {
         let (effects, run) = (&self.work.effects, &self.work.scope.run);
         Savepoint {
-            writes: self.state.actors.writes(),
+            writes: run.saved_writes + self.state.actors.writes(),
             messages: effects.messages.len(),
             alarms: effects.alarms.len(),
             events: effects.events.len(),
@@ -47,8 +47,11 @@ impl Crank<'_> {
     }
 
     pub(super) fn roll_back_to(&mut self, savepoint: Savepoint) {
+        match savepoint.writes.checked_sub(self.work.scope.run.saved_writes) {
+            Some(count) => self.state.actors.roll_back_to(count),
+            None => self.keep_saved_writes(savepoint.writes),
+        }
         let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
-        self.state.actors.roll_back_to(savepoint.writes);
         effects.messages.truncate(savepoint.messages);
         effects.alarms.truncate(savepoint.alarms);
         effects.events.truncate(savepoint.events);
@@ -124,15 +127,21 @@ impl Crank<'_> {
         Ok(result)
     }
 
-    /// A copy of all that the run has done.
-    pub(super) fn prepare(&mut self) -> Result<Prepared, Fault> {
-        let ahead = self.take_actors_ahead();
-        let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
+    /// A copy of the writes in the journal.
+    #[inline(always)]
+    pub(super) fn copy_writes(&self) -> Result<Vec<SavedWrite>, Fault> {
         let mut writes = Vec::with_capacity(self.state.actors.writes());
         for written in self.state.actors.written() {
             let value = written.after.map(|it| it.read().map(Stored::new)).transpose()?;
             writes.push((written.actor, written.place, value));
         }
+        Ok(writes)
+    }
+
+    /// A copy of all that the run has done, with these writes.
+    pub(super) fn prepare(&mut self, writes: Vec<SavedWrite>) -> Result<Prepared, Fault> {
+        let ahead = self.take_actors_ahead();
+        let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
         Ok(Prepared {
             writes,
             messages: effects.messages.drain(..).collect(),
@@ -156,10 +165,8 @@ impl Crank<'_> {
         let Prepared { writes, messages, alarms, events, lives, sums, ahead, delivered, .. } =
             prepared;
         self.keep_time(ahead);
-        for (actor, place, value) in writes {
-            let value = value.as_ref().map(Stored::read).transpose()?;
-            self.fuel += ASK_FUEL + BYTE_FUEL * value.map_or(0, |it| it.len()) as u64;
-            self.state.actors.write(&actor, place, value.map(|it| &it[..]));
+        for write in &writes {
+            self.fuel += make_write(&mut self.state.actors, write)?;
         }
         let (effects, run) = (&mut self.work.effects, &mut self.work.scope.run);
         for mut message in messages {
@@ -181,14 +188,15 @@ impl Crank<'_> {
         Ok(())
     }
 
-    /// Whether the run has written an actor at which a task waits for a condition.
+    /// Whether the run may have written an actor at which a task waits for a condition.
     #[inline]
     pub(super) fn may_wake_waiters(&self) -> bool {
         let conditions = &self.state.conditions;
         let is_awaited = |it: Written<'_>| {
             conditions.count_at(&it.actor) > 0 && Topic::of_write(&it.place).into_iter().count() > 0
         };
-        !conditions.is_empty() && self.state.actors.written().any(is_awaited)
+        !conditions.is_empty()
+            && (self.work.scope.run.saved_writes > 0 || self.state.actors.written().any(is_awaited))
     }
 
     /// Precedes the commit of a transaction's write set. Makes the changes that were held, and tells the workflows at each

@@ -78,4 +78,8 @@ impl Mail {
     pub fn is_suspended(&self, vat: VatId) -> bool {
         self.run_queue.is_suspended(vat)
     }
+
+    pub fn has_suspended(&self) -> bool {
+        self.run_queue.suspended().next().is_some()
+    }
 }
