@@ -19,27 +19,3 @@ fn calls_nest_as_deep_as_is_promised_unless_they_all_keep_much_memory() {
     let fate = cluster.call("account/a", "nest", &(20, 30));
     assert!(fate.failure().message.contains("inside calls that have over"), "{fate:?}");
 }
-
-/// A crank is never interrupted, so this is expected to fail.
-#[test]
-#[should_panic(expected = "others wait for one batch")]
-fn a_transaction_with_much_fuel_leaves_other_actors_their_turns() {
-    let mut cluster = Cluster::new(1, &["mill"], Calm, 0);
-    cluster.call("account/a", "compute", &8).bytes();
-    let most = cluster.outputs().map(|it| it.fuel_used).max().unwrap();
-    assert!(most <= 2 * crank_kernel::CRANK_FUEL, "others wait for one batch of {most} fuel");
-}
-
-/// Each reply has the root and the parts run again from their start, so this is expected to fail.
-#[test]
-#[should_panic(expected = "times the fuel")]
-fn calls_in_turn_cost_in_proportion_to_their_number() {
-    let [few, many] = [40, 400].map(|count| {
-        let mut cluster = Cluster::new(2, &["mill"], Calm, 0);
-        let [clerk, holder] = cluster.accounts([0, 1]);
-        let ticket = cluster.ask(&clerk, "post_each", &vec![holder; count]);
-        cluster.wait(ticket).bytes();
-        cluster.outputs().filter(|it| it.deliveries > 0).map(|it| it.fuel_used).sum::<u64>()
-    });
-    assert!(many < 20 * few, "ten times the calls take {} times the fuel", many / few);
-}

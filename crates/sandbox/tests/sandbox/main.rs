@@ -9,6 +9,7 @@ mod isolation;
 mod live;
 mod marks;
 mod refusals;
+mod resumable;
 mod slow;
 mod tasks;
 mod traps;

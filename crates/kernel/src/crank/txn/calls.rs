@@ -655,7 +655,10 @@ impl Crank<'_> {
         encode(&mut self.work.scratch, &scope.run.thread.path);
         write(&mut self.work.scratch);
         let bytes = &self.work.scratch[..];
-        self.fuel += BYTE_FUEL * bytes.len() as u64;
+        self.fuel += match scope.run.is_repeat {
+            true => crank_sandbox::rules::bytes_fuel(bytes.len()),
+            false => BYTE_FUEL * bytes.len() as u64,
+        };
         scope.run.cursor += 1;
         match scope.record.tape.get(scope.run.cursor - 1) {
             Some(Entry::Left(before)) if before.read()?[..] == *bytes => Ok(false),

@@ -1,8 +1,9 @@
 //! Plain actors to be used in large numbers, for the kernel's tests of its limits.
 
 use std::hint::black_box;
+use std::time::Duration;
 
-use crankworks::{Answer, Context, Leg, Result};
+use crankworks::{Answer, Context, Leg, Map, Result, bail, join_all};
 
 /// An actor whose transactions lock its field.
 #[crankworks::state]
@@ -25,6 +26,20 @@ impl Account {
             ctx.actor::<Account>(&id).post().await?;
         }
         Ok(())
+    }
+
+    /// Posts to each, and only then here.
+    #[public]
+    async fn post_after(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        Self::post_each(ctx, accounts).await?;
+        ctx.with(|it| it.post())
+    }
+
+    /// Has all holders post, and pass a post on to one account.
+    #[public]
+    async fn pay_all(ctx: Context<Self>, (holders, tax): (Vec<String>, String)) -> Result<()> {
+        let calls = holders.iter().map(|id| ctx.actor::<Account>(id).post_after(vec![tax.clone()]));
+        join_all(calls).await.into_iter().collect()
     }
 
     /// Posts here, and has the first of the accounts do the same with the rest.
@@ -97,6 +112,16 @@ impl Account {
         Ok(())
     }
 
+    /// The same, by a join of calls to these accounts.
+    #[public]
+    #[atomic(fuel = 64)]
+    async fn spin_all(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        join_all(accounts.iter().map(|id| ctx.actor::<Account>(id).spin()))
+            .await
+            .into_iter()
+            .collect()
+    }
+
     /// It has no mark. It has the first account do the same with the rest, and the last one compute.
     #[public]
     fn pass_on(ctx: Context<Self>, (accounts, calls): (Vec<String>, u32)) -> Answer<()> {
@@ -131,6 +156,83 @@ impl Account {
     }
 }
 
+/// An actor that writes a row for each of its calls.
+#[crankworks::state]
+#[derive(Default)]
+struct Clerk {
+    count: u32,
+    rows: Map<u32, u32>,
+}
+
+#[crankworks::actor]
+impl Clerk {
+    /// Adds a row that holds one more than the last.
+    fn book(&mut self) {
+        let last = self.count.checked_sub(1).and_then(|key| self.rows.get(&key));
+        self.rows.insert(&self.count, &last.map_or(0, |it| it + 1));
+        self.count += 1;
+    }
+
+    #[public]
+    async fn book_each(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        for id in accounts {
+            ctx.with(Self::book)?;
+            ctx.actor::<Account>(&id).post().await?;
+        }
+        Ok(())
+    }
+
+    /// Books the first half itself, and forwards the rest.
+    #[public]
+    async fn book_and_pass_on(ctx: Context<Self>, mut accounts: Vec<String>) -> Result<Answer<()>> {
+        let rest = accounts.split_off(accounts.len() / 2);
+        Self::book_each(ctx, accounts).await?;
+        Ok(ctx.me().book_each(rest).forward())
+    }
+
+    #[public]
+    #[overlapping]
+    async fn book_in_workflow(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        ctx.me().book_each(accounts).await
+    }
+
+    /// Also sends each account a message first, emits an event and sets a timer.
+    #[public]
+    async fn book_with_notices(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        for id in accounts {
+            ctx.actor::<Account>(&id).post().send();
+            ctx.emit("booked", &id);
+            ctx.after(Duration::from_secs(3600), |me| me.book_each(Vec::new()));
+            Self::book_each(ctx, vec![id]).await?;
+        }
+        Ok(())
+    }
+
+    #[public]
+    async fn book_and_fail(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        Self::book_with_notices(ctx, accounts).await?;
+        bail!("it has changed its mind")
+    }
+
+    #[public]
+    async fn book_around_a_failure(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
+        Self::book_each(ctx, accounts.clone()).await?;
+        assert!(ctx.me().book_and_fail(accounts.clone()).await.is_err());
+        assert_eq!(ctx.read(|it| it.rows.iter().count())?, accounts.len());
+        Self::book_each(ctx, accounts).await
+    }
+
+    #[public]
+    async fn book_the_time(ctx: Context<Self>, accounts: Vec<String>) -> Result<u64> {
+        Self::book_each(ctx, accounts).await.map(|()| ctx.now_ms())
+    }
+
+    #[view]
+    fn books(&self) -> (u32, Vec<u32>) {
+        (self.count, self.rows.iter().map(|it| it.1).collect())
+    }
+}
+
 /// An actor with an escrow.
 #[crankworks::state]
 #[derive(Default)]
@@ -152,4 +254,4 @@ impl Firm {
     }
 }
 
-crankworks::app!("mill": Account, Firm);
+crankworks::app!("mill": Account, Clerk, Firm);
