@@ -108,6 +108,9 @@ pub(crate) trait Answers {
     #[inline(always)]
     fn note_usage(&mut self, _usage: Usage) {}
 
+    /// Hears how much of the fuel of a run that has ended was for conversions, if any was.
+    fn note_conversions(&mut self, _fuel: u64) {}
+
     /// Whether it pays for misses of the cache.
     fn counts_misses(&self) -> bool {
         false
@@ -133,6 +136,7 @@ pub(crate) fn run_guest(
     let fuel = answers.fuel();
     let mut host = Decoder { answers, halt: None, converted: 0 };
     let run = module.run_live(entry, memory, fuel, &mut host);
+    host.report_conversions();
     // To move the whole of it would wait for all the stores of the instance's reset.
     if let Ok(Run { fuel_used, end: End::Done }) = run {
         return Ok((fuel_used + host.converted, Ok(None)));
@@ -148,6 +152,7 @@ pub(crate) fn resume_guest(
 ) -> Result<(Ran, Option<Resumable>), Fault> {
     let mut host = Decoder { answers, halt: None, converted: 0 };
     let (run, paused) = guest.run(module, &mut host)?;
+    host.report_conversions();
     Ok((host.finish(run)?, paused))
 }
 
@@ -167,7 +172,14 @@ struct Decoder<'a, A> {
     converted: u64,
 }
 
-impl<A> Decoder<'_, A> {
+impl<A: Answers> Decoder<'_, A> {
+    #[inline(always)]
+    fn report_conversions(&mut self) {
+        if self.converted > 0 {
+            self.answers.note_conversions(self.converted);
+        }
+    }
+
     #[inline(always)]
     fn finish(self, run: Run<Paused>) -> Result<Ran, Fault> {
         let end = match run.end {

@@ -13,6 +13,7 @@ use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
+use crate::txn::names::{EventNames, Names};
 use crate::{ActorId, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
@@ -106,6 +107,16 @@ pub(crate) struct Lessons {
     pub in_line_since: Option<Time>,
 }
 
+impl Lessons {
+    /// The time of a last entry among the deadlines that only names the wait which the attempt [checks](crate::txn::extensions).
+    pub const CHECKED: Time = Time(0);
+
+    #[inline]
+    pub fn checked_wait(&self) -> Option<u32> {
+        self.deadlines.last().filter(|it| it.at == Self::CHECKED).map(Deadline::name)
+    }
+}
+
 /// When a wait for funds ends.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Deadline {
@@ -122,6 +133,11 @@ pub(crate) struct Deadline {
 impl Deadline {
     pub fn new(wait: u64, at: Time, party: ActorId) -> Self {
         Self { wait, at, party, lacks: None, last_try_ends: None }
+    }
+
+    /// What its wait is known by, whatever the amounts are.
+    pub fn name(&self) -> u32 {
+        self.wait as u32
     }
 
     /// When to stop waiting. An attempt may still commit at the deadline itself, but funds must have come before it.
@@ -151,6 +167,7 @@ pub(crate) struct Thread {
     pub silences: u8,
     /// The most that a method has asked for which one with no mark has forwarded to. It counts if it is more than the terms give.
     pub fuel_factor: u8,
+    pub events: EventNames,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -169,6 +186,7 @@ impl Thread {
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
+        self.events.add(other.events);
         self.is_at_branch |= other.is_at_branch;
         self.time_readers = self.time_readers.max(other.time_readers);
         self.locked_at = self.locked_at.max(other.locked_at);
@@ -346,12 +364,25 @@ pub(crate) enum Setback {
     Overloaded(VatId),
     /// A part has passed a limit, perhaps only because its root had read a stale value.
     PartFailed(Failure),
+    /// It was [a check](crate::txn::extensions), and has asked for this deadline, unless it has not come to that wait.
+    Checked(Option<Time>),
+    /// It destroys these actors, and other kernels have [events](crate::crank::txn::events) for them.
+    Destroys(Names),
 }
 
 impl Setback {
     /// Whether its root then waits to be woken, which may take long.
     pub fn puts_to_sleep(&self) -> bool {
         matches!(self, Self::Stuck(..) | Self::Behind(..) | Self::Short(..) | Self::StandsStill(_))
+    }
+
+    /// The deadline that its root is to keep.
+    pub fn deadline(&self) -> Option<&Deadline> {
+        match self {
+            Self::Short(_, deadline) | Self::Late(deadline) => Some(deadline),
+            Self::Stuck(_, it) | Self::Behind(.., it) | Self::StandsStill(it) => it.as_deref(),
+            _ => None,
+        }
     }
 
     /// Whether a root that a request has moved to leaves this to the request's own kernel.
@@ -480,6 +511,8 @@ impl fmt::Display for Setback {
             Self::Late(_) => "its deadline has passed",
             Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",
+            Self::Checked(_) => "it has checked whether its deadline was extended",
+            Self::Destroys(_) => "it destroys the recipient of one of its events",
         })
     }
 }

@@ -11,8 +11,10 @@ use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
+use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
+use crate::txn::names::Names;
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
@@ -93,6 +95,12 @@ pub(crate) struct Root {
     /// If its last attempt has let go behind messages: their lane, and the time before which they were sent.
     #[serde(deserialize_with = "format_7::added")]
     pub behind: Option<Box<(Lane, LogicalTime)>>,
+    /// Nothing until an attempt has ended.
+    #[serde(deserialize_with = "format_7::added")]
+    pub extensions: Option<Box<Extensions>>,
+    /// The actors whose [events](crate::crank::txn::events) are published on their own kernels.
+    #[serde(deserialize_with = "format_7::added")]
+    pub redirected: Names,
 }
 
 /// How a root makes one lane wait for another.
@@ -357,6 +365,8 @@ impl Root {
             needs,
             need_deadlines,
             behind: None,
+            extensions: None,
+            redirected: Names::default(),
         }
     }
 

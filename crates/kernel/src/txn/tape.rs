@@ -53,6 +53,12 @@ impl Tape {
         self.entries.len()
     }
 
+    /// Whether nothing of its attempt must stay as it is.
+    #[inline(always)]
+    pub fn is_blank(&self) -> bool {
+        self.entries.is_empty() && self.progress.is_none()
+    }
+
     pub fn capacity(&self) -> usize {
         self.entries.capacity().max(self.pins.capacity())
     }

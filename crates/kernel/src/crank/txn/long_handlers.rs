@@ -113,6 +113,10 @@ impl Answers for Stepping<'_, '_, '_> {
         self.writer.note_usage(usage);
     }
 
+    fn note_conversions(&mut self, fuel: u64) {
+        self.writer.note_conversions(fuel);
+    }
+
     fn counts_misses(&self) -> bool {
         self.writer.counts_misses()
     }
