@@ -8,6 +8,8 @@
 //! keeps only its [tape](tape). When the reply comes it runs again, on the state of that moment. If it makes the same calls it commits
 //! in that crank, and otherwise it starts again, now locking like any part.
 //!
+//! One that has many calls or much fuel keeps its [progress](progress) instead, and goes on from there.
+//!
 //! Any other crank that meets a lock waits here too, as a root with an empty tape.
 //!
 //! This folder is the state. [`crank::txn`](crate::crank::txn) runs it, and [`messages::txn`](crate::messages::txn) has what the parts say.
