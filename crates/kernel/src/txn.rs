@@ -24,7 +24,6 @@ pub mod followers;
 mod holders;
 pub mod holds;
 pub mod locks;
-pub mod names;
 pub mod outcome;
 pub mod prepared;
 pub mod progress;
