@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use crank_kernel::{KernelId, Time};
+use crank_kernel::{BatchIndex, KernelId, Time};
 use crank_node::excerpt::{Excerpt, Tag};
 use fjall::config::{FilterPolicy, PartitioningPolicy};
 use fjall::{
     Database, Iter, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError,
-    OwnedWriteBatch, Readable, Slice,
+    OwnedWriteBatch, PersistMode, Readable, Slice,
 };
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -63,6 +63,14 @@ pub enum Earlier {
     Kept,
     /// They were of another past.
     Dropped,
+}
+
+/// Where in a gap a stretch may lie.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Placing {
+    /// At its end, which shows that it is of the same past.
+    AtEnd,
+    Anywhere,
 }
 
 impl Store {
@@ -124,13 +132,19 @@ impl Store {
         })
     }
 
-    /// Writes those of a stretch's runs that fit into a gap from its end. Says whether there were any.
-    pub fn adopt(&self, kernel: KernelId, stretch: Stretch) -> Result<bool, StoreError> {
+    /// Writes those of a stretch's runs that fit into a gap. Says whether there were any.
+    pub fn adopt(
+        &self,
+        kernel: KernelId,
+        stretch: Stretch,
+        place: Placing,
+    ) -> Result<bool, StoreError> {
         self.change(kernel, |snapshot, batch| {
             let mut has_any = false;
             for run in stretch.runs {
                 let coverage = &mut snapshot.coverage;
-                if !coverage.has_room_for(&run.span) {
+                let fits_apart = place == Placing::Anywhere && coverage.has_room_apart(&run.span);
+                if !coverage.has_room_for(&run.span) && !fits_apart {
                     continue;
                 }
                 let has_expired =
@@ -170,6 +184,43 @@ impl Store {
             }
             Ok(())
         })
+    }
+
+    /// Removes the runs that end after a batch.
+    pub fn rewind(&self, kernel: KernelId, last: BatchIndex) -> Result<(), StoreError> {
+        self.change(kernel, |snapshot, batch| {
+            let (keys, mut end) = (snapshot.keys(), None);
+            for span in snapshot.spans(keys.spans_from(Time(0))).rev() {
+                let Span { after, until } = span?;
+                if until.batch <= last {
+                    break;
+                }
+                batch.remove(&self.keyspace, keys.span(until.time, until.batch));
+                let pages = [
+                    keys.request_pages(until.batch),
+                    keys.event_pages_from(until.batch, Tag(0)),
+                    keys.branch_books(after.batch)..keys.branch_books(until.batch),
+                ];
+                for page in pages.into_iter().flat_map(|it| snapshot.range(it)) {
+                    batch.remove(&self.keyspace, page.key()?);
+                }
+                end = Some(after);
+            }
+            let Some(end) = end else { return Ok(()) };
+            for bucket in 0..=u8::MAX {
+                for list in snapshot.range(keys.bucket_from(bucket, end.batch.next())) {
+                    batch.remove(&self.keyspace, list.key()?);
+                    snapshot.coverage.discount_pointer_list(bucket);
+                }
+            }
+            snapshot.coverage.truncate(end);
+            Ok(())
+        })
+    }
+
+    /// Has all changes so far survive a power cut.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        Ok(self.database.persist(PersistMode::SyncAll)?)
     }
 
     /// Changes a kernel's coverage alone.

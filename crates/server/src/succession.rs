@@ -6,8 +6,9 @@
 //! A node that comes back [waits for that news](crate::cluster::join::clearance),
 //! and seals itself. A drill does none of this.
 
-use std::mem;
+use std::path::Path;
 use std::sync::Arc;
+use std::{fs, mem};
 
 use crank_control::Map;
 use crank_kernel::Hash;
@@ -30,6 +31,9 @@ use crate::timeouts::custody::ROUND;
 use crate::timeouts::succession::{ANNOUNCE_PAUSE, ANSWER_LIMIT, CALLING_PAUSE, CALLING_TIME};
 use crate::{Settings, restoring};
 
+/// In a data folder, the hash of its authority's certificate.
+const AUTHORITY_FILE: &str = "authority";
+
 /// The most successors that a restore follows from its export's cluster.
 const SUCCESSORS_MAX: usize = 64;
 
@@ -51,15 +55,14 @@ impl Notice {
 }
 
 /// Where the generation of this map runs.
-pub fn whereabouts(map: &Map, store: Option<String>, secret: Option<&JoinSecret>) -> Whereabouts {
-    let authority = |it: &JoinSecret| Heeds::Authority(Hash::of(it.authority()).to_string());
+pub fn whereabouts(map: &Map, store: Option<String>, heeds: Option<Heeds>) -> Whereabouts {
     let own = Whereabouts {
         cluster: map.charter().to_string(),
         ancestor: restoring::ancestor(map),
         generation: map.generation().number,
         store,
         peers: map.nodes().map(|(_, member)| member.profile.peer.clone()).collect(),
-        heeds: Some(secret.map_or(Heeds::Anybody, authority)),
+        heeds: Some(heeds.unwrap_or(Heeds::Anybody)),
         predecessors: Vec::new(),
     };
     let dead = given_up::all(map).into_iter().map(|GivenUp { generation, peers, .. }| {
@@ -71,10 +74,30 @@ pub fn whereabouts(map: &Map, store: Option<String>, secret: Option<&JoinSecret>
     }
 }
 
+/// Whom the nodes that have a join secret believe.
+pub fn heeds_of(secret: &JoinSecret) -> Heeds {
+    Heeds::Authority(Hash::of(secret.authority()).to_string())
+}
+
+/// Notes that in a data folder, for a restore that has nothing else. A node must start on a full disk, so this may fail.
+pub fn note_authority(folder: &Path, secret: &JoinSecret) {
+    let (path, hash) = (folder.join(AUTHORITY_FILE), Hash::of(secret.authority()).to_string());
+    if fs::read_to_string(&path).ok().as_ref() != Some(&hash) {
+        _ = fs::write(path, hash);
+    }
+}
+
+/// Whom the node of a data folder believes, unless its cluster is open. Without that note, it is no known authority.
+pub fn heeds_of_folder(folder: &Path, map: &Map) -> Option<Heeds> {
+    let noted = fs::read_to_string(folder.join(AUTHORITY_FILE)).ok();
+    let is_secure = map.nodes().any(|(_, it)| it.profile.url.starts_with("https:"));
+    noted.or(is_secure.then(String::new)).map(Heeds::Authority)
+}
+
 /// Those of a running node's generation.
 pub fn own_whereabouts(api: &ApiState) -> Whereabouts {
-    let secret = api.trust.as_deref().map(|it| &it.secret);
-    whereabouts(&api.control.map(), api.settings.archiving.store.clone(), secret)
+    let heeds = api.trust.as_deref().map(|it| heeds_of(&it.secret));
+    whereabouts(&api.control.map(), api.settings.archiving.store.clone(), heeds)
 }
 
 /// The first of these addresses at which something listens. A paused process does, and would confirm requests as it woke.
