@@ -84,6 +84,14 @@ impl Coverage {
         })
     }
 
+    /// Whether these batches lie inside a gap that has a span after it, and touch neither of its ends.
+    pub fn has_room_apart(&self, span: &Span) -> bool {
+        let is_apart =
+            |it: &Span| it.until.batch < span.after.batch || span.until.batch < it.after.batch;
+        self.spans.iter().all(is_apart)
+            && self.last_span().is_some_and(|it| span.until.batch < it.after.batch)
+    }
+
     pub fn holding(&self, batch: BatchIndex) -> Option<&Span> {
         self.spans.iter().find(|span| span.after.batch < batch && batch <= span.until.batch)
     }
@@ -110,6 +118,13 @@ impl Coverage {
         });
     }
 
+    /// Drops the batches after the end of a run.
+    pub fn truncate(&mut self, end: Mark) {
+        self.spans.retain(|it| it.after.batch < end.batch);
+        let ends = self.spans.iter_mut().map(|it| &mut it.until).chain(&mut self.expired);
+        ends.filter(|it| it.batch > end.batch).for_each(|it| *it = end);
+    }
+
     pub fn expired(&self) -> Option<&Mark> {
         self.expired.as_ref()
     }
@@ -124,6 +139,12 @@ impl Coverage {
 
     pub fn pointer_lists(&self, bucket: u8) -> u32 {
         self.pointer_lists.get(usize::from(bucket)).copied().unwrap_or(0)
+    }
+
+    pub fn discount_pointer_list(&mut self, bucket: u8) {
+        if let Some(count) = self.pointer_lists.get_mut(usize::from(bucket)) {
+            *count = count.saturating_sub(1);
+        }
     }
 
     pub fn count_pointer_list(&mut self, bucket: u8) {

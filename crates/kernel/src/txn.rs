@@ -8,6 +8,8 @@
 //! keeps only its [tape](tape). When the reply comes it runs again, on the state of that moment. If it makes the same calls it commits
 //! in that crank, and otherwise it starts again, now locking like any part.
 //!
+//! One that has many calls or much fuel keeps its [progress](progress) instead, and goes on from there.
+//!
 //! Any other crank that meets a lock waits here too, as a root with an empty tape.
 //!
 //! This folder is the state. [`crank::txn`](crate::crank::txn) runs it, and [`messages::txn`](crate::messages::txn) has what the parts say.
@@ -22,7 +24,9 @@ pub mod followers;
 mod holders;
 pub mod holds;
 pub mod locks;
+pub mod outcome;
 pub mod prepared;
+pub mod progress;
 pub mod record;
 pub mod restarts;
 pub mod run_size;
@@ -31,6 +35,7 @@ pub mod sends;
 pub mod spare;
 pub mod tape;
 pub mod time;
+pub mod underlay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;

@@ -10,19 +10,23 @@ use crank_kernel::{KernelId, Time};
 use crank_node::{NodeId, ReplicaState};
 use crank_storage::{
     Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, Scrub, SharedStore, Signer, Store,
-    StoreError, Tuning, Uploader, UploaderError, former_places,
+    StoreError, Tuning, Uploader, UploaderError, former_places, with_inherited,
 };
+use futures_util::future::join_all;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tracing::Level;
 
+use crate::cluster::desk::{Question, Response};
 use crate::http::ApiState;
+use crate::inherited::Inherited;
 use crate::runtime::hands::Hands;
 use crate::runtime::pacer::Budget;
 use crate::snapshot_notes::Archived;
-use crate::tail_sending::{is_sender, keep_sending};
+use crate::stored_revocations::SavedRevocations;
+use crate::tail_sending::{StandIns, is_sender, keep_sending};
 use crate::timeouts::custody::{BUCKET_ID_LIFE, MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
 
@@ -55,6 +59,7 @@ pub struct Custody {
     shared: Option<SharedStore>,
     /// Where that lay before it was moved.
     former: Vec<SharedStore>,
+    pub stand_ins: Arc<StandIns>,
 }
 
 /// What one replica does at the shared store.
@@ -79,7 +84,7 @@ impl Custody {
         let signer = Signer::from_file(node, &key).map_err(|error| {
             StartError::Settings(format!("cannot keep a signing key in {}: {error}", key.display()))
         })?;
-        Ok(Self { node, signer, shared, former })
+        Ok(Self { node, signer, shared, former, stand_ins: Arc::default() })
     }
 
     /// A kernel's archive, and a reader of it.
@@ -93,9 +98,13 @@ impl Custody {
         }
     }
 
-    /// The same, but without the shared store unless the map names it and it is ready to be written.
-    pub fn with_certain_store(&self, settings: &Settings) -> Self {
-        let is_ready = |it: &SharedStore| it.id().is_some() && prepare_store(settings, it).is_ok();
+    /// The same, but without the shared store unless a new cluster's map names it and it is ready to be written.
+    pub fn for_restore(&self, settings: &Settings, map: &Map) -> Self {
+        let is_ready = |it: &SharedStore| {
+            map.generation().number == 0
+                && it.id().is_some()
+                && prepare_store(settings, map, it).is_ok()
+        };
         Self { shared: self.shared.clone().filter(is_ready), ..self.clone() }
     }
 
@@ -131,7 +140,9 @@ fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
 pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
-    let store = ObjectStore::on_demand(location).map_err(StartError::storage)?;
+    let store =
+        ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
+    let store = store.map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));
     Ok(Some(shared.trusting_id_for(id_life)))
@@ -139,7 +150,7 @@ pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore
 
 /// Claims the store for a cluster that is being founded, if it can be reached, and gives the note that says so.
 pub fn claim_store(settings: &Settings, map: &Map) -> Result<Option<Fact>, StartError> {
-    let claimed = shared_store(settings, map)?.map(|shared| prepare_store(settings, &shared));
+    let claimed = shared_store(settings, map)?.map(|shared| prepare_store(settings, map, &shared));
     let warn = |error: &_| tracing::warn!("cannot use the shared store yet: {error}");
     Ok(claimed.and_then(|id| id.inspect_err(warn).ok()).map(|id| note_store(&id)))
 }
@@ -150,6 +161,17 @@ fn note_store(id: &str) -> Fact {
 
 pub fn store_id(map: &Map) -> Option<&str> {
     str::from_utf8(map.note(STORE_NOTE)?).ok()
+}
+
+/// Whether the cluster has given its store up: none of the nodes that would keep its notes has one.
+pub async fn has_no_store(api: &ApiState) -> bool {
+    let lacks_it = async |node| {
+        let answer = api.peers.ask(node, Question::HasStore, MAP_PATIENCE).await;
+        matches!(answer, Some(Response::HasStore(false)))
+    };
+    let map = api.control.map();
+    let nodes = map.group(KernelId(0)).into_iter().flat_map(|it| it.holders());
+    join_all(nodes.filter(|&it| it != api.me).map(lacks_it)).await.into_iter().all(|it| it)
 }
 
 /// Sees that the map names a store, and that this node expects that one. Says each time whether uploaders may set out.
@@ -163,7 +185,8 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
         }
         store_id(&api.control.map()).into_iter().for_each(|id| shared.expect(id));
         let (held, place) = (Arc::clone(&api), shared.clone());
-        let found = spawn_blocking(move || prepare_store(&held.settings, &place));
+        let found =
+            spawn_blocking(move || prepare_store(&held.settings, &held.control.map(), &place));
         let found = found.await.expect("a panic ends the process");
         prepared.send_replace(Some(found.clone().map(drop)));
         match found {
@@ -184,11 +207,18 @@ async fn settle_store(api: Arc<ApiState>, shared: SharedStore, prepared: watch::
 
 /// Makes the store ready for this node to write to, and returns its id. Only a node that knows of no store may
 /// claim the place: to any other, an empty place means that its store is away.
-fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, StoreError> {
+fn prepare_store(
+    settings: &Settings,
+    map: &Map,
+    shared: &SharedStore,
+) -> Result<String, StoreError> {
     let location = settings.archiving.store.as_ref().expect("it has a store");
     let id = match shared.id() {
         Some(id) => id.to_owned(),
-        None => ObjectStore::create(location).and_then(|_| shared.claim())?,
+        None => {
+            Inherited::of(map).store().write(location)?;
+            ObjectStore::create(location).and_then(|_| shared.claim())?
+        }
     };
     if settings.security.join_secret.is_some() && !location.contains("://") {
         // It must be the store that is closed, and not its mount point.
@@ -198,16 +228,19 @@ fn prepare_store(settings: &Settings, shared: &SharedStore) -> Result<String, St
     Ok(id)
 }
 
-/// Sees that the store has a note of each snapshot. A few nodes are enough, and those of the first kernel archive anyway.
-async fn note_snapshots(api: Arc<ApiState>, shared: SharedStore) {
-    let mut archived = Archived::default();
+/// Sees that the store has a note of each snapshot and revocation. A few nodes are enough, and those of the first kernel archive anyway.
+async fn keep_notes(api: Arc<ApiState>, shared: SharedStore) {
+    let mut archived = (Archived::default(), SavedRevocations::default());
     loop {
         sleep(ROUND).await;
         let (map, root) = (api.control.map(), shared.root());
         if map.group(KernelId(0)).is_some_and(|it| it.holds(api.me)) {
             // What fails is tried again.
-            let round = spawn_blocking(move || (archived.complete(&map, &root), archived));
-            let Ok((_, returned)) = round.await else { return };
+            let round = spawn_blocking(move || {
+                _ = (archived.0.complete(&map, &root), archived.1.complete(&map, &root));
+                archived
+            });
+            let Ok(returned) = round.await else { return };
             archived = returned;
         }
     }
@@ -218,7 +251,7 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
     let Some(shared) = api.custody.shared.clone() else { return };
     let (settled, prepared) = watch::channel(None);
     tokio::spawn(settle_store(Arc::clone(&api), shared.clone(), settled));
-    tokio::spawn(note_snapshots(Arc::clone(&api), shared));
+    tokio::spawn(keep_notes(Arc::clone(&api), shared));
     let mut trips = BTreeMap::<KernelId, JoinHandle<Box<Trip>>>::new();
     loop {
         sleep(ROUND).await;
@@ -258,7 +291,8 @@ pub async fn carry_history(api: Arc<ApiState>, hands: Arc<Hands>) {
             };
             // A follower that lags would find all of its own batches in the store, and call that up to date.
             let is_level = api.inbox.inspect(kernel, move |node| node.is_level(kernel)).await;
-            let duty = (is_sender(api.me, replica.leader), replica.leader.is_some() && is_level);
+            let sends = is_sender(api.me, replica.leader) || api.custody.stand_ins.contains(kernel);
+            let duty = (sends, replica.leader.is_some() && is_level);
             let (api, hands, prepared) = (Arc::clone(&api), Arc::clone(&hands), prepared.clone());
             let round = async move {
                 let _turn = TRIPS.acquire().await;

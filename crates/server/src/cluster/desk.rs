@@ -21,6 +21,7 @@ use crate::indexer::{self, Indexer};
 use crate::metrics::Metrics;
 use crate::peer::Peers;
 use crate::runtime::inbox::Inbox;
+use crate::tail_sending::StandIns;
 use crate::tracer::{Context, Tracer};
 
 /// For one node. A version is that of the asker's map.
@@ -50,6 +51,12 @@ pub enum Question {
     SquadReach(KernelId, Vec<NodeId>, Duration),
     /// Give this request's deliveries spans, below that one.
     Follow(crank_kernel::RequestTag, Context),
+    /// Send this kernel's history to the shared store for a while, since I cannot.
+    StandIn(KernelId),
+    /// Do you have a shared store?
+    HasStore,
+    /// Fetch this version of the map, and say once it is on your disk.
+    Keep(Version),
 }
 
 /// What a door knew when it let an operator's order pass.
@@ -81,6 +88,7 @@ pub enum Response {
     Index(indexer::Answer),
     Reach(crank_storage::Moment),
     SquadReach(Findings),
+    HasStore(bool),
 }
 
 /// An HTTP response, on its way to the node that the client asked.
@@ -108,6 +116,8 @@ pub struct Desk {
     pub surveyor: Arc<Surveyor>,
     pub indexer: Arc<Indexer>,
     pub proofs: Proofs,
+    pub stand_ins: Arc<StandIns>,
+    pub has_store: bool,
     pub metrics: Arc<Metrics>,
     /// Set once the node serves HTTP.
     pub routes: Arc<OnceLock<Weak<dyn NodeRoutes>>>,
@@ -131,6 +141,12 @@ impl Desk {
                     self.surveyor.catch_up(peers, asker, theirs).await;
                     Response::Squad(self.surveyor.relay(peers, squad, patience).await)
                 }
+                Question::Keep(theirs) => {
+                    self.surveyor.catch_up(peers, asker, theirs).await;
+                    self.control.until_kept().await;
+                    let is_kept = self.control.watch_kept().borrow().version() >= theirs;
+                    if is_kept { Response::Done } else { Response::TooLate }
+                }
                 Question::News(theirs) => Response::News(self.control.map().since(theirs)),
                 Question::Compile(module) => {
                     self.compiler.begin(module).await;
@@ -140,6 +156,11 @@ impl Desk {
                     Tracer::get().inspect(|tracer| tracer.follow(tag, context));
                     Response::Done
                 }
+                Question::StandIn(kernel) => {
+                    self.stand_ins.add(kernel);
+                    Response::Done
+                }
+                Question::HasStore => Response::HasStore(self.has_store),
                 Question::FinishCompiling => {
                     self.compiler.finish().await;
                     Response::Done
