@@ -95,7 +95,9 @@ impl Caller {
                 };
                 span.into_iter().for_each(|span| call.end_span(span, &answer));
                 let effects = attempts.may_have_acted() && !call.only_reads();
-                if effects && matches!(&answer, HttpAnswer::Failure(it) if it.kind == FailureKind::Timeout) {
+                if effects
+                    && matches!(&answer, HttpAnswer::Failure(it) if it.kind == FailureKind::Timeout)
+                {
                     self.overdue.note(fetch.requester, call.origin, call.patience);
                 }
                 (answer, effects)
