@@ -61,7 +61,10 @@ impl Answers for Writer<'_, '_> {
     /// A transaction does not pay for them.
     fn note_conversions(&mut self, fuel: u64) {
         let run = &mut self.crank.work.scope.run;
-        run.frame.fuel_counted += if run.is_atomic { fuel } else { 0 };
+        if run.is_atomic {
+            run.frame.fuel_counted += fuel;
+            run.spent += fuel;
+        }
     }
 
     /// A task that can meet no conflict, and has no condition, needs no check before each of the usual asks.
