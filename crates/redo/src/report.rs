@@ -322,14 +322,16 @@ fn in_doubt(
     let scripted: BTreeMap<_, _> =
         script.requests().filter(|it| it.first.is_none()).map(|it| (it.id, it)).collect();
     let lossy = cut.runs().iter().filter(|run| cut.may_have_lost(run.id));
-    let visitors = FxHashSet::from_iter(lossy.flat_map(|run| &run.visitors).map(|it| it.digest_start()));
+    let visitors =
+        FxHashSet::from_iter(lossy.flat_map(|run| &run.visitors).map(|it| it.digest_start()));
     let of_kernel = |run: &FirstRun| {
         let mut finder = Finder::new(survivors, run);
-        let is_touched = |it: &RequestId| cut.may_have_lost(run.id) || visitors.contains(&it.key.start());
+        let is_touched =
+            |it: &RequestId| cut.may_have_lost(run.id) || visitors.contains(&it.key.start());
         let open = Vec::from_iter(run.open.iter().copied().filter(is_touched));
         let old = open.partition_point(|it| it.batch <= run.floor).saturating_sub(OLD_CALLS_MAX);
-        Vec::from_iter(open.iter().enumerate().map(|(nth, &request)| {
-            match scripted.get(&request) {
+        Vec::from_iter(open.iter().enumerate().map(
+            |(nth, &request)| match scripted.get(&request) {
                 Some(retry) => Changed::of(retry, pass),
                 None => {
                     let call = (nth >= old)
@@ -339,8 +341,8 @@ fn in_doubt(
                         .map(call_of);
                     Changed { request, call, before: None, after: pass.outcome(request).cloned() }
                 }
-            }
-        }))
+            },
+        ))
     };
     cut.runs().par_iter().flat_map_iter(of_kernel).collect()
 }

@@ -115,7 +115,8 @@ impl<'a> Stage<'a> {
         self.run_what_is_left()?;
 
         for member in &mut self.kernels.members {
-            member.results.unanswered = member.kernel.unanswered_calls().map_err(|it| member.fault(it))?;
+            member.results.unanswered =
+                member.kernel.unanswered_calls().map_err(|it| member.fault(it))?;
         }
         let results = self.kernels.members.iter_mut().map(|it| std::mem::take(&mut it.results));
         let lossy =

@@ -187,7 +187,8 @@ impl Crank<'_> {
     pub fn incident(&mut self, task: Option<&Task>, failure: Failure) -> Result<Incident, Fault> {
         let number = self.number_incident(task, &failure);
         self.observe(|trace| trace.incidents.push(number));
-        let incident = self.state.incident(task, failure, number, (self.id, self.vat, self.work.seed))?;
+        let incident =
+            self.state.incident(task, failure, number, (self.id, self.vat, self.work.seed))?;
         // Every delivery costs fuel.
         Ok(Incident { has_delivery: self.fuel > 0, ..incident })
     }

@@ -13,11 +13,11 @@ use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest, VatId};
 
 use crate::admin::incident::Kind;
 use crate::admission::keys::Claim;
+use crate::api::id::InVat;
 use crate::api::objection::{Objection, require};
 use crate::api::origin::Origin;
 use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::encode;
-use crate::api::id::InVat;
 use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::message::{Handover, Waiter};
@@ -77,7 +77,8 @@ impl State {
     pub fn withhold_open_calls(&mut self) -> Result<(), Fault> {
         for call in self.fetches.take_if(|fetch| unsafe_to_repeat(fetch).is_some())? {
             let (fetch, vat, waiter) = call;
-            let (fetch, task) = (Fetch { may_be_repeat: true, ..fetch }, self.task_at((vat, waiter)).cloned());
+            let (fetch, task) =
+                (Fetch { may_be_repeat: true, ..fetch }, self.task_at((vat, waiter)).cloned());
             let incident = |state: &mut Self, failure| {
                 let number = state.head.next_number();
                 state.incident(task.as_deref(), failure, number, (fetch.delivery, vat, 0))
@@ -88,7 +89,10 @@ impl State {
             }
             let request = unsafe_to_repeat(&fetch).expect("it was taken for that");
             let incident = incident(self, failure_of(&fetch, &request))?;
-            self.add_withheld(incident, Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter))));
+            self.add_withheld(
+                incident,
+                Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter))),
+            );
         }
         Ok(())
     }
@@ -96,7 +100,10 @@ impl State {
     /// The calls to the outside that have no answer, each with its request.
     pub fn unanswered_calls(&self) -> Result<Vec<(RequestTag, Fetch)>, Fault> {
         let with_request = |(fetch, vat, waiter): Open| {
-            (self.task_at((vat, waiter)).map(|it| it.origin.account.tag()).unwrap_or_default(), fetch)
+            (
+                self.task_at((vat, waiter)).map(|it| it.origin.account.tag()).unwrap_or_default(),
+                fetch,
+            )
         };
         Ok(self.fetches.calls()?.into_iter().map(with_request).collect())
     }
@@ -120,7 +127,12 @@ impl State {
     fn add_notice(&mut self, notice: Incident) {
         self.restores.withholding = Withholding::Noticed(notice.number);
         let (invocation, sender, origin) = (None, None, Origin::default());
-        self.incidents.add_stalled(Incident { invocation, sender, origin, ..for_attention(notice) });
+        self.incidents.add_stalled(Incident {
+            invocation,
+            sender,
+            origin,
+            ..for_attention(notice)
+        });
     }
 
     fn add_withheld(&mut self, incident: Incident, call: Stored) {
@@ -201,7 +213,10 @@ fn unsafe_to_repeat(fetch: &Fetch) -> Option<HttpRequest> {
 }
 
 /// What the incident of a withheld call says.
-fn failure_of(Fetch { key, .. }: &Fetch, HttpRequest { method, url, body, .. }: &HttpRequest) -> Failure {
+fn failure_of(
+    Fetch { key, .. }: &Fetch,
+    HttpRequest { method, url, body, .. }: &HttpRequest,
+) -> Failure {
     let line = format!("{method} {url}");
     let words = format!(
         "{CALL}, since the cluster may have made it in batches that are lost, under \

@@ -91,7 +91,8 @@ impl Fetches {
             taken.extend(self.close(fetch.key)?);
         }
         let in_line = self.waiting.range(..Turn::withheld(0));
-        let in_line = in_line.map(|(turn, (_, call))| Ok((*turn, decode_own::<Open>(call.read()?)?)));
+        let in_line =
+            in_line.map(|(turn, (_, call))| Ok((*turn, decode_own::<Open>(call.read()?)?)));
         for (turn, call) in in_line.collect::<Result<Vec<_>, Fault>>()? {
             if is_wanted(&call.0) {
                 self.leave_line(turn);
