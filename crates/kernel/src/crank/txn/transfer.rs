@@ -223,7 +223,7 @@ impl Crank<'_> {
         let Record { root: Some(root), terms, tape, .. } = &mut *self.work.scope.record else {
             return;
         };
-        let may_check = tape.len() == 0 && root.doom.is_none() && !self.state.restores.is_redoing;
+        let may_check = tape.is_blank() && root.doom.is_none() && !self.state.restores.is_redoing;
         if let Some(extensions) = root.extensions.as_ref().filter(|_| may_check)
             && let Some(values) = extensions.begin_attempt(&mut terms.lessons, self.state.head.time)
         {
