@@ -18,6 +18,7 @@ impl Crank<'_> {
     /// Ends a sleep, or times a call out.
     pub fn wake(&mut self, id: TaskId, call: CallId) -> Result<(), Fault> {
         if self.state.cancels.keep_back(InVat(id, self.vat), call) {
+            self.work.step.iter_mut().for_each(|step| step.is_kept_back = true);
             return Ok(());
         }
         let step = |crank: &mut Self, task: &mut Task, place: usize| {

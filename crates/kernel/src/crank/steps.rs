@@ -35,6 +35,8 @@ pub(crate) struct Running {
     pub told: Option<Time>,
     /// Whether a cancel has failed its task instead.
     pub is_cancelled: bool,
+    /// Whether it was kept from its task while a cancel is undecided. It may never be given back.
+    pub is_kept_back: bool,
 }
 
 /// A message that is a step.
@@ -194,14 +196,14 @@ impl Crank<'_> {
         }
         let moment = self.state.handler_log.is_some().then(|| self.state.moment());
         let notices = self.work.notices.len();
-        let (nothing_left, told, is_cancelled) = Default::default();
+        let (name, (nothing_left, told, is_cancelled, is_kept_back)) = (head.name, Default::default());
         self.work.step =
-            Some(Box::new(Running { name: head.name, turn, nothing_left, told, is_cancelled }));
+            Some(Box::new(Running { name, turn, nothing_left, told, is_cancelled, is_kept_back }));
         self.act_on(message)?;
         let values = self.values_of_step();
-        let Running { nothing_left, is_cancelled, .. } =
+        let Running { nothing_left, is_cancelled, is_kept_back, .. } =
             *self.work.step.take().expect("steps do not nest");
-        let is_over = !self.work.scope.is_interrupted() && self.held_back.is_none();
+        let is_over = !self.work.scope.is_interrupted() && self.held_back.is_none() && !is_kept_back;
         if is_over {
             self.state.turns.spend(head.name);
             self.note_task_for_cancel(head.name, message)?;
