@@ -43,7 +43,7 @@ pub trait Destination {
     ) -> Result<(), Error>;
 
     /// Saves the next batch. After a failure, only [`resume`](Self::resume) knows whether it has.
-    async fn write(&mut self, batch: &Batch) -> Result<(), Error>;
+    async fn write(&mut self, feed: &Feed<'_, impl Source>, batch: &Batch) -> Result<(), Error>;
 }
 
 /// What a destination has of a sink.
@@ -142,7 +142,7 @@ impl<D: Destination> Sink<'_, D> {
         reader.spawn(batch::gather(events, self.limit.clone(), sender));
         while let Some(batch) = batches.recv().await {
             let began = Instant::now();
-            let written = self.destination.write(&batch).await;
+            let written = self.destination.write(feed, &batch).await;
             self.limit.adapt(&batch, began.elapsed(), written.is_ok());
             written?;
             self.copied.events += batch.events.len() as u64;

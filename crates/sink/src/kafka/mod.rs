@@ -2,6 +2,7 @@
 //!
 //! Each partition gets its events in the feed's order, apart from repeats, and a repeat has the key of its original.
 
+mod earlier;
 mod library;
 mod producer;
 mod spool;
@@ -13,6 +14,7 @@ use crank_client::Event;
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::earlier::EarlierRecords;
 use self::library::Settings;
 use self::producer::Producer;
 use self::spool::{Header, Spool};
@@ -87,11 +89,22 @@ impl Kafka {
         self.spool.save(&self.header, &[])
     }
 
+    /// This precedes each batch, since a retraction is about all that comes before it in its partition.
+    async fn retract_earlier(&mut self, feed: &Feed<'_, impl Source>) -> Result<(), Error> {
+        let due = self.header.earlier.take_retractions(feed).await?;
+        self.is_spent = true;
+        for (partition, cursor, event) in due {
+            let value = serde_json::to_vec(&event).expect("it is plain data");
+            self.producer.send(partition, &key_in(partition, &cursor, &event), &value)?;
+        }
+        block_in_place(|| self.producer.flush())
+    }
+
     fn send(&self, event: &Event, value: &[u8]) -> Result<(), Error> {
         let (Event { cursor, actor_type, id, .. }, count) = (event, self.header.partitions);
         // Any partition may have the events that it takes back.
         if let Some(Retraction::After { .. }) = Retraction::of(event) {
-            return (0..count).try_for_each(|it| self.producer.send(it, &key_in(it, event), value));
+            return (0..count).try_for_each(|it| self.producer.send(it, &key_in(it, cursor, event), value));
         }
         let emitter = xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes()));
         self.producer.send((emitter % u64::from(count)) as u32, cursor, value)
@@ -99,7 +112,7 @@ impl Kafka {
 }
 
 /// The key of a retraction that goes to every partition. Those of several kernels share a cursor.
-fn key_in(partition: u32, Event { cursor, kernel, .. }: &Event) -> String {
+fn key_in(partition: u32, cursor: &str, Event { kernel, .. }: &Event) -> String {
     format!("{cursor}/{kernel}/{partition}")
 }
 
@@ -138,45 +151,24 @@ impl Destination for Kafka {
         })
     }
 
-    /// The topic may have events from a sink whose folder is lost. A feed retracts lost batches only to a cursor that has passed them,
-    /// so it is first shown each partition's last.
     async fn begin(
         &mut self,
         feed: &Feed<'_, impl Source>,
         cursor: Option<&str>,
     ) -> Result<(), Error> {
         let Header { topic, partitions, .. } = &self.header;
-        self.is_spent = true;
-        for (partition, key) in
-            block_in_place(|| tail::last_keys(&self.settings, topic, *partitions))?
-        {
-            let mut events = feed.after(key.split('/').next()).so_far();
-            loop {
-                match events.next().await {
-                    Ok(Some(event))
-                        if matches!(Retraction::of(&event), Some(Retraction::After { .. })) =>
-                    {
-                        let value = serde_json::to_vec(&event).expect("it is plain data");
-                        self.producer.send(partition, &key_in(partition, &event), &value)?;
-                    }
-                    // The record is another program's, or older than all that the feed keeps.
-                    Err(error)
-                        if matches!(&*error.problem.code, "bad_cursor" | "cursor_expired") =>
-                    {
-                        break;
-                    }
-                    Err(error) => return Err(error.into()),
-                    Ok(_) => break,
-                }
-            }
-        }
+        let keys = block_in_place(|| tail::last_keys(&self.settings, topic, *partitions))?;
+        self.header.earlier = EarlierRecords::ending_with(keys);
+        self.retract_earlier(feed).await?;
         let Origin { feed, cluster } = feed.origin.clone();
         (self.header.feed, self.header.cluster) = (feed, Some(cluster));
         self.header.cursor = cursor.map(str::to_owned);
         block_in_place(|| self.deliver(&[]))
     }
 
-    async fn write(&mut self, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
+    async fn write(&mut self, feed: &Feed<'_, impl Source>, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
+        self.retract_earlier(feed).await?;
+        self.header.earlier.pass(cursor);
         self.header.cursor = Some(cursor.clone());
         block_in_place(|| self.deliver(events))
     }

@@ -52,6 +52,7 @@ impl Destination for Postgres {
             }
             self.tables.end_silent_writer(&work).await?;
             let position = self.tables.position(&work, origin).await?;
+            self.tables.add_end_mark(&work).await?;
             work.commit().await?;
             Ok(Saved::Cursor(self.session.insert((connection, position)).1.cursor.clone()))
         })
@@ -72,12 +73,13 @@ impl Destination for Postgres {
         .await
     }
 
-    async fn write(&mut self, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
+    async fn write(&mut self, _: &Feed<'_, impl Source>, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
         let (mut connection, from) = self.session.take().expect("it has resumed");
         let (cursor, number) = (Some(cursor.clone()), from.number + events.len() as i64);
         let to = Position { cursor, number, ..from.clone() };
         within_limit(async {
             let work = transaction(&mut connection).await?;
+            self.tables.lock(&work).await?;
             self.tables.advance(&work, (&from, &to)).await?;
             for round in rounds::of((from.number + 1..).zip(events)) {
                 self.tables.retract(&work, &round.retractions).await?;

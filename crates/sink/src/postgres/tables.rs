@@ -46,6 +46,10 @@ pub struct Tables {
     events: String,
     retracted: String,
     cursor: String,
+    /// A materialized view. Postgres fills those at the very end of a restore, after triggers and grants.
+    end_mark: String,
+    /// Not quoted.
+    name: String,
 }
 
 /// The one row of the cursor's table.
@@ -69,27 +73,70 @@ impl Tables {
             )));
         }
         let quoted = |ending| format!("\"{}{ending}\"", name.replace('.', "\".\""));
-        Ok(Self { events: quoted(""), retracted: quoted("_retracted"), cursor: quoted("_cursor") })
+        let [events, retracted, cursor, end_mark] = ["", "_retracted", "_cursor", "_restored"].map(quoted);
+        Ok(Self { events, retracted, cursor, end_mark, name: name.into() })
     }
 
-    /// What there is of them, unless that is all. `pg_restore` adds keys after rows, so they are not whole without.
+    /// What there is of them, unless that is all. A restore adds keys after rows, and ends with the mark.
+    ///
+    /// It asks only the catalog, since the right to use their schema may not be back yet.
     pub async fn lack(&self, work: &Transaction<'_>) -> Result<Option<Saved>, Error> {
-        let Self { events, retracted, cursor } = self;
-        let count = "select count(oid), count(*) filter (where exists (select from pg_index where indrelid = oid) and name <> $2)
-                     from unnest($1::text[]) name, lateral (select to_regclass(name)::oid as oid) found";
-        let row = work.query_one(count, &[&vec![events, retracted, cursor], retracted]).await?;
+        let Self { events, retracted, cursor, end_mark, name } = self;
+        let (schema, name) = name.split_once('.').map_or((None, &**name), |it| (Some(it.0), it.1));
+        let count = "select count(*) filter (where ending <> '_restored'),
+                       count(*) filter (where ending in ('', '_cursor') and exists (select from pg_index where indrelid = found.oid)),
+                       count(*) filter (where not relispopulated)
+                     from unnest(array['', '_retracted', '_cursor', '_restored']) ending
+                     join pg_class found on relname = ($2 || ending)::name
+                     join pg_namespace space on space.oid = relnamespace
+                     where coalesce(nspname = $1::text, pg_table_is_visible(found.oid))";
+        let row = work.query_one(count, &[&schema, &name]).await?;
         let part = |what| {
             Saved::Part(format!(
                 "only some of the tables {events}, {retracted} and {cursor} {what}; let any \
                  restore end, name another table, or drop them all to begin again"
             ))
         };
-        Ok(match (row.try_get(0)?, row.try_get(1)?) {
-            (0_i64, _) => Some(Saved::Nothing),
-            (3, 2_i64) => None,
-            (3, _) => Some(part("have their keys")),
+        Ok(match (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?) {
+            (0_i64, _, _) => Some(Saved::Nothing),
+            (3, 2_i64, 0_i64) => None,
+            (3, 2, _) => Some(Saved::Part(format!(
+                "a restore of {events} has not ended. If it has, run: refresh materialized view {end_mark}"
+            ))),
+            (3, _, _) => Some(part("have their keys")),
             _ => Some(part("exist")),
         })
+    }
+
+    /// Does nothing if it is there, or if this role may only use tables that an earlier release has made.
+    pub async fn add_end_mark(&self, work: &Transaction<'_>) -> Result<(), Error> {
+        let Self { end_mark, .. } = self;
+        let create = format!(
+            "do $$ begin
+               if to_regclass('{end_mark}') is null then
+                 create materialized view {end_mark} as select true as has_ended;
+               end if;
+             exception when insufficient_privilege or duplicate_table or unique_violation then
+             end $$"
+        );
+        Ok(work.batch_execute(&create).await?)
+    }
+
+    /// Begins a write. Other writers wait from here on. It never waits while it holds a table, which could deadlock a restore.
+    pub async fn lock(&self, work: &Transaction<'_>) -> Result<(), Error> {
+        let Self { events, retracted, cursor, .. } = self;
+        let whole = async || match self.lack(work).await? {
+            None => Ok(()),
+            Some(_) => Err(Error::Passing(format!("{events} is being dropped or restored"))),
+        };
+        // The first look spares a role whose rights are not back the error, and the second is the one that lasts.
+        whole().await?;
+        let lock = format!(
+            "select pg_advisory_xact_lock({WRITER_LOCK}, '{cursor}'::regclass::oid::int);
+             lock {cursor}, {events}, {retracted} in row exclusive mode nowait"
+        );
+        work.batch_execute(&lock).await?;
+        whole().await
     }
 
     /// Ends the session of a sink that holds their lock, and that the server has awaited for as long as one that is idle.
@@ -133,7 +180,7 @@ impl Tables {
         origin: &Origin,
         start: Option<&str>,
     ) -> Result<(), Error> {
-        let Self { events, retracted, cursor } = self;
+        let Self { events, retracted, cursor, end_mark, .. } = self;
         work.execute("select pg_advisory_xact_lock(hashtext($1))", &[cursor]).await?;
         let Some(Saved::Nothing) = self.lack(work).await? else { return Ok(()) };
         let encoding: String = work.query_one("show server_encoding", &[]).await?.try_get(0)?;
@@ -142,7 +189,8 @@ impl Tables {
             return Err(Error::Lasting(words));
         }
         let definitions = format!(
-            "create table {events} ({DEFINITIONS});
+            "drop materialized view if exists {end_mark};
+             create table {events} ({DEFINITIONS});
              create index on {events} (kernel, batch);
              create table {retracted} ({DEFINITIONS}, retracted_at timestamptz not null default now());
              create table {cursor} (feed text primary key, cursor text, number bigint not null, cluster text)"
@@ -153,17 +201,12 @@ impl Tables {
         Ok(())
     }
 
-    /// Fails unless they still stand at `from`. Other writers wait from here on, and then fail.
+    /// Fails unless they still stand at `from`.
     pub async fn advance(
         &self,
         work: &Transaction<'_>,
         (from, to): (&Position, &Position),
     ) -> Result<(), Error> {
-        let lock = format!(
-            "select pg_advisory_xact_lock({WRITER_LOCK}, '{}'::regclass::oid::int)",
-            self.cursor
-        );
-        work.batch_execute(&lock).await?;
         let update = format!(
             "update {} set cursor = $1, number = $2, cluster = $5
              where cursor is not distinct from $3 and number = $4 and coalesce(cluster, $5) = $5",

@@ -109,9 +109,9 @@ impl Database {
     }
 
     /// Runs one of Postgres's programs on the database.
-    pub fn run(&self, name: &str, arguments: &[&str]) {
+    pub fn run(&self, name: &str, arguments: &[&str]) -> String {
         let mut tool = Command::new(program(name));
-        run(tool.args(["-d", &self.url()]).args(arguments).env("PGPASSWORD", PASSWORD)).unwrap();
+        run(tool.args(["-d", &self.url()]).args(arguments).env("PGPASSWORD", PASSWORD)).unwrap()
     }
 
     /// What the server has said since its last start.

@@ -8,6 +8,7 @@ use std::fs;
 use std::process::{Child, Command};
 
 use crank_harness::Cluster;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use self::brokers::Brokers;
@@ -26,6 +27,10 @@ struct Running(Child);
 impl Running {
     fn new(mut sink: Command) -> Self {
         Self(sink.spawn().unwrap())
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
     }
 
     /// Kills it, and requires that it had not given up.

@@ -3,7 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use crank_client::{Client, Events};
 use crank_harness::Cluster;
+use crank_sink::{Batch, Destination, Error, Feed, Kafka, Origin, Saved, Source, Span};
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::brokers::Brokers;
@@ -154,6 +157,68 @@ fn a_running_sink_waits_while_its_database_is_restored() {
     await_topics(&mut cluster, &database, "a b");
 }
 
+/// The role does not own its schema, and a restore gives it back its rights only after the triggers.
+#[test]
+fn a_running_sink_writes_nothing_until_its_triggers_and_rights_are_restored() {
+    let (mut cluster, database) = (start(), Database::start());
+    database.ask(&format!(
+        "create role clerk login password '{PASSWORD}'; create schema s; grant all on schema s to clerk"
+    ));
+    let url = database.url().replace("crank@", "clerk@");
+    let mut running = Logged::new(&cluster, sink(&cluster, &[&url, "--table", "s.t"]));
+    running.says(&mut cluster, "copying");
+    database.ask(
+        "create table seen (topic text);
+         create function note() returns trigger language plpgsql security definer as 'begin insert into public.seen values (new.topic); return new; end';
+         create trigger note after insert on s.t for each row execute function note()",
+    );
+    let dump = path(&cluster, "dump");
+    database.run("pg_dump", &["-Fc", "-f", &dump]);
+    let steps = database.run("pg_restore", &["-l", &dump]);
+    let restore = |is_wanted: &dyn Fn(&str) -> bool| {
+        let list = format!("{dump}.list");
+        fs::write(&list, Vec::from_iter(steps.lines().filter(|it| is_wanted(it))).join("\n")).unwrap();
+        database.run("pg_restore", &["-L", &list, &dump]);
+    };
+    let is_late = |step: &str| [" TRIGGER ", " ACL ", " VIEW DATA "].iter().any(|it| step.contains(it));
+    running.0.signal(Signal::STOP);
+    database.ask("select pg_terminate_backend(pid) from pg_stat_activity where usename = 'clerk'");
+    database.ask("drop schema s cascade; drop table seen; drop function note");
+    restore(&|step| !is_late(step));
+    running.0.signal(Signal::CONT);
+    emit(&cluster, "p", "a");
+    running.says(&mut cluster, "waits for a restore");
+    restore(&is_late);
+    cluster.wait_for("the trigger", |_| (database.ask("table seen") == "a").then_some(())).unwrap();
+}
+
+/// As `pg_restore --clean --single-transaction` does, a session takes the table of events first.
+#[test]
+fn a_sink_holds_no_table_while_it_waits_for_another() {
+    let (mut cluster, database) = (start(), Database::start());
+    let mut running = Logged::new(&cluster, sink(&cluster, &[&database.url()]));
+    running.says(&mut cluster, "copying");
+    database.ask("create table turn ()");
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            database.ask(
+                "lock events; select pg_advisory_lock(7);
+                 do 'begin while not exists (table turn) loop perform pg_sleep(0.05); end loop; end';
+                 lock events_cursor",
+            )
+        });
+        let is_locked = "select count(*) from pg_locks where locktype = 'advisory' and objid = 7";
+        cluster.wait_for("the lock", |_| (database.ask(is_locked) == "1").then_some(())).unwrap();
+        emit(&cluster, "p", "a");
+        let waiters = "select count(*) from pg_locks where not granted";
+        let has_met = |_: &Cluster| database.ask(waiters) != "0" || database.log().contains("could not obtain lock");
+        cluster.wait_for("the sink", |it| has_met(it).then_some(())).unwrap();
+        database.ask("insert into turn default values");
+    });
+    await_topics(&mut cluster, &database, "a");
+    assert!(!database.log().contains("deadlock"), "{}", database.log());
+}
+
 /// A pool hands the session to another program between transactions.
 #[test]
 fn no_setting_outlasts_a_transaction() {
@@ -212,6 +277,63 @@ fn kafka_gets_a_recoverys_retractions_though_the_folder_is_lost() {
     let brokers = Brokers::start();
     let Loss { mut cluster, .. } = Loss::seen_by(|cluster| catch_up(to_kafka(cluster, &brokers)));
     fs::remove_dir_all(cluster.folder().join("trades-sink")).unwrap();
+    recover(&mut cluster, &[]);
+    catch_up(to_kafka(&cluster, &brokers));
+    let mut stand = Vec::from_iter(brokers.partitions().0.iter().flat_map(|it| booked(it)));
+    stand.sort_unstable();
+    assert_eq!(stand, [1, 2]);
+}
+
+/// A sink that is killed just before its first batch.
+struct OnlyBegins(Kafka);
+
+impl Destination for OnlyBegins {
+    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error> {
+        self.0.resume(origin).await
+    }
+
+    async fn begin(&mut self, feed: &Feed<'_, impl Source>, at: Option<&str>) -> Result<(), Error> {
+        self.0.begin(feed, at).await
+    }
+
+    async fn write(&mut self, _: &Feed<'_, impl Source>, _: &Batch) -> Result<(), Error> {
+        Err(Error::Lasting("killed".into()))
+    }
+}
+
+/// The whole feed, under a name.
+struct Named(Client, String);
+
+impl Source for Named {
+    async fn connect(&self) -> Result<Client, Error> {
+        Ok(self.0.clone())
+    }
+
+    fn open(&self, client: &Client) -> Events {
+        client.feed("*", "*")
+    }
+
+    fn name(&self) -> String {
+        self.1.clone()
+    }
+}
+
+#[test]
+fn kafka_gets_the_retractions_of_a_recovery_that_comes_before_a_new_folder_has_caught_up() {
+    let brokers = Brokers::start();
+    let Loss { mut cluster, .. } = Loss::seen_by(|cluster| {
+        catch_up(to_kafka(cluster, &brokers));
+        let folder = cluster.folder().join("trades-sink");
+        let lost: serde_json::Value = fs::read_to_string(folder.join("cursor")).unwrap().parse().unwrap();
+        fs::remove_dir_all(&folder).unwrap();
+        let url = format!("kafka://{}/trades", brokers.addresses);
+        let mut kafka = OnlyBegins(Kafka::new(&url, None, &folder).unwrap());
+        let ended = cluster.with_client(async |client| {
+            let source = Named(client.clone(), lost["feed"].as_str().unwrap().into());
+            crank_sink::copy(&source, Span { after: None, follows: false }, &mut kafka, |_| {}).await
+        });
+        assert_eq!(ended.err().unwrap().to_string(), "killed");
+    });
     recover(&mut cluster, &[]);
     catch_up(to_kafka(&cluster, &brokers));
     let mut stand = Vec::from_iter(brokers.partitions().0.iter().flat_map(|it| booked(it)));
