@@ -45,8 +45,8 @@ func decodeNumbers(text []byte, into any) error {
 	return decoder.Decode(into)
 }
 
-// checkFit finds what encoding/json would alter in silence: an integer that a float rounds, a null
-// that leaves a number as it was, and a list that an array cuts or pads.
+// checkFit finds what encoding/json would alter in silence: an integer that a float rounds, a fraction
+// that it takes for zero, a null that leaves a number as it was, and a list that an array cuts or pads.
 func checkFit(value any, kind reflect.Type) error {
 	for value != nil && kind.Kind() == reflect.Pointer {
 		kind = kind.Elem()
@@ -92,7 +92,10 @@ func isRounded(number json.Number, kind reflect.Kind) bool {
 	}
 	integer, isInteger := new(big.Int).SetString(string(number), 10)
 	if !isInteger {
-		return false
+		digits, _, _ := strings.Cut(strings.ToLower(string(number)), "e")
+		nearest, _ := number.Float64()
+		isZero := nearest == 0 || kind == reflect.Float32 && float32(nearest) == 0
+		return isZero && strings.ContainsAny(digits, "123456789")
 	}
 	_, accuracy := new(big.Float).SetInt(integer).Float64()
 	if kind == reflect.Float32 {

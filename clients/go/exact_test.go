@@ -23,6 +23,8 @@ func TestAValueIsDecodedExactlyOrNotAtAll(t *testing.T) {
 		{`9007199254740993`, new(any), true},
 		{`340282366920938463463374607431768211455`, new(big.Int), true},
 		{`0.1`, new(float32), true},
+		{`1e-60`, new(float32), false},
+		{`0.0e-60`, new(float32), true},
 		{`200`, new(int8), false},
 		{`{"amount": 9007199254740993, "rate": 9007199254740992.0, "more": 1}`, new(priced), true},
 		{`{"rate": -9007199254740993}`, new(priced), false},

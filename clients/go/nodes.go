@@ -14,13 +14,17 @@ const (
 	// The same once most of them have.
 	minorityLimit = time.Second
 	probeLimit    = 30 * time.Second
+	// How often a client that has left its own site asks whether that serves again.
+	returnInterval = 5 * time.Second
 )
+
+// An identity is what an address says of itself.
+type identity struct{ cluster, site string }
 
 // nodes are the addresses of one cluster. One is used until it disappoints, and then the next.
 type nodes struct {
-	urls []string
-	// probe asks an address for its cluster's id.
-	probe func(url string) (string, *Problem)
+	urls  []string
+	probe func(url, target string) (identity, *Problem)
 
 	mutex   sync.Mutex
 	current int
@@ -29,19 +33,24 @@ type nodes struct {
 	silent, probing []bool
 	// clusters has what each address said first.
 	clusters    map[int]string
+	sites       map[int]string
 	firstAnswer time.Time
 	isDecided   bool
 	// mixed is set for good once two addresses have named different clusters.
 	mixed, failure *Problem
 	// changed is closed and replaced whenever a probe ends.
 	changed chan struct{}
+	// near has those in the site of the first address, and order all of them in their turns.
+	near, order []int
+	// nextReturn is the time from which the near ones may be asked again.
+	nextReturn time.Time
 }
 
-func newNodes(urls []string, probe func(string) (string, *Problem)) *nodes {
+func newNodes(urls []string, probe func(string, string) (identity, *Problem)) *nodes {
 	return &nodes{
-		urls: urls, probe: probe, current: rand.New(rand.NewSource(time.Now().UnixNano())).Intn(len(urls)),
+		urls: urls, probe: probe,
 		silent: make([]bool, len(urls)), probing: make([]bool, len(urls)),
-		clusters: map[int]string{}, changed: make(chan struct{}),
+		clusters: map[int]string{}, sites: map[int]string{}, changed: make(chan struct{}),
 	}
 }
 
@@ -49,7 +58,51 @@ func newNodes(urls []string, probe func(string) (string, *Problem)) *nodes {
 func (n *nodes) choose() (url, cluster string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.isAway() && time.Now().After(n.nextReturn) {
+		n.nextReturn = time.Now().Add(returnInterval)
+		for _, node := range n.near {
+			go n.returnTo(node)
+		}
+	}
 	return n.urls[n.current], n.cluster
+}
+
+func (n *nodes) isAway() bool { return len(n.near) > 0 && placeOf(n.current, n.near) < 0 }
+
+func placeOf(node int, nodes []int) int {
+	for place, each := range nodes {
+		if each == node {
+			return place
+		}
+	}
+	return -1
+}
+
+// returnTo goes back to a node of the client's own site, if that serves.
+func (n *nodes) returnTo(node int) {
+	found, problem := n.probe(n.urls[node], "/readyz")
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if problem == nil && found.cluster == n.cluster && n.isAway() {
+		n.current, n.silent[node] = node, false
+	}
+}
+
+// decide puts the addresses in order. The other sites get their turns only after this one's nodes.
+func (n *nodes) decide() {
+	var far, rest []int
+	for _, node := range rand.New(rand.NewSource(time.Now().UnixNano())).Perm(len(n.urls)) {
+		// An address that names no cluster may be waiting to join.
+		if cluster, hasAnswered := n.clusters[node]; !hasAnswered || cluster != n.cluster {
+			rest = append(rest, node)
+		} else if n.sites[0] != "" && n.sites[node] == n.sites[0] {
+			n.near = append(n.near, node)
+		} else {
+			far = append(far, node)
+		}
+	}
+	n.order = append(append(append(n.order, n.near...), far...), rest...)
+	n.current, n.isDecided = n.order[0], true
 }
 
 // await returns once it is known which cluster the addresses lead to.
@@ -83,13 +136,8 @@ func (n *nodes) await(ctx context.Context, limit time.Duration) *Problem {
 	if len(n.clusters) == 0 {
 		return n.failure
 	}
-	// An address that names no cluster may be waiting to join.
-	for !n.isDecided {
-		if cluster, hasAnswered := n.clusters[n.current]; hasAnswered && cluster == n.cluster {
-			n.isDecided = true
-		} else {
-			n.current = (n.current + 1) % len(n.urls)
-		}
+	if !n.isDecided {
+		n.decide()
 	}
 	return n.mixed
 }
@@ -122,7 +170,7 @@ func (n *nodes) ask(node int) {
 	n.probing[node], n.silent[node] = true, true
 	isFirst := !n.isDecided
 	go func() {
-		cluster, problem := n.probe(n.urls[node])
+		found, problem := n.probe(n.urls[node], "/healthz")
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		close(n.changed)
@@ -130,7 +178,8 @@ func (n *nodes) ask(node int) {
 		if problem != nil {
 			n.failure = problem
 		} else if isFirst {
-			n.note(node, cluster)
+			n.sites[node] = found.site
+			n.note(node, found.cluster)
 		}
 	}()
 }
@@ -166,14 +215,15 @@ func (n *nodes) blame(url string, problem *Problem) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	blamed := n.current
-	if n.urls[blamed] != url {
+	if n.urls[blamed] != url || !n.isDecided {
 		return
 	}
 	n.silent[blamed] = problem.Status == 0
-	n.current = (blamed + 1) % len(n.urls)
+	place := placeOf(blamed, n.order)
+	n.current, n.nextReturn = n.order[(place+1)%len(n.urls)], time.Now().Add(returnInterval)
 	// Backwards, so that the nearest one that answers is chosen last.
 	for step := len(n.urls); step > 0; step-- {
-		if node := (blamed + step) % len(n.urls); !n.silent[node] {
+		if node := n.order[(place+step)%len(n.urls)]; !n.silent[node] {
 			n.current = node
 		} else if node != blamed {
 			n.ask(node)

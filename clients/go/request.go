@@ -1,6 +1,7 @@
 package crankworks
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -61,14 +62,18 @@ func (r Read) members() (members, *effort) {
 }
 
 func (m members) encode() ([]byte, *Problem) {
-	text, err := json.Marshal(m)
+	// Escapes for HTML would make text up to six times as large.
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(m)
 	if err == nil {
 		err = checkUnaltered(reflect.ValueOf(m))
 	}
 	if err != nil {
 		return nil, &Problem{Status: 400, Code: "bad_json", Outcome: Refused, Detail: err.Error()}
 	}
-	return text, nil
+	return bytes.TrimSpace(text.Bytes()), nil
 }
 
 var marshaler = reflect.TypeOf((*json.Marshaler)(nil)).Elem()

@@ -41,3 +41,9 @@ func TestANumberThatDoesNotFitIsAnError(t *testing.T) {
 		t.Error(signed)
 	}
 }
+
+func TestTextIsSentNoLargerThanItIs(t *testing.T) {
+	if text, _ := (members{Args: "<&>"}).encode(); !strings.Contains(string(text), `"<&>"`) {
+		t.Errorf("it is sent as %s", text)
+	}
+}

@@ -49,19 +49,19 @@ func newTransport(urls []string, token func() string, config *tls.Config) *trans
 	return t
 }
 
-func (t *transport) probe(url string) (string, *Problem) {
+func (t *transport) probe(url, target string) (identity, *Problem) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeLimit)
 	defer cancel()
-	response, problem := t.roundTrip(ctx, url, message{target: "/healthz"}, http.Header{})
+	response, problem := t.roundTrip(ctx, url, message{target: target}, http.Header{})
 	if problem != nil {
-		return "", unsent("%s", problem.Detail)
+		return identity{}, unsent("%s", problem.Detail)
 	}
 	defer response.Body.Close()
 	// A proxy may keep /healthz to itself, and says 5xx if it has no node.
 	if _, err := io.Copy(io.Discard, response.Body); err != nil || response.StatusCode >= 500 {
-		return "", unsent("%s answers with status %d", url, response.StatusCode)
+		return identity{}, unsent("%s answers with status %d", url, response.StatusCode)
 	}
-	return response.Header.Get(clusterHeader), nil
+	return identity{response.Header.Get(clusterHeader), response.Header.Get("Crank-Site")}, nil
 }
 
 // exchange returns a response whose status is good. The node is asked to answer within wait, unless that is 0.

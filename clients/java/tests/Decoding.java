@@ -27,6 +27,8 @@ final class Decoding {
     check("{\"floats\": {\"16777217\": 1}}", null, Keyed.class, null);
     check("127", null, Byte.class, (byte) 127);
     check("200", null, Byte.class, null);
+    check("\"200\"", null, Byte.class, null);
+    check("\"9007199254740993\"", null, double.class, null);
     check("2", null, Boolean.class, null);
     check("[200]", null, byte[].class, new byte[] {-56});
     check("[256]", null, byte[].class, null);

@@ -39,7 +39,7 @@ class StandIn(BaseHTTPRequestHandler):
 
     def parse_request(self) -> bool:
         """Answers probes by itself."""
-        if (is_parsed := super().parse_request()) and self.path == "/healthz":
+        if (is_parsed := super().parse_request()) and self.path in ("/healthz", "/readyz"):
             self.wfile.write(f"HTTP/1.0 200 X\r\ncrank-cluster: {self.cluster}\r\n\r\n".encode())
             self.close_connection = True
             return False
@@ -47,7 +47,7 @@ class StandIn(BaseHTTPRequestHandler):
 
 
 class Sites(unittest.TestCase):
-    def test_the_nodes_of_the_first_address_s_site_are_tried_before_any_other(self) -> None:
+    def test_the_nodes_of_the_first_address_s_site_are_tried_first_and_again(self) -> None:
         asked: list[str] = []
 
         def serve(site: str) -> str:
@@ -72,6 +72,12 @@ class Sites(unittest.TestCase):
             with mock.patch("crankworks._probe.MINORITY_LIMIT_S", 60), Client(urls) as client:
                 self.assertRaises(Error, client.send, CALL)
             self.assertEqual(asked, ["near", "near", "far"])
+
+        with mock.patch("crankworks._nodes.RETURN_INTERVAL_S", 0.2), Client(urls) as client:
+            self.assertRaises(Error, client.send, CALL)
+            asked.clear()
+            while "near" not in asked:
+                self.assertRaises(Error, client.send, CALL)
 
 
 class Attempts(unittest.TestCase):

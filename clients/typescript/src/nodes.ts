@@ -13,6 +13,8 @@ import { CLUSTER, clusterOf, CONNECT_LIMIT_MS, hasPassedAProxy, Probes } from ".
 export const CONNECTIONS_MAX = 128;
 /** A handshake takes milliseconds of this process. A hundred at once could all outlast their attempts. */
 const HANDSHAKES_MAX = 8;
+/** How often a client that has left its own site asks whether that serves again. */
+const RETURN_INTERVAL_MS = 5000;
 
 export interface Message {
   method: "GET" | "POST";
@@ -35,6 +37,9 @@ export class Nodes {
   readonly #attemptLimitMs: number;
   readonly #probes: Probes;
   #cluster: string | undefined;
+  /** The addresses in its own site, if there are others too. */
+  #near: string[] | undefined;
+  #nextReturnMs = 0;
   #hasProbed = false;
   #isClosed = false;
   #secured = 0;
@@ -79,6 +84,7 @@ export class Nodes {
     if (isBlameless || !willPass(problem) || url !== this.current) return;
     const { silent } = this.#probes;
     if (problem.status === 0) silent.add(url);
+    this.#nextReturnMs = performance.now() + RETURN_INTERVAL_MS;
     const place = this.#urls.indexOf(url) + 1;
     const turns = [...this.#urls.slice(place), ...this.#urls.slice(0, place)];
     this.current = turns.find((it) => !silent.has(it)) ?? turns[0]!;
@@ -92,8 +98,25 @@ export class Nodes {
     const near = this.#probes.near(answering);
     if (!near.includes(this.current)) this.current = near[Math.floor(Math.random() * near.length)]!;
     // The other sites get their turns only after this one's nodes.
-    if (near.length < answering.length) this.#urls = [...new Set([this.current, ...near, ...this.#urls])];
+    if (near.length < answering.length) [this.#near, this.#urls] = [near, [...new Set([this.current, ...near, ...this.#urls])]];
     [this.#cluster, this.#hasProbed] = [cluster, true];
+  }
+
+  /** Goes back, in the background, to the first node of its own site that serves. */
+  #tryToReturn(): void {
+    const isAway = () => this.#near?.includes(this.current) === false;
+    if (!isAway() || performance.now() < this.#nextReturnMs) return;
+    this.#nextReturnMs = performance.now() + RETURN_INTERVAL_MS;
+    for (const url of this.#near!) {
+      const request = this.#request(url, { method: "GET", target: "/readyz", isEndless: true, signal: AbortSignal.timeout(RETURN_INTERVAL_MS) });
+      request.on("socket", (socket) => socket.unref()).on("error", () => {});
+      request.end().on("response", (response) => {
+        response.destroy();
+        if (response.statusCode !== 200 || clusterOf(response) !== this.#cluster || !isAway()) return;
+        this.#probes.silent.delete(url);
+        this.current = url;
+      });
+    }
   }
 
   #request(url: string, message: Message): http.ClientRequest {
@@ -120,6 +143,7 @@ export class Nodes {
     if (!message.isEndless) silenceMs = Math.min(silenceMs, this.#attemptLimitMs);
     if (!this.#hasProbed) await this.#probe(silenceMs, message.signal);
     this.#probes.check();
+    this.#tryToReturn();
     const url = this.current;
     const isSecure = url.startsWith("https:");
     // So a call that outlasts this attempt is still named.

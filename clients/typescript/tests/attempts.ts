@@ -45,11 +45,11 @@ async function expect(outcome: string, request: Call | Read, ...replies: Reply[]
   return got.map((it) => it.request.headers);
 }
 
-test("the nodes of the first address's site are tried before any other", async () => {
+test("the nodes of the first address's site are tried first, and again", async () => {
   const asked: string[] = [];
   const urlIn = async (site: string) => {
     const server = createServer((request, response) => {
-      if (request.url === "/healthz") return void response.writeHead(200, { "crank-cluster": "a", "crank-site": site }).end();
+      if (request.method === "GET") return void response.writeHead(200, { "crank-cluster": "a", "crank-site": site }).end();
       const [status, body] = problem(site === "near" ? 503 : 401);
       asked.push(site);
       response.writeHead(status, { connection: "crank-direct" }).end(body);
@@ -63,6 +63,9 @@ test("the nodes of the first address's site are tried before any other", async (
     await assert.rejects(new Client({ urls, timeoutMs: 180_000 }).send(CALL), { outcome: "refused" });
     assert.deepEqual(asked.splice(0), ["near", "near", "far"]);
   }
+  const client = new Client({ urls, timeoutMs: 180_000 });
+  await assert.rejects(client.send(CALL));
+  for (asked.length = 0; !asked.includes("near"); ) await assert.rejects(client.send(CALL));
 });
 
 test("a call is refused only if every attempt was", async () => {

@@ -3,6 +3,7 @@
 import codecs
 import random
 import ssl
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -15,6 +16,8 @@ from ._probe import CLUSTER, Probes, has_passed_a_proxy
 
 # For how long a node may keep a call waiting, while the client is short of connections.
 CROWDED_WAIT_S = 2.0
+# How often a client that has left its own site asks whether that serves again.
+RETURN_INTERVAL_S = 5.0
 
 
 class Nodes:
@@ -35,6 +38,8 @@ class Nodes:
         self._attempt_limit_s = timeout_s / 2 if len(self._urls) > 1 else float("inf")
         self._cluster: str | None = None
         self._has_probed = False
+        self._near = self._urls
+        self._next_return_at = 0.0
         self._probes = Probes(self._urls, self._connections)
 
     def close(self) -> None:
@@ -51,6 +56,10 @@ class Nodes:
         if not self._has_probed:
             limit_s = self._probe(limit_s)
         self._probes.check()
+        if self.current not in self._near and time.monotonic() >= self._next_return_at:
+            self._next_return_at = time.monotonic() + RETURN_INTERVAL_S
+            for url in self._near:
+                threading.Thread(target=self._return_to, args=[url], daemon=True).start()
         if not message.is_endless:
             limit_s = min(limit_s, self._attempt_limit_s)
         # The node is chosen only then, since those who had the turns may have found one silent.
@@ -94,9 +103,15 @@ class Nodes:
                 self.current = random.choice(near)
             # The other sites get their turns only after this one's nodes.
             if len(near) < len(answering):
+                self._near = near
                 self._urls = sorted(self._urls, key=lambda it: (it != self.current, it not in near))
             self._cluster, self._has_probed = cluster, True
         return max(0.001, deadline - time.monotonic())
+
+    def _return_to(self, url: str) -> None:
+        if self._probes.serves(url, self._cluster) and self.current not in self._near:
+            self._probes.silent.discard(url)
+            self.current = url
 
     def blame(self, url: str, problem: Problem) -> None:
         """Of many requests that one node lets down, only the first moves the client on."""
@@ -106,6 +121,7 @@ class Nodes:
             return
         if problem.status == 0:
             self._probes.silent.add(url)
+        self._next_return_at = time.monotonic() + RETURN_INTERVAL_S
         place = self._urls.index(url) + 1
         turns = self._urls[place:] + self._urls[:place]
         self.current = next((it for it in turns if it not in self._probes.silent), turns[0])

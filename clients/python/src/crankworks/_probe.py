@@ -20,6 +20,7 @@ MINORITY_LIMIT_S = 1.0
 # A probe outlives the request that began it, whose own limit may be too short for one.
 PROBE_LIMIT_S = 30.0
 HEALTH = Message("GET", "/healthz", is_endless=True)
+READINESS = Message("GET", "/readyz", is_endless=True)
 
 
 @dataclass
@@ -79,6 +80,11 @@ class Probes:
         own = self._sites.get(self._urls[0])
         return [url for url in urls if own and self._sites.get(url) == own] or list(urls)
 
+    def serves(self, url: str, cluster: str | None) -> bool:
+        """Asks an address whether it is a node of this cluster that is ready."""
+        result = _probe(self._connections, url, READINESS)
+        return not isinstance(result, Problem) and result[0] == cluster
+
     def _decided_at(self, limit_s: float) -> float:
         have_most = 2 * len(self._clusters) > len(self._urls)
         wait_s = MINORITY_LIMIT_S if have_most else STRAGGLER_LIMIT_S
@@ -91,7 +97,7 @@ class Probes:
         threading.Thread(target=self._ask, args=[url, running, is_first], daemon=True).start()
 
     def _ask(self, url: str, running: Running, is_first: bool) -> None:
-        result = _probe(self._connections, url)
+        result = _probe(self._connections, url, HEALTH)
         with running.changed:
             running.urls.remove(url)
             running.changed.notify_all()
@@ -111,10 +117,12 @@ class Probes:
                 self._mixed = Problem(status=409, code=code, outcome="refused", detail=detail)
 
 
-def _probe(connections: Connections, url: str) -> Problem | tuple[str | None, str | None]:
+def _probe(
+    connections: Connections, url: str, question: Message
+) -> Problem | tuple[str | None, str | None]:
     """The cluster and the site that an address leads to."""
     try:
-        with connections.exchange(url, HEALTH, {}, PROBE_LIMIT_S) as response:
+        with connections.exchange(url, question, {}, PROBE_LIMIT_S) as response:
             response.read()
     except Setback as setback:
         # However the probe ended, the caller's own request has not been sent.

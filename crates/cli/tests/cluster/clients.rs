@@ -178,6 +178,7 @@ fn the_java_jar_has_no_warning_and_outlasts_killed_nodes() {
     };
 
     check(&mut java("Decoding"));
+    check(&mut java("Sites"));
     expect_output(&cluster, &mut java("Example"));
     client_cases::check(|urls, what| complaint_of(java("Ask").args([urls, what])));
     client_table::check(&mut cluster, Driver::Program(&|| java("Obey")));

@@ -12,6 +12,8 @@ final class Effort {
   static final long REPLAY_LIMIT_MS = 35_000;
 
   private static final long PATIENCE_MS = 30_000;
+  /** A longer time could not be added to the clock. */
+  private static final Duration FOR_EVER = Duration.ofDays(100_000);
   /** A node that says sooner than this that a call still runs is taken to be full. */
   private static final long FULL_WAIT_MS = 1_000;
   /** A kernel looks the key up before it reads the argument, so these hold for every attempt. */
@@ -47,7 +49,7 @@ final class Effort {
     this.kind = kind;
     this.key = key;
     isPatient = timeout == null;
-    timeoutMs = isPatient ? PATIENCE_MS : timeout.toMillis();
+    timeoutMs = isPatient ? PATIENCE_MS : (timeout.compareTo(FOR_EVER) < 0 ? timeout : FOR_EVER).toMillis();
     deadlineMs = attemptBeganMs + timeoutMs;
     mayBeSaved = kind == Kind.POLL;
   }

@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** JSON as nodes read and write it: integers are exact, and bytes are arrays of numbers. */
 final class Json {
@@ -41,9 +42,20 @@ final class Json {
     MAPPER
         .coercionConfigFor(LogicalType.Boolean)
         .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail);
+    // Text would be made into these unchecked.
+    for (var type : List.of(Byte.class, byte.class, Float.class, float.class, Double.class, double.class)) {
+      MAPPER.coercionConfigFor(type).setCoercion(CoercionInputShape.String, CoercionAction.Fail);
+    }
   }
 
   private Json() {}
+
+  /** Jackson's own bytes would have an emoji as twelve. Half of a pair stays an escape, which a node refuses. */
+  static byte[] write(Object value) throws JsonProcessingException {
+    String text = MAPPER.writeValueAsString(value);
+    boolean isWhole = StandardCharsets.UTF_8.newEncoder().canEncode(text);
+    return isWhole ? text.getBytes(StandardCharsets.UTF_8) : MAPPER.writeValueAsBytes(value);
+  }
 
   /** Reads what a node has said. Anything else leaves the attempt unanswered. */
   static JsonNode parse(byte[] text) throws Setback {

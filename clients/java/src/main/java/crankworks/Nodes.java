@@ -1,12 +1,14 @@
 package crankworks;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The addresses of one cluster. One is used until it disappoints, and then the next. */
 final class Nodes {
@@ -14,10 +16,14 @@ final class Nodes {
   private static final long STRAGGLER_LIMIT_MS = 5_000;
   /** The same once most of them have. */
   private static final long MINORITY_LIMIT_MS = 1_000;
+  /** How often a client that has left its own site asks whether that serves again. */
+  private static final long RETURN_INTERVAL_MS = 5_000;
 
-  /** Asks an address for the id of its cluster, which is empty if it names none. */
+  /** What an address says of itself. Each is empty if it names none. */
+  record Identity(String cluster, String site) {}
+
   interface Probe {
-    String ask(String url) throws Setback;
+    Identity ask(String url, String target) throws Setback;
   }
 
   /** Where an attempt goes, and the cluster that it is meant for. */
@@ -31,6 +37,10 @@ final class Nodes {
   private final Set<String> probing = new HashSet<>();
   /** What each address said first. */
   private final Map<String, String> clusters = new HashMap<>();
+  private final Map<String, String> sites = new HashMap<>();
+  /** Those in the site of the first address that was given. */
+  private List<String> near = List.of();
+  private long nextReturnMs;
   private int current;
   private String cluster = "";
   private long firstAnswerMs;
@@ -40,10 +50,9 @@ final class Nodes {
   private Problem mixed;
 
   Nodes(List<String> urls, Probe probe, Executor threads) {
-    this.urls = urls;
+    this.urls = new ArrayList<>(urls);
     this.probe = probe;
     this.threads = threads;
-    current = ThreadLocalRandom.current().nextInt(urls.size());
   }
 
   boolean areSeveral() {
@@ -56,15 +65,47 @@ final class Nodes {
       urls.stream().filter(url -> !clusters.containsKey(url)).forEach(this::ask);
       awaitProbes(limitMs);
     }
-    // An address that names no cluster may be waiting to join.
-    while (!isDecided && !cluster.equals(clusters.get(urls.get(current)))) {
-      current = (current + 1) % urls.size();
+    if (!isDecided) {
+      decide();
     }
-    isDecided = true;
+    if (isAway() && Effort.nowMs() >= nextReturnMs) {
+      nextReturnMs = Effort.nowMs() + RETURN_INTERVAL_MS;
+      near.forEach(url -> threads.execute(() -> returnTo(url)));
+    }
     if (mixed != null) {
       throw new Setback(mixed);
     }
     return new Choice(urls.get(current), cluster);
+  }
+
+  /** Puts the addresses in order. The other sites get their turns only after this one's nodes. */
+  private void decide() {
+    String own = sites.getOrDefault(urls.get(0), "");
+    // An address that names no cluster may be waiting to join.
+    var ours = urls.stream().filter(url -> cluster.equals(clusters.get(url))).toList();
+    near = ours.stream().filter(url -> !own.isEmpty() && own.equals(sites.get(url))).toList();
+    Collections.shuffle(urls);
+    urls.sort(Comparator.comparing(url -> near.contains(url) ? 0 : ours.contains(url) ? 1 : 2));
+    isDecided = true;
+  }
+
+  private boolean isAway() {
+    return !near.isEmpty() && !near.contains(urls.get(current));
+  }
+
+  /** Goes back to a node of the client's own site, if that serves. */
+  private void returnTo(String url) {
+    try {
+      String named = probe.ask(url, "/readyz").cluster();
+      synchronized (this) {
+        if (named.equals(cluster) && isAway()) {
+          silent.remove(url);
+          current = urls.indexOf(url);
+        }
+      }
+    } catch (Setback notYet) {
+      // It is asked again later.
+    }
   }
 
   private void awaitProbes(long limitMs) throws Setback {
@@ -98,7 +139,7 @@ final class Nodes {
       threads.execute(
           () -> {
             try {
-              noteAnswer(url, probe.ask(url), isFirst);
+              noteAnswer(url, probe.ask(url, "/healthz"), isFirst);
             } catch (Setback setback) {
               noteFailure(url, setback.problem);
             }
@@ -113,13 +154,15 @@ final class Nodes {
     notifyAll();
   }
 
-  private synchronized void noteAnswer(String url, String named, boolean isFirst) {
+  private synchronized void noteAnswer(String url, Identity found, boolean isFirst) {
+    String named = found.cluster();
     probing.remove(url);
     silent.remove(url);
     notifyAll();
     if (isFirst) {
       firstAnswerMs = clusters.isEmpty() ? Effort.nowMs() : firstAnswerMs;
       clusters.put(url, named);
+      sites.put(url, found.site());
       learn(named);
       if (!named.isEmpty() && !named.equals(cluster)) {
         String detail = url + " is of another cluster than the other addresses; give addresses of one";
@@ -148,6 +191,7 @@ final class Nodes {
       silent.remove(url);
     }
     current = (blamed + 1) % urls.size();
+    nextReturnMs = Effort.nowMs() + RETURN_INTERVAL_MS;
     // Backwards, so that the nearest one that answers is chosen last.
     for (int step = urls.size(); step > 0; step--) {
       int node = (blamed + step) % urls.size();

@@ -50,7 +50,7 @@ final class Sending {
       }
     }
     try {
-      text = Json.MAPPER.writeValueAsBytes(members);
+      text = Json.write(members);
     } catch (JsonProcessingException error) {
       throw new IllegalArgumentException(error.getOriginalMessage(), error);
     }

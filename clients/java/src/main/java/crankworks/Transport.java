@@ -43,7 +43,7 @@ final class Transport {
   }
 
   /** A node sends a Connection option with each error and batch, and proxies remove that. */
-  record Response(int status, String cluster, boolean isProxied, Body body) {}
+  record Response(int status, String cluster, String site, boolean isProxied, Body body) {}
 
   final Nodes nodes;
   private final HttpClient http;
@@ -77,9 +77,9 @@ final class Transport {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace(".", "%2E");
   }
 
-  private String probe(String url) throws Setback {
+  private Nodes.Identity probe(String url, String target) throws Setback {
     long deadlineMs = Effort.nowMs() + PROBE_LIMIT_MS;
-    Response response = send(url, HttpRequest.newBuilder(URI.create(url + "/healthz")), deadlineMs);
+    Response response = send(url, HttpRequest.newBuilder(URI.create(url + target)), deadlineMs);
     try (Body body = response.body()) {
       body.all(deadlineMs);
     }
@@ -87,7 +87,7 @@ final class Transport {
     if (response.status() >= 500) {
       throw new Setback(Problem.unsent(url + " answers with status " + response.status()));
     }
-    return response.cluster();
+    return new Nodes.Identity(response.cluster(), response.site());
   }
 
   /** Returns a response whose status is good. A POST asks to be answered within waitMs. */
@@ -158,7 +158,8 @@ final class Transport {
       var headers = response.headers();
       boolean isDirect = headers.firstValue("Connection").orElse("").contains("crank-direct");
       String cluster = headers.firstValue(CLUSTER).orElse("");
-      return new Response(response.statusCode(), cluster, MAY_REPEAT || !isDirect, body);
+      String site = headers.firstValue("Crank-Site").orElse("");
+      return new Response(response.statusCode(), cluster, site, MAY_REPEAT || !isDirect, body);
     } catch (IOException error) {
       // At the request's own deadline, the JDK only infers from its connection that nothing was sent.
       boolean isEarly = Effort.nowMs() < deadlineMs - 1;

@@ -1,0 +1,35 @@
+package crankworks
+
+import (
+	"context"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestAClientKeepsToItsSiteAndReturnsToIt(t *testing.T) {
+	var serves atomic.Bool
+	n := newNodes([]string{"near1", "far1", "near2", "far2"}, func(url, target string) (identity, *Problem) {
+		if target == "/readyz" && !serves.Load() {
+			return identity{}, unsent("not yet")
+		}
+		return identity{"a", url[:len(url)-1]}, nil
+	})
+	if problem := n.await(context.Background(), time.Hour); problem != nil {
+		t.Fatal(problem)
+	}
+	var asked []string
+	for range [3]int{} {
+		url, _ := n.choose()
+		asked = append(asked, url[:len(url)-1])
+		n.blame(url, unanswered("down"))
+	}
+	if !reflect.DeepEqual(asked, []string{"near", "near", "far"}) {
+		t.Fatal(asked)
+	}
+	serves.Store(true)
+	for url := "far1"; url[0] == 'f'; time.Sleep(time.Millisecond) {
+		url, _ = n.choose()
+	}
+}
