@@ -51,10 +51,14 @@ final class Json {
   private Json() {}
 
   /** Jackson's own bytes would have an emoji as twelve. Half of a pair stays an escape, which a node refuses. */
-  static byte[] write(Object value) throws JsonProcessingException {
-    String text = MAPPER.writeValueAsString(value);
-    boolean isWhole = StandardCharsets.UTF_8.newEncoder().canEncode(text);
-    return isWhole ? text.getBytes(StandardCharsets.UTF_8) : MAPPER.writeValueAsBytes(value);
+  static byte[] write(Object value) {
+    try {
+      String text = MAPPER.writeValueAsString(value);
+      boolean isWhole = StandardCharsets.UTF_8.newEncoder().canEncode(text);
+      return isWhole ? text.getBytes(StandardCharsets.UTF_8) : MAPPER.writeValueAsBytes(value);
+    } catch (IOException error) {
+      throw new IllegalArgumentException(error.getMessage(), error);
+    }
   }
 
   /** Reads what a node has said. Anything else leaves the attempt unanswered. */

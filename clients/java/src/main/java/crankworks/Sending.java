@@ -1,6 +1,5 @@
 package crankworks;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -49,11 +48,7 @@ final class Sending {
         members.put("min_batch", read.minBatch());
       }
     }
-    try {
-      text = Json.write(members);
-    } catch (JsonProcessingException error) {
-      throw new IllegalArgumentException(error.getOriginalMessage(), error);
-    }
+    text = Json.write(members);
   }
 
   CompletableFuture<End> start(Gatherer gatherer, Poller poller, Duration timeout, boolean hasOtherNodes) {
