@@ -26,7 +26,7 @@ export function splitActor(name: string): [string, string] {
 
 /** Where the words in the search box lead, if anywhere. */
 export function placeOf(words: string): string | null {
-  const keyed = /^([^/]+)\/(.+?) key (.+?)(?: of (\S+))?$/.exec(words);
+  const keyed = /^([^/]+)\/(.+?) +key +(.+?)(?: +of +(\S+))?$/i.exec(words);
   if (keyed) return to.key(keyed[1], keyed[2], keyed[3], keyed[4]);
   if (/^[^/]+\/./.test(words)) return to.actor(words);
   if (/^\d+-\d+-[0-9a-f]+$|^\d+\.\d+\.\d+$/.test(words)) return to.request(words);

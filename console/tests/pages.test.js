@@ -491,6 +491,10 @@ test("actors, tasks and log lines are listed", async () => {
   await visit(browser, `${cluster.url(1)}/#/actors/firm`, async (page) => {
     await page.getByRole("button", { name: "Next" }).click();
     await shows(page.locator(".ids"), seller.slice(5));
+    await page.getByRole("link", { name: seller.slice(5), exact: true }).click();
+    await panel(page, "History").waitFor();
+    await page.goBack();
+    await shows(page.locator(".ids"), seller.slice(5));
     await page.getByLabel("Id begins with").fill("harb");
     await page.keyboard.press("Enter");
     await shows(page.locator(".ids"), /^(harbour\d+)+$/);
@@ -508,7 +512,17 @@ test("actors, tasks and log lines are listed", async () => {
 test("the search box finds a trade by its key", async () => {
   await cluster.crank(["call", contract, "settle", '{"qty": 1, "price": 1}', "--key", "PO 7/a"]);
   await visit(browser, cluster.url(2), async (page) => {
-    await search(page, `${contract} key PO 7/a`);
+    await search(page, `${contract}  Key  PO 7/a`);
     await shows(page.getByRole("listbox", { name: "Deliveries" }), `${seller} decide`);
+  });
+});
+
+test("the page of a running call shows its end", async () => {
+  const script = JSON.stringify([{ Sleep: 3_600_000 }]);
+  const { request } = await cluster.crank(["call", "puppet/sleeper", "perform", script, "--async"]);
+  await visit(browser, `${cluster.url(1)}/#/requests/${request}`, async (page) => {
+    await shows(page.locator(".strip"), "None yet");
+    await cluster.crank(["cancel", request]);
+    await shows(page.locator(".strip"), "failed");
   });
 });

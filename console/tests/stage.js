@@ -71,7 +71,14 @@ export class Cluster {
     const CRANK_URL = this.nodes?.map((node) => node.url).join(",");
     const ours = { CRANK_URL, CRANK_TOKEN: this.token, CRANK_CA_CERT: this.ca_cert };
     const given = Object.entries(ours).filter(([, value]) => value);
-    return { PATH: process.env.PATH, CRANK_TIMEOUT_MS: PATIENCE_MS, ...Object.fromEntries(given) };
+    const { PATH, CRANK_SIGN_ON } = process.env;
+    return {
+      PATH,
+      CRANK_SIGN_ON,
+      CRANK_TIMEOUT_MS: PATIENCE_MS,
+      ...this.aws,
+      ...Object.fromEntries(given),
+    };
   }
 
   stop = () => this.#cleaners.forEach((cleaner) => cleaner.stdin.end());
@@ -136,9 +143,22 @@ export class Cluster {
     return { buyer, seller, contract: await open("contract/acme", terms), kernels };
   }
 
+  /** Starts an S3 server for later commands, and returns the URL of its bucket. */
+  async startBucket() {
+    assert(
+      process.env.MOTO_SERVER,
+      "run `cargo xtask test`, or give moto_server's path in MOTO_SERVER",
+    );
+    this.spawn("moto", [process.env.MOTO_SERVER, "-H", "127.0.0.1", "-p", "0"]);
+    const url = await until("moto", () => /Running on (\S+)\n/.exec(this.log("moto"))?.[1]);
+    assert((await fetch(`${url}/bucket`, { method: "PUT" })).ok);
+    const keys = { AWS_ACCESS_KEY_ID: "test", AWS_SECRET_ACCESS_KEY: "test" };
+    this.aws = { AWS_ENDPOINT_URL: url, AWS_REGION: "us-east-1", ...keys };
+    return "s3://bucket";
+  }
+
   /** Exports the history, and returns the address of `crank console` on it. */
-  async openExport() {
-    const folder = join(this.folder, "export");
+  async openExport(folder = join(this.folder, "export")) {
     await this.crank(["history", "export", folder]);
     this.spawn("offline", [CRANK, "console", folder]);
     return until("crank console", () => /http:\S+\/(?= )/.exec(this.log("offline"))?.[0]);

@@ -21,7 +21,7 @@ test("it asks for a token, keeps to its role, and lets go when it is revoked", a
     await signIn(page, "a.b.c");
     await shows(page.getByRole("status"), "bad_token");
 
-    await signIn(page, operator.token);
+    await signIn(page, `Bearer ${operator.token}`);
     await shows(panel(page, "Health"), "All is well");
     await search(page, "firm/f1");
     await shows(panel(page, "History"), "needs a token of role auditor or admin");

@@ -31,6 +31,13 @@ test("every step of a trade across three kernels is shown", async () => {
     for (const words of ["a transaction: ", `${buyer} make`, `${seller} make`]) {
       assert(said.includes(words), `no "${words}" in ${said}`);
     }
+    await page
+      .getByRole("option")
+      .filter({ hasText: `${buyer} make` })
+      .first()
+      .click();
+    await page.getByRole("link", { name: "Step through this actor" }).click();
+    await shows(page.getByRole("heading"), buyer);
   });
 });
 
@@ -88,6 +95,51 @@ test("a split firm's history goes on through its branches, and can be entered at
   });
 });
 
+test("stepping through a split firm's history under load skips no change", async () => {
+  await cluster.call("firm/hub", "open", { cash: 1_000_000, holdings: {} });
+  await cluster.call("firm/spoke", "open", { cash: 0, holdings: { ACME: 900 } });
+  await cluster.call("firm/hub", "split", null);
+  const trade = async (number, times) => {
+    const contract = `contract/hub${number}`;
+    await cluster.call(contract, "open", { buyer: "hub", seller: "spoke", symbol: "ACME" });
+    while (times-- > 0) await cluster.call(contract, "settle", { qty: 1, price: 1 });
+  };
+  const began = Date.now();
+  await Promise.all([trade(0, 70), trade(1, 3), trade(2, 30), trade(3, 9)]);
+  const names = [
+    "firm/hub",
+    ...(await cluster.crank(["state", "firm/hub"])).branches.map((it) => it.actor),
+  ];
+  const pages = await Promise.all(
+    names.map((it) => cluster.crank(["changes", it, "--limit", "1000"])),
+  );
+  const unseen = new Set(
+    pages
+      .flatMap((it) => it.deliveries)
+      .filter((it) => it.time_ms > began)
+      .map((it) => it.id),
+  );
+  assert(unseen.size > 0);
+
+  await visit(browser, `${cluster.url(1)}/#/actors/firm/hub/@${began}`, async (page) => {
+    const chosen = page.getByRole("option", { selected: true });
+    while (unseen.size > 0) {
+      const id = await chosen.getAttribute("id");
+      unseen.delete(id.replace("delivery-", ""));
+      if (unseen.size === 0) break;
+      await page.getByRole("button", { name: "Forward" }).click();
+      await until("the next change", async () => {
+        assert.doesNotMatch(
+          await panel(page, "History").innerText(),
+          /Nothing more/,
+          [...unseen].join(),
+        );
+        return (await chosen.getAttribute("id")) !== id;
+      });
+    }
+  });
+});
+
 test("a paused firm is on the overview, and a trade with it is told so", async () => {
   await cluster.call("firm/still", "open", { cash: 50, holdings: {} });
   await cluster.call("firm/busy", "open", { cash: 0, holdings: { ACME: 5 } });
@@ -105,12 +157,16 @@ test("a paused firm is on the overview, and a trade with it is told so", async (
   await cluster.crank(["vat", "resume", "firm/still"]);
 });
 
-test("a trade is found by its key in an export", async () => {
+test("a trade is found by its key in an export on S3", async () => {
   await cluster.crank(["call", "firm/keyed", "open", '{"cash": 7}', "--key", "PO 3 of 7"]);
-  await visit(browser, await cluster.openExport(), async (page) => {
-    await search(page, "firm/keyed key PO 3 of 7");
-    await shows(page.getByRole("listbox", { name: "Deliveries" }), "firm/keyed open");
-    await search(page, "firm/keyed key never");
-    await shows(page.locator("main"), /no request to firm\/keyed has the key/);
-  });
+  await visit(
+    browser,
+    await cluster.openExport(`${await cluster.startBucket()}/export`),
+    async (page) => {
+      await search(page, "firm/keyed key PO 3 of 7");
+      await shows(page.getByRole("listbox", { name: "Deliveries" }), "firm/keyed open");
+      await search(page, "firm/keyed key never");
+      await shows(page.locator("main"), /no request to firm\/keyed has the key/);
+    },
+  );
 });

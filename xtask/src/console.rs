@@ -59,5 +59,6 @@ pub fn install_browser() -> Result<()> {
 
 /// Runs its tests, on the programs in `target/debug`.
 pub fn test() -> Result<()> {
-    run(&mut npm(FOLDER, &["test", "--silent"]))
+    let moto = crank_forge::pypi_programs(crank_forge::MOTO)?.join("moto_server");
+    run(npm(FOLDER, &["test", "--silent"]).env("MOTO_SERVER", moto))
 }

@@ -14,6 +14,14 @@ export function newsBetween(before: Cluster, now: Cluster): News[] {
   const tell = (tone: News["tone"], text: string) =>
     news.push({ time_ms: now.time_ms, tone, text: sentence(text) });
 
+  // A node that hears no other cannot tell whose fault that is.
+  const isAlone = ({ nodes }: Cluster) =>
+    nodes.length > 2 && nodes.filter((it) => it.up).length < 2;
+  if (isAlone(before) !== isAlone(now)) {
+    if (isAlone(now)) tell("bad", `node ${now.node} hears no other node`);
+    else tell("good", `node ${now.node} hears others again`);
+  }
+
   const wasUp = new Map(before.nodes.map((node) => [node.id, node.up]));
   for (const [tone, was, is, what] of [
     ["warn", true, false, "stopped answering"],
@@ -22,7 +30,8 @@ export function newsBetween(before: Cluster, now: Cluster): News[] {
   ] as const) {
     const nodes = now.nodes.filter((it) => wasUp.get(it.id) === was && it.up === is);
     const ids = nodes.map((node) => node.id);
-    if (ids.length) tell(tone, `${named("node", ids)} ${what}`);
+    if (ids.length && !isAlone(before) && !isAlone(now))
+      tell(tone, `${named("node", ids)} ${what}`);
   }
 
   const kernels = (test: (is: JudgedKernel, was: JudgedKernel) => boolean) =>

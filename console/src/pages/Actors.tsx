@@ -1,16 +1,15 @@
 // The actors of one type, by the start of their ids.
 
-import { useState } from "preact/hooks";
 import type { Apps } from "../api/answers";
 import { path } from "../api/client";
 import { useGet } from "../api/query";
-import { usePages } from "../parts/Pager";
+import { useKept, usePages } from "../parts/Pager";
 import { Empty, Loaded, Needs, Panel } from "../parts/Panel";
 import { to } from "../places";
 import { plain } from "../words";
 
 export function ActorsPage({ type }: { type?: string }) {
-  const [apps, [prefix, setPrefix]] = [useGet<Apps>("/v1/apps"), useState("")];
+  const [apps, [prefix, setPrefix]] = [useGet<Apps>("/v1/apps"), useKept("prefix", "")];
   const types = apps.data?.apps.flatMap((app) => app.manifest.types.map((it) => it.name)) ?? [];
   const chosen = type || types[0];
   return (
@@ -30,6 +29,7 @@ export function ActorsPage({ type }: { type?: string }) {
           aria-label="Id begins with"
           placeholder="Id begins with"
           spellcheck={false}
+          defaultValue={prefix}
           onChange={(event) => setPrefix(event.currentTarget.value)}
         />
       </div>
@@ -47,7 +47,7 @@ export function ActorsPage({ type }: { type?: string }) {
 }
 
 function Listed({ type, prefix }: { type: string; prefix: string }) {
-  const { after, buttons } = usePages();
+  const { after, buttons } = usePages(prefix);
   const page = useGet<{ ids: string[]; next: string | null }>(
     path`/v1/actors/${type}?prefix=${prefix}` + after,
   );

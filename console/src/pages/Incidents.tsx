@@ -157,7 +157,10 @@ function Entry({ of, isStalled }: { of: Incident; isStalled?: boolean }) {
       remedy("Discard", discard, unsent),
     ],
     letter: () => [
-      remedy("Retry", retry, "It is delivered again, after whatever its sender has sent since."),
+      of.invocation &&
+        of.sender &&
+        !of.repairs.some((it) => it.ended?.outcome === "stalled") &&
+        remedy("Retry", retry, "It is delivered again, after whatever its sender has sent since."),
       of.holds.length === 0 && remedy("Discard", discard, CLOSED),
     ],
     stalled: () => [

@@ -9,7 +9,7 @@ import type { Problem } from "../api/client";
 import { useGet, useQuery } from "../api/query";
 import { Branches } from "../parts/Branches";
 import { gist } from "../parts/changes";
-import { Crank, Stepper } from "../parts/Delivery";
+import { Crank, handlerOf, Stepper } from "../parts/Delivery";
 import { Empty, Loaded, Table, Trouble } from "../parts/Panel";
 import { Line, Value } from "../parts/Value";
 import { to } from "../places";
@@ -56,7 +56,7 @@ function Jump({ name }: { name: string }) {
   return (
     <form class="buttons padded" onSubmit={go}>
       <label>
-        Time (UTC) <input type="datetime-local" step="0.001" required />
+        Time (UTC) <input type="datetime-local" step="0.001" min="1970-01-01T00:00" required />
       </label>
       <button>Go there</button>
     </form>
@@ -116,7 +116,7 @@ function Steps({ first, at }: { first: Timeline; at: string }) {
           {(it) => (
             <div class="step">
               <time class="quiet">{moment(it.time_ms)}</time>
-              <b class="name">{plain(it.handler?.method ?? "")}</b>
+              <b class="name">{plain(handlerOf(it)?.method ?? "")}</b>
               <span class="gist">
                 {timeline.partOf(it) !== name && `branch ${it.kernel}: `}
                 {gist(it)}

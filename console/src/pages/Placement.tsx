@@ -42,7 +42,10 @@ export function Matrix({ cluster }: { cluster: Cluster }) {
     return (
       replica && (
         <span class={`mark cell ${replica.mark}`} title={describe(replica)}>
-          {WORDS[replica.mark]} {!!replica.lag && <small>−{count(replica.lag)}</small>}
+          {replica.mark === "follows" && kernel.standbys.includes(node.id)
+            ? "stands by"
+            : WORDS[replica.mark]}{" "}
+          {!!replica.lag && <small>−{count(replica.lag)}</small>}
         </span>
       )
     );
@@ -53,15 +56,16 @@ export function Matrix({ cluster }: { cluster: Cluster }) {
         <thead>
           <tr>
             <th>Kernel</th>
+            <th>State</th>
             {cluster.nodes.map((node) => (
               <th scope="col" class="node">
                 <a href={to.node(node.id)}>Node {node.id}</a>
+                {node.site && <small>site {plain(node.site)}</small>}
                 <small class={node.up ? "" : "warn"}>{nodeWords(node)}</small>
               </th>
             ))}
             <th class="number">Batch</th>
             <th class="number">Batches/s</th>
-            <th>State</th>
           </tr>
         </thead>
         <tbody>
@@ -72,14 +76,14 @@ export function Matrix({ cluster }: { cluster: Cluster }) {
                   {kernel.isControl ? "Control" : sentence(kernel.name)}
                 </a>
               </th>
+              <td>
+                <Condition of={kernel} />
+              </td>
               {cluster.nodes.map((node) => (
                 <td data-node={node.id}>{cell(kernel, node)}</td>
               ))}
               <td class="number">{kernel.batch === null ? "–" : count(kernel.batch)}</td>
               <td class="number">{paceOf(kernel)}</td>
-              <td>
-                <Condition of={kernel} />
-              </td>
             </tr>
           ))}
         </tbody>

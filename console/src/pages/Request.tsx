@@ -1,16 +1,18 @@
 // A request: every delivery that it caused, across kernels, as a waterfall.
 
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { Delivery, Trace } from "../api/answers";
 import { path } from "../api/client";
 import { useGet } from "../api/query";
 import { gist } from "../parts/changes";
-import { Crank, Ending, Headline, hueOf, Said, Stepper } from "../parts/Delivery";
+import { Crank, Ending, handlerOf, Headline, hueOf, Said, Stepper } from "../parts/Delivery";
 import { Facts, Heading, Loaded, Needs, Panel, Table } from "../parts/Panel";
 import { to } from "../places";
+import { useExport } from "../session";
 import { count, moment, plain, plural } from "../words";
 
 const LEVELS_MAX = 10;
+const PAUSE_MS = 3000;
 
 export function RequestPage({ subject }: { subject: string }) {
   return (
@@ -21,7 +23,13 @@ export function RequestPage({ subject }: { subject: string }) {
 }
 
 function Traced({ subject }: { subject: string }) {
+  const isLive = !useExport();
   const trace = useGet<Trace>(path`/v1/history/traces/${subject}`);
+  useEffect(() => {
+    if (!isLive || !trace.data || trace.data.outcome || !trace.data.request) return;
+    const timer = setTimeout(trace.again, PAUSE_MS);
+    return () => clearTimeout(timer);
+  }, [trace.data]);
   return (
     <>
       <Heading kind="Request" name={<code>{plain(trace.data?.request ?? subject)}</code>} />
@@ -35,7 +43,10 @@ function Traced({ subject }: { subject: string }) {
 function Waterfall({ trace, subject }: { trace: Trace; subject: string }) {
   const { deliveries, outcome, pending } = trace;
   const [first] = deliveries;
-  const [chosen, choose] = useState(deliveries.find((it) => it.id === subject) ?? first);
+  const [chosenId, chooseId] = useState(subject);
+  const chosen = deliveries.find((it) => it.id === chosenId) ?? first;
+  const choose = (delivery: Delivery) => chooseId(delivery.id);
+  const handler = handlerOf(chosen);
   const kernels = [...new Set(deliveries.map((it) => it.kernel))];
   const times = deliveries.map((it) => it.time_ms);
   const [start, end] = [Math.min(...times), Math.max(...times)];
@@ -108,9 +119,7 @@ function Waterfall({ trace, subject }: { trace: Trace; subject: string }) {
         <Panel
           title={`Delivery ${chosen.id}`}
           aside={
-            chosen.handler && (
-              <a href={to.actor(chosen.handler.actor, chosen.id)}>Step through this actor →</a>
-            )
+            handler && <a href={to.actor(handler.actor, chosen.id)}>Step through this actor →</a>
           }
         >
           <Crank of={chosen} key={chosen.id} />

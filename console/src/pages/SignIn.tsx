@@ -8,7 +8,11 @@ import { Trouble } from "../parts/Panel";
 export function SignIn({ refusal, given }: { refusal: Problem; given: () => void }) {
   const submit = (event: Event) => {
     event.preventDefault();
-    token.set(fieldsOf(event).token.trim());
+    token.set(
+      fieldsOf(event)
+        .token.trim()
+        .replace(/^Bearer\s+/i, ""),
+    );
     given();
   };
   return (
@@ -24,11 +28,15 @@ export function SignIn({ refusal, given }: { refusal: Problem; given: () => void
         type="password"
         aria-label="Token"
         placeholder="Token"
-        pattern="\s*[!-~]+\s*"
+        pattern="\s*([Bb]earer\s+)?[!-~]+\s*"
+        title="A token is one word, with no spaces"
         autocomplete="off"
         autofocus
         required
       />
+      {refusal.code === "bad_token" && (
+        <p>That is no token of this cluster. Check that you have copied all of it.</p>
+      )}
       {refusal.code !== "no_token" && <Trouble problem={refusal} />}
       <button class="primary">Sign in</button>
       <p class="quiet">It is kept until this tab is closed, and sent only to this node.</p>

@@ -14,6 +14,9 @@ const HUES = 6;
 /** Kernels get colours in the order that they appear, so that those of one trace differ. */
 export const hueOf = (kernel: number, kernels: number[]) => `hue${kernels.indexOf(kernel) % HUES}`;
 
+/** A transaction's delivery on another kernel than its root's has no handler of its own, but runs calls. */
+export const handlerOf = (delivery: Delivery) => delivery.handler ?? delivery.calls?.[0];
+
 export function Headline({ of }: { of: Delivery }) {
   const resumed = {
     start: "",
@@ -23,11 +26,12 @@ export function Headline({ of }: { of: Delivery }) {
     cancel: "on a cancel",
     transaction: "in a transaction",
   }[of.message.kind];
+  const handler = handlerOf(of);
   const nobody = "step" in of.message ? "the kernel" : "nobody";
   return (
     <span class="headline">
-      <bdi class="name">{of.handler ? plain(of.handler.actor) : nobody}</bdi>{" "}
-      <b class="name">{plain(of.handler?.method ?? "")}</b> <span class="quiet">{resumed}</span>
+      <bdi class="name">{handler ? plain(handler.actor) : nobody}</bdi>{" "}
+      <b class="name">{plain(handler?.method ?? "")}</b> <span class="quiet">{resumed}</span>
       {of.failure && <span class="badge bad">rolled back</span>}
     </span>
   );
@@ -74,12 +78,13 @@ export function Said({ of }: { of: Message }) {
 export function Crank({ of }: { of: Delivery }) {
   const each = <T,>(items: T[], show: (item: T) => ComponentChildren) =>
     items.length > 0 && items.map((item) => <div>{show(item)}</div>);
+  const handler = handlerOf(of);
   const absent = <span class="quiet">none</span>;
   return (
     <div class="crank">
       <Facts
         of={{
-          Actor: of.handler && <Actor name={of.handler.actor} at={of.id} />,
+          Actor: handler && <Actor name={handler.actor} at={of.id} />,
           Where: (
             <>
               <a href={to.kernel(of.kernel)}>kernel {of.kernel}</a>, batch {count(of.batch)},{" "}
