@@ -66,7 +66,7 @@ pub use custody::Archiving;
 pub use generations::{FIRST_MAP, Holding, NodeState, REPORT, store_of};
 pub use given_up::fact_of_dead;
 pub use http::{Offline, describe_command, describe_outcome};
-pub use outbound::{Allowed, Secrets};
+pub use outbound::{Allowed, Secrets, play_call};
 pub use past_reads::{PAST_READS_SUBCOMMAND, serve_past_reads};
 #[doc(hidden)]
 pub use peer::reframe;

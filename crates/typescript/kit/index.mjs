@@ -169,6 +169,15 @@ class Cluster {
   }
 }
 
+/** Refuses what JSON would alter, as the client does. */
+function exact(value) {
+  if (typeof value === "bigint") return { $bigint: `${value}` };
+  if (ArrayBuffer.isView(value)) return [...value];
+  if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON cannot hold ${value}`);
+  if (value instanceof Map || value instanceof Set) throw new TypeError("JSON would have a Map or a Set empty: give an object or an array");
+  return value;
+}
+
 /** What was thrown, and where in the test. */
 function describe(thrown) {
   const place = thrown?.stack?.match(/(?:src|tests)\/[^\s()]*\.test\.ts:\d+/)?.[0];
@@ -186,7 +195,7 @@ class Simulator {
   }
 
   tell(said) {
-    const marked = JSON.stringify(said, (_, value) => (typeof value === "bigint" ? { $bigint: `${value}` } : value));
+    const marked = JSON.stringify(said, (_, value) => exact(value));
     this.#process.stdin.write(`${marked.replace(/\{"\$bigint":"(-?\d+)"\}/g, "$1")}\n`);
   }
 

@@ -19,6 +19,10 @@ pub fn say(heard: &Heard) -> Result<()> {
 
 /// Has the test play a server outside. Simulated time stands still meanwhile.
 pub fn fetch(request: &HttpRequest) -> HttpAnswer {
+    crank_server::play_call(request, || serve(request))
+}
+
+fn serve(request: &HttpRequest) -> HttpAnswer {
     let HttpRequest { method, url, body, .. } = request.clone();
     let asked = say(&Heard::Fetch(Request { method, url, headers: request.shown_headers(), body }));
     // A test that has gone is noticed at the next line.

@@ -122,17 +122,10 @@ impl Run {
         let (account, mut events) =
             (self.rehearsal.account().map_err(|it| self.explain(it))?, Vec::new());
         for (_, happening) in account {
-            let Happening::Delivery(delivery) = happening else { continue };
-            for event in &delivery.events {
-                if feed.is_none_or(|feed| event.feeds().iter().any(|it| it.to_string() == feed)) {
-                    let (actor, topic) = (event.actor.to_string(), event.topic.clone());
-                    events.push(Event {
-                        actor,
-                        topic,
-                        data: story::value(&event.data),
-                        time_ms: delivery.time.0,
-                    });
-                }
+            let Happening::Event(event, time) = happening else { continue };
+            if feed.is_none_or(|feed| event.feeds().iter().any(|it| it.to_string() == feed)) {
+                let (actor, data) = (event.actor.to_string(), story::value(&event.data));
+                events.push(Event { actor, topic: event.topic, data, time_ms: time.0 });
             }
         }
         Ok(json!(events))

@@ -39,6 +39,7 @@ pub fn tell(manifests: &[&Manifest], account: &[(Duration, Happening)]) -> Vec<S
                 };
                 (format!("the test reads {}: {answer}", invocation(view)), Vec::new())
             }
+            Happening::Event(..) => continue,
             Happening::Deployed(app) => (format!("{app} is deployed"), Vec::new()),
             Happening::Fault(_) => (faults(run), Vec::new()),
         };

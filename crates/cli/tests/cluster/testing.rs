@@ -73,7 +73,7 @@ fn what_a_test_would_overlook_fails_it() {
     ] {
         assert!(said.contains(expected), "{expected}\n{said}");
     }
-    assert_eq!([" ... FAILED", " ... ok"].map(|it| said.matches(it).count()), [6, 4], "{said}");
+    assert_eq!([" ... FAILED", " ... ok"].map(|it| said.matches(it).count()), [6, 6], "{said}");
 }
 
 #[test]

@@ -54,6 +54,16 @@ impl Attempts {
             return self.fail("too many calls to that server are under way");
         };
         let ending = self.repeat(call, client).await;
+        self.conclude(call, ending)
+    }
+
+    /// The answer to a call whose attempts all end alike.
+    pub fn all_end_in(mut self, call: &Call, ending: Ending) -> HttpAnswer {
+        self.doubt = Doubt::of(&ending);
+        self.conclude(call, ending)
+    }
+
+    fn conclude(&self, call: &Call, ending: Ending) -> HttpAnswer {
         let hides_an_outcome = !call.only_reads()
             && !self.is_outcome(&ending)
             && (self.doubt == Doubt::AnswerLost || self.doubt > Doubt::of(&ending));

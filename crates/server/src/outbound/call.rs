@@ -70,7 +70,19 @@ impl Call {
     pub fn prepare(fetch: &Fetch, allowed: &Allowed, secrets: &Secrets) -> Result<Self, String> {
         let request: HttpRequest = serde_cbor_2::from_slice(&fetch.request)
             .map_err(|error| format!("the request is malformed: {error}"))?;
-        let (url, origin) = allowed.check(&fetch.app, &request.url)?;
+        let mut call = Self::of(request, &fetch.app, allowed, secrets)?;
+        let key = HeaderValue::try_from(fetch.key.to_string()).expect("a UUID is plain text");
+        call.headers.entry("idempotency-key").or_insert(key);
+        Ok(call)
+    }
+
+    pub fn of(
+        request: HttpRequest,
+        app: &str,
+        allowed: &Allowed,
+        secrets: &Secrets,
+    ) -> Result<Self, String> {
+        let (url, origin) = allowed.check(app, &request.url)?;
         let method =
             METHODS.into_iter().find(|it| it.as_str().eq_ignore_ascii_case(&request.method));
         let method = method.ok_or_else(|| format!("the method must be one of {METHODS:?}"))?;
@@ -80,7 +92,7 @@ impl Call {
             return Err(format!("the headers may have at most {HEADER_BYTES_MAX} bytes"));
         }
         let mut headers = HeaderMap::new();
-        for (name, value) in secrets.fill((&fetch.app, &url), &request)? {
+        for (name, value) in secrets.fill((app, &url), &request)? {
             let known =
                 HeaderName::try_from(&name).ok().filter(|it| !RESERVED.contains(&it.as_str()));
             let header = known.zip(HeaderValue::try_from(value).ok());
@@ -88,8 +100,6 @@ impl Call {
                 header.ok_or_else(|| format!("the header {name:?} cannot be sent"))?;
             headers.append(name, value);
         }
-        let key = HeaderValue::try_from(fetch.key.to_string()).expect("a UUID is plain text");
-        headers.entry("idempotency-key").or_insert(key);
         let patience = request.timeout_ms.map_or(PATIENCE, Duration::from_millis).min(PATIENCE_MAX);
         if patience.is_zero() {
             return Err("its timeout is 0".to_owned());

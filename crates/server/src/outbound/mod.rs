@@ -9,6 +9,7 @@ mod call;
 mod departure;
 mod echoes;
 mod overdue;
+mod played;
 mod secrets;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ pub use self::allowed::Allowed;
 use self::attempts::Attempts;
 use self::call::Call;
 use self::overdue::Overdue;
+pub use self::played::play_call;
 pub use self::secrets::Secrets;
 use crate::listen::open_files_max;
 use crate::runtime::inbox::Inbox;

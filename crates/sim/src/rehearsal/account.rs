@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crank_kernel::{Batch, Delivery, Invocation, Kernel};
+use crank_kernel::{Batch, Delivery, Event, Invocation, Kernel, Time};
 
 use super::{Breakdown, Ending, Rehearsal, guarded};
 use crate::Fault;
@@ -14,6 +14,8 @@ use crate::Fault;
 pub enum Happening {
     /// A crank ran.
     Delivery(Box<Delivery>),
+    /// An event was published, at this time of its kernel. A transaction's are published once it has committed.
+    Event(Event, Time),
     /// The test was told what a view says.
     Read(Invocation, Ending),
     /// Every kernel has switched to this app and version.
@@ -36,7 +38,12 @@ impl Rehearsal {
                 for (cut_at, batch) in world.judge.true_log(id) {
                     let batch = Batch::decode(batch).expect("a committed batch decodes");
                     let mut note = |it| account.push((cut_at, Happening::Delivery(Box::new(it))));
-                    kernel.run_observed(&batch, &mut note).expect("a lone kernel has no faults");
+                    let ran = kernel
+                        .run_observed(&batch, &mut note)
+                        .expect("a lone kernel has no faults");
+                    let (events, time) =
+                        (ran.emitted.iter().filter(|it| !it.is_end()), ran.pressure.time);
+                    account.extend(events.map(|it| (cut_at, Happening::Event(it.decode(), time))));
                 }
             }
         })?;

@@ -11,17 +11,9 @@ use crate::{Error, Feed, Source};
 /// A feed retracts lost batches only to a cursor that has passed them. So until then a recovery would leave the earlier sink's
 /// records standing, unless the feed is shown these.
 #[derive(Default, Serialize, Deserialize)]
-pub struct EarlierRecords(Vec<(u32, String)>);
-
-/// One that is due, with its partition and the cursor that has passed the lost batches.
-pub type Due = (u32, String, Event);
+pub struct EarlierRecords(pub Vec<(u32, String)>);
 
 impl EarlierRecords {
-    pub fn ending_with(keys: Vec<(u32, String)>) -> Self {
-        let cursor_in = |key: &str| key.split('/').next().unwrap_or_default().to_owned();
-        Self(keys.iter().map(|(partition, key)| (*partition, cursor_in(key))).collect())
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -30,18 +22,22 @@ impl EarlierRecords {
     pub async fn take_retractions(
         &mut self,
         feed: &Feed<'_, impl Source>,
-    ) -> Result<Vec<Due>, Error> {
+    ) -> Result<Vec<(u32, Event)>, Error> {
         let mut due = Vec::new();
         for (partition, cursor) in &self.0 {
             let mut events = feed.after(Some(cursor)).so_far();
             loop {
                 match events.next().await {
-                    Ok(Some(it)) if matches!(Retraction::of(&it), Some(Retraction::After { .. })) => {
-                        due.push((*partition, cursor.clone(), it));
+                    Ok(Some(it))
+                        if matches!(Retraction::of(&it), Some(Retraction::After { .. })) =>
+                    {
+                        due.push((*partition, it));
                     }
                     Ok(_) => break,
-                    // The record is another program's, or older than all that the feed keeps.
-                    Err(it) if matches!(&*it.problem.code, "bad_cursor" | "cursor_expired") => break,
+                    // The record is another cluster's, or older than all that the feed keeps.
+                    Err(it) if matches!(&*it.problem.code, "bad_cursor" | "cursor_expired") => {
+                        break;
+                    }
                     Err(error) => return Err(error.into()),
                 }
             }
@@ -63,8 +59,8 @@ mod tests {
 
     #[test]
     fn a_partition_is_forgotten_once_the_sink_has_come_as_far() {
-        let keys = ["90-1-5-0", "100-0-7-0", "100-1-8-0/1/2", "1000-0-9-0", "another's"];
-        let mut earlier = EarlierRecords::ending_with((0..).zip(keys.map(Into::into)).collect());
+        let last = ["90-1-5-0", "100-0-7-0", "100-1-8-0", "1000-0-9-0"];
+        let mut earlier = EarlierRecords((0..).zip(last.map(Into::into)).collect());
         earlier.pass("100-0-7-0");
         assert_eq!(earlier.0, [(2, "100-1-8-0".into()), (3, "1000-0-9-0".into())]);
     }

@@ -83,10 +83,8 @@ pub struct Message {
     pub error: c_int,
     topic: Handle,
     partition: i32,
-    value: *const u8,
-    value_bytes: usize,
-    pub key: *const u8,
-    pub key_bytes: usize,
+    pub value: *const u8,
+    pub value_bytes: usize,
 }
 
 #[repr(C)]

@@ -89,31 +89,40 @@ impl Kafka {
         self.spool.save(&self.header, &[])
     }
 
-    /// This precedes each batch, since a retraction is about all that comes before it in its partition.
-    async fn retract_earlier(&mut self, feed: &Feed<'_, impl Source>) -> Result<(), Error> {
+    /// Says whether there were any. This precedes each batch, since a retraction is about all that comes before it in its partition.
+    async fn retract_earlier(&mut self, feed: &Feed<'_, impl Source>) -> Result<bool, Error> {
         let due = self.header.earlier.take_retractions(feed).await?;
         self.is_spent = true;
-        for (partition, cursor, event) in due {
-            let value = serde_json::to_vec(&event).expect("it is plain data");
-            self.producer.send(partition, &key_in(partition, &cursor, &event), &value)?;
+        for (partition, event) in &due {
+            let value = serde_json::to_vec(event).expect("it is plain data");
+            self.producer.send(*partition, &key_in(*partition, event), &value)?;
         }
-        block_in_place(|| self.producer.flush())
+        block_in_place(|| self.producer.flush()).map(|()| !due.is_empty())
     }
 
     fn send(&self, event: &Event, value: &[u8]) -> Result<(), Error> {
         let (Event { cursor, actor_type, id, .. }, count) = (event, self.header.partitions);
         // Any partition may have the events that it takes back.
         if let Some(Retraction::After { .. }) = Retraction::of(event) {
-            return (0..count).try_for_each(|it| self.producer.send(it, &key_in(it, cursor, event), value));
+            // The feed cannot tell a reader that only passes those batches' time from one that had them. In a topic that has later events, it would take those back.
+            if stamp_of(cursor) < self.header.first_stamp {
+                return Ok(());
+            }
+            return (0..count).try_for_each(|it| self.producer.send(it, &key_in(it, event), value));
         }
         let emitter = xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes()));
         self.producer.send((emitter % u64::from(count)) as u32, cursor, value)
     }
 }
 
-/// The key of a retraction that goes to every partition. Those of several kernels share a cursor.
-fn key_in(partition: u32, cursor: &str, Event { kernel, .. }: &Event) -> String {
-    format!("{cursor}/{kernel}/{partition}")
+/// The key of a retraction that goes to every partition. It has no place in the feed, so that a repeat from any cursor is dropped.
+fn key_in(partition: u32, Event { cursor, kernel, batch, .. }: &Event) -> String {
+    format!("retracted/{}/{kernel}/{batch}/{partition}", stamp_of(cursor))
+}
+
+/// The end of a cursor, which grows with each recovery.
+fn stamp_of(cursor: &str) -> u32 {
+    cursor.split_once('.').and_then(|it| it.1.parse().ok()).unwrap_or(0)
 }
 
 impl Destination for Kafka {
@@ -157,8 +166,10 @@ impl Destination for Kafka {
         cursor: Option<&str>,
     ) -> Result<(), Error> {
         let Header { topic, partitions, .. } = &self.header;
-        let keys = block_in_place(|| tail::last_keys(&self.settings, topic, *partitions))?;
-        self.header.earlier = EarlierRecords::ending_with(keys);
+        let last = block_in_place(|| tail::last_cursors(&self.settings, topic, *partitions))?;
+        self.header.earlier = EarlierRecords(last);
+        let now = if cursor.is_none() { feed.fix(Some("now")).await? } else { None };
+        self.header.first_stamp = now.as_deref().map_or(0, stamp_of);
         self.retract_earlier(feed).await?;
         let Origin { feed, cluster } = feed.origin.clone();
         (self.header.feed, self.header.cluster) = (feed, Some(cluster));
@@ -166,8 +177,16 @@ impl Destination for Kafka {
         block_in_place(|| self.deliver(&[]))
     }
 
-    async fn write(&mut self, feed: &Feed<'_, impl Source>, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
-        self.retract_earlier(feed).await?;
+    async fn write(
+        &mut self,
+        feed: &Feed<'_, impl Source>,
+        Batch { events, cursor, .. }: &Batch,
+    ) -> Result<(), Error> {
+        if self.retract_earlier(feed).await? {
+            // The batch may be from before that recovery, and would then follow its own retraction.
+            block_in_place(|| self.deliver(&[]))?;
+            return Err(Error::Passing("the cluster has been recovered".into()));
+        }
         self.header.earlier.pass(cursor);
         self.header.cursor = Some(cursor.clone());
         block_in_place(|| self.deliver(events))

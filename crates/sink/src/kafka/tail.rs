@@ -4,6 +4,8 @@
 
 use std::ffi::c_int;
 
+use crank_client::Event;
+
 use super::library::{ANSWER_LIMIT_MS, Client, FORBIDDEN, Role, Settings, TIMED_OUT};
 use crate::Error;
 
@@ -16,14 +18,14 @@ const SETTINGS: [(&str, &str); 3] = [
     ("fetch.wait.max.ms", "10"),
 ];
 
-/// The key of the last record of each partition that has one. There are none for a sink that may only write.
-pub fn last_keys(
+/// The cursor of each partition's last record, if that is an event. There are none for a sink that may only write.
+pub fn last_cursors(
     settings: &Settings,
     topic: &str,
     partitions: u32,
 ) -> Result<Vec<(u32, String)>, Error> {
     let client = Client::new(Role::Consumer, &settings.and(&SETTINGS)?, topic, |_, _| {})?;
-    let (Client { functions, topic, .. }, mut keys) = (&client, Vec::new());
+    let (Client { functions, topic, .. }, mut cursors) = (&client, Vec::new());
     let mut started = 0..0;
     let mut read = || {
         for partition in 0..partitions.cast_signed() {
@@ -33,8 +35,8 @@ pub fn last_keys(
             started.end += 1;
         }
         for partition in started.clone() {
-            match next_key(&client, partition) {
-                Ok(key) => keys.extend(key.map(|key| (partition.cast_unsigned(), key))),
+            match next_cursor(&client, partition) {
+                Ok(last) => cursors.extend(last.map(|it| (partition.cast_unsigned(), it))),
                 Err(code) if code == END || FORBIDDEN.contains(&code) => {}
                 Err(code) => client.check(code)?,
             }
@@ -44,10 +46,10 @@ pub fn last_keys(
     let read = read();
     // SAFETY: the topic is live, and each of these was started.
     started.for_each(|partition| _ = unsafe { (functions.consume_stop)(*topic, partition) });
-    read.map(|()| keys)
+    read.map(|()| cursors)
 }
 
-fn next_key(
+fn next_cursor(
     Client { functions, topic, .. }: &Client,
     partition: i32,
 ) -> Result<Option<String>, c_int> {
@@ -55,11 +57,12 @@ fn next_key(
     unsafe {
         let found = (functions.consume)(*topic, partition, ANSWER_LIMIT_MS);
         let message = found.as_ref().ok_or(TIMED_OUT)?;
-        let has_key = message.error == 0 && !message.key.is_null();
-        let key =
-            has_key.then(|| std::slice::from_raw_parts(message.key, message.key_bytes).to_vec());
+        let has_value = message.error == 0 && !message.value.is_null();
+        let value =
+            has_value.then(|| std::slice::from_raw_parts(message.value, message.value_bytes));
+        let event = value.and_then(|it| serde_json::from_slice::<Event>(it).ok());
         let error = message.error;
         (functions.message_destroy)(found);
-        if error == 0 { Ok(key.and_then(|it| String::from_utf8(it).ok())) } else { Err(error) }
+        if error == 0 { Ok(event.map(|it| it.cursor)) } else { Err(error) }
     }
 }

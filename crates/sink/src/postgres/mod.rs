@@ -73,7 +73,11 @@ impl Destination for Postgres {
         .await
     }
 
-    async fn write(&mut self, _: &Feed<'_, impl Source>, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
+    async fn write(
+        &mut self,
+        _: &Feed<'_, impl Source>,
+        Batch { events, cursor, .. }: &Batch,
+    ) -> Result<(), Error> {
         let (mut connection, from) = self.session.take().expect("it has resumed");
         let (cursor, number) = (Some(cursor.clone()), from.number + events.len() as i64);
         let to = Position { cursor, number, ..from.clone() };

@@ -73,7 +73,8 @@ impl Tables {
             )));
         }
         let quoted = |ending| format!("\"{}{ending}\"", name.replace('.', "\".\""));
-        let [events, retracted, cursor, end_mark] = ["", "_retracted", "_cursor", "_restored"].map(quoted);
+        let [events, retracted, cursor, end_mark] =
+            ["", "_retracted", "_cursor", "_restored"].map(quoted);
         Ok(Self { events, retracted, cursor, end_mark, name: name.into() })
     }
 

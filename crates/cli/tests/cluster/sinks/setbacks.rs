@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::brokers::Brokers;
 use super::database::{Database, PASSWORD};
-use super::{Running, catch_up, to_kafka};
+use super::{Running, catch_up, to_kafka, whole_feed};
 use crate::archive::{passes, path};
 use crate::events::{emit, perform, puppets};
 use crate::lost_disks::recover;
@@ -177,10 +177,12 @@ fn a_running_sink_writes_nothing_until_its_triggers_and_rights_are_restored() {
     let steps = database.run("pg_restore", &["-l", &dump]);
     let restore = |is_wanted: &dyn Fn(&str) -> bool| {
         let list = format!("{dump}.list");
-        fs::write(&list, Vec::from_iter(steps.lines().filter(|it| is_wanted(it))).join("\n")).unwrap();
+        fs::write(&list, Vec::from_iter(steps.lines().filter(|it| is_wanted(it))).join("\n"))
+            .unwrap();
         database.run("pg_restore", &["-L", &list, &dump]);
     };
-    let is_late = |step: &str| [" TRIGGER ", " ACL ", " VIEW DATA "].iter().any(|it| step.contains(it));
+    let is_late =
+        |step: &str| [" TRIGGER ", " ACL ", " VIEW DATA "].iter().any(|it| step.contains(it));
     running.0.signal(Signal::STOP);
     database.ask("select pg_terminate_backend(pid) from pg_stat_activity where usename = 'clerk'");
     database.ask("drop schema s cascade; drop table seen; drop function note");
@@ -211,7 +213,9 @@ fn a_sink_holds_no_table_while_it_waits_for_another() {
         cluster.wait_for("the lock", |_| (database.ask(is_locked) == "1").then_some(())).unwrap();
         emit(&cluster, "p", "a");
         let waiters = "select count(*) from pg_locks where not granted";
-        let has_met = |_: &Cluster| database.ask(waiters) != "0" || database.log().contains("could not obtain lock");
+        let has_met = |_: &Cluster| {
+            database.ask(waiters) != "0" || database.log().contains("could not obtain lock")
+        };
         cluster.wait_for("the sink", |it| has_met(it).then_some(())).unwrap();
         database.ask("insert into turn default values");
     });
@@ -324,13 +328,15 @@ fn kafka_gets_the_retractions_of_a_recovery_that_comes_before_a_new_folder_has_c
     let Loss { mut cluster, .. } = Loss::seen_by(|cluster| {
         catch_up(to_kafka(cluster, &brokers));
         let folder = cluster.folder().join("trades-sink");
-        let lost: serde_json::Value = fs::read_to_string(folder.join("cursor")).unwrap().parse().unwrap();
+        let lost: serde_json::Value =
+            fs::read_to_string(folder.join("cursor")).unwrap().parse().unwrap();
         fs::remove_dir_all(&folder).unwrap();
         let url = format!("kafka://{}/trades", brokers.addresses);
         let mut kafka = OnlyBegins(Kafka::new(&url, None, &folder).unwrap());
         let ended = cluster.with_client(async |client| {
             let source = Named(client.clone(), lost["feed"].as_str().unwrap().into());
-            crank_sink::copy(&source, Span { after: None, follows: false }, &mut kafka, |_| {}).await
+            crank_sink::copy(&source, Span { after: None, follows: false }, &mut kafka, |_| {})
+                .await
         });
         assert_eq!(ended.err().unwrap().to_string(), "killed");
     });
@@ -339,4 +345,29 @@ fn kafka_gets_the_retractions_of_a_recovery_that_comes_before_a_new_folder_has_c
     let mut stand = Vec::from_iter(brokers.partitions().0.iter().flat_map(|it| booked(it)));
     stand.sort_unstable();
     assert_eq!(stand, [1, 2]);
+}
+
+/// A sink whose cursor is put back gets the retraction anew, as does one that is killed while it repeats that time.
+#[test]
+fn a_repeated_history_takes_nothing_back_from_kafka() {
+    let (running, later) = (Brokers::start(), Brokers::start());
+    let mut old = serde_json::Value::Null;
+    let file = |cluster: &Cluster| cluster.folder().join("trades-sink/cursor");
+    let header = |cluster: &Cluster| -> serde_json::Value {
+        fs::read_to_string(file(cluster)).unwrap().parse().unwrap()
+    };
+    let Loss { mut cluster, .. } = Loss::seen_by(|cluster| {
+        catch_up(to_kafka(cluster, &running));
+        old = whole_feed(cluster).pop().unwrap()["cursor"].take();
+    });
+    recover(&mut cluster, &[]);
+    for brokers in [running, later] {
+        catch_up(to_kafka(&cluster, &brokers));
+        let (before, mut header) = (brokers.partitions().0, header(&cluster));
+        header["cursor"] = old.clone();
+        fs::write(file(&cluster), header.to_string()).unwrap();
+        catch_up(to_kafka(&cluster, &brokers));
+        assert_eq!(brokers.partitions().0, before);
+        fs::remove_file(file(&cluster)).unwrap();
+    }
 }

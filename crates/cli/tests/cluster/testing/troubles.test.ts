@@ -24,6 +24,16 @@ simulate("integers keep their digits", async (cluster) => {
   assert.equal(await cluster.call("trouble/t/echo", 7n), 7);
 });
 
+simulate("what JSON would alter is refused", async (cluster) => {
+  for (const value of [NaN, new Map([[1, 2]])]) assert.throws(() => cluster.send("trouble/t/echo", value), /JSON/);
+});
+
+simulate("each callee's event is listed once", async (cluster) => {
+  await cluster.call("trouble/t/chorus");
+  await cluster.settle();
+  assert.equal((await cluster.events()).map((it) => it.data).sort().join(""), "abcdefgh");
+});
+
 simulate("actors see who has signed in", async (cluster) => {
   await assert.rejects(cluster.call("trouble/ann/own"), { outcome: "refused", message: /not yours/ });
   cluster.signIn("ann");

@@ -29,6 +29,14 @@ export class Trouble {
     return (await ctx.fetch("http://bank.test/rate")).text;
   }
 
+  @method cry(): void {
+    ctx.emit("cried", ctx.id);
+  }
+
+  @method async chorus(): Promise<void> {
+    for (const id of "abcdefgh") await ctx.actor(Trouble, id).cry();
+  }
+
   @method own(): void {
     if (!("principal" in ctx.caller) || ctx.caller.principal !== ctx.id) ctx.forbid("not yours");
   }

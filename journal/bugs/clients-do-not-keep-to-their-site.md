@@ -1,0 +1,6 @@
+# Go and Java knew no sites, and no client returned to its own
+
+**Fixed.** A review found it (L66). After one outage of its site, a client paid the way to another for good.
+
+- **The fix.** All four clients try the nodes in their first address's site first. While one is away, it asks those for `/readyz` every five seconds, and goes back to the first that passes. `/readyz/traffic` would make a node wait for a balancer when it stops.
+- **The tests.** `TestAClientKeepsToItsSiteAndReturnsToIt`, `Sites.java`, and the tests of sites in Python and TypeScript.
