@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::cargo::cargo;
+use crate::cargo::{cargo, hide_folders};
 use crate::error::{At, Error};
 use crate::process::{lock_folder, run};
 use crate::slim::slim;
@@ -75,6 +75,7 @@ impl Build<'_> {
         let _turn = lock_folder(&scratch)?;
 
         let mut cargo = cargo(toolchain.rustc(), &LAYOUT, &[(self.workspace, "/app")]);
+        hide_folders(&mut cargo, &scratch)?;
         cargo.args([
             "rustc",
             "--lib",

@@ -44,6 +44,27 @@ fn a_module_is_the_same_wherever_it_is_built() {
     assert!(!String::from_utf8_lossy(&here).contains(home.to_str().unwrap()));
 }
 
+/// A registry's packages are hidden in the same way, so its folder need not exist before the build.
+#[test]
+fn a_module_is_the_same_wherever_a_package_outside_its_workspace_lies() {
+    let folder = tempfile::tempdir().unwrap();
+    let modules = ["here", "some where/else"].map(|place| {
+        let app = "package = { name = 'small-app', edition = '2024' }\n\
+                   dependencies.part.path = '../part'\n[workspace]";
+        for (name, text) in [
+            ("app/Cargo.toml", app),
+            ("app/src/lib.rs", "pub use part::*;"),
+            ("part/Cargo.toml", "package = { name = 'part', edition = '2024' }"),
+            ("part/src/lib.rs", SOURCE),
+        ] {
+            crank_forge::lay::file(&folder.path().join(place).join(name), text.as_bytes()).unwrap();
+        }
+        build_as_it_is(&folder.path().join(place).join("app")).unwrap()
+    });
+    assert!(String::from_utf8_lossy(&modules[0]).contains("/crates/part-0.0.0/src/lib.rs"));
+    assert!(modules[0] == modules[1]);
+}
+
 #[test]
 fn the_compilers_words_reach_the_caller() {
     let folder = tempfile::tempdir().unwrap();
