@@ -1,5 +1,7 @@
 //! What a sink whose folder is lost has left in the topic.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use crank_client::Event;
 use serde::{Deserialize, Serialize};
 
@@ -34,10 +36,8 @@ impl EarlierRecords {
                         due.push((*partition, it));
                     }
                     Ok(_) => break,
-                    // The record is another cluster's, or older than all that the feed keeps.
-                    Err(it) if matches!(&*it.problem.code, "bad_cursor" | "cursor_expired") => {
-                        break;
-                    }
+                    Err(it) if it.problem.code == "bad_cursor" => break,
+                    Err(it) if it.problem.code == "cursor_expired" => break check_is_old(feed, cursor).await?,
                     Err(error) => return Err(error.into()),
                 }
             }
@@ -48,9 +48,26 @@ impl EarlierRecords {
 
     /// Forgets those for which the sink's own cursor now stands.
     pub fn pass(&mut self, own: &str) {
-        let time_ms = |cursor: &str| cursor.split('-').next()?.parse::<u64>().ok();
         self.0.retain(|(_, cursor)| cursor != own && time_ms(cursor) >= time_ms(own));
     }
+}
+
+/// A cursor that is refused though the feed has its time is of another history, whose events would stay and come again.
+async fn check_is_old(feed: &Feed<'_, impl Source>, cursor: &str) -> Result<(), Error> {
+    let time = UNIX_EPOCH + Duration::from_millis(time_ms(cursor).unwrap_or(0));
+    let time = humantime::format_rfc3339_millis(time).to_string();
+    match feed.after(Some(&time)).so_far().next().await {
+        Err(error) if error.problem.code == "cursor_expired" => Ok(()),
+        Err(error) => Err(error.into()),
+        Ok(_) => Err(Error::Lasting(
+            "the topic has events that this cluster's history lacks, as after a restore from an \
+             export; use a new topic and folder".into(),
+        )),
+    }
+}
+
+fn time_ms(cursor: &str) -> Option<u64> {
+    cursor.split('-').next()?.parse().ok()
 }
 
 #[cfg(test)]

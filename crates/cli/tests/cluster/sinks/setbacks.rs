@@ -371,3 +371,22 @@ fn a_repeated_history_takes_nothing_back_from_kafka() {
         fs::remove_file(file(&cluster)).unwrap();
     }
 }
+
+#[test]
+fn a_new_folder_refuses_a_topic_with_events_that_a_restore_has_lost() {
+    let (mut cluster, brokers) = (start(), Brokers::start());
+    let (export, spool) = (path(&cluster, "export"), path(&cluster, "spool"));
+    let to = [&format!("kafka://{}/trades", brokers.addresses), "--dir", &spool];
+    emit(&cluster, "p", "kept");
+    passes(&cluster, &["history", "export", &export]);
+    emit(&cluster, "p", "lost");
+    catch_up(sink(&cluster, &to));
+    cluster.kill(&[1]).and_then(|()| cluster.wipe(1)).unwrap();
+    fs::remove_dir_all(&spool).unwrap();
+    cluster.set_flag(1, "--restore", &export).and_then(|()| cluster.restart(&[1])).unwrap();
+    let status = |it: &Cluster| crank_forge::run(it.crank().args(["feed", "*/*"])).ok();
+    cluster.wait_for("the restore", status).unwrap();
+    let refused = sink(&cluster, &to).arg("--once").output().unwrap();
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert!(refused.status.code() == Some(1) && said.contains("use a new topic"), "{said}");
+}
