@@ -108,10 +108,10 @@ test("stepping through a split firm's history under load skips no change", async
   await Promise.all([trade(0, 70), trade(1, 3), trade(2, 30), trade(3, 9)]);
   const names = [
     "firm/hub",
-    ...(await cluster.crank(["state", "firm/hub"])).branches.map((it) => it.actor),
+    ...(await cluster.crank(["state", cluster.url(1), "firm/hub"])).branches.map((it) => it.actor),
   ];
   const pages = await Promise.all(
-    names.map((it) => cluster.crank(["changes", it, "--limit", "1000"])),
+    names.map((it) => cluster.crank(["changes", cluster.url(1), it, "--limit", "1000"])),
   );
   const unseen = new Set(
     pages

@@ -7,6 +7,6 @@
 | A firm's part of a trade was headed "the kernel", with no link to the firm | `every step of a trade across three kernels is shown` |
 | A running call's page never showed its end | `the page of a running call shows its end` |
 | Back lost the page of a list, and the search misread `Key` and two spaces | The tests of lists and of the search box |
-| Sign-in refused "Bearer ..." | `tokens.test.js` |
+| Sign-in refused "Bearer ...". After an issuer's token that matches no rule, no other could be given | `tokens.test.js`, `sign-on.test.js` |
 | A node that had been paused blamed the others. Retry was offered where only Discard works. A date before 1970 gave a raw error. The table of replicas named no sites or standbys, and hid the state at 1280 px | None |
 | **Open:** a rejected trade looks like a settled one in a firm's history, and the release of its hold is called "commit" | |

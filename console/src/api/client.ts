@@ -74,7 +74,9 @@ async function exchange<T>(to: string, init: RequestInit, headers: Record<string
     throw new Problem(409, code, "this address now leads to another cluster; reload to see it");
   }
   const problem = new Problem(response.status, code, detail, outcome, request, compensated);
-  if (response.status === 401) lapses.dispatchEvent(new CustomEvent("lapse", { detail: problem }));
+  // A token that may not even ask about itself is good for nothing.
+  const hasLapsed = response.status === 401 || (response.status === 403 && to === "/v1/token");
+  if (hasLapsed) lapses.dispatchEvent(new CustomEvent("lapse", { detail: problem }));
   throw problem;
 }
 

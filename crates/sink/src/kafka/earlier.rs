@@ -37,7 +37,9 @@ impl EarlierRecords {
                     }
                     Ok(_) => break,
                     Err(it) if it.problem.code == "bad_cursor" => break,
-                    Err(it) if it.problem.code == "cursor_expired" => break check_is_old(feed, cursor).await?,
+                    Err(it) if it.problem.code == "cursor_expired" => {
+                        break check_is_old(feed, cursor).await?;
+                    }
                     Err(error) => return Err(error.into()),
                 }
             }
@@ -61,7 +63,8 @@ async fn check_is_old(feed: &Feed<'_, impl Source>, cursor: &str) -> Result<(), 
         Err(error) => Err(error.into()),
         Ok(_) => Err(Error::Lasting(
             "the topic has events that this cluster's history lacks, as after a restore from an \
-             export; use a new topic and folder".into(),
+             export; use a new topic and folder"
+                .into(),
         )),
     }
 }

@@ -231,3 +231,16 @@ async fn what_is_encrypted_arrives_whole_through_a_socket_that_fills() {
     tokio::join!(send, receive);
     assert!(stalls > 0 && received == sent);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the token works on")]
+async fn a_revocation_ends_a_token_from_a_fast_clock() {
+    let (mut seed, now_ms) = (Seed::new().await, crank_trust::now_ms());
+    let (principal, signers_ms) = ("ada".to_owned(), now_ms + 300_000);
+    let revocation = Revoked::Principal(principal.clone()).fact(&seed.map, now_ms + 1000);
+    let terms =
+        Terms { principal, role: Role::Admin, scopes: Vec::new(), lifetime_s: 3600, rate: None };
+    let (_, grant) = seed.authority().grant_at(terms, signers_ms, signers_ms).unwrap();
+    seed.map.apply(seed.map.propose(Vec::from_iter(revocation)));
+    assert!(Triggers::of(&grant).are_in(&seed.map), "the token works on");
+}

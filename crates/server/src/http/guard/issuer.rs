@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::key_set::{Emptiness, KeySet};
+use super::key_set::{Emptiness, KeySet, by_issuers_clock};
 use crate::cluster::desk::{Question, Response};
 use crate::peer::Peers;
 use crate::timeouts::http_guard_issuer::{
@@ -120,13 +120,13 @@ impl Issuer {
         let (issuer, fetched_ms) = (self.sign_on.issuer.clone(), now_ms());
         let discovery =
             format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
-        let configuration = get(client, &discovery).await?;
+        let (configuration, _) = get(client, &discovery).await?;
         if configuration["issuer"] != *issuer {
             return Err(format!("it calls itself {}", configuration["issuer"]));
         }
-        let set =
+        let (set, date) =
             get(client, configuration["jwks_uri"].as_str().ok_or("it has no jwks_uri")?).await?;
-        Ok(KeySet { issuer, set, fetched_ms })
+        Ok(KeySet { issuer, set, fetched_ms: by_issuers_clock(fetched_ms, date.as_deref()) })
     }
 
     fn take_up(&self, new: KeySet) -> Result<(), String> {
@@ -196,12 +196,14 @@ fn connect(ca_cert: Option<&Path>) -> Result<Client, String> {
     builder().tls_certs_only(roots).build().map_err(|why| why.to_string())
 }
 
-async fn get(client: &Client, url: &str) -> Result<Value, String> {
+/// A document, and its `Date` header.
+async fn get(client: &Client, url: &str) -> Result<(Value, Option<String>), String> {
     let failure = |error: reqwest::Error| format!("{error:?}");
     let mut response = client.get(private_url(url)?).send().await.map_err(failure)?;
     if response.status() != 200 {
         return Err(format!("{url} answers {}", response.status()));
     }
+    let date = response.headers().get("date").and_then(|it| Some(it.to_str().ok()?.to_owned()));
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(failure)? {
         body.extend(chunk);
@@ -209,7 +211,8 @@ async fn get(client: &Client, url: &str) -> Result<Value, String> {
             return Err(format!("{url} has over {DOCUMENT_BYTES_MAX} bytes"));
         }
     }
-    serde_json::from_slice(&body).map_err(|why| format!("{url} is not JSON: {why}"))
+    let document = serde_json::from_slice(&body).map_err(|why| format!("{url} is not JSON: {why}"));
+    Ok((document?, date))
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The latest that a node knows of its issuer's keys, whether from the issuer, a peer or its own disk.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -10,7 +10,7 @@ use serde_json::Value;
 pub struct KeySet {
     pub issuer: String,
     pub set: Value,
-    /// When some node asked for it.
+    /// When some node asked for it, [by the issuer's clock](by_issuers_clock).
     #[serde(default)]
     pub fetched_ms: u64,
 }
@@ -25,6 +25,13 @@ impl KeySet {
     pub fn supersedes(&self, other: &Self) -> bool {
         self.issuer == other.issuer && self.fetched_ms > other.fetched_ms
     }
+}
+
+/// Moves a node's time into the second that the issuer's response names, so that one clock orders all nodes' sets.
+pub fn by_issuers_clock(own_ms: u64, date: Option<&str>) -> u64 {
+    let date =
+        date.and_then(|it| httpdate::parse_http_date(it).ok()?.duration_since(UNIX_EPOCH).ok());
+    date.map(|it| it.as_secs() * 1000).map_or(own_ms, |ms| own_ms.clamp(ms, ms + 999))
 }
 
 impl Emptiness {
@@ -44,6 +51,17 @@ impl Emptiness {
         }
         Ok(fetched)
     }
+}
+
+#[test]
+fn a_fast_clock_does_not_make_an_old_set_the_latest() {
+    let set = |own_ms, date| KeySet {
+        fetched_ms: by_issuers_clock(own_ms, Some(date)),
+        ..KeySet::default()
+    };
+    let old = set(601_000, "Thu, 01 Jan 1970 00:00:01 GMT");
+    let new = set(5_000, "Thu, 01 Jan 1970 00:00:05 GMT");
+    assert!(new.supersedes(&old) && !old.supersedes(&new));
 }
 
 #[test]
