@@ -188,8 +188,13 @@ impl Cluster {
 
     /// Lets a node open only so many files, from its next start on.
     pub fn limit_open_files(&mut self, id: u64, files: u32) -> Result<()> {
+        self.ulimit(id, &format!("-n {files}"))
+    }
+
+    /// Has a node start under `ulimit` with these words.
+    pub fn ulimit(&mut self, id: u64, words: &str) -> Result<()> {
         let command = &mut self.nodes.get_mut(&id).context("no such node")?.command;
-        let script = format!("ulimit -n {files} && exec \"$@\"");
+        let script = format!("ulimit {words} && exec \"$@\"");
         command.splice(..0, ["sh", "-c", &script, "sh"].map(str::to_owned));
         Ok(())
     }

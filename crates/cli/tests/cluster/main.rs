@@ -47,6 +47,7 @@ mod lost_early;
 mod lost_majority;
 mod lost_nodes;
 mod members;
+mod memory;
 #[allow(dead_code, reason = "the kernel's tests use the rest")]
 #[path = "../../../kernel/tests/kernel/mimic.rs"]
 mod mimic;
